@@ -1,0 +1,81 @@
+//! Named fault points and deliberate defects for tests. Without `debug_assertions`, as in a release build, `reach`
+//! is empty and `has_defect` is the constant `false`.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use rustix::process::{Signal, getpid, kill_process};
+use serde::de::IntoDeserializer;
+use serde::de::value::{Error, StringDeserializer};
+use serde::{Deserialize, Serialize};
+
+/// Whether this build contains fault points and defects.
+pub const IS_ENABLED: bool = cfg!(debug_assertions);
+
+/// What a process does to itself at an armed fault point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// SIGSTOP. The test resumes the process with SIGCONT.
+    Pause,
+    /// SIGKILL.
+    Crash,
+}
+
+static IS_ANY_POINT_ARMED: AtomicBool = AtomicBool::new(false);
+static ARMED_POINTS: Mutex<BTreeMap<String, Action>> = Mutex::new(BTreeMap::new());
+
+/// Replaces the armed fault points. Each one fires once.
+pub fn arm_points(points: BTreeMap<String, Action>) {
+    let mut armed_points = ARMED_POINTS.lock();
+    IS_ANY_POINT_ARMED.store(!points.is_empty(), Ordering::Relaxed);
+    *armed_points = points;
+}
+
+/// Marks the boundary between two protocol stages. `point` is `operation.stage`, such as `promotion.uploaded`.
+#[inline]
+pub fn reach(point: &str) {
+    if !IS_ENABLED || !IS_ANY_POINT_ARMED.load(Ordering::Relaxed) {
+        return;
+    }
+    let Some(action) = ARMED_POINTS.lock().remove(point) else { return };
+    let signal = match action {
+        Action::Pause => Signal::STOP,
+        Action::Crash => Signal::KILL,
+    };
+    kill_process(getpid(), signal).expect("a process can signal itself");
+}
+
+/// A safety rule that a test disables, to show that the checkers notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Defect {
+    NoEpochCheckOnCommit,
+    NoEpochCheckOnPublish,
+    AcknowledgeBeforeFsync,
+    CleanupIgnoresPins,
+    NoEpochCheckOnRead,
+    VoteFromOldDisk,
+}
+
+static PROCESS_DEFECT: LazyLock<Option<Defect>> = LazyLock::new(|| {
+    let name: StringDeserializer<Error> = std::env::var("QUIRELOG_DEFECT").ok()?.into_deserializer();
+    Some(Defect::deserialize(name).expect("QUIRELOG_DEFECT names a defect"))
+});
+
+thread_local! {
+    static THREAD_DEFECT: Cell<Option<Defect>> = const { Cell::new(None) };
+}
+
+/// Enables `defect` on this thread, for a single-threaded simulation. `QUIRELOG_DEFECT` enables one for a process.
+pub fn set_thread_defect(defect: Option<Defect>) {
+    THREAD_DEFECT.set(defect);
+}
+
+#[inline]
+pub fn has_defect(defect: Defect) -> bool {
+    IS_ENABLED && THREAD_DEFECT.get().or(*PROCESS_DEFECT) == Some(defect)
+}

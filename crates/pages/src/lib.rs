@@ -1,0 +1,1 @@
+//! Page reads, commit pipeline, checkpoint, promotion, compaction and cleanup.

@@ -1,0 +1,107 @@
+//! Messages of the control group: membership, slot assignment and replica placement.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quirelog_format::{ClusterId, SlotId};
+use serde::{Deserialize, Serialize};
+
+/// A store node. It is also the node's Raft id in every group, and is never 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
+/// One run of a serving process, chosen at random when it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ServerId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ControlRequest {
+    /// Replies `Map` as soon as the map's version exceeds `known_version`, or `Done` after about a second.
+    WatchMap { known_version: u64 },
+    /// Shows that the process is alive, and registers it if the map lacks it. Replies `Done`. Only a registration
+    /// is logged. The leader treats the end of the connection that carried the last heartbeat as the process's death.
+    Heartbeat { server: ServerId, info: ServerInfo, load: Vec<(SlotId, u32)> },
+    /// Replies `Map` with the result.
+    Change(ControlCommand),
+}
+
+/// Also the stored format of a control log entry: only append variants.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ControlCommand {
+    /// Replaces any earlier run with the same name.
+    AddServer {
+        server: ServerId,
+        info: ServerInfo,
+    },
+    /// Spreads the process's slots over the others and assigns it no more.
+    DrainServer(ServerId),
+    RemoveServer(ServerId),
+    /// An operator's move. Rebalancing leaves the slot alone for ten minutes.
+    MoveSlot {
+        slot: SlotId,
+        server_name: String,
+    },
+    AddStore {
+        node: NodeId,
+        info: StoreInfo,
+    },
+    DrainStore(NodeId),
+    RemoveStore(NodeId),
+    SetHotBudget {
+        hot_budget_bytes: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ControlReply {
+    Done,
+    Map(Arc<ClusterMap>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    pub version: u64,
+    pub settings: ClusterSettings,
+    pub stores: BTreeMap<NodeId, StoreInfo>,
+    /// The intended replicas of the control group.
+    pub control_replicas: Vec<NodeId>,
+    /// The intended replicas of each shard, by `ShardId`. The first is the preferred leader.
+    pub shard_replicas: Vec<Vec<NodeId>>,
+    pub servers: BTreeMap<ServerId, ServerInfo>,
+    /// By `SlotId`.
+    pub slots: Vec<SlotAssignment>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterSettings {
+    pub cluster_id: ClusterId,
+    pub shard_count: u16,
+    /// For the whole cluster, counting one replica. Each shard gets an equal share.
+    pub hot_budget_bytes: u64,
+    pub promotion_threshold_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreInfo {
+    pub name: String,
+    /// `host:port` of the store protocol.
+    pub address: String,
+    pub zone: String,
+    pub is_draining: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerInfo {
+    pub name: String,
+    /// Base URL of the HTTP API.
+    pub url: String,
+    pub is_draining: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotAssignment {
+    /// `None` while no serving process is alive.
+    pub server: Option<ServerId>,
+    /// The map version at which `server` last changed.
+    pub version: u64,
+}

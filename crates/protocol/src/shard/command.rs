@@ -1,0 +1,99 @@
+//! Commands that change a shard. Applying any of them twice is safe.
+
+use bytes::Bytes;
+use quirelog_format::{
+    CommitRecord, DatabaseState, Epoch, PackId, PackInfo, PinId, SessionId, SessionUid, WorkflowSummary,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::control::ServerId;
+
+/// Upper bound on one commit record's deltas, on one hot blob, and on the inline blobs of one edit together.
+pub const MAX_BLOB_BYTES: usize = 2 << 20;
+
+/// An owner's claim on a session. It is valid until the next open, close or delete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ownership {
+    pub uid: SessionUid,
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Ends the current epoch and starts a new one. Replies `Opened`.
+    Open(OpenRequest),
+    /// Ends the epoch. A session still at LSN 0 is removed. Replies `Done`.
+    Close(Ownership),
+    /// Appends to the tail. Replies `Done` if and only if this record, or an earlier copy, was accepted.
+    Commit(CommitRecord),
+    /// Allocates `count` pack ids in the reserved state. Replies `Reserved`.
+    Reserve { ownership: Ownership, count: u32 },
+    /// Stores the hot blob of a reserved pack ahead of the edit that adds it. Replies `Done`.
+    Stage { ownership: Ownership, pack: PackId, blob: Bytes },
+    /// Changes the manifest. Replies `Edited`, also to a copy of the edit that was applied last.
+    Edit(Edit),
+    /// Gives up reservations, and the hold that the owner has on packs that its edits removed. Replies `Done`.
+    Release { ownership: Ownership, packs: Vec<PackId> },
+    /// Removes the session. Its pins stay readable. Replies `Done`.
+    Delete(Ownership),
+    /// Pins the session's last accepted state. Replies `Pinned`.
+    Pin { session: SessionId, ttl_ms: u64 },
+    /// Restarts the pin's timeout. Replies `Done`.
+    RenewPin(PinId),
+    /// Replies `Done`, also if the pin is already gone.
+    Unpin(PinId),
+    /// Removes objects from the garbage list after their deletion from bulk storage. Replies `Done`.
+    ForgetGarbage(Vec<PackId>),
+    /// Asks that `server` hold `target_bytes` of unspent credit of `class`. Replies `Credit`.
+    RequestCredit { server: ServerId, class: CreditClass, target_bytes: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenRequest {
+    pub session: SessionId,
+    pub server: ServerId,
+    /// `SlotAssignment::version` of the session's slot. The shard refuses one below the highest that it has seen.
+    pub assignment_version: u64,
+    /// Whether to create an absent session, at LSN 0.
+    pub create: bool,
+    /// How many bytes of hot blobs the reply may carry in `SessionImage::blobs`.
+    pub preload_bytes: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edit {
+    pub ownership: Ownership,
+    /// The version of the manifest that this edit changes. An owner has one edit per session in flight.
+    pub manifest_version: u64,
+    pub kind: EditKind,
+    /// The owner holds these until it sends `Release` or its epoch ends.
+    pub remove: Vec<PackId>,
+    /// Oldest first.
+    pub add: Vec<NewPack>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EditKind {
+    /// Advances the manifest to the state of an accepted record and drops the tail up to it. Adds on top.
+    Checkpoint(DatabaseState),
+    /// Keeps the manifest's state. Adds at the position of the newest removed pack.
+    Merge,
+    /// A staged transaction. `base` must be the last accepted state, and `state.lsn` the next LSN. Drops the whole
+    /// tail and adds on top, so `add` starts with a checkpoint of that tail.
+    Commit { base: DatabaseState, state: DatabaseState, summary: WorkflowSummary },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NewPack {
+    /// A hot pack without a reservation. The shard allocates its id and ignores `info.id`.
+    Inline { info: PackInfo, blob: Bytes },
+    /// A pack reserved by this epoch. `blob` is its hot blob, or `None` if that was staged.
+    Reserved { info: PackInfo, blob: Option<Bytes> },
+}
+
+/// Small sessions draw on a reserved share of the hot budget.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum CreditClass {
+    Small,
+    Large,
+}

@@ -1,0 +1,38 @@
+//! Reads of a shard.
+
+use quirelog_format::{PackId, PinId, SessionId, SlotId};
+use serde::{Deserialize, Serialize};
+
+use super::Ownership;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// Replies `Done` if the epoch is current.
+    CheckEpoch(Ownership),
+    /// Returns the state of a session whose owner evicted it from memory. Replies `Image`.
+    LoadSession { ownership: Ownership, preload_bytes: u32 },
+    /// Returns a pinned state. Replies `Image`.
+    LoadPin { pin: PinId, preload_bytes: u32 },
+    /// Reads a range of a pack's hot blob. Blobs are immutable, so no read index is needed unless it is missing.
+    /// Replies `Blob`.
+    ReadBlob { pack: PackId, offset: u32, size_bytes: u32 },
+    /// Replies `Status`.
+    GetSession(SessionId),
+    /// Lists sessions in id order, starting after `after`. Replies `Sessions`.
+    ListSessions { prefix: String, after: Option<SessionId>, filter: SessionFilter, limit: u32 },
+    /// Lists sessions of `slots` whose wake time is at most `until_ms` or that need maintenance. Replies `Due`.
+    ListDue { slots: Vec<SlotId>, until_ms: u64, limit: u32 },
+    /// Lists dead bulk packs whose objects may still exist. Replies `Garbage`.
+    ListGarbage { limit: u32 },
+    /// Replies `PackStatuses`, in the same order.
+    GetPackStatuses(Vec<PackId>),
+    /// Replies `Usage`.
+    GetUsage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionFilter {
+    All,
+    HasPausedWorkflows,
+    HasFailedWorkflows,
+}

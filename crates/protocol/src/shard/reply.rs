@@ -1,0 +1,120 @@
+//! A shard's answers to commands and queries.
+
+use bytes::Bytes;
+use quirelog_format::{
+    CommitRecord, DatabaseState, Epoch, Lsn, Manifest, PackId, PinId, SessionId, SessionUid, WorkflowSummary,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::control::ServerId;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Opened { epoch: Epoch, image: Box<SessionImage> },
+    Reserved(Vec<PackId>),
+    Edited(Box<Manifest>),
+    Pinned { pin: PinId, image: Box<SessionImage> },
+    Credit(CreditGrant),
+    Image(Box<SessionImage>),
+    Blob(Bytes),
+    Status(Box<SessionStatus>),
+    Sessions(Vec<SessionStatus>),
+    Due(Vec<DueSession>),
+    Garbage(Vec<GarbageObject>),
+    PackStatuses(Vec<PackStatus>),
+    Usage(ShardUsage),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("session does not exist")]
+    NotFound,
+    #[error("slot assignment is older than version {current_version}")]
+    StaleAssignment { current_version: u64 },
+    /// The epoch has ended. If the shard still remembers it, `last_lsn` is the last LSN that it accepted in that
+    /// epoch, and no later one can ever be accepted. With `None`, the outcome of an earlier copy is unknown.
+    #[error("epoch has ended")]
+    Fenced { last_lsn: Option<Lsn> },
+    /// An earlier record is missing. The epoch is intact: resend from `expected_lsn`.
+    #[error("commit record is out of order: expected LSN {expected_lsn}")]
+    OutOfOrder { expected_lsn: Lsn },
+    #[error("pin has expired or was released")]
+    PinExpired,
+    #[error("pack {0} has no hot blob")]
+    PackMissing(PackId),
+    #[error("hot tier budget is exhausted")]
+    HotTierFull,
+    /// The request breaks a protocol rule, such as a checksum that does not match.
+    #[error("invalid request: {0}")]
+    Invalid(String),
+}
+
+/// One complete state of a session.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionImage {
+    pub session: SessionId,
+    pub uid: SessionUid,
+    pub manifest: Manifest,
+    /// The records after `manifest.state.lsn`, in order.
+    pub tail: Vec<CommitRecord>,
+    pub summary: WorkflowSummary,
+    /// Whole hot blobs within `preload_bytes`: bulk indexes first, then the warm set, then the newest hot packs.
+    pub blobs: Vec<(PackId, Bytes)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionStatus {
+    pub session: SessionId,
+    pub uid: SessionUid,
+    pub epoch: Epoch,
+    /// The process that opened the current epoch, or `None` after a close.
+    pub server: Option<ServerId>,
+    pub state: DatabaseState,
+    pub summary: WorkflowSummary,
+    pub manifest: Manifest,
+    pub tail_bytes: u64,
+    pub hot_bytes: u64,
+    pub bulk_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DueSession {
+    pub session: SessionId,
+    pub wake_at_ms: Option<u64>,
+    pub needs_maintenance: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GarbageObject {
+    pub uid: SessionUid,
+    pub pack: PackId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PackStatus {
+    Unallocated,
+    Reserved,
+    Live,
+    Dead,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreditGrant {
+    /// Bytes of commit records that the server may send and that the shard will not refuse.
+    pub granted_bytes: u64,
+    pub usage: ShardUsage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardUsage {
+    pub session_count: u64,
+    pub hot_bytes: u64,
+    pub hot_budget_bytes: u64,
+    pub bulk_bytes: u64,
+    pub bulk_object_count: u64,
+    pub garbage_object_count: u64,
+    pub promotion_backlog_bytes: u64,
+    /// The configured threshold, lowered as `hot_bytes` approaches the budget.
+    pub promotion_threshold_bytes: u64,
+}

@@ -1,0 +1,33 @@
+//! The replicated store as a serving process sees it.
+
+use futures::future::BoxFuture;
+use quirelog_format::ShardId;
+
+use crate::control::{ControlReply, ControlRequest};
+use crate::shard::{Command, Query, Rejection, Reply};
+
+pub type StoreFuture<T> = BoxFuture<'static, Result<T, StoreError>>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// The state machine's answer. An earlier copy of a resent command may have had a different one.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// No leader answered before the timeout. A command may have been applied, or may be applied later.
+    #[error("store is unavailable: {0}")]
+    Unavailable(String),
+}
+
+/// Finds leaders, batches, and resends until a timeout, so a command can be applied more than once.
+///
+/// Each method enqueues its request before it returns, whether or not the future is polled. Commands for one shard
+/// are sent, and resent, in call order.
+pub trait Store: Send + Sync + 'static {
+    /// Resolves once the command is on a quorum's disks and has been applied.
+    fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply>;
+
+    /// Linearizable: the answer reflects every command that was acknowledged before this call.
+    fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply>;
+
+    fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply>;
+}

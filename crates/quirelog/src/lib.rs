@@ -1,0 +1,1 @@
+//! Durable execution with an embedded SQLite database per session.

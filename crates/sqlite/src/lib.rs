@@ -1,0 +1,1 @@
+//! SQLite over a page source: VFS, overlay and SQL sandbox.

@@ -1,0 +1,1 @@
+//! The deterministic state machines of shards and of the control group.

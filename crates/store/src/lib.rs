@@ -1,0 +1,1 @@
+//! The store node: sharded Raft on one log.
