@@ -1,0 +1,1 @@
+//! Starts a local cluster, one process per node.

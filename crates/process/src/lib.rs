@@ -1,0 +1,70 @@
+//! What every Quirelog process shares: options, logging, metrics and signals.
+
+mod options;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use metrics_exporter_prometheus::PrometheusBuilder;
+pub use metrics_exporter_prometheus::PrometheusHandle;
+pub use options::{parse_duration, parse_options, parse_size_bytes, try_parse_options};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+const LATENCY_BUCKETS_S: [f64; 14] =
+    [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 10.0, 60.0];
+const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Logs to standard error: text on a terminal, otherwise one JSON object per line. `QUIRELOG_LOG` sets the filter.
+pub fn init_logging() {
+    let filter = EnvFilter::try_from_env("QUIRELOG_LOG").unwrap_or_else(|_| EnvFilter::new("warn,quirelog=info"));
+    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // An application that embeds the engine may have installed its own subscriber, which then stays.
+    let _ = if std::io::stderr().is_terminal() { builder.try_init() } else { builder.json().try_init() };
+}
+
+/// Installs the process's Prometheus recorder on the first call. Call it before any metric handle is created.
+pub fn install_metrics() -> &'static PrometheusHandle {
+    static HANDLE: OnceLock<PrometheusHandle> = OnceLock::new();
+    HANDLE.get_or_init(|| {
+        let builder = PrometheusBuilder::new().set_buckets(&LATENCY_BUCKETS_S).expect("the bucket list is not empty");
+        let recorder = builder.build_recorder();
+        let handle = recorder.handle();
+        // An application's own recorder, if it installed one, receives the metrics instead.
+        let _ = metrics::set_global_recorder(recorder);
+        // Histograms buffer every sample until upkeep, so without it memory grows between scrapes.
+        let upkeep_handle = handle.clone();
+        std::thread::spawn(move || {
+            loop {
+                std::thread::sleep(METRICS_UPKEEP_INTERVAL);
+                upkeep_handle.run_upkeep();
+            }
+        });
+        handle
+    })
+}
+
+/// Handles SIGINT and SIGTERM from this call on, and resolves at the first one. Needs a tokio runtime.
+pub fn wait_for_shutdown_signal() -> impl Future<Output = ()> + Send {
+    let mut interrupt = signal(SignalKind::interrupt()).expect("SIGINT can be handled");
+    let mut terminate = signal(SignalKind::terminate()).expect("SIGTERM can be handled");
+    async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    }
+}
+
+/// Prints an error with its causes and converts the result to an exit code.
+pub fn report_exit(result: anyhow::Result<()>) -> ExitCode {
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
