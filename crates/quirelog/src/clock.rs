@@ -1,0 +1,38 @@
+//! The wall clock. It times wake-ups and retention; no safety property depends on it.
+
+use std::time::{Duration, SystemTime};
+
+use futures::future::BoxFuture;
+
+/// The longest monotonic sleep between two readings of the wall clock, which bounds the effect of a clock step.
+const MAX_SLEEP_MS: u64 = 1_000;
+
+pub trait Clock: Send + Sync + 'static {
+    /// Unix time in milliseconds.
+    fn now_ms(&self) -> u64;
+
+    /// Resolves once `now_ms` is at least `time_ms`.
+    fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()>;
+}
+
+pub struct SystemClock;
+
+impl Clock for SystemClock {
+    fn now_ms(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+    }
+
+    fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()> {
+        Box::pin(async move {
+            while let remaining_ms @ 1.. = time_ms.saturating_sub(SystemClock.now_ms()) {
+                tokio::time::sleep(Duration::from_millis(remaining_ms.min(MAX_SLEEP_MS))).await;
+            }
+        })
+    }
+}
+
+/// Formats Unix time as RFC 3339 in UTC. A time after the year 9999 saturates.
+pub fn format_time(time_ms: u64) -> String {
+    let timestamp = i64::try_from(time_ms).ok().and_then(|time_ms| jiff::Timestamp::from_millisecond(time_ms).ok());
+    format!("{:.3}", timestamp.unwrap_or(jiff::Timestamp::MAX))
+}

@@ -1,0 +1,73 @@
+//! A request for a route under `/v1/sessions/{session}`, in a form that can be forwarded and served again.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use http::{Method, Uri};
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use quirelog_format::SessionId;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::error::{Error, Result};
+
+pub const SESSIONS_PREFIX: &str = "/v1/sessions/";
+
+pub struct SessionRequest {
+    pub session: SessionId,
+    pub method: Method,
+    pub uri: Uri,
+    /// The client's `Idempotency-Key`, or the one that the first process to receive the request generated.
+    pub idempotency_key: String,
+    pub body: Bytes,
+}
+
+impl SessionRequest {
+    /// Builds an internal request for `/v1/sessions/{session}/{segments}`.
+    pub fn new(session: SessionId, method: Method, segments: &[&str], key: String, body: Bytes) -> Result<Self> {
+        let encode = |segment| utf8_percent_encode(segment, NON_ALPHANUMERIC).to_string();
+        let segments: Vec<_> = [session.as_str()].into_iter().chain(segments.iter().copied()).map(encode).collect();
+        let uri = Uri::try_from(format!("{SESSIONS_PREFIX}{}", segments.join("/")))
+            .map_err(|error| Error::invalid_request(format!("invalid path: {error}")))?;
+        Ok(Self { session, method, uri, idempotency_key: key, body })
+    }
+
+    /// The percent-decoded path segments after the session id.
+    pub fn decode_segments(&self) -> Result<Vec<Cow<'_, str>>> {
+        self.uri.path()[SESSIONS_PREFIX.len()..].split('/').skip(1).map(decode_segment).collect()
+    }
+
+    pub fn parse_body<'a, T: Deserialize<'a>>(&'a self) -> Result<T> {
+        parse_body(&self.body)
+    }
+
+    pub fn parse_query<T: DeserializeOwned>(&self) -> Result<T> {
+        parse_query(&self.uri)
+    }
+
+    /// The error for a known path that does not support the request's method.
+    pub fn reject_method(&self) -> Error {
+        reject_method(&self.method, &self.uri)
+    }
+}
+
+pub fn decode_segment(segment: &str) -> Result<Cow<'_, str>> {
+    percent_decode_str(segment)
+        .decode_utf8()
+        .map_err(|_| Error::invalid_request(format!("path segment {segment:?} is not percent-encoded UTF-8")))
+}
+
+pub fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
+    // One pass over the whole body is faster than the parser's validation of each string.
+    let text = str::from_utf8(body).map_err(|error| Error::invalid_request(format!("invalid JSON body: {error}")))?;
+    serde_json::from_str(text).map_err(|error| Error::invalid_request(format!("invalid JSON body: {error}")))
+}
+
+pub fn parse_query<T: DeserializeOwned>(uri: &Uri) -> Result<T> {
+    let query = axum::extract::Query::try_from_uri(uri).map_err(|error| Error::invalid_request(error.body_text()))?;
+    Ok(query.0)
+}
+
+pub fn reject_method(method: &Method, uri: &Uri) -> Error {
+    Error::new(crate::error::ErrorCode::MethodNotAllowed, format!("{} does not support {method}", uri.path()))
+}
