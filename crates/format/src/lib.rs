@@ -1,16 +1,26 @@
 //! Value types and stored encodings. This crate does no I/O and reads no clock.
 
 mod commit_record;
+mod delta;
+mod encoding;
 mod ids;
 mod manifest;
+mod object_key;
+mod pack;
 mod page;
 mod write_set;
 
 pub use commit_record::{CommitRecord, DatabaseState, WorkflowSummary};
+pub use delta::{PageDelta, apply_deltas, encode_deltas, split_deltas};
+pub use encoding::FormatError;
 pub use ids::{
     ClusterId, Epoch, InvalidSessionId, Lsn, PackId, PageNumber, PinId, SLOT_COUNT, SessionId, SessionUid, ShardId,
     SlotId,
 };
 pub use manifest::{Manifest, PackInfo, Tier};
+pub use object_key::ObjectKey;
+pub use pack::{
+    Block, Compression, EncodedBlock, FinishedPack, PackIndex, PackOptions, PackWriter, PagePosition, verify_pack,
+};
 pub use page::{Checksum, Page, PageReadError, PageSource};
 pub use write_set::{PageWrite, SpilledPages, WriteSet, WrittenPages};

@@ -1,0 +1,84 @@
+//! A block: consecutive pages of a pack, each compressed by itself, so that reading one page decompresses one page.
+
+use bytes::Bytes;
+
+use super::Compression;
+use crate::encoding::{Decoder, check_page_size, ensure_well_formed, write_varint};
+use crate::{FormatError, Page, PageNumber};
+
+/// The stored bytes of a block whose checksum has been verified. Cloning shares them.
+#[derive(Clone, Debug)]
+pub struct Block {
+    pub(super) bytes: Bytes,
+    pub(super) page_size: u32,
+    pub(super) compression: Compression,
+}
+
+impl Block {
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Returns a block with its own allocation, so that keeping it does not keep a larger buffer alive.
+    pub fn copy_bytes(&self) -> Self {
+        Self { bytes: Bytes::copy_from_slice(&self.bytes), ..*self }
+    }
+
+    /// Decompresses the page at `index_in_block`, which `PackIndex::locate_page` returned for `number`.
+    pub fn read_page(&self, number: PageNumber, index_in_block: u32) -> Result<Page, FormatError> {
+        let mut decoder = Decoder(&self.bytes);
+        for _ in 0..index_in_block {
+            read_stored_page(&mut decoder)?;
+        }
+        let mut page = vec![0; self.page_size as usize];
+        self.compression.decompress_page(read_stored_page(&mut decoder)?, &mut page)?;
+        Ok(Page::new(number, page.into()))
+    }
+
+    /// Checks that the block decodes to exactly `expected`.
+    pub(super) fn compare_pages(&self, expected: &[Page]) -> Result<(), FormatError> {
+        let mut decoder = Decoder(&self.bytes);
+        let mut decoded = vec![0; self.page_size as usize];
+        for page in expected {
+            self.compression.decompress_page(read_stored_page(&mut decoder)?, &mut decoded)?;
+            ensure_well_formed!(decoded == page.bytes()[..], "page {} differs from the pack's input", page.number());
+        }
+        ensure_well_formed!(decoder.is_empty(), "block holds more than {} pages", expected.len());
+        Ok(())
+    }
+}
+
+fn read_stored_page<'a>(decoder: &mut Decoder<'a>) -> Result<&'a [u8], FormatError> {
+    let size_bytes = decoder.read_varint()?;
+    decoder.read_bytes(size_bytes as usize)
+}
+
+/// A block ready for `PackWriter::add_block`. Blocks are independent, so they can be encoded in parallel.
+pub struct EncodedBlock {
+    pub(super) block: Block,
+    pub(super) hash: u64,
+    pub(super) numbers: Vec<u32>,
+}
+
+impl EncodedBlock {
+    /// Compresses `pages`, then decompresses the result and compares it with them.
+    pub fn encode(pages: &[Page], page_size: u32, compression: Compression) -> Result<Self, FormatError> {
+        check_page_size(page_size)?;
+        let mut bytes = Vec::with_capacity(pages.len() * page_size as usize);
+        let mut buffer = Vec::new();
+        for page in pages {
+            let (number, size_bytes) = (page.number(), page.bytes().len());
+            if size_bytes != page_size as usize {
+                let message = format!("page {number} has {size_bytes} bytes, but page_size is {page_size}");
+                return Err(FormatError::InvalidArgument(message));
+            }
+            let stored = compression.compress_page(page.bytes(), &mut buffer);
+            write_varint(&mut bytes, stored.len() as u32);
+            bytes.extend_from_slice(stored);
+        }
+        let hash = xxhash_rust::xxh3::xxh3_64(&bytes);
+        let block = Block { bytes: bytes.into(), page_size, compression };
+        block.compare_pages(pages)?;
+        Ok(Self { block, hash, numbers: pages.iter().map(|page| page.number().0).collect() })
+    }
+}
