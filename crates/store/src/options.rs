@@ -1,0 +1,86 @@
+//! Command-line options of a store node.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use quirelog_process::parse_size_bytes;
+use quirelog_protocol::control::NodeId;
+
+/// Options of [`run_store_node`](crate::run_store_node).
+#[derive(Clone, Debug, clap::Args)]
+pub struct StoreOptions {
+    /// Directory of the log and the applied state. A node with an empty directory joins an existing cluster.
+    #[arg(long, env = "QUIRELOG_DATA_DIR")]
+    pub data_dir: PathBuf,
+    /// Directory of the witness, which proves after a restart that the data directory lost nothing. Keep it outside
+    /// the data directory and out of backups. Without it, a restarted node waits for all other replicas.
+    #[arg(long, env = "QUIRELOG_RUNTIME_DIR")]
+    pub runtime_dir: PathBuf,
+    /// Positive number, unique in the cluster.
+    #[arg(long, env = "QUIRELOG_NODE_ID", value_parser = clap::value_parser!(u64).range(1..))]
+    pub node_id: u64,
+    /// Name in the cluster map [default: store-<node id>]
+    #[arg(long, env = "QUIRELOG_NAME")]
+    pub name: Option<String>,
+    /// Failure domain. The replicas of a group are spread over zones.
+    #[arg(long, env = "QUIRELOG_ZONE", default_value = "")]
+    pub zone: String,
+    /// Address of the store protocol, for serving processes and other store nodes.
+    #[arg(long, env = "QUIRELOG_LISTEN", default_value = "127.0.0.1:7500")]
+    pub listen: SocketAddr,
+    /// `host:port` at which others reach `--listen` [default: the listen address]
+    #[arg(long, env = "QUIRELOG_ADVERTISE")]
+    pub advertise: Option<String>,
+    /// Address of /healthz, /readyz and /metrics.
+    #[arg(long, env = "QUIRELOG_HTTP_LISTEN", default_value = "127.0.0.1:7510")]
+    pub http_listen: SocketAddr,
+    /// `host:port` of other store nodes, separated by commas. One reachable node is enough to find the rest.
+    #[arg(long, env = "QUIRELOG_PEERS", value_delimiter = ',')]
+    pub peers: Vec<String>,
+    /// Number of threads that run Raft groups.
+    #[arg(long, env = "QUIRELOG_RAFT_THREADS", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=64))]
+    pub raft_threads: u32,
+}
+
+/// Options of [`initialize_store`](crate::initialize_store). All but `data_dir` and `node_id` must be the same on
+/// every founding member.
+#[derive(Clone, Debug, clap::Args)]
+pub struct InitOptions {
+    /// Directory to format. It must be absent or empty.
+    #[arg(long, env = "QUIRELOG_DATA_DIR")]
+    pub data_dir: PathBuf,
+    /// This node's id, one of `--members`.
+    #[arg(long, env = "QUIRELOG_NODE_ID", value_parser = clap::value_parser!(u64).range(1..))]
+    pub node_id: u64,
+    /// Random number that no other cluster uses.
+    #[arg(long, env = "QUIRELOG_CLUSTER_ID")]
+    pub cluster_id: u64,
+    /// The founding members as `id=host:port` or `id=host:port@zone`, separated by commas.
+    #[arg(long, env = "QUIRELOG_MEMBERS", value_delimiter = ',', required = true, value_parser = parse_member)]
+    pub members: Vec<FoundingMember>,
+    /// Number of shards. It cannot be changed later.
+    #[arg(long, env = "QUIRELOG_SHARD_COUNT", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    pub shard_count: u16,
+    /// Size of the hot tier, counting one replica.
+    #[arg(long = "hot-budget", env = "QUIRELOG_HOT_BUDGET", default_value = "64GiB", value_parser = parse_size_bytes)]
+    pub hot_budget_bytes: u64,
+    /// Size of a session's hot packs above which the older ones move to bulk storage.
+    #[arg(long = "promotion-threshold", env = "QUIRELOG_PROMOTION_THRESHOLD", default_value = "8MiB", value_parser = parse_size_bytes)]
+    pub promotion_threshold_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FoundingMember {
+    pub node: NodeId,
+    pub address: String,
+    pub zone: String,
+}
+
+fn parse_member(text: &str) -> Result<FoundingMember, String> {
+    let describe_error = || format!("expected id=host:port or id=host:port@zone with a positive id, found {text:?}");
+    let (id, location) = text.split_once('=').ok_or_else(describe_error)?;
+    let (address, zone) = location.split_once('@').unwrap_or((location, ""));
+    let node = id.trim().parse().ok().filter(|&id| id > 0).map(NodeId).ok_or_else(describe_error)?;
+    address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok()).ok_or_else(describe_error)?;
+    Ok(FoundingMember { node, address: address.to_owned(), zone: zone.to_owned() })
+}

@@ -1,0 +1,141 @@
+//! What a store node needs from its disks. `disk` implements these traits on files, and `memory` for simulation.
+//!
+//! Every method may block. An implementation verifies a checksum on everything that it returns.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quirelog_format::ShardId;
+pub use raft::eraftpb::Entry;
+use serde::{Deserialize, Serialize};
+
+/// A Raft group: 0 is the control group, and `n + 1` is shard `n`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub u32);
+
+impl GroupId {
+    pub const CONTROL: Self = Self(0);
+
+    /// The shard that this group replicates, or `None` for the control group.
+    pub fn to_shard(self) -> Option<ShardId> {
+        self.0.checked_sub(1).map(|shard| ShardId(shard as u16))
+    }
+}
+
+impl From<ShardId> for GroupId {
+    fn from(shard: ShardId) -> Self {
+        Self(u32::from(shard.0) + 1)
+    }
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.to_shard() {
+            Some(shard) => write!(formatter, "shard-{shard}"),
+            None => formatter.write_str("control"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    /// Stored data is damaged or missing. The node rebuilds the affected replica from its peers.
+    #[error("stored data is corrupt: {0}")]
+    Corrupt(String),
+    /// A read, write or fsync failed, or the disk is full. The node stops.
+    #[error("disk I/O failed: {0}")]
+    Io(String),
+}
+
+pub type DiskResult<T> = Result<T, DiskError>;
+
+/// Identifies one log write. The log and the witness each store the latest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteStamp {
+    /// Random, and replaced whenever the node cannot prove that its log is complete.
+    pub lineage: u64,
+    pub sequence: u64,
+}
+
+/// A change to one group's log. The fields take effect in declaration order.
+#[derive(Clone, Debug)]
+pub struct LogWrite {
+    pub group: GroupId,
+    /// Removes all the group's entries, so that the next entry may have any index.
+    pub clear: bool,
+    /// Consecutive entries. They replace every stored entry at or after the first one's index, and leave no gap.
+    pub entries: Vec<Entry>,
+    /// Removes the entries below this index, which may be all of them.
+    pub truncate_before: Option<u64>,
+    /// Replaces the group's record: under 1 KiB, opaque to the log.
+    pub record: Bytes,
+}
+
+/// The Raft logs of all groups.
+pub trait LogStorage: Send + Sync {
+    /// The stamp of the last write, or `None` for an empty log.
+    fn read_stamp(&self) -> DiskResult<Option<WriteStamp>>;
+
+    /// The record of every group that has one, in group order.
+    fn read_records(&self) -> DiskResult<Vec<(GroupId, Bytes)>>;
+
+    /// A non-empty prefix of `indexes` that ends once it holds `max_bytes`. A missing entry is `Corrupt`.
+    fn read_entries(&self, group: GroupId, indexes: Range<u64>, max_bytes: usize) -> DiskResult<Vec<Entry>>;
+
+    /// Applies `writes` in order and stores `stamp`, with one fsync. A crash may keep a prefix of `writes`, but keeps
+    /// `stamp` only with all of them. A group may appear several times. Only one thread calls this.
+    fn write(&self, stamp: WriteStamp, writes: &[LogWrite]) -> DiskResult<()>;
+
+    /// Frees the space of removed entries, and returns the groups whose oldest entries prevent freeing more. Called
+    /// about once a second, concurrently with `write`.
+    fn reclaim_space(&self) -> DiskResult<Vec<GroupId>>;
+}
+
+/// The applied state of all groups: one ordered key-value map per group, initially empty. Keys are not empty.
+///
+/// The calls that change one group never overlap.
+pub trait AppliedStorage: Send + Sync {
+    /// An immutable view of the group's map, unaffected by later writes and installs. Does not wait for I/O.
+    fn open_view(&self, group: GroupId) -> Arc<dyn AppliedView>;
+
+    /// Applies `changes` atomically and durably. Keys are distinct and ascending; `None` deletes.
+    fn write(&self, group: GroupId, changes: &[(Bytes, Option<Bytes>)]) -> DiskResult<()>;
+
+    /// Starts an empty staged map for the group, and discards any earlier one. A restart discards it too.
+    fn begin_staging(&self, group: GroupId) -> DiskResult<()>;
+
+    /// Adds to the staged map. Keys ascend within and across calls.
+    fn stage(&self, group: GroupId, pairs: &[(Bytes, Bytes)]) -> DiskResult<()>;
+
+    /// Atomically and durably replaces the group's map with the staged one, which may be empty.
+    fn install_staged(&self, group: GroupId) -> DiskResult<()>;
+}
+
+pub trait AppliedView: Send + Sync {
+    fn get(&self, key: &[u8]) -> DiskResult<Option<Bytes>>;
+
+    /// The pairs whose key starts with `prefix` and is greater than `after`, in key order, ending once they hold
+    /// `max_bytes`. The result is empty only if there is no such pair.
+    fn scan(&self, prefix: &[u8], after: Option<&[u8]>, max_bytes: usize) -> DiskResult<Vec<(Bytes, Bytes)>>;
+}
+
+/// The stamp of the last acknowledged log write, kept outside the data directory.
+///
+/// It must survive the process, and must never go back to an earlier value. It may vanish, and without an fsync it
+/// must vanish when the operating system restarts.
+pub trait Witness: Send + Sync {
+    /// `None` if the witness is absent, damaged, or from before the operating system last started.
+    fn read(&self) -> Option<WriteStamp>;
+
+    /// Called after every log fsync, so it must take microseconds.
+    fn write(&self, stamp: WriteStamp) -> DiskResult<()>;
+}
+
+#[derive(Clone)]
+pub struct Disks {
+    pub log: Arc<dyn LogStorage>,
+    pub applied: Arc<dyn AppliedStorage>,
+    pub witness: Arc<dyn Witness>,
+}
