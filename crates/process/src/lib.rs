@@ -68,3 +68,12 @@ pub fn report_exit(result: anyhow::Result<()>) -> ExitCode {
         }
     }
 }
+
+/// Whether a `Host` header, with or without a port, is `localhost` or a loopback address.
+pub fn is_loopback_authority(authority: &str) -> bool {
+    authority.parse::<http::uri::Authority>().is_ok_and(|authority| {
+        let host = authority.host();
+        host.eq_ignore_ascii_case("localhost")
+            || host.trim_matches(['[', ']']).parse::<std::net::IpAddr>().is_ok_and(|address| address.is_loopback())
+    })
+}
