@@ -1,0 +1,46 @@
+//! Why a transaction produced no result. In every case it changed nothing.
+
+use std::io;
+use std::time::Duration;
+
+use quirelog_format::PageReadError;
+
+/// Every variant but `Body` and `RolledBack` takes precedence over the closure's result, even if the closure caught
+/// the failed statement's error or converted it to its own.
+#[derive(Debug, thiserror::Error)]
+pub enum Error<E> {
+    /// The closure returned this error.
+    #[error(transparent)]
+    Body(E),
+    /// After `PageReadError::Miss`, fetch the page and run the transaction again.
+    #[error(transparent)]
+    Page(PageReadError),
+    /// Run the transaction again on a blocking thread, without `Limits::inline_budget`.
+    #[error("the transaction exceeded its inline budget")]
+    InlineBudgetExceeded,
+    #[error("the transaction exceeded its execution timeout of {0:?}")]
+    Timeout(Duration),
+    #[error(transparent)]
+    Limit(LimitExceeded),
+    /// A statement rolled back the whole transaction, and the closure returned `Ok` regardless.
+    #[error("a statement rolled back the whole transaction (ON CONFLICT ROLLBACK or RAISE(ROLLBACK))")]
+    RolledBack,
+    /// The imported file is not a usable SQLite database.
+    #[error("invalid database file: {0}")]
+    InvalidDatabase(String),
+    #[error("temporary file I/O failed: {0}")]
+    Io(io::Error),
+    /// Opening, beginning or committing failed, for example on a malformed schema.
+    #[error(transparent)]
+    Sqlite(rusqlite::Error),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LimitExceeded {
+    #[error("the database would exceed its size limit of {limit_bytes} bytes")]
+    DatabaseSize { limit_bytes: u64 },
+    #[error("a temporary file would exceed its size limit of {limit_bytes} bytes")]
+    TemporaryFileSize { limit_bytes: u64 },
+    #[error("the transaction exceeded its memory limit of {limit_bytes} bytes")]
+    Memory { limit_bytes: u64 },
+}
