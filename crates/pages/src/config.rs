@@ -1,0 +1,67 @@
+//! Limits and thresholds of a serving process's page layer.
+
+use std::time::Duration;
+
+use crate::read::ReadConfig;
+
+#[derive(Clone, Debug)]
+pub struct PagesConfig {
+    /// Pack caches and the bulk scheduler. `read.use_blocking_threads` also applies to spilled write sets.
+    pub read: ReadConfig,
+    /// Memory for the tails of all open sessions. Above it, idle sessions are evicted and reload on their next use.
+    pub tail_memory_bytes: u64,
+    /// Bytes of hot blobs that the reply to an open may carry.
+    pub preload_bytes: u32,
+    /// Most commits of one session that may await acknowledgement.
+    pub window_record_count: usize,
+    /// Most bytes of commit records of one session that may await acknowledgement.
+    pub window_bytes: u64,
+    /// How long a step may wait for hot tier credit before it fails with `HotTierFull`.
+    pub admission_timeout: Duration,
+    /// Upper bound on one commit record and on one hot pack. At most `MAX_BLOB_BYTES`.
+    pub max_blob_bytes: usize,
+    /// A shorter tail is never checkpointed for its size.
+    pub min_checkpoint_tail_bytes: u64,
+    /// A tail of this size is checkpointed at once. At four times this size, steps wait for the checkpoint.
+    pub max_checkpoint_tail_bytes: u64,
+    /// A tail that changes this many bytes of pages is checkpointed at once.
+    pub max_checkpoint_page_bytes: u64,
+    /// Least time between checkpoints of a session whose tail is below both maximums.
+    pub checkpoint_interval: Duration,
+    /// Number of packs of similar size that triggers a merge, in either tier.
+    pub merge_fan_in: usize,
+    /// Uncompressed size of the warm set.
+    pub warm_set_bytes: u64,
+    /// Upper bound on the uncompressed size of one bulk pack, and on the input of one compaction.
+    pub max_bulk_pack_bytes: u64,
+    /// Most checkpoints and hot merges that run at once.
+    pub hot_job_count: usize,
+    /// Most promotions and compactions that run at once.
+    pub bulk_job_count: usize,
+    /// First delay after a failed maintenance job. It doubles up to 64 times this value.
+    pub retry_delay: Duration,
+}
+
+impl Default for PagesConfig {
+    fn default() -> Self {
+        Self {
+            read: ReadConfig::default(),
+            tail_memory_bytes: 384 << 20,
+            preload_bytes: 2 << 20,
+            window_record_count: 1024,
+            window_bytes: 4 << 20,
+            admission_timeout: Duration::from_secs(2),
+            max_blob_bytes: quirelog_protocol::shard::MAX_BLOB_BYTES,
+            min_checkpoint_tail_bytes: 64 << 10,
+            max_checkpoint_tail_bytes: 4 << 20,
+            max_checkpoint_page_bytes: 16 << 20,
+            checkpoint_interval: Duration::from_secs(1),
+            merge_fan_in: 4,
+            warm_set_bytes: 1 << 20,
+            max_bulk_pack_bytes: 256 << 20,
+            hot_job_count: 8,
+            bulk_job_count: 8,
+            retry_delay: Duration::from_millis(100),
+        }
+    }
+}

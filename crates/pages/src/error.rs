@@ -1,0 +1,71 @@
+//! Errors of this crate, and what is known about a commit that failed.
+
+use quirelog_protocol::StoreError;
+use quirelog_protocol::shard::Rejection;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("session does not exist")]
+    NotFound,
+    #[error("session already exists")]
+    AlreadyExists,
+    /// The epoch has ended, or the slot's assignment is outdated. Route the request again.
+    #[error("this process no longer owns the session")]
+    Fenced,
+    /// Another commit came after the view that a write set is based on. Run the transaction again on a new view.
+    #[error("session changed after the transaction's view was taken")]
+    StaleView,
+    #[error("snapshot has expired or was released")]
+    PinExpired,
+    #[error("hot tier budget is exhausted")]
+    HotTierFull,
+    #[error("store is unavailable: {0}")]
+    StoreUnavailable(String),
+    #[error("bulk storage is unavailable: {0}")]
+    BulkUnavailable(String),
+    /// Reading the pages of a spilled write set or of an import failed.
+    #[error("cannot read input pages: {0}")]
+    Input(String),
+    /// Stored data is damaged or missing, or an invariant is broken.
+    #[error("corrupt data: {0}")]
+    Corrupt(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The commit is not in the session's history and never will be.
+    NotCommitted,
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{cause}")]
+pub struct CommitError {
+    pub outcome: Outcome,
+    pub cause: Error,
+}
+
+impl CommitError {
+    pub(crate) fn not_committed(cause: Error) -> Self {
+        Self { outcome: Outcome::NotCommitted, cause }
+    }
+
+    pub(crate) fn unknown(cause: Error) -> Self {
+        Self { outcome: Outcome::Unknown, cause }
+    }
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Unavailable(detail) => Self::StoreUnavailable(detail),
+            StoreError::Rejected(Rejection::NotFound) => Self::NotFound,
+            StoreError::Rejected(Rejection::Fenced { .. } | Rejection::StaleAssignment { .. }) => Self::Fenced,
+            StoreError::Rejected(Rejection::PinExpired) => Self::PinExpired,
+            StoreError::Rejected(Rejection::HotTierFull) => Self::HotTierFull,
+            StoreError::Rejected(rejection) => Self::Corrupt(rejection.to_string()),
+        }
+    }
+}
