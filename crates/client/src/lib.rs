@@ -1,1 +1,29 @@
-//! Rust client for the HTTP API.
+//! Rust client for Quirelog's HTTP API.
+//!
+//! Every write carries an idempotency key, so the client retries it safely through a failover. It remembers each
+//! session's owner from the `Quirelog-Owner` header and sends later requests there.
+//!
+//! ```no_run
+//! use quirelog_client::{Client, Statement};
+//!
+//! # async fn example() -> Result<(), quirelog_client::Error> {
+//! let client = Client::new(["http://127.0.0.1:7400"])?;
+//! let ledger = client.session("acme");
+//! ledger.transact(&[Statement::new("CREATE TABLE invoice (amount INTEGER)")]).await?;
+//! ledger.transact_with_key("invoice-1", &[Statement::new("INSERT INTO invoice VALUES (?)").bind(1200)]).await?;
+//! let reply = ledger.query(&[Statement::new("SELECT sum(amount) FROM invoice")]).await?;
+//! assert_eq!(reply.results[0].rows[0][0], 1200);
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod error;
+mod session;
+mod types;
+
+pub use client::{Client, ClientOptions, Request};
+pub use error::{Error, Outcome, Problem};
+pub use reqwest::{Body, Method, Response};
+pub use session::{Session, encode_path_segment};
+pub use types::{SessionStatus, Snapshot, Statement, StatementResult, StepReply, Verification, Workflow};

@@ -1,0 +1,223 @@
+//! Sending one request: choosing a serving process, retrying, and tracking what is known about the outcome.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use quick_cache::sync::Cache;
+use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use reqwest::{Body, Certificate, Method, RequestBuilder, Response};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use crate::{Error, Outcome, Problem, Session};
+
+const OWNER_CACHE_CAPACITY: usize = 100_000;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub struct ClientOptions {
+    pub token: Option<String>,
+    /// PEM certificates to trust instead of the system's.
+    pub ca_certificates: Option<Vec<u8>>,
+    /// Time after which the first attempt of a short request is abandoned. It doubles with each such timeout.
+    pub attempt_timeout: Duration,
+    /// No retry starts later than this after the first attempt. Zero disables retries.
+    pub retry_timeout: Duration,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            token: None,
+            ca_certificates: None,
+            attempt_timeout: Duration::from_secs(10),
+            retry_timeout: Duration::from_secs(60),
+        }
+    }
+}
+
+/// A request to any route.
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub method: Method,
+    /// Percent-encoded, with the query string.
+    pub path: String,
+    /// The session whose owner should receive the request.
+    pub session: Option<String>,
+    pub idempotency_key: Option<String>,
+    pub body: Option<Value>,
+    /// Whether the request may be sent again after an attempt with an unknown outcome.
+    pub is_idempotent: bool,
+    /// Disables the attempt timeout, for requests whose duration grows with the database.
+    pub is_long_running: bool,
+}
+
+impl Request {
+    pub fn new(method: Method, path: impl Into<String>) -> Self {
+        Self {
+            method,
+            path: path.into(),
+            session: None,
+            idempotency_key: None,
+            body: None,
+            is_idempotent: true,
+            is_long_running: false,
+        }
+    }
+
+    pub fn with_body(self, body: Value) -> Self {
+        Self { body: Some(body), ..self }
+    }
+
+    pub fn with_key(self, idempotency_key: &str) -> Self {
+        Self { idempotency_key: Some(idempotency_key.into()), ..self }
+    }
+
+    pub fn without_timeout(self) -> Self {
+        Self { is_long_running: true, ..self }
+    }
+}
+
+/// A pool of connections to one cluster. Cloning shares it.
+#[derive(Clone)]
+pub struct Client(Arc<ClientState>);
+
+struct ClientState {
+    http: reqwest::Client,
+    options: ClientOptions,
+    urls: Vec<Arc<str>>,
+    next_url_index: AtomicUsize,
+    owner_urls: Cache<String, Arc<str>>,
+}
+
+impl Client {
+    /// `urls` are the base URLs of one or more serving processes.
+    pub fn new(urls: impl IntoIterator<Item: AsRef<str>>) -> Result<Self, Error> {
+        Self::with_options(urls, ClientOptions::default())
+    }
+
+    pub fn with_options(urls: impl IntoIterator<Item: AsRef<str>>, options: ClientOptions) -> Result<Self, Error> {
+        let urls: Vec<Arc<str>> = urls.into_iter().map(|url| url.as_ref().trim_end_matches('/').into()).collect();
+        if urls.is_empty() {
+            return Err(Error::InvalidArgument("urls is empty".into()));
+        }
+        if let Some(url) = urls.iter().find(|url| !url.starts_with("http://") && !url.starts_with("https://")) {
+            return Err(Error::InvalidArgument(format!("URL `{url}` must start with http:// or https://")));
+        }
+        let mut builder = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).no_proxy();
+        if let Some(certificates) = &options.ca_certificates {
+            builder = builder.tls_certs_only(Certificate::from_pem_bundle(certificates)?);
+        } else if !urls.iter().any(|url| url.starts_with("https://")) {
+            // Plain HTTP must work on a machine without a certificate store.
+            builder = builder.tls_certs_only([]);
+        }
+        let owner_urls = Cache::new(OWNER_CACHE_CAPACITY);
+        Ok(Self(Arc::new(ClientState { http: builder.build()?, options, urls, next_url_index: 0.into(), owner_urls })))
+    }
+
+    pub fn session(&self, id: impl Into<String>) -> Session {
+        Session::new(self.clone(), id.into())
+    }
+
+    pub async fn get_cluster(&self) -> Result<Value, Error> {
+        self.call(Request::new(Method::GET, "/v1/cluster")).await
+    }
+
+    /// Sends `request`, with retries, and parses the JSON reply.
+    pub async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
+        self.send_with_retries(request, Response::json).await
+    }
+
+    /// Sends `request`, with retries, and returns the successful response with its body unread.
+    pub async fn send(&self, request: Request) -> Result<Response, Error> {
+        self.send_with_retries(request, |response| std::future::ready(Ok(response))).await
+    }
+
+    /// Sends a streamed body, once: a stream cannot be read again.
+    pub(crate) async fn upload(&self, request: Request, content_type: &str, body: Body) -> Result<Response, Error> {
+        let builder = self.build_attempt(&request).header(CONTENT_TYPE, content_type).body(body);
+        self.send_attempt(&request, builder).await.map_err(|(error, _)| error)
+    }
+
+    async fn send_with_retries<T, F: Future<Output = reqwest::Result<T>>>(
+        &self,
+        request: Request,
+        read_response: impl Fn(Response) -> F,
+    ) -> Result<T, Error> {
+        let started_at = Instant::now();
+        let mut attempt_timeout = self.0.options.attempt_timeout;
+        let mut backoff = INITIAL_BACKOFF;
+        let mut may_have_committed = false;
+        loop {
+            let mut builder = self.build_attempt(&request);
+            if !request.is_long_running {
+                builder = builder.timeout(attempt_timeout);
+            }
+            let (error, retry_after) = match self.send_attempt(&request, builder).await {
+                Ok(response) => match read_response(response).await {
+                    Ok(value) => return Ok(value),
+                    Err(error) => (error.into(), None),
+                },
+                Err(failure) => failure,
+            };
+            may_have_committed |= error.outcome() == Outcome::Unknown;
+            if let Error::Transport { source, .. } = &error {
+                attempt_timeout *= if source.is_timeout() { 2 } else { 1 };
+                request.session.as_ref().and_then(|session| self.0.owner_urls.remove(session));
+            }
+            let delay = retry_after.unwrap_or_default().max(backoff);
+            let is_retry_safe = request.is_idempotent || !may_have_committed;
+            if !error.is_retryable() || !is_retry_safe || started_at.elapsed() + delay > self.0.options.retry_timeout {
+                return Err(if may_have_committed { error.with_unknown_outcome() } else { error });
+            }
+            tokio::time::sleep(delay).await;
+            backoff = (backoff * 2).min(MAX_BACKOFF);
+        }
+    }
+
+    fn build_attempt(&self, request: &Request) -> RequestBuilder {
+        let state = &self.0;
+        let url = request.session.as_ref().and_then(|session| state.owner_urls.get(session)).unwrap_or_else(|| {
+            state.urls[state.next_url_index.fetch_add(1, Ordering::Relaxed) % state.urls.len()].clone()
+        });
+        let mut builder = state.http.request(request.method.clone(), format!("{url}{}", request.path));
+        if let Some(token) = &state.options.token {
+            builder = builder.bearer_auth(token);
+        }
+        if let Some(key) = &request.idempotency_key {
+            builder = builder.header("idempotency-key", key);
+        }
+        if let Some(body) = &request.body {
+            builder = builder.json(body);
+        }
+        builder
+    }
+
+    /// A failure comes with the server's `Retry-After`, if any.
+    async fn send_attempt(
+        &self,
+        request: &Request,
+        builder: RequestBuilder,
+    ) -> Result<Response, (Error, Option<Duration>)> {
+        let response = builder.send().await.map_err(|error| (error.into(), None))?;
+        let get_header = |name: &str| response.headers().get(name).and_then(|value| value.to_str().ok());
+        // Following an owner from HTTPS to HTTP would expose the token.
+        let has_same_scheme = |url: &&str| url.split_once("://").is_some_and(|(s, _)| s == response.url().scheme());
+        if let (Some(session), Some(owner_url)) =
+            (&request.session, get_header("quirelog-owner").filter(has_same_scheme))
+            && self.0.owner_urls.get(session).as_deref() != Some(owner_url)
+        {
+            self.0.owner_urls.insert(session.clone(), owner_url.into());
+        }
+        if response.status().is_success() {
+            return Ok(response);
+        }
+        let retry_after = get_header(RETRY_AFTER.as_str()).and_then(|s| s.parse().ok()).map(Duration::from_secs);
+        let status = response.status().as_u16();
+        let problem: Problem = response.json().await.map_err(|error| (error.into(), retry_after))?;
+        Err((Error::Problem(Problem { status, ..problem }), retry_after))
+    }
+}

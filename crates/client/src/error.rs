@@ -1,0 +1,78 @@
+//! Errors, and what each says about a write.
+
+use serde::{Deserialize, Serialize};
+
+/// What is known about a write that failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    NotCommitted,
+    /// It may have committed. Sending it again with the same idempotency key is safe.
+    Unknown,
+}
+
+/// An `application/problem+json` reply.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Problem {
+    #[serde(default)]
+    pub status: u16,
+    pub code: String,
+    pub detail: String,
+    pub retryable: bool,
+    /// For a write, covers all of the client's attempts.
+    pub outcome: Option<Outcome>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{}: {}", .0.code, .0.detail)]
+    Problem(Problem),
+    /// No valid reply arrived.
+    #[error("request failed with outcome {outcome:?}")]
+    Transport { source: reqwest::Error, outcome: Outcome },
+    #[error("invalid argument: {0}")]
+    InvalidArgument(String),
+}
+
+impl Error {
+    /// The server's error code, if the server replied.
+    pub fn code(&self) -> Option<&str> {
+        match self {
+            Self::Problem(problem) => Some(&problem.code),
+            _ => None,
+        }
+    }
+
+    pub fn outcome(&self) -> Outcome {
+        match self {
+            Self::Problem(problem) => problem.outcome.unwrap_or(Outcome::NotCommitted),
+            Self::Transport { outcome, .. } => *outcome,
+            Self::InvalidArgument(_) => Outcome::NotCommitted,
+        }
+    }
+
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Problem(problem) => problem.retryable,
+            Self::Transport { source, .. } => !source.is_builder(),
+            Self::InvalidArgument(_) => false,
+        }
+    }
+
+    /// Records that an earlier attempt may have committed.
+    pub(crate) fn with_unknown_outcome(mut self) -> Self {
+        match &mut self {
+            Self::Problem(problem) => problem.outcome = Some(Outcome::Unknown),
+            Self::Transport { outcome, .. } => *outcome = Outcome::Unknown,
+            Self::InvalidArgument(_) => {}
+        }
+        self
+    }
+}
+
+impl From<reqwest::Error> for Error {
+    fn from(source: reqwest::Error) -> Self {
+        let was_never_sent = source.is_connect() || source.is_builder();
+        Self::Transport { source, outcome: if was_never_sent { Outcome::NotCommitted } else { Outcome::Unknown } }
+    }
+}

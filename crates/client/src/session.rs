@@ -1,0 +1,167 @@
+//! The routes of one session.
+
+use std::time::Duration;
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::{Body, Method, Response};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::{Client, Error, Request, SessionStatus, Snapshot, Statement, StepReply, Verification, Workflow};
+
+const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
+
+/// Percent-encodes `text` for a path segment or a query value.
+pub fn encode_path_segment(text: &str) -> String {
+    utf8_percent_encode(text, RESERVED_CHARACTERS).to_string()
+}
+
+/// Fails for `.` and `..`, which URL normalization would turn into another route even when percent-encoded.
+fn encode_id(id: &str) -> Result<String, Error> {
+    match id {
+        "" | "." | ".." => Err(Error::InvalidArgument(format!("id `{id}` cannot be a URL path segment"))),
+        _ => Ok(encode_path_segment(id)),
+    }
+}
+
+fn generate_key() -> String {
+    uuid::Uuid::new_v4().simple().to_string()
+}
+
+#[derive(Deserialize)]
+struct LsnReply {
+    lsn: u64,
+}
+
+#[derive(Clone)]
+pub struct Session {
+    client: Client,
+    id: String,
+}
+
+impl Session {
+    pub(crate) fn new(client: Client, id: String) -> Self {
+        Self { client, id }
+    }
+
+    pub fn id(&self) -> &str {
+        &self.id
+    }
+
+    /// A request to `path` below this session, for `Client::call`.
+    pub fn build_request(&self, method: Method, path: &str) -> Result<Request, Error> {
+        let path = format!("/v1/sessions/{}{path}", encode_id(&self.id)?);
+        Ok(Request { session: Some(self.id.clone()), ..Request::new(method, path) })
+    }
+
+    /// A request to `path` below a workflow, for `Client::call`.
+    pub fn build_workflow_request(&self, method: Method, workflow_id: &str, path: &str) -> Result<Request, Error> {
+        self.build_request(method, &format!("/workflows/{}{path}", encode_id(workflow_id)?))
+    }
+
+    /// Commits `statements` as one step, under a new random idempotency key.
+    pub async fn transact(&self, statements: &[Statement]) -> Result<StepReply, Error> {
+        self.transact_with_key(&generate_key(), statements).await
+    }
+
+    /// Commits `statements` at most once per `idempotency_key`. A repeated call returns the first reply.
+    pub async fn transact_with_key(&self, idempotency_key: &str, statements: &[Statement]) -> Result<StepReply, Error> {
+        let request = self.build_request(Method::POST, "/transactions")?.with_key(idempotency_key);
+        self.client.call(request.with_body(json!({ "statements": statements }))).await
+    }
+
+    pub async fn query(&self, statements: &[Statement]) -> Result<StepReply, Error> {
+        self.query_path("/query", statements).await
+    }
+
+    pub async fn get_status(&self) -> Result<SessionStatus, Error> {
+        self.client.call(self.build_request(Method::GET, "")?).await
+    }
+
+    /// Not retried after an unknown outcome, because a retry could delete a re-created session.
+    pub async fn delete(&self) -> Result<(), Error> {
+        self.client.send(Request { is_idempotent: false, ..self.build_request(Method::DELETE, "")? }).await.map(drop)
+    }
+
+    pub async fn verify(&self) -> Result<Verification, Error> {
+        self.client.call(self.build_request(Method::POST, "/verify")?.without_timeout()).await
+    }
+
+    /// `operation` is `checkpoint`, `promote`, `compact`, `cleanup` or `vacuum`.
+    pub async fn run_maintenance(&self, operation: &str) -> Result<(), Error> {
+        let request = self.build_request(Method::POST, &format!("/{}", encode_id(operation)?))?;
+        self.client.send(request.without_timeout()).await.map(drop)
+    }
+
+    pub async fn move_to(&self, server_name: &str) -> Result<(), Error> {
+        let request = self.build_request(Method::POST, "/move")?.with_body(json!({ "server": server_name }));
+        self.client.send(request).await.map(drop)
+    }
+
+    /// Creates the session `target_id` as a copy of this one and returns its LSN.
+    pub async fn clone_to(&self, target_id: &str) -> Result<u64, Error> {
+        let request = self.build_request(Method::POST, "/clone")?.with_body(json!({ "target": target_id }));
+        Ok(self.client.call::<LsnReply>(Request { is_idempotent: false, ..request.without_timeout() }).await?.lsn)
+    }
+
+    /// Creates the session from a SQLite file and returns its LSN. Not retried.
+    pub async fn import(&self, database: impl Into<Body>) -> Result<u64, Error> {
+        let request = self.build_request(Method::PUT, "/database")?;
+        let response = self.client.upload(request, "application/vnd.sqlite3", database.into()).await?;
+        Ok(response.json::<LsnReply>().await?.lsn)
+    }
+
+    /// The response's body is a SQLite file.
+    pub async fn export(&self) -> Result<Response, Error> {
+        self.client.send(self.build_request(Method::GET, "/database")?.without_timeout()).await
+    }
+
+    pub async fn create_snapshot(&self, ttl: Duration) -> Result<Snapshot, Error> {
+        let body = json!({ "ttl_ms": ttl.as_millis() as u64 });
+        self.client.call(self.build_request(Method::POST, "/snapshots")?.with_body(body)).await
+    }
+
+    pub async fn query_snapshot(&self, snapshot_id: &str, statements: &[Statement]) -> Result<StepReply, Error> {
+        self.query_path(&format!("/snapshots/{}/query", encode_id(snapshot_id)?), statements).await
+    }
+
+    pub async fn release_snapshot(&self, snapshot_id: &str) -> Result<(), Error> {
+        let request = self.build_request(Method::DELETE, &format!("/snapshots/{}", encode_id(snapshot_id)?))?;
+        self.client.send(request).await.map(drop)
+    }
+
+    /// Starts workflow `name` at most once per `workflow_id`.
+    pub async fn start_workflow(&self, workflow_id: &str, name: &str, input: Value) -> Result<Workflow, Error> {
+        let request = self.build_workflow_request(Method::PUT, workflow_id, "")?;
+        self.client.call(request.with_body(json!({ "name": name, "input": input }))).await
+    }
+
+    pub async fn get_workflow(&self, workflow_id: &str) -> Result<Workflow, Error> {
+        self.client.call(self.build_workflow_request(Method::GET, workflow_id, "")?).await
+    }
+
+    /// Returns the workflow once it has finished, or as it is after `timeout`.
+    pub async fn wait_for_workflow(&self, workflow_id: &str, timeout: Duration) -> Result<Workflow, Error> {
+        let request =
+            self.build_workflow_request(Method::GET, workflow_id, &format!("?wait_ms={}", timeout.as_millis()));
+        self.client.call(request?.without_timeout()).await
+    }
+
+    pub async fn signal_workflow(&self, workflow_id: &str, signal_name: &str, payload: Value) -> Result<(), Error> {
+        let path = format!("/signals/{}", encode_id(signal_name)?);
+        let request = self.build_workflow_request(Method::POST, workflow_id, &path)?;
+        self.client.send(request.with_key(&generate_key()).with_body(payload)).await.map(drop)
+    }
+
+    pub async fn cancel_workflow(&self, workflow_id: &str) -> Result<Workflow, Error> {
+        self.client.call(self.build_workflow_request(Method::POST, workflow_id, "/cancel")?).await
+    }
+
+    pub async fn resume_workflow(&self, workflow_id: &str) -> Result<Workflow, Error> {
+        self.client.call(self.build_workflow_request(Method::POST, workflow_id, "/resume")?).await
+    }
+
+    async fn query_path(&self, path: &str, statements: &[Statement]) -> Result<StepReply, Error> {
+        self.client.call(self.build_request(Method::POST, path)?.with_body(json!({ "statements": statements }))).await
+    }
+}
