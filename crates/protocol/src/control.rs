@@ -20,6 +20,7 @@ pub enum ControlRequest {
     WatchMap { known_version: u64 },
     /// Shows that the process is alive, and registers it if the map lacks it. Replies `Done`. Only a registration
     /// is logged. The leader treats the end of the connection that carried the last heartbeat as the process's death.
+    /// `load` counts the steps since the last heartbeat that had any, for the slots that had some.
     Heartbeat { server: ServerId, info: ServerInfo, load: Vec<(SlotId, u32)> },
     /// Replies `Map` with the result.
     Change(ControlCommand),
@@ -50,6 +51,28 @@ pub enum ControlCommand {
     SetHotBudget {
         hot_budget_bytes: u64,
     },
+    /// The variants from here on are proposed by the control group's leader. A move is skipped if its source no longer
+    /// has the slot, its target takes no slots, or the slot is pinned.
+    RebalanceSlots(Vec<SlotMove>),
+    /// Ends the effect of the `MoveSlot` that produced map version `version`.
+    UnpinSlot {
+        slot: SlotId,
+        version: u64,
+    },
+    /// From now on, a process that joins gets its slots gradually.
+    FinishStartup,
+    /// A lost store node's replicas are placed on other nodes.
+    SetStoreLost {
+        node: NodeId,
+        is_lost: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotMove {
+    pub slot: SlotId,
+    pub source: ServerId,
+    pub target: ServerId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,1 +1,13 @@
-//! The deterministic state machines of shards and of the control group.
+//! The deterministic state machines of a shard and of the control group. They do no I/O and read no clock.
+//!
+//! A driver applies each committed `Command` to a [`ShardMachine`], and each `ControlCommand` to a [`ControlMachine`],
+//! and flushes them from time to time. While it leads a group it also runs that group's supervisor, which turns the
+//! passage of time into commands to propose.
+
+mod control;
+mod shard;
+mod storage;
+
+pub use control::{ControlMachine, ControlSupervisor, SupervisorConfig};
+pub use shard::{Answer, PendingRead, ShardMachine, ShardSupervisor};
+pub use storage::{MemoryStorage, ScanVisitor, StateChanges, StateStorage, StateWrite, StorageError};

@@ -6,6 +6,7 @@ use quirelog_format::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::CreditClass;
 use crate::control::ServerId;
 
 /// Upper bound on one commit record's deltas, on one hot blob, and on the inline blobs of one edit together.
@@ -24,7 +25,8 @@ pub enum Command {
     Open(OpenRequest),
     /// Ends the epoch. A session still at LSN 0 is removed. Replies `Done`.
     Close(Ownership),
-    /// Appends to the tail. Replies `Done` if and only if this record, or an earlier copy, was accepted.
+    /// Appends to the tail. Replies `Done` if and only if this record, or an earlier copy, was accepted. Only a record
+    /// that exceeds its server's credit can get `HotTierFull`, which leaves the epoch intact.
     Commit(CommitRecord),
     /// Allocates `count` pack ids in the reserved state. Replies `Reserved`.
     Reserve { ownership: Ownership, count: u32 },
@@ -44,8 +46,34 @@ pub enum Command {
     Unpin(PinId),
     /// Removes objects from the garbage list after their deletion from bulk storage. Replies `Done`.
     ForgetGarbage(Vec<PackId>),
-    /// Asks that `server` hold `target_bytes` of unspent credit of `class`. Replies `Credit`.
-    RequestCredit { server: ServerId, class: CreditClass, target_bytes: u64 },
+    /// Raises the unspent credit that `server` holds of `class`, and never lowers it: to `minimum_bytes` if the
+    /// budget has room for that, and toward `target_bytes` as far as the server's fair share allows. Replies `Credit`.
+    RequestCredit { server: ServerId, class: CreditClass, minimum_bytes: u64, target_bytes: u64 },
+    /// A decision of the shard's leader. Replies `Done`.
+    Leader(LeaderCommand),
+}
+
+/// A leader's decision that depends on time or on the cluster map. `sequence` identifies the last renewal that the
+/// leader saw, so the command has no effect if it lost a race with a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LeaderCommand {
+    ExpirePin {
+        pin: PinId,
+        sequence: u64,
+    },
+    ExpireCredit {
+        server: ServerId,
+        class: CreditClass,
+        sequence: u64,
+    },
+    /// Ends an epoch whose owner is gone, which frees its reservations, holds and placeholder.
+    ExpireEpoch {
+        ownership: Ownership,
+        sequence: u64,
+    },
+    SetHotBudget {
+        hot_budget_bytes: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,11 +117,4 @@ pub enum NewPack {
     Inline { info: PackInfo, blob: Bytes },
     /// A pack reserved by this epoch. `blob` is its hot blob, or `None` if that was staged.
     Reserved { info: PackInfo, blob: Option<Bytes> },
-}
-
-/// Small sessions draw on a reserved share of the hot budget.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum CreditClass {
-    Small,
-    Large,
 }

@@ -1,10 +1,12 @@
 //! Messages of a shard. `Command` is also the stored format of a log entry: only append variants.
 
 mod command;
+mod credit;
 mod query;
 mod reply;
 
-pub use command::{Command, CreditClass, Edit, EditKind, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
+pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
+pub use credit::{CREDIT_VALIDITY_MS, CreditClass, get_record_charge};
 pub use query::{Query, SessionFilter};
 pub use reply::{
     CreditGrant, DueSession, GarbageObject, PackStatus, Rejection, Reply, SessionImage, SessionStatus, ShardUsage,

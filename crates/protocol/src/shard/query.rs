@@ -20,7 +20,8 @@ pub enum Query {
     GetSession(SessionId),
     /// Lists sessions in id order, starting after `after`. Replies `Sessions`.
     ListSessions { prefix: String, after: Option<SessionId>, filter: SessionFilter, limit: u32 },
-    /// Lists sessions of `slots` whose wake time is at most `until_ms` or that need maintenance. Replies `Due`.
+    /// Lists sessions of `slots` whose wake time is at most `until_ms` or that need maintenance. Replies `Due`: up
+    /// to `limit` sessions by earliest wake time, then up to `limit` more that need maintenance, largest first.
     ListDue { slots: Vec<SlotId>, until_ms: u64, limit: u32 },
     /// Lists dead bulk packs whose objects may still exist. Replies `Garbage`.
     ListGarbage { limit: u32 },

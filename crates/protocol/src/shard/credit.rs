@@ -1,0 +1,29 @@
+//! The rules of hot tier credit, which the shard and the serving processes must apply alike.
+
+use quirelog_format::{CommitRecord, DatabaseState};
+use serde::{Deserialize, Serialize};
+
+/// How long after sending a `RequestCredit` a server may spend what the reply grants. The shard reclaims unspent credit
+/// only after twice this time without a request.
+pub const CREDIT_VALIDITY_MS: u64 = 5_000;
+
+const RECORD_OVERHEAD_BYTES: u64 = 64;
+
+/// Small sessions draw on a reserved share of the hot budget.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum CreditClass {
+    Small,
+    Large,
+}
+
+impl CreditClass {
+    /// The class of the record that produces `state`. `promotion_threshold_bytes` is the one in `ClusterSettings`.
+    pub fn from_state(state: &DatabaseState, promotion_threshold_bytes: u64) -> Self {
+        if state.size_bytes() <= promotion_threshold_bytes { Self::Small } else { Self::Large }
+    }
+}
+
+/// The bytes of credit that `record` spends, and of the hot budget that it occupies.
+pub fn get_record_charge(record: &CommitRecord) -> u64 {
+    record.deltas.len() as u64 + RECORD_OVERHEAD_BYTES
+}

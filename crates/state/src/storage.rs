@@ -1,0 +1,114 @@
+//! What a state machine knows of disk.
+//!
+//! Applying a command never reads storage, so a disk error cannot change a decision. Storage is read only to load a
+//! machine and to fill in a reply, and written only with the output of a flush. Every value carries a format version
+//! and a checksum that also covers its key.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const FORMAT_VERSION: u8 = 1;
+const CHECKSUM_BYTES: usize = size_of::<u64>();
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StorageError {
+    #[error("state storage could not be read: {0}")]
+    Io(String),
+    /// The replica must be rebuilt from its peers.
+    #[error("state storage is corrupt: {0}")]
+    Corrupt(String),
+}
+
+/// A read view of one machine's ordered keys and values. Every key starts with a lowercase ASCII letter, so the driver
+/// may keep keys of its own, such as the applied log index, beside them.
+pub trait StateStorage {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
+
+    /// Calls `visit` for each key that starts with `prefix`, in ascending key order, and stops at its first error.
+    fn scan_prefix(&self, prefix: &[u8], visit: &mut ScanVisitor<'_>) -> Result<(), StorageError>;
+}
+
+pub type ScanVisitor<'a> = dyn FnMut(&[u8], Bytes) -> Result<(), StorageError> + 'a;
+
+/// A key and its new value, or `None` to delete it.
+pub type StateWrite = (Vec<u8>, Option<Bytes>);
+
+/// The output of one flush, with each key at most once. Write it atomically, and in flush order. Iterating does the
+/// copying and checksumming, so do that off the thread that applies commands.
+pub type StateChanges = Box<dyn Iterator<Item = StateWrite> + Send>;
+
+/// Storage in memory. A clone is a snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MemoryStorage(pub BTreeMap<Vec<u8>, Bytes>);
+
+impl MemoryStorage {
+    pub fn write_changes(&mut self, changes: StateChanges) {
+        for (key, value) in changes {
+            match value {
+                Some(value) => self.0.insert(key, value),
+                None => self.0.remove(&key),
+            };
+        }
+    }
+}
+
+impl StateStorage for MemoryStorage {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        Ok(self.0.get(key).cloned())
+    }
+
+    fn scan_prefix(&self, prefix: &[u8], visit: &mut ScanVisitor<'_>) -> Result<(), StorageError> {
+        let mut entries = self.0.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix));
+        entries.try_for_each(|(key, value)| visit(key, value.clone()))
+    }
+}
+
+/// Returns the write of a value whose payload is the concatenation of `parts`.
+pub(crate) fn encode_parts(key: Vec<u8>, parts: &[&[u8]]) -> StateWrite {
+    let payload_bytes: usize = parts.iter().map(|part| part.len()).sum();
+    let mut value = Vec::with_capacity(1 + payload_bytes + CHECKSUM_BYTES);
+    value.push(FORMAT_VERSION);
+    parts.iter().for_each(|part| value.extend_from_slice(part));
+    let checksum = xxh3_64_with_seed(&value, xxh3_64(&key));
+    value.extend_from_slice(&checksum.to_le_bytes());
+    (key, Some(value.into()))
+}
+
+pub(crate) fn encode_value(key: Vec<u8>, value: &impl Serialize) -> StateWrite {
+    encode_parts(key, &[&serialize_value(value)])
+}
+
+pub(crate) fn serialize_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_vec(value).expect("state types always serialize")
+}
+
+/// Verifies `value` and returns its payload.
+pub(crate) fn decode_payload(key: &[u8], value: Bytes) -> Result<Bytes, StorageError> {
+    let (body, checksum) =
+        value.split_last_chunk::<CHECKSUM_BYTES>().ok_or_else(|| report_corruption(key, "is short"))?;
+    if u64::from_le_bytes(*checksum) != xxh3_64_with_seed(body, xxh3_64(key)) {
+        return Err(report_corruption(key, "fails its checksum"));
+    }
+    if body.first() != Some(&FORMAT_VERSION) {
+        // Not corruption: a newer release wrote it, so rebuilding the replica would not help.
+        return Err(StorageError::Io(format!("format version {:?} is not {FORMAT_VERSION}", body.first())));
+    }
+    Ok(value.slice(1..body.len()))
+}
+
+pub(crate) fn decode_value<T: DeserializeOwned>(key: &[u8], value: Bytes) -> Result<T, StorageError> {
+    postcard::from_bytes(&decode_payload(key, value)?).map_err(|_| report_corruption(key, "cannot be decoded"))
+}
+
+/// Returns the still encoded value of a key that must exist.
+pub(crate) fn get_required(storage: &dyn StateStorage, key: &[u8]) -> Result<Bytes, StorageError> {
+    storage.get(key)?.ok_or_else(|| report_corruption(key, "is missing"))
+}
+
+pub(crate) fn report_corruption(key: &[u8], problem: &str) -> StorageError {
+    StorageError::Corrupt(format!("the value of key {key:02x?} {problem}"))
+}
