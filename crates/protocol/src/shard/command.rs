@@ -13,7 +13,7 @@ use crate::control::ServerId;
 pub const MAX_BLOB_BYTES: usize = 2 << 20;
 
 /// An owner's claim on a session. It is valid until the next open, close or delete.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ownership {
     pub uid: SessionUid,
     pub epoch: Epoch,
