@@ -5,9 +5,11 @@
 //! passage of time into commands to propose.
 
 mod control;
+mod memory_store;
 mod shard;
 mod storage;
 
 pub use control::{ControlMachine, ControlSupervisor, SupervisorConfig};
+pub use memory_store::MemoryStore;
 pub use shard::{Answer, PendingRead, ShardMachine, ShardSupervisor};
 pub use storage::{MemoryStorage, ScanVisitor, StateChanges, StateStorage, StateWrite, StorageError};

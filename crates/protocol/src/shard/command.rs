@@ -73,6 +73,7 @@ pub enum LeaderCommand {
     },
     SetHotBudget {
         hot_budget_bytes: u64,
+        map_version: u64,
     },
 }
 

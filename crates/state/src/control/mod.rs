@@ -1,60 +1,192 @@
-#![allow(unused)]
-use crate::*;
-use quirelog_format::*;
-use quirelog_protocol::{control::*, shard::*};
-use std::{collections::BTreeMap, sync::Arc};
+//! The control group: membership, slot assignment and replica placement.
+//!
+//! The map's version rises exactly when the map changes, and a slot's version is the map version at which it last
+//! moved. Nothing here is needed for safety: a wrong decision only makes a session change its owner.
 
-pub struct ControlMachine;
+mod load;
+mod placement;
+mod slots;
+mod supervisor;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use quirelog_format::{SLOT_COUNT, SlotId};
+use quirelog_protocol::control::{
+    ClusterMap, ClusterSettings, ControlCommand, ControlReply, NodeId, ServerId, ServerInfo, SlotAssignment, SlotMove,
+    StoreInfo,
+};
+use quirelog_protocol::shard::Rejection;
+use serde::{Deserialize, Serialize};
+
+use self::placement::{REPLICA_COUNT, place_replicas};
+use self::slots::{assign_slot, is_accepting_slots, plan_count_moves, reassign_orphaned_slots};
+pub use self::supervisor::{ControlSupervisor, SupervisorConfig};
+use crate::shard::ensure_valid;
+use crate::storage::{StateChanges, StateStorage, StorageError, decode_value, encode_value};
+
+const STATE_KEY: &[u8] = b"c";
+const MIN_SHARD_BUDGET_BYTES: u64 = 64 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlMachine {
+    map: Arc<ClusterMap>,
+    /// Slots that rebalancing leaves alone, with the map version of the operator's move.
+    pinned_slots: BTreeMap<SlotId, u64>,
+    lost_stores: BTreeSet<NodeId>,
+    /// Set from the time that no server takes slots until servers stop joining. No cache is warm then, so a server
+    /// that joins gets its whole share at once.
+    is_starting: bool,
+    #[serde(skip)]
+    is_dirty: bool,
+}
 
 impl ControlMachine {
     /// Places the replicas of every group on `stores`. Equal arguments give an equal machine.
     pub fn create(settings: ClusterSettings, stores: BTreeMap<NodeId, StoreInfo>) -> Self {
-        todo!()
+        let mut map = ClusterMap {
+            version: 1,
+            settings,
+            stores,
+            control_replicas: Vec::new(),
+            shard_replicas: vec![Vec::new(); usize::from(settings.shard_count)],
+            servers: BTreeMap::new(),
+            slots: vec![SlotAssignment::default(); usize::from(SLOT_COUNT)],
+        };
+        let lost_stores = BTreeSet::new();
+        place_replicas(&mut map, &lost_stores);
+        Self { map: Arc::new(map), pinned_slots: BTreeMap::new(), lost_stores, is_starting: true, is_dirty: true }
     }
+
+    /// Returns `None` if `storage` holds no flush.
     pub fn load(storage: &dyn StateStorage) -> Result<Option<Self>, StorageError> {
-        todo!()
+        storage.get(STATE_KEY)?.map(|value| decode_value(STATE_KEY, value)).transpose()
     }
+
+    /// Returns everything that changed since the last flush.
+    pub fn flush(&mut self) -> StateChanges {
+        let snapshot = std::mem::take(&mut self.is_dirty).then(|| self.clone());
+        Box::new(snapshot.into_iter().map(|machine| encode_value(STATE_KEY.to_vec(), &machine)))
+    }
+
+    pub fn get_map(&self) -> &Arc<ClusterMap> {
+        &self.map
+    }
+
     /// Replies `Map` with the result.
     pub fn apply(&mut self, command: ControlCommand) -> Result<ControlReply, Rejection> {
-        todo!()
+        let mut map = ClusterMap { version: self.map.version + 1, ..ClusterMap::clone(&self.map) };
+        let is_operator_move = matches!(command, ControlCommand::MoveSlot { .. });
+        self.change_map(&mut map, command)?;
+        self.is_dirty = true;
+
+        // An operator's move needs a version of its own even if the slot stays, because that identifies its pin.
+        map.version -= 1;
+        if is_operator_move || map != *self.map {
+            map.version += 1;
+            self.map = Arc::new(map);
+        }
+        Ok(ControlReply::Map(self.map.clone()))
     }
-    pub fn get_map(&self) -> &Arc<ClusterMap> {
-        todo!()
+
+    fn change_map(&mut self, map: &mut ClusterMap, command: ControlCommand) -> Result<(), Rejection> {
+        match command {
+            ControlCommand::AddServer { server, info } => self.add_server(map, server, info),
+            ControlCommand::DrainServer(server) => {
+                map.servers.entry(server).and_modify(|info| info.is_draining = true);
+                self.reassign_slots(map);
+            }
+            ControlCommand::RemoveServer(server) => {
+                map.servers.remove(&server);
+                self.reassign_slots(map);
+            }
+            ControlCommand::MoveSlot { slot, server_name } => {
+                ensure_valid!(slot.0 < SLOT_COUNT, "slot {slot} is not below {SLOT_COUNT}");
+                let target = map.servers.iter().find(|(_, info)| info.name == server_name && !info.is_draining);
+                let Some((&server, _)) = target else {
+                    return Err(Rejection::Invalid(format!("no server named {server_name:?} accepts slots")));
+                };
+                assign_slot(map, slot, Some(server));
+                self.pinned_slots.insert(slot, map.version);
+            }
+            ControlCommand::RebalanceSlots(moves) => self.apply_moves(map, &moves),
+            ControlCommand::UnpinSlot { slot, version } => {
+                if self.pinned_slots.get(&slot) == Some(&version) {
+                    self.pinned_slots.remove(&slot);
+                }
+            }
+            ControlCommand::FinishStartup => self.is_starting = map.servers.values().all(|info| info.is_draining),
+            ControlCommand::SetHotBudget { hot_budget_bytes } => {
+                let minimum_bytes = MIN_SHARD_BUDGET_BYTES * u64::from(map.settings.shard_count);
+                ensure_valid!(hot_budget_bytes >= minimum_bytes, "hot_budget_bytes must be at least {minimum_bytes}");
+                map.settings.hot_budget_bytes = hot_budget_bytes;
+            }
+            ControlCommand::AddStore { node, mut info } => {
+                ensure_valid!(node.0 != 0, "store node id must not be 0");
+                info.is_draining |= map.stores.get(&node).is_some_and(|known| known.is_draining);
+                map.stores.insert(node, info);
+                self.lost_stores.remove(&node);
+                place_replicas(map, &self.lost_stores);
+            }
+            ControlCommand::DrainStore(node) => {
+                map.stores.get_mut(&node).ok_or_else(|| report_unknown_store(node))?.is_draining = true;
+                place_replicas(map, &self.lost_stores);
+            }
+            ControlCommand::RemoveStore(node) => self.remove_store(map, node)?,
+            ControlCommand::SetStoreLost { node, is_lost } => {
+                if is_lost && map.stores.contains_key(&node) {
+                    self.lost_stores.insert(node);
+                } else {
+                    self.lost_stores.remove(&node);
+                }
+                place_replicas(map, &self.lost_stores);
+            }
+        }
+        Ok(())
     }
-    pub fn flush(&mut self) -> StateChanges {
-        todo!()
+
+    fn add_server(&mut self, map: &mut ClusterMap, server: ServerId, info: ServerInfo) {
+        if map.servers.contains_key(&server) {
+            return;
+        }
+        map.servers.retain(|_, known| known.name != info.name);
+        map.servers.insert(server, info);
+        self.reassign_slots(map);
+        if self.is_starting {
+            let moves = plan_count_moves(map, &self.pinned_slots, usize::MAX);
+            self.apply_moves(map, &moves);
+        }
+    }
+
+    fn reassign_slots(&mut self, map: &mut ClusterMap) {
+        reassign_orphaned_slots(map);
+        self.pinned_slots.retain(|slot, _| map.slots[usize::from(slot.0)].version != map.version);
+        self.is_starting |= map.servers.values().all(|info| info.is_draining);
+    }
+
+    fn apply_moves(&self, map: &mut ClusterMap, moves: &[SlotMove]) {
+        for &SlotMove { slot, source, target } in moves {
+            let is_at_source = map.slots.get(usize::from(slot.0)).is_some_and(|entry| entry.server == Some(source));
+            if is_at_source && is_accepting_slots(map, target) && !self.pinned_slots.contains_key(&slot) {
+                assign_slot(map, slot, Some(target));
+            }
+        }
+    }
+
+    fn remove_store(&mut self, map: &mut ClusterMap, node: NodeId) -> Result<(), Rejection> {
+        let mut groups = map.shard_replicas.iter().chain(std::iter::once(&map.control_replicas));
+        ensure_valid!(
+            !groups.any(|replicas| replicas.contains(&node) && replicas.len() < REPLICA_COUNT),
+            "removing store node {} would leave a group without a quorum: add a node and drain this one first",
+            node.0
+        );
+        map.stores.remove(&node);
+        self.lost_stores.remove(&node);
+        place_replicas(map, &self.lost_stores);
+        Ok(())
     }
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-pub struct SupervisorConfig {
-    /// Silence after which a serving process is removed.
-    pub server_timeout_ms: u64,
-    /// Silence after which a store node's replicas are placed elsewhere.
-    pub store_timeout_ms: u64,
-}
-
-/// Create one each time the replica becomes the leader. Times are from a monotonic clock.
-pub struct ControlSupervisor;
-
-impl ControlSupervisor {
-    pub fn new(config: SupervisorConfig) -> Self {
-        todo!()
-    }
-    pub fn record_heartbeat(&mut self, now_ms: u64, server: ServerId, info: ServerInfo, load: &[(SlotId, u32)]) {
-        todo!()
-    }
-    /// The connection that carried the last heartbeat of `server` has closed.
-    pub fn record_disconnect(&mut self, server: ServerId) {
-        todo!()
-    }
-    /// Call for any message from store node `node`, and for the leader's own node.
-    pub fn record_store_contact(&mut self, now_ms: u64, node: NodeId) {
-        todo!()
-    }
-    /// Call at least every 100 ms, and after a disconnect or a heartbeat of a server that the map lacks. Returns
-    /// commands to propose.
-    pub fn tick(&mut self, now_ms: u64, machine: &ControlMachine) -> Vec<ControlCommand> {
-        todo!()
-    }
+fn report_unknown_store(node: NodeId) -> Rejection {
+    Rejection::Invalid(format!("store node {} does not exist", node.0))
 }

@@ -1,7 +1,38 @@
-#![allow(unused)]
-use crate::*;
-use quirelog_format::*;
-use quirelog_protocol::{control::*, shard::*};
+//! A shard: the only authority on the sessions of its slots.
+//!
+//! A rejected command changes no session. Every decision depends only on the commands applied so far, never on when
+//! the machine was flushed or loaded.
+
+mod budget;
+mod commit;
+mod edit;
+mod epoch;
+mod index;
+mod keys;
+mod packs;
+mod persistence;
+mod pins;
+mod query;
+mod read;
+mod session;
+mod supervisor;
+mod tail;
+
+use std::collections::BTreeMap;
+
+use quirelog_format::{PackId, PinId, SessionId, SessionUid, ShardId, SlotId};
+use quirelog_protocol::control::ClusterSettings;
+use quirelog_protocol::shard::{Command, LeaderCommand, Rejection, Reply};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use self::budget::Budget;
+use self::epoch::EndedEpochs;
+use self::index::SessionIndex;
+use self::persistence::Unflushed;
+pub use self::read::PendingRead;
+use self::session::Session;
+pub use self::supervisor::ShardSupervisor;
 
 /// The outcome of a command or query that the shard did not reject.
 pub enum Answer {
@@ -10,53 +41,136 @@ pub enum Answer {
     Pending(Box<PendingRead>),
 }
 
-pub struct PendingRead;
+const DONE: Answer = Answer::Ready(Reply::Done);
 
-impl PendingRead {
-    /// `storage` must hold every flush taken before this read was returned, and none taken after it: use a snapshot,
-    /// or run reads and writes in one queue.
-    pub fn resolve(self, storage: &dyn StateStorage) -> Result<Reply, StorageError> {
-        todo!()
+/// The state that every flush writes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Header {
+    shard: ShardId,
+    /// The source of uids, epochs, pin ids and renewal sequence numbers.
+    last_sequence: u64,
+    last_pack_sequence: u64,
+    budget: Budget,
+}
+
+impl Header {
+    fn allocate_sequence(&mut self) -> u64 {
+        self.last_sequence += 1;
+        self.last_sequence
+    }
+
+    fn allocate_pack_id(&mut self) -> PackId {
+        self.last_pack_sequence += 1;
+        PackId::new(self.shard, self.last_pack_sequence)
     }
 }
 
-pub struct ShardMachine;
+#[derive(Debug, PartialEq, Eq)]
+pub struct ShardMachine {
+    header: Header,
+    /// Includes deleted sessions that still have pins.
+    sessions: FxHashMap<SessionUid, Box<Session>>,
+    /// The highest assignment version that an open has carried.
+    slot_versions: BTreeMap<SlotId, u64>,
+    /// The last epochs of deleted sessions and placeholders.
+    removed_epochs: EndedEpochs,
+    garbage: BTreeMap<PackId, SessionUid>,
+
+    // The rest is derived from `sessions`.
+    uids_by_id: BTreeMap<SessionId, SessionUid>,
+    /// Every reserved or live pack.
+    uids_by_pack: FxHashMap<PackId, SessionUid>,
+    uids_by_pin: BTreeMap<PinId, SessionUid>,
+    index: SessionIndex,
+    unflushed: Unflushed,
+}
 
 impl ShardMachine {
     pub fn create(shard: ShardId, settings: ClusterSettings) -> Self {
-        todo!()
+        Self::from_header(Header { shard, last_sequence: 0, last_pack_sequence: 0, budget: Budget::new(settings) })
     }
-    /// Returns `None` if `storage` holds no flush.
-    pub fn load(storage: &dyn StateStorage) -> Result<Option<Self>, StorageError> {
-        todo!()
+
+    fn from_header(header: Header) -> Self {
+        Self {
+            header,
+            sessions: FxHashMap::default(),
+            slot_versions: BTreeMap::new(),
+            removed_epochs: EndedEpochs::default(),
+            garbage: BTreeMap::new(),
+            uids_by_id: BTreeMap::new(),
+            uids_by_pack: FxHashMap::default(),
+            uids_by_pin: BTreeMap::new(),
+            index: SessionIndex::default(),
+            unflushed: Unflushed::default(),
+        }
     }
+
     /// A log entry may hold any number of commands: epochs come from the machine's own counter.
     pub fn apply(&mut self, command: Command) -> Result<Answer, Rejection> {
-        todo!()
+        match command {
+            Command::Commit(record) => self.commit_record(record)?,
+            Command::Open(request) => return self.open_session(request),
+            Command::Close(ownership) => self.close_session(ownership),
+            Command::Delete(ownership) => self.delete_session(ownership)?,
+            Command::Reserve { ownership, count } => {
+                return Ok(Answer::Ready(Reply::Reserved(self.reserve_packs(ownership, count)?)));
+            }
+            Command::Stage { ownership, pack, blob } => self.stage_blob(ownership, pack, blob)?,
+            Command::Edit(edit) => return Ok(Answer::Ready(Reply::Edited(Box::new(self.edit_manifest(edit)?)))),
+            Command::Release { ownership, packs } => self.release_packs(ownership, &packs)?,
+            Command::Pin { session, ttl_ms } => return self.create_pin(&session, ttl_ms),
+            Command::RenewPin(pin) => self.renew_pin(pin)?,
+            Command::Unpin(pin) => self.remove_pin(pin),
+            Command::ForgetGarbage(packs) => self.forget_garbage(&packs),
+            Command::RequestCredit { server, class, minimum_bytes, target_bytes } => {
+                let grant = self.grant_credit((server, class), minimum_bytes, target_bytes);
+                return Ok(Answer::Ready(Reply::Credit(grant)));
+            }
+            Command::Leader(command) => match command {
+                LeaderCommand::ExpirePin { pin, sequence } => self.expire_pin(pin, sequence),
+                LeaderCommand::ExpireCredit { server, class, sequence } => {
+                    self.header.budget.expire_credit((server, class), sequence);
+                }
+                LeaderCommand::ExpireEpoch { ownership, sequence } => self.expire_epoch(ownership, sequence),
+                LeaderCommand::SetHotBudget { hot_budget_bytes, map_version } => {
+                    self.header.budget.resize(hot_budget_bytes, map_version);
+                }
+            },
+        }
+        Ok(DONE)
     }
-    pub fn query(&self, query: &Query) -> Result<Answer, Rejection> {
-        todo!()
-    }
-    /// Returns everything that changed since the last flush.
-    pub fn flush(&mut self) -> StateChanges {
-        todo!()
-    }
-    /// The bytes of records and blobs that only memory holds.
-    pub fn get_unflushed_bytes(&self) -> u64 {
-        todo!()
-    }
-    pub fn get_usage(&self) -> ShardUsage {
-        todo!()
+
+    /// Runs `change` on a session that exists. Then frees what nothing names any more, updates the indexes, and
+    /// schedules the session for the next flush. Every change but a commit goes through here.
+    fn update_session<T>(&mut self, uid: SessionUid, change: impl FnOnce(&mut Self, &mut Session) -> T) -> T {
+        let mut session = self.sessions.remove(&uid).expect("the caller found the session");
+        let entry_before = session.get_index_entry();
+        let output = change(self, &mut session);
+
+        self.collect_dead_packs(&mut session);
+        let needed_ranges = session.get_needed_tail_ranges();
+        for first_lsn in session.tail.trim(&needed_ranges, &mut self.unflushed.record_bytes) {
+            self.unflushed.deleted_keys.push(keys::get_segment_key(uid, first_lsn));
+        }
+        session.recount_bytes();
+        self.index.replace_entry(&session, &entry_before, &session.get_index_entry());
+        self.header.budget.observe_usage(self.index.hot_bytes);
+
+        self.unflushed.changed_sessions.insert(uid);
+        if !session.is_deleted || !session.pins.is_empty() {
+            self.sessions.insert(uid, session);
+        }
+        output
     }
 }
 
-/// Create one each time the replica becomes the leader.
-#[derive(Default)]
-pub struct ShardSupervisor;
-
-impl ShardSupervisor {
-    /// Call about every 100 ms with a monotonic clock and the newest known map. Returns commands to propose.
-    pub fn tick(&mut self, now_ms: u64, machine: &ShardMachine, map: Option<&ClusterMap>) -> Vec<Command> {
-        todo!()
-    }
+/// Returns `Rejection::Invalid` with the formatted message unless the condition holds.
+macro_rules! ensure_valid {
+    ($condition:expr, $($message:tt)+) => {
+        let is_valid: bool = $condition;
+        if !is_valid {
+            return Err(quirelog_protocol::shard::Rejection::Invalid(format!($($message)+)));
+        }
+    };
 }
+pub(crate) use ensure_valid;

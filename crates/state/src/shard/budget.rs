@@ -1,0 +1,177 @@
+//! The shard's share of the hot tier budget.
+//!
+//! Committed bytes are the stored bytes plus all unspent credit. Whatever raises them is checked against the limit of
+//! its purpose, so stored bytes never exceed the budget, and spending credit, which does not raise them, never fails.
+
+use std::collections::BTreeMap;
+
+use quirelog_format::DatabaseState;
+use quirelog_protocol::control::{ClusterSettings, ServerId};
+use quirelog_protocol::shard::{CreditClass, CreditGrant, Rejection};
+use serde::{Deserialize, Serialize};
+
+use super::ShardMachine;
+
+/// Above this use the promotion threshold falls, and sessions that a merge would shrink are due.
+const PRESSURE_PERCENT: u64 = 50;
+/// The promotion threshold reaches its floor at this use.
+const FLOOR_PERCENT: u64 = 75;
+const THRESHOLD_FLOOR_BYTES: u64 = 2 << 20;
+/// Bounds the credit granted beyond servers' immediate needs, so that steps are refused only above 75% use.
+const SPARE_CREDIT_PERCENT: u64 = 3;
+
+/// Why bytes are added. Each purpose has room that the ones before it cannot take, so a full tier can always drain.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    /// A commit or a pin.
+    Step(CreditClass),
+    /// A staged blob, or an edit that grows its session.
+    Growth(CreditClass),
+    /// An edit that shrinks its session once the packs that it removes are released.
+    Shrink,
+    /// The same, adding only the indexes of bulk packs.
+    Promotion,
+}
+
+impl Purpose {
+    fn get_limit_percent(self) -> u64 {
+        match self {
+            Self::Step(CreditClass::Large) => 78,
+            Self::Growth(CreditClass::Large) => 82,
+            Self::Step(CreditClass::Small) => 90,
+            Self::Growth(CreditClass::Small) => 92,
+            Self::Shrink => 97,
+            Self::Promotion => 100,
+        }
+    }
+}
+
+pub type AccountKey = (ServerId, CreditClass);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    balance_bytes: u64,
+    /// The sequence number of the last request.
+    pub sequence: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Budget {
+    pub settings: ClusterSettings,
+    /// The share before the budget was lowered, until use fits the new one. Without it, a shard above its new share
+    /// could not store the pack indexes of the promotions that drain it.
+    previous_share_bytes: u64,
+    /// The version of the cluster map that last changed the budget. A leader with an older map cannot undo that.
+    pub map_version: u64,
+    pub accounts: BTreeMap<AccountKey, Account>,
+    /// The sum of the balances.
+    pub credit_bytes: u64,
+}
+
+fn take_percent(size_bytes: u64, percent: u64) -> u64 {
+    (u128::from(size_bytes) * u128::from(percent) / 100) as u64
+}
+
+impl Budget {
+    pub fn new(settings: ClusterSettings) -> Self {
+        Self { settings, previous_share_bytes: 0, map_version: 0, accounts: BTreeMap::new(), credit_bytes: 0 }
+    }
+
+    pub fn get_share_bytes(&self) -> u64 {
+        self.settings.hot_budget_bytes / u64::from(self.settings.shard_count)
+    }
+
+    pub fn resize(&mut self, hot_budget_bytes: u64, map_version: u64) {
+        if map_version <= self.map_version {
+            return;
+        }
+        self.map_version = map_version;
+        self.previous_share_bytes = self.previous_share_bytes.max(self.get_share_bytes());
+        self.settings.hot_budget_bytes = hot_budget_bytes;
+    }
+
+    pub fn observe_usage(&mut self, hot_bytes: u64) {
+        if self.get_free_bytes(hot_bytes, Purpose::Growth(CreditClass::Small)) > 0 {
+            self.previous_share_bytes = 0;
+        }
+    }
+
+    pub fn get_class(&self, state: &DatabaseState) -> CreditClass {
+        CreditClass::from_state(state, self.settings.promotion_threshold_bytes)
+    }
+
+    fn get_free_bytes(&self, hot_bytes: u64, purpose: Purpose) -> u64 {
+        let committed_bytes = hot_bytes + self.credit_bytes;
+        let growth_limit_percent = Purpose::Growth(CreditClass::Small).get_limit_percent();
+        let is_over_share = committed_bytes > take_percent(self.get_share_bytes(), growth_limit_percent);
+        let share_bytes = match purpose {
+            Purpose::Shrink | Purpose::Promotion if is_over_share => {
+                self.get_share_bytes().max(self.previous_share_bytes)
+            }
+            _ => self.get_share_bytes(),
+        };
+        take_percent(share_bytes, purpose.get_limit_percent()).saturating_sub(committed_bytes)
+    }
+
+    pub fn check_room(&self, hot_bytes: u64, purpose: Purpose, size_bytes: u64) -> Result<(), Rejection> {
+        if size_bytes <= self.get_free_bytes(hot_bytes, purpose) { Ok(()) } else { Err(Rejection::HotTierFull) }
+    }
+
+    /// Pays for a record with the account's credit, and with free room for what the credit does not cover.
+    pub fn spend_credit(&mut self, hot_bytes: u64, key: AccountKey, charge_bytes: u64) -> Result<(), Rejection> {
+        let balance_bytes = self.accounts.get(&key).map_or(0, |account| account.balance_bytes);
+        if charge_bytes > balance_bytes {
+            self.check_room(hot_bytes, Purpose::Step(key.1), charge_bytes - balance_bytes)?;
+        }
+        if let Some(account) = self.accounts.get_mut(&key) {
+            let spent_bytes = charge_bytes.min(balance_bytes);
+            account.balance_bytes -= spent_bytes;
+            self.credit_bytes -= spent_bytes;
+        }
+        Ok(())
+    }
+
+    pub fn expire_credit(&mut self, key: AccountKey, sequence: u64) {
+        if let Some(account) = self.accounts.get(&key).filter(|account| account.sequence == sequence) {
+            self.credit_bytes -= account.balance_bytes;
+            self.accounts.remove(&key);
+        }
+    }
+
+    pub fn is_under_pressure(&self, hot_bytes: u64) -> bool {
+        hot_bytes > take_percent(self.get_share_bytes(), PRESSURE_PERCENT)
+    }
+
+    pub fn get_promotion_threshold_bytes(&self, hot_bytes: u64) -> u64 {
+        let configured_bytes = self.settings.promotion_threshold_bytes;
+        let share_bytes = self.get_share_bytes();
+        // In a small share, a few sessions just under a floor of 2 MiB would fill the shard for good.
+        let floor_bytes = THRESHOLD_FLOOR_BYTES.min(configured_bytes / 4).min(share_bytes / 32);
+        let start_bytes = take_percent(share_bytes, PRESSURE_PERCENT);
+        let span_bytes = (take_percent(share_bytes, FLOOR_PERCENT) - start_bytes).max(1);
+        let excess_bytes = hot_bytes.saturating_sub(start_bytes).min(span_bytes);
+        let reduction = u128::from(configured_bytes - floor_bytes) * u128::from(excess_bytes) / u128::from(span_bytes);
+        configured_bytes - reduction as u64
+    }
+}
+
+impl ShardMachine {
+    pub(super) fn grant_credit(&mut self, key: AccountKey, minimum_bytes: u64, target_bytes: u64) -> CreditGrant {
+        let sequence = self.header.allocate_sequence();
+        let budget = &mut self.header.budget;
+        let free_bytes = budget.get_free_bytes(self.index.hot_bytes, Purpose::Step(key.1));
+        let balance_bytes = budget.accounts.entry(key).or_default().balance_bytes;
+
+        // Far from the limit, unspent credit harms nobody, and larger grants save round trips.
+        let spare_bytes = take_percent(budget.get_share_bytes(), SPARE_CREDIT_PERCENT).max(free_bytes / 4);
+        let fair_share_bytes = spare_bytes / budget.accounts.len() as u64;
+        let available_bytes = balance_bytes + free_bytes;
+        let mut granted_bytes = target_bytes.min(fair_share_bytes).min(available_bytes).max(balance_bytes);
+        if minimum_bytes <= available_bytes {
+            granted_bytes = granted_bytes.max(minimum_bytes);
+        }
+        budget.credit_bytes += granted_bytes - balance_bytes;
+        budget.accounts.insert(key, Account { balance_bytes: granted_bytes, sequence });
+        CreditGrant { granted_bytes, usage: self.get_usage() }
+    }
+}

@@ -1,0 +1,71 @@
+//! Appending a commit record: the step path. It serializes nothing and, as a rule, updates no index.
+
+use quirelog_faults::{Defect, has_defect};
+use quirelog_format::{CommitRecord, DatabaseState};
+use quirelog_protocol::shard::{MAX_BLOB_BYTES, Ownership, Rejection, get_record_charge};
+
+use super::{ShardMachine, ensure_valid};
+
+impl ShardMachine {
+    pub(super) fn commit_record(&mut self, record: CommitRecord) -> Result<(), Rejection> {
+        let lsn = record.state.lsn;
+        let owned_session = self
+            .sessions
+            .get_mut(&record.uid)
+            .filter(|session| session.epoch == record.epoch || has_defect(Defect::NoEpochCheckOnCommit))
+            .and_then(|session| Some((session.owner?, session)));
+        let Some((owner, session)) = owned_session else {
+            let ownership = Ownership { uid: record.uid, epoch: record.epoch };
+            return match self.find_ended_epoch(ownership) {
+                Some(ended) if ended.base_lsn < lsn && lsn <= ended.last_lsn => Ok(()),
+                _ => Err(self.report_fenced(ownership)),
+            };
+        };
+
+        let expected_lsn = session.state.lsn.next();
+        if lsn > expected_lsn {
+            return Err(Rejection::OutOfOrder { expected_lsn });
+        }
+        if lsn < expected_lsn {
+            let is_copy = lsn > owner.base_lsn && session.tail.matches_state(&record.state) != Some(false);
+            ensure_valid!(is_copy, "another record was accepted at LSN {lsn}");
+            return Ok(());
+        }
+        ensure_valid!(
+            record.previous_checksum == session.state.checksum,
+            "previous_checksum of LSN {lsn} is {:?}, expected {:?}",
+            record.previous_checksum,
+            session.state.checksum
+        );
+        validate_next_state(&session.state, &record.state)?;
+        ensure_valid!(record.deltas.len() <= MAX_BLOB_BYTES, "deltas of LSN {lsn} exceed {MAX_BLOB_BYTES} bytes");
+
+        let charge_bytes = get_record_charge(&record);
+        let budget = &mut self.header.budget;
+        budget.spend_credit(self.index.hot_bytes, (owner.server, budget.get_class(&record.state)), charge_bytes)?;
+
+        let entry_before = session.get_index_entry();
+        session.state = record.state;
+        session.summary = record.summary;
+        session.bytes.hot += charge_bytes;
+        session.bytes.tail += charge_bytes;
+        if !session.tail.has_unflushed_records() {
+            self.unflushed.appended_sessions.push(record.uid);
+        }
+        self.unflushed.record_bytes += charge_bytes;
+        session.tail.append_record(record);
+        self.index.replace_entry(session, &entry_before, &session.get_index_entry());
+        Ok(())
+    }
+}
+
+pub fn validate_next_state(current: &DatabaseState, next: &DatabaseState) -> Result<(), Rejection> {
+    ensure_valid!(next.lsn == current.lsn.next(), "LSN {} does not follow LSN {}", next.lsn, current.lsn);
+    ensure_valid!(
+        next.page_size > 0 && (current.page_size == 0 || next.page_size == current.page_size),
+        "page_size {} is not valid after page_size {}",
+        next.page_size,
+        current.page_size
+    );
+    Ok(())
+}

@@ -1,0 +1,229 @@
+//! Manifest edits. An edit is validated in full, then charged, then applied.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use quirelog_faults::{Defect, has_defect};
+use quirelog_format::{DatabaseState, Manifest, PackId, PackInfo, Tier};
+use quirelog_protocol::shard::{Edit, EditKind, MAX_BLOB_BYTES, NewPack, Rejection};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::budget::Purpose;
+use super::commit::validate_next_state;
+use super::packs::{PackState, report_not_reserved};
+use super::session::Session;
+use super::{ShardMachine, ensure_valid};
+use crate::storage::serialize_value;
+
+impl ShardMachine {
+    pub(super) fn edit_manifest(&mut self, mut edit: Edit) -> Result<Manifest, Rejection> {
+        if has_defect(Defect::NoEpochCheckOnPublish)
+            && let Some(session) = self.sessions.get(&edit.ownership.uid)
+            && session.epoch != edit.ownership.epoch
+            && session.owner.is_some()
+        {
+            return Ok(self.apply_edit(edit, 0));
+        }
+        let session = self.find_owned_session(edit.ownership)?;
+        edit.remove.sort_unstable();
+        let edit_hash = hash_edit(&edit);
+        let manifest = &session.manifest;
+        if session.owner.is_some_and(|owner| owner.last_edit_hash == Some(edit_hash)) {
+            return Ok(manifest.clone());
+        }
+        ensure_valid!(
+            edit.manifest_version == manifest.version,
+            "manifest_version is {}, expected {}",
+            edit.manifest_version,
+            manifest.version
+        );
+        validate_state(session, &edit.kind)?;
+        validate_removed_packs(manifest, &edit)?;
+        let added_bytes = validate_added_packs(session, &edit.add)?;
+        validate_coverage(manifest, &edit)?;
+        self.check_edit_room(session, &edit, added_bytes)?;
+        Ok(self.apply_edit(edit, edit_hash))
+    }
+
+    /// Charges the edit its net growth: its new blobs, less the records that it frees.
+    fn check_edit_room(&self, session: &Session, edit: &Edit, added_bytes: u64) -> Result<(), Rejection> {
+        let state = get_edited_state(&session.manifest, &edit.kind);
+        let pinned_ranges: Vec<_> = session.iterate_effective_pins().map(|pin| pin.get_tail_range()).collect();
+        let freed_bytes =
+            session.tail.sum_charges(|lsn| lsn <= state.lsn && !pinned_ranges.iter().any(|range| range.contains(&lsn)));
+        let removed_bytes: u64 = edit.remove.iter().map(|id| session.packs[id].get_hot_bytes()).sum();
+        let growth_bytes = added_bytes.saturating_sub(freed_bytes);
+
+        let budget = &self.header.budget;
+        let is_bulk_only = edit.add.iter().all(|pack| split_new_pack(pack).0.tier == Tier::Bulk);
+        let is_commit = matches!(edit.kind, EditKind::Commit { .. });
+        let purpose = match growth_bytes <= removed_bytes {
+            true if is_bulk_only => Purpose::Promotion,
+            true => Purpose::Shrink,
+            // A compaction, or a promotion of pinned records, adds a few index bytes that must not block it.
+            false if is_bulk_only && !is_commit => Purpose::Shrink,
+            false => Purpose::Growth(budget.get_class(&state)),
+        };
+        budget.check_room(self.index.hot_bytes, purpose, growth_bytes)
+    }
+
+    fn apply_edit(&mut self, edit: Edit, edit_hash: u64) -> Manifest {
+        self.update_session(edit.ownership.uid, |machine, session| {
+            let added: Vec<PackInfo> = edit.add.into_iter().map(|pack| machine.publish_pack(session, pack)).collect();
+            for id in &edit.remove {
+                session.packs.entry(*id).and_modify(|pack| pack.state = PackState::Held);
+            }
+
+            let manifest = &mut session.manifest;
+            let is_removed = |info: &PackInfo| edit.remove.contains(&info.id);
+            let insert_index = match edit.kind {
+                EditKind::Merge => manifest.packs.iter().rposition(is_removed),
+                _ => None,
+            };
+            let insert_index = insert_index.unwrap_or(manifest.packs.len());
+            manifest.packs.splice(insert_index..insert_index, added);
+            manifest.packs.retain(|info| !is_removed(info));
+            manifest.state = get_edited_state(manifest, &edit.kind);
+            manifest.version += 1;
+            if let EditKind::Commit { state, summary, .. } = edit.kind {
+                session.state = state;
+                session.summary = summary;
+            }
+            if let Some(owner) = &mut session.owner {
+                owner.last_edit_hash = Some(edit_hash);
+            }
+            manifest.clone()
+        })
+    }
+
+    fn publish_pack(&mut self, session: &mut Session, pack: NewPack) -> PackInfo {
+        let (info, blob) = match pack {
+            NewPack::Inline { info, blob } => (PackInfo { id: self.allocate_pack(session), ..info }, Some(blob)),
+            NewPack::Reserved { info, blob } => (info, blob),
+        };
+        if let Some(blob) = blob {
+            self.store_blob(session, info.id, blob);
+        }
+        session.packs.entry(info.id).and_modify(|pack| {
+            pack.state = PackState::Published;
+            pack.object_size_bytes = (info.tier == Tier::Bulk).then_some(info.size_bytes);
+        });
+        info
+    }
+}
+
+fn split_new_pack(pack: &NewPack) -> (&PackInfo, Option<&Bytes>) {
+    match pack {
+        NewPack::Inline { info, blob } => (info, Some(blob)),
+        NewPack::Reserved { info, blob } => (info, blob.as_ref()),
+    }
+}
+
+/// Each `PackInfo` holds a hash of its pack, so the blobs need not be hashed.
+fn hash_edit(edit: &Edit) -> u64 {
+    let added: Vec<&PackInfo> = edit.add.iter().map(|pack| split_new_pack(pack).0).collect();
+    xxh3_64(&serialize_value(&(edit.manifest_version, &edit.kind, &edit.remove, added)))
+}
+
+fn get_edited_state(manifest: &Manifest, kind: &EditKind) -> DatabaseState {
+    match kind {
+        EditKind::Checkpoint(state) | EditKind::Commit { state, .. } => *state,
+        EditKind::Merge => manifest.state,
+    }
+}
+
+fn validate_state(session: &Session, kind: &EditKind) -> Result<(), Rejection> {
+    match kind {
+        EditKind::Checkpoint(state) => {
+            if state.lsn > session.state.lsn {
+                return Err(Rejection::OutOfOrder { expected_lsn: session.state.lsn.next() });
+            }
+            let is_accepted = state.lsn > session.manifest.state.lsn
+                && state.page_size == session.state.page_size
+                && session.tail.matches_state(state) == Some(true);
+            ensure_valid!(is_accepted, "checkpoint state {state:?} matches no record of the tail");
+        }
+        EditKind::Commit { base, state, .. } => {
+            if base.lsn > session.state.lsn {
+                return Err(Rejection::OutOfOrder { expected_lsn: session.state.lsn.next() });
+            }
+            ensure_valid!(*base == session.state, "base is {base:?}, expected {:?}", session.state);
+            validate_next_state(base, state)?;
+        }
+        EditKind::Merge => {}
+    }
+    Ok(())
+}
+
+/// `edit.remove` is sorted.
+fn validate_removed_packs(manifest: &Manifest, edit: &Edit) -> Result<(), Rejection> {
+    let is_removed = |info: &PackInfo| edit.remove.binary_search(&info.id).is_ok();
+    ensure_valid!(
+        manifest.packs.iter().filter(|info| is_removed(info)).count() == edit.remove.len(),
+        "removed packs {:?} are not distinct packs of the manifest",
+        edit.remove
+    );
+    if edit.kind != EditKind::Merge || edit.add.is_empty() {
+        return Ok(());
+    }
+    let Some(newest_index) = manifest.packs.iter().rposition(is_removed) else {
+        return Err(Rejection::Invalid("a merge that adds packs must remove at least one".into()));
+    };
+    // The output lands above the packs that lie between the inputs, so it must not carry older versions of their
+    // pages. A warm set only repeats versions that other packs hold.
+    let mut older_inputs: Vec<&PackInfo> = Vec::new();
+    for info in manifest.packs[..newest_index].iter().filter(|info| !info.is_warm_set) {
+        if is_removed(info) {
+            older_inputs.push(info);
+        } else if let Some(input) =
+            older_inputs.iter().find(|input| input.first_page <= info.last_page && info.first_page <= input.last_page)
+        {
+            return Err(Rejection::Invalid(format!("merge moves pack {} above the newer pack {}", input.id, info.id)));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the size of the blobs that are not stored yet.
+fn validate_added_packs(session: &Session, packs: &[NewPack]) -> Result<u64, Rejection> {
+    let mut reserved_ids: BTreeSet<PackId> = BTreeSet::new();
+    let mut added_bytes = 0;
+    for pack in packs {
+        let (info, blob) = split_new_pack(pack);
+        let staged_bytes = if let NewPack::Inline { .. } = pack {
+            ensure_valid!(info.tier == Tier::Hot, "a bulk pack needs a reservation");
+            None
+        } else {
+            let reserved_pack = session.packs.get(&info.id).filter(|pack| pack.state == PackState::Reserved);
+            ensure_valid!(reserved_ids.insert(info.id), "pack {} is added twice", info.id);
+            reserved_pack.ok_or_else(|| report_not_reserved(info.id))?.blob_size_bytes.map(u64::from)
+        };
+        let blob_bytes = staged_bytes.or(blob.map(|blob| blob.len() as u64));
+        let expected_bytes = info.hot_size_bytes();
+        ensure_valid!(
+            blob_bytes == Some(expected_bytes),
+            "blob of pack {} has size {blob_bytes:?}, expected {expected_bytes} bytes",
+            info.id
+        );
+        added_bytes += expected_bytes - staged_bytes.unwrap_or(0);
+    }
+    ensure_valid!(added_bytes <= MAX_BLOB_BYTES as u64, "blobs of {added_bytes} bytes exceed {MAX_BLOB_BYTES} bytes");
+    Ok(added_bytes)
+}
+
+/// The shard sees only page ranges, so this catches a dropped pack, not a dropped page.
+fn validate_coverage(manifest: &Manifest, edit: &Edit) -> Result<(), Rejection> {
+    let kept_packs = manifest.packs.iter().filter(|info| edit.remove.binary_search(&info.id).is_err());
+    let packs = kept_packs.chain(edit.add.iter().map(|pack| split_new_pack(pack).0));
+    let mut ranges: Vec<(u32, u32)> = packs.map(|info| (info.first_page.0, info.last_page.0)).collect();
+    ranges.sort_unstable();
+    let mut covered_count = 0;
+    for (first_page, last_page) in ranges {
+        if first_page.saturating_sub(1) <= covered_count {
+            covered_count = covered_count.max(last_page);
+        }
+    }
+    let page_count = get_edited_state(manifest, &edit.kind).page_count;
+    ensure_valid!(covered_count >= page_count, "no pack holds page {} of {page_count}", covered_count + 1);
+    Ok(())
+}

@@ -1,0 +1,153 @@
+//! Epochs: opening, closing and deleting sessions, and fencing former owners.
+//!
+//! The shard remembers the LSNs that each recently ended epoch accepted, so a fenced owner learns exactly which of its
+//! records are durable.
+
+use std::collections::VecDeque;
+
+use quirelog_format::{DatabaseState, Epoch, Lsn, Manifest, SessionUid, WorkflowSummary};
+use quirelog_protocol::shard::{OpenRequest, Ownership, Rejection};
+use serde::{Deserialize, Serialize};
+
+use super::packs::PackState;
+use super::read::ImageReply;
+use super::session::{Owner, Session};
+use super::{Answer, ShardMachine, ensure_valid};
+
+const ENDED_EPOCHS_PER_SESSION: usize = 4;
+const ENDED_EPOCHS_OF_REMOVED_SESSIONS: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndedEpoch {
+    /// Unique in the shard.
+    epoch: Epoch,
+    /// The epoch accepted the LSNs above `base_lsn` up to `last_lsn`.
+    pub base_lsn: Lsn,
+    pub last_lsn: Lsn,
+    is_ended_by_delete: bool,
+}
+
+/// Oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndedEpochs(VecDeque<EndedEpoch>);
+
+impl EndedEpochs {
+    fn push_epoch(&mut self, ended: EndedEpoch, capacity: usize) {
+        if self.0.len() == capacity {
+            self.0.pop_front();
+        }
+        self.0.push_back(ended);
+    }
+}
+
+impl Session {
+    fn end_epoch(&mut self, is_ended_by_delete: bool) {
+        let Some(owner) = self.owner.take() else { return };
+        let ended =
+            EndedEpoch { epoch: self.epoch, base_lsn: owner.base_lsn, last_lsn: self.state.lsn, is_ended_by_delete };
+        self.ended_epochs.push_epoch(ended, ENDED_EPOCHS_PER_SESSION);
+        self.packs.values_mut().for_each(|pack| pack.release());
+    }
+}
+
+impl ShardMachine {
+    pub(super) fn open_session(&mut self, request: OpenRequest) -> Result<Answer, Rejection> {
+        let OpenRequest { session: id, server, assignment_version, create, preload_bytes } = request;
+        let slot = id.slot();
+        let shard = slot.shard(self.header.budget.settings.shard_count);
+        ensure_valid!(shard == self.header.shard, "slot {slot} belongs to shard {shard}, not {}", self.header.shard);
+        let current_version = self.slot_versions.get(&slot).copied().unwrap_or(0);
+        if assignment_version < current_version {
+            return Err(Rejection::StaleAssignment { current_version });
+        }
+        if assignment_version > current_version {
+            self.slot_versions.insert(slot, assignment_version);
+            self.unflushed.changed_slots.insert(slot);
+        }
+
+        if !create {
+            self.find_visible_session(&id)?;
+        }
+        let uid = *self.uids_by_id.entry(id).or_insert_with_key(|id| {
+            let uid = SessionUid::new(shard, self.header.allocate_sequence());
+            self.sessions.insert(uid, Box::new(Session::new(id.clone(), uid)));
+            uid
+        });
+        let sequence = self.header.allocate_sequence();
+        self.update_session(uid, |_, session| {
+            session.end_epoch(false);
+            session.epoch = Epoch(sequence);
+            session.owner = Some(Owner {
+                server,
+                assignment_version,
+                base_lsn: session.state.lsn,
+                activity_sequence: sequence,
+                last_edit_hash: None,
+            });
+        });
+        Ok(self.read_current_image(&self.sessions[&uid], preload_bytes, ImageReply::Opened(Epoch(sequence))))
+    }
+
+    pub(super) fn close_session(&mut self, ownership: Ownership) {
+        match self.find_owned_session(ownership) {
+            Ok(session) if session.is_visible() => {
+                self.update_session(ownership.uid, |_, session| session.end_epoch(false));
+            }
+            Ok(_) => self.remove_session(ownership.uid, false),
+            Err(_) => {}
+        }
+    }
+
+    pub(super) fn expire_epoch(&mut self, ownership: Ownership, sequence: u64) {
+        let owner = self.find_owned_session(ownership).ok().and_then(|session| session.owner);
+        if owner.is_some_and(|owner| owner.activity_sequence == sequence) {
+            self.close_session(ownership);
+        }
+    }
+
+    pub(super) fn delete_session(&mut self, ownership: Ownership) -> Result<(), Rejection> {
+        match self.find_owned_session(ownership) {
+            Ok(_) => self.remove_session(ownership.uid, true),
+            Err(_) if self.find_ended_epoch(ownership).is_some_and(|ended| ended.is_ended_by_delete) => {}
+            Err(rejection) => return Err(rejection),
+        }
+        Ok(())
+    }
+
+    /// Empties the session, so that only its pins keep anything.
+    fn remove_session(&mut self, uid: SessionUid, is_delete: bool) {
+        self.update_session(uid, |machine, session| {
+            session.end_epoch(is_delete);
+            for ended in session.ended_epochs.0.drain(..) {
+                machine.removed_epochs.push_epoch(ended, ENDED_EPOCHS_OF_REMOVED_SESSIONS);
+            }
+            machine.unflushed.has_removed_epochs = true;
+            machine.uids_by_id.remove(&session.id);
+            session.is_deleted = true;
+            session.state = DatabaseState::default();
+            session.summary = WorkflowSummary::default();
+            session.manifest = Manifest::default();
+            for pack in session.packs.values_mut().filter(|pack| pack.state == PackState::Published) {
+                pack.state = PackState::Unlinked;
+            }
+        });
+    }
+
+    /// Returns the session if `ownership` is its current epoch.
+    pub(super) fn find_owned_session(&self, ownership: Ownership) -> Result<&Session, Rejection> {
+        match self.sessions.get(&ownership.uid) {
+            Some(session) if session.epoch == ownership.epoch && session.owner.is_some() => Ok(session),
+            _ => Err(self.report_fenced(ownership)),
+        }
+    }
+
+    pub(super) fn find_ended_epoch(&self, ownership: Ownership) -> Option<&EndedEpoch> {
+        let session = self.sessions.get(&ownership.uid).filter(|session| !session.is_deleted);
+        let epochs = session.map_or(&self.removed_epochs, |session| &session.ended_epochs);
+        epochs.0.iter().rfind(|ended| ended.epoch == ownership.epoch)
+    }
+
+    pub(super) fn report_fenced(&self, ownership: Ownership) -> Rejection {
+        Rejection::Fenced { last_lsn: self.find_ended_epoch(ownership).map(|ended| ended.last_lsn) }
+    }
+}

@@ -1,0 +1,114 @@
+//! Totals and secondary indexes over a shard's sessions.
+//!
+//! Each session contributes one `IndexEntry`, computed in constant time. A typical commit changes only the byte total.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+
+use quirelog_format::{SessionId, SessionUid, SlotId};
+
+use super::session::Session;
+
+/// Unpromoted bytes that a session may have on top of twice its size, or twice the threshold, without being due.
+pub const MERGE_SLACK_BYTES: u64 = 64 << 10;
+
+/// The default value contributes nothing.
+#[derive(Debug, Default)]
+pub struct IndexEntry {
+    hot_bytes: u64,
+    bulk_bytes: u64,
+    bulk_object_count: u64,
+    is_visible: bool,
+    wake_at_ms: Option<u64>,
+    size_class: Option<u32>,
+    has_paused_workflows: bool,
+    has_failed_workflows: bool,
+    needs_compaction: bool,
+    is_mergeable: bool,
+    has_epoch_resources: bool,
+}
+
+impl Session {
+    pub fn get_unpromoted_bytes(&self) -> u64 {
+        self.bytes.tail + self.bytes.hot_packs
+    }
+
+    pub fn get_index_entry(&self) -> IndexEntry {
+        IndexEntry {
+            hot_bytes: self.bytes.hot,
+            bulk_bytes: self.bytes.bulk,
+            bulk_object_count: self.bytes.bulk_object_count,
+            is_visible: self.is_visible(),
+            wake_at_ms: self.summary.wake_at_ms,
+            size_class: self.get_unpromoted_bytes().checked_ilog2(),
+            has_paused_workflows: self.summary.paused_count > 0,
+            has_failed_workflows: self.summary.failed_count > 0,
+            needs_compaction: self.bytes.bulk_page_count > 2 * u64::from(self.state.page_count),
+            is_mergeable: self.get_unpromoted_bytes() > 2 * self.state.size_bytes() + MERGE_SLACK_BYTES,
+            has_epoch_resources: self.owner.is_some() && (!self.is_visible() || self.bytes.epoch_pack_count > 0),
+        }
+    }
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct SessionIndex {
+    pub session_count: u64,
+    pub hot_bytes: u64,
+    pub bulk_bytes: u64,
+    pub bulk_object_count: u64,
+    by_wake_time: BTreeSet<(SlotId, u64, SessionUid)>,
+    /// By the binary logarithm of the unpromoted bytes, which rarely changes and suits any threshold.
+    by_size_class: BTreeSet<(u32, SessionUid)>,
+    pub paused: BTreeSet<SessionId>,
+    pub failed: BTreeSet<SessionId>,
+    /// Sessions whose bulk packs hold over twice their pages.
+    pub needing_compaction: BTreeSet<(SlotId, SessionUid)>,
+    /// Sessions that a checkpoint and a merge of hot packs would at least halve.
+    pub mergeable: BTreeSet<(SlotId, SessionUid)>,
+    /// Sessions with a placeholder, reservation or hold, which would leak if the epoch never ended.
+    pub with_epoch_resources: BTreeSet<SessionUid>,
+}
+
+impl SessionIndex {
+    pub fn replace_entry(&mut self, session: &Session, old: &IndexEntry, new: &IndexEntry) {
+        self.session_count = self.session_count + u64::from(new.is_visible) - u64::from(old.is_visible);
+        self.hot_bytes = self.hot_bytes + new.hot_bytes - old.hot_bytes;
+        self.bulk_bytes = self.bulk_bytes + new.bulk_bytes - old.bulk_bytes;
+        self.bulk_object_count = self.bulk_object_count + new.bulk_object_count - old.bulk_object_count;
+
+        let (id, uid) = (&session.id, session.uid);
+        move_key(&mut self.by_wake_time, old.wake_at_ms, new.wake_at_ms, |wake_at_ms| (id.slot(), wake_at_ms, uid));
+        move_key(&mut self.by_size_class, old.size_class, new.size_class, |size_class| (size_class, uid));
+        toggle_key(&mut self.paused, old.has_paused_workflows, new.has_paused_workflows, || id.clone());
+        toggle_key(&mut self.failed, old.has_failed_workflows, new.has_failed_workflows, || id.clone());
+        toggle_key(&mut self.needing_compaction, old.needs_compaction, new.needs_compaction, || (id.slot(), uid));
+        toggle_key(&mut self.mergeable, old.is_mergeable, new.is_mergeable, || (id.slot(), uid));
+        toggle_key(&mut self.with_epoch_resources, old.has_epoch_resources, new.has_epoch_resources, || uid);
+    }
+
+    /// Returns the wake times up to `until_ms` in `slot`, earliest first.
+    pub fn iterate_waking(&self, slot: SlotId, until_ms: u64) -> impl Iterator<Item = (u64, SessionUid)> {
+        self.by_wake_time
+            .range((slot, 0, SessionUid(0))..=(slot, until_ms, SessionUid(u64::MAX)))
+            .map(|&(_, wake_at_ms, uid)| (wake_at_ms, uid))
+    }
+
+    /// Returns every session with over `size_bytes` unpromoted, and some with over half that, roughly largest first.
+    pub fn iterate_largest(&self, size_bytes: u64) -> impl Iterator<Item = SessionUid> {
+        let start = (size_bytes.saturating_add(1).ilog2(), SessionUid(0));
+        self.by_size_class.range((Bound::Included(start), Bound::Unbounded)).rev().map(|&(_, uid)| uid)
+    }
+}
+
+fn move_key<V: PartialEq, K: Ord>(set: &mut BTreeSet<K>, old: Option<V>, new: Option<V>, get_key: impl Fn(V) -> K) {
+    if old != new {
+        if let Some(value) = old {
+            set.remove(&get_key(value));
+        }
+        set.extend(new.map(get_key));
+    }
+}
+
+fn toggle_key<K: Ord>(set: &mut BTreeSet<K>, was_member: bool, is_member: bool, get_key: impl Fn() -> K) {
+    move_key(set, was_member.then_some(()), is_member.then_some(()), |()| get_key());
+}

@@ -1,0 +1,144 @@
+//! Flushing a shard to storage, and loading it back.
+//!
+//! A session that only committed since the last flush costs one write: a segment with its new records. Loading reads
+//! every segment to recover each session's last state, and derives every total and index afresh.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use quirelog_format::{PackId, SessionUid, SlotId};
+
+use super::index::IndexEntry;
+use super::session::Session;
+use super::tail::{decode_segment, encode_segment};
+use super::{ShardMachine, keys};
+use crate::storage::{
+    StateChanges, StateStorage, StorageError, decode_value, encode_parts, encode_value, report_corruption,
+};
+
+/// Stored with the header, so that a load notices a missing value: hot bytes, and the number of values of each kind.
+type Totals = (u64, [usize; 3]);
+
+/// What changed since the last flush.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Unflushed {
+    /// Sessions with unflushed records. It can hold duplicates, and sessions that no longer have any.
+    pub appended_sessions: Vec<SessionUid>,
+    pub record_bytes: u64,
+    pub blobs: BTreeMap<PackId, Bytes>,
+    pub blob_bytes: u64,
+    pub changed_sessions: BTreeSet<SessionUid>,
+    pub changed_slots: BTreeSet<SlotId>,
+    pub changed_garbage: BTreeSet<PackId>,
+    pub has_removed_epochs: bool,
+    /// Segments and blob chunks.
+    pub deleted_keys: Vec<Vec<u8>>,
+}
+
+impl ShardMachine {
+    /// The bytes of records and blobs that only memory holds.
+    pub fn get_unflushed_bytes(&self) -> u64 {
+        self.unflushed.record_bytes + self.unflushed.blob_bytes
+    }
+
+    /// Returns everything that changed since the last flush.
+    pub fn flush(&mut self) -> StateChanges {
+        let unflushed = std::mem::take(&mut self.unflushed);
+        let mut segments = Vec::with_capacity(unflushed.appended_sessions.len());
+        for uid in unflushed.appended_sessions {
+            if let Some(session) = self.sessions.get_mut(&uid) {
+                session.tail.take_segments(&mut segments);
+            }
+        }
+
+        let mut writes = vec![encode_value(keys::HEADER.to_vec(), &(&self.header, self.get_totals()))];
+        if unflushed.has_removed_epochs {
+            writes.push(encode_value(keys::REMOVED_EPOCHS.to_vec(), &self.removed_epochs));
+        }
+        for slot in unflushed.changed_slots {
+            writes.push(encode_value(keys::get_slot_version_key(slot), &(slot, self.slot_versions[&slot])));
+        }
+        for uid in unflushed.changed_sessions {
+            let key = keys::get_session_key(uid);
+            writes.push(match self.sessions.get(&uid) {
+                Some(session) => encode_value(key, session),
+                None => (key, None),
+            });
+        }
+        for pack in unflushed.changed_garbage {
+            let key = keys::get_garbage_key(pack);
+            writes.push(match self.garbage.get(&pack) {
+                Some(uid) => encode_value(key, &(pack, uid)),
+                None => (key, None),
+            });
+        }
+
+        let deletions = unflushed.deleted_keys.into_iter().map(|key| (key, None));
+        let chunks = unflushed.blobs.into_iter().flat_map(|(pack, blob)| {
+            let encode_chunk = |(index, chunk)| encode_parts(keys::get_chunk_key(pack, index), &[chunk]);
+            blob.chunks(keys::BLOB_CHUNK_BYTES).enumerate().map(encode_chunk).collect::<Vec<_>>()
+        });
+        Box::new(writes.into_iter().chain(deletions).chain(chunks).chain(segments.into_iter().map(encode_segment)))
+    }
+
+    /// Returns `None` if `storage` holds no flush.
+    pub fn load(storage: &dyn StateStorage) -> Result<Option<Self>, StorageError> {
+        let Some(header) = storage.get(keys::HEADER)? else { return Ok(None) };
+        let (header, expected_totals): (_, Totals) = decode_value(keys::HEADER, header)?;
+        let mut machine = Self::from_header(header);
+        if let Some(value) = storage.get(keys::REMOVED_EPOCHS)? {
+            machine.removed_epochs = decode_value(keys::REMOVED_EPOCHS, value)?;
+        }
+        storage.scan_prefix(keys::SLOT_VERSION_PREFIX, &mut |key, value| {
+            machine.slot_versions.extend([decode_value::<(SlotId, u64)>(key, value)?]);
+            Ok(())
+        })?;
+        storage.scan_prefix(keys::GARBAGE_PREFIX, &mut |key, value| {
+            machine.garbage.extend([decode_value::<(PackId, SessionUid)>(key, value)?]);
+            Ok(())
+        })?;
+        storage.scan_prefix(keys::SESSION_PREFIX, &mut |key, value| {
+            let session: Box<Session> = decode_value(key, value)?;
+            machine.sessions.insert(session.uid, session);
+            Ok(())
+        })?;
+        storage.scan_prefix(keys::SEGMENT_PREFIX, &mut |key, value| machine.load_segment(key, value))?;
+        machine.rebuild_indexes();
+        if machine.get_totals() != expected_totals {
+            return Err(report_corruption(keys::HEADER, "disagrees with the stored sessions and segments"));
+        }
+        Ok(Some(machine))
+    }
+
+    fn get_totals(&self) -> Totals {
+        let counts = [self.sessions.len(), self.slot_versions.len(), self.garbage.len()];
+        (self.index.hot_bytes, counts)
+    }
+
+    fn load_segment(&mut self, key: &[u8], value: Bytes) -> Result<(), StorageError> {
+        let records = decode_segment(key, value)?;
+        let last_record = records.last().ok_or_else(|| report_corruption(key, "has no record"))?;
+        let session =
+            self.sessions.get_mut(&last_record.uid).ok_or_else(|| report_corruption(key, "has no session"))?;
+        session.tail.append_segment(&records);
+        if !session.is_deleted && last_record.state.lsn > session.state.lsn {
+            session.state = last_record.state;
+            session.summary = last_record.summary;
+        }
+        Ok(())
+    }
+
+    fn rebuild_indexes(&mut self) {
+        for (&uid, session) in &mut self.sessions {
+            // A segment can still hold records that a checkpoint dropped.
+            session.tail.trim(&session.get_needed_tail_ranges(), &mut 0);
+            session.recount_bytes();
+            self.index.replace_entry(session, &IndexEntry::default(), &session.get_index_entry());
+            self.uids_by_pack.extend(session.packs.keys().map(|&pack| (pack, uid)));
+            self.uids_by_pin.extend(session.pins.keys().map(|&pin| (pin, uid)));
+            if !session.is_deleted {
+                self.uids_by_id.insert(session.id.clone(), uid);
+            }
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Pins. A pin keeps one state's packs and tail records until a command removes it; nothing else revokes it.
+
+use quirelog_format::{Lsn, Manifest, PinId, SessionId, WorkflowSummary};
+use quirelog_protocol::shard::Rejection;
+use serde::{Deserialize, Serialize};
+
+use super::budget::Purpose;
+use super::read::ImageReply;
+use super::session::Session;
+use super::tail::LsnRange;
+use super::{Answer, ShardMachine, ensure_valid};
+
+const MAX_PINS_PER_SESSION: usize = 1024;
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    pub manifest: Manifest,
+    pub lsn: Lsn,
+    pub summary: WorkflowSummary,
+    pub ttl_ms: u64,
+    /// The sequence number of the last renewal.
+    pub sequence: u64,
+}
+
+impl Pin {
+    pub fn get_tail_range(&self) -> LsnRange {
+        self.manifest.state.lsn.next()..=self.lsn
+    }
+}
+
+impl ShardMachine {
+    pub(super) fn create_pin(&mut self, id: &SessionId, ttl_ms: u64) -> Result<Answer, Rejection> {
+        let session = self.find_visible_session(id)?;
+        ensure_valid!(session.pins.len() < MAX_PINS_PER_SESSION, "session already has {MAX_PINS_PER_SESSION} pins");
+        // A pin adds no bytes, but keeps promotion from freeing the session's.
+        let budget = &self.header.budget;
+        budget.check_room(self.index.hot_bytes, Purpose::Step(budget.get_class(&session.state)), 1)?;
+
+        let uid = session.uid;
+        let sequence = self.header.allocate_sequence();
+        let pin_id = PinId::new(self.header.shard, sequence);
+        self.uids_by_pin.insert(pin_id, uid);
+        self.update_session(uid, |_, session| {
+            let manifest = session.manifest.clone();
+            session
+                .pins
+                .insert(pin_id, Pin { manifest, lsn: session.state.lsn, summary: session.summary, ttl_ms, sequence });
+        });
+        Ok(self.read_current_image(&self.sessions[&uid], 0, ImageReply::Pinned(pin_id)))
+    }
+
+    pub(super) fn renew_pin(&mut self, id: PinId) -> Result<(), Rejection> {
+        let uid = self.find_pin(id)?.0.uid;
+        let sequence = self.header.allocate_sequence();
+        self.update_session(uid, |_, session| {
+            session.pins.entry(id).and_modify(|pin| pin.sequence = sequence);
+        });
+        Ok(())
+    }
+
+    pub(super) fn expire_pin(&mut self, id: PinId, sequence: u64) {
+        if self.find_pin(id).is_ok_and(|(_, pin)| pin.sequence == sequence) {
+            self.remove_pin(id);
+        }
+    }
+
+    pub(super) fn remove_pin(&mut self, id: PinId) {
+        if let Some(uid) = self.uids_by_pin.remove(&id) {
+            self.update_session(uid, |_, session| session.pins.remove(&id));
+        }
+    }
+
+    pub(super) fn find_pin(&self, id: PinId) -> Result<(&Session, &Pin), Rejection> {
+        let session = &self.sessions[self.uids_by_pin.get(&id).ok_or(Rejection::PinExpired)?];
+        Ok((session, &session.pins[&id]))
+    }
+}

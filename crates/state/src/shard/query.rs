@@ -1,0 +1,163 @@
+//! Queries. The driver makes them linearizable; the machine only reads its current state.
+
+use std::collections::{BTreeSet, BinaryHeap};
+use std::ops::Bound;
+
+use quirelog_format::{SLOT_COUNT, SessionId, SessionUid, SlotId};
+use quirelog_protocol::shard::{
+    DueSession, GarbageObject, Query, Rejection, Reply, SessionFilter, SessionStatus, ShardUsage,
+};
+
+use super::index::MERGE_SLACK_BYTES;
+use super::read::ImageReply;
+use super::session::Session;
+use super::{Answer, ShardMachine};
+
+impl ShardMachine {
+    pub fn query(&self, query: &Query) -> Result<Answer, Rejection> {
+        Ok(Answer::Ready(match query {
+            Query::CheckEpoch(ownership) => self.find_owned_session(*ownership).map(|_| Reply::Done)?,
+            Query::LoadSession { ownership, preload_bytes } => {
+                return Ok(self.read_current_image(
+                    self.find_owned_session(*ownership)?,
+                    *preload_bytes,
+                    ImageReply::Image,
+                ));
+            }
+            Query::LoadPin { pin, preload_bytes } => return self.read_pinned_image(*pin, *preload_bytes),
+            Query::ReadBlob { pack, offset, size_bytes } => return self.read_blob(*pack, *offset, *size_bytes),
+            Query::GetSession(id) => Reply::Status(Box::new(self.find_visible_session(id)?.get_status())),
+            Query::ListSessions { prefix, after, filter, limit } => {
+                Reply::Sessions(self.list_sessions(prefix, after.as_ref(), *filter, *limit as usize))
+            }
+            Query::ListDue { slots, until_ms, limit } => Reply::Due(self.list_due(slots, *until_ms, *limit as usize)),
+            Query::ListGarbage { limit } => Reply::Garbage(
+                self.garbage.iter().take(*limit as usize).map(|(&pack, &uid)| GarbageObject { uid, pack }).collect(),
+            ),
+            Query::GetPackStatuses(ids) => {
+                Reply::PackStatuses(ids.iter().map(|id| self.get_pack_status(*id)).collect())
+            }
+            Query::GetUsage => Reply::Usage(self.get_usage()),
+        }))
+    }
+
+    pub fn get_usage(&self) -> ShardUsage {
+        let threshold_bytes = self.header.budget.get_promotion_threshold_bytes(self.index.hot_bytes);
+        let promotion_backlog_bytes = self
+            .iterate_over_threshold(threshold_bytes)
+            .map(|session| session.get_unpromoted_bytes() - threshold_bytes)
+            .sum();
+        ShardUsage {
+            session_count: self.index.session_count,
+            hot_bytes: self.index.hot_bytes,
+            hot_budget_bytes: self.header.budget.get_share_bytes(),
+            bulk_bytes: self.index.bulk_bytes,
+            bulk_object_count: self.index.bulk_object_count,
+            garbage_object_count: self.garbage.len() as u64,
+            promotion_backlog_bytes,
+            promotion_threshold_bytes: threshold_bytes,
+        }
+    }
+
+    pub(super) fn find_visible_session(&self, id: &SessionId) -> Result<&Session, Rejection> {
+        let session = self.uids_by_id.get(id).map(|uid| &*self.sessions[uid]);
+        session.filter(|session| session.is_visible()).ok_or(Rejection::NotFound)
+    }
+
+    fn list_sessions(
+        &self,
+        prefix: &str,
+        after: Option<&SessionId>,
+        filter: SessionFilter,
+        limit: usize,
+    ) -> Vec<SessionStatus> {
+        let start = match (after, SessionId::new(prefix)) {
+            (Some(after), _) if after.as_str() >= prefix => Bound::Excluded(after.clone()),
+            (_, Ok(first_id)) => Bound::Included(first_id),
+            _ if prefix.is_empty() => Bound::Unbounded,
+            _ => return Vec::new(),
+        };
+        let range = (start, Bound::Unbounded);
+        let ids: &mut dyn Iterator<Item = &SessionId> = match filter {
+            SessionFilter::All => &mut self.uids_by_id.range(range).map(|(id, _)| id),
+            SessionFilter::HasPausedWorkflows => &mut self.index.paused.range(range),
+            SessionFilter::HasFailedWorkflows => &mut self.index.failed.range(range),
+        };
+        ids.take_while(|id| id.as_str().starts_with(prefix))
+            .filter_map(|id| self.find_visible_session(id).ok())
+            .take(limit)
+            .map(Session::get_status)
+            .collect()
+    }
+
+    fn list_due(&self, slots: &[SlotId], until_ms: u64, limit: usize) -> Vec<DueSession> {
+        let mut is_requested = vec![false; usize::from(SLOT_COUNT)];
+        let mut earliest: BinaryHeap<(u64, SessionUid)> = BinaryHeap::new();
+        for &slot in slots {
+            let Some(is_slot_requested @ false) = is_requested.get_mut(usize::from(slot.0)) else { continue };
+            *is_slot_requested = true;
+            for entry in self.index.iterate_waking(slot, until_ms) {
+                earliest.push(entry);
+                if earliest.len() > limit && earliest.pop() == Some(entry) {
+                    break;
+                }
+            }
+        }
+
+        let mut maintenance_uids: BTreeSet<SessionUid> = BTreeSet::new();
+        let maintenance_order: Vec<SessionUid> = self
+            .iterate_maintenance_due()
+            .filter(|&(slot, uid)| is_requested[usize::from(slot.0)] && maintenance_uids.insert(uid))
+            .map(|(_, uid)| uid)
+            .take(limit)
+            .collect();
+        let waking_uids = earliest.into_sorted_vec().into_iter().map(|(_, uid)| uid);
+        let mut listed_uids = BTreeSet::new();
+        waking_uids
+            .chain(maintenance_order)
+            .filter(|uid| listed_uids.insert(*uid))
+            .map(|uid| DueSession {
+                session: self.sessions[&uid].id.clone(),
+                wake_at_ms: self.sessions[&uid].summary.wake_at_ms,
+                needs_maintenance: maintenance_uids.contains(&uid),
+            })
+            .collect()
+    }
+
+    /// Returns only sessions whose maintenance takes them off this list. A session can appear more than once.
+    fn iterate_maintenance_due(&self) -> impl Iterator<Item = (SlotId, SessionUid)> {
+        let budget = &self.header.budget;
+        let threshold_bytes = budget.get_promotion_threshold_bytes(self.index.hot_bytes);
+        let mergeable = budget.is_under_pressure(self.index.hot_bytes).then_some(&self.index.mergeable);
+        self.iterate_over_threshold(threshold_bytes)
+            .map(|session| (session.id.slot(), session.uid))
+            .chain(mergeable.into_iter().flatten().copied())
+            .chain(self.index.needing_compaction.iter().copied())
+    }
+
+    /// A database under the threshold stays wholly hot, so it is listed only once a merge would shrink it.
+    fn iterate_over_threshold(&self, threshold_bytes: u64) -> impl Iterator<Item = &Session> {
+        let merge_limit_bytes = threshold_bytes.saturating_mul(2).saturating_add(MERGE_SLACK_BYTES);
+        self.index.iterate_largest(threshold_bytes).map(|uid| &*self.sessions[&uid]).filter(move |session| {
+            let is_promotable = session.state.size_bytes() > threshold_bytes;
+            session.get_unpromoted_bytes() > if is_promotable { threshold_bytes } else { merge_limit_bytes }
+        })
+    }
+}
+
+impl Session {
+    fn get_status(&self) -> SessionStatus {
+        SessionStatus {
+            session: self.id.clone(),
+            uid: self.uid,
+            epoch: self.epoch,
+            server: self.owner.map(|owner| owner.server),
+            state: self.state,
+            summary: self.summary,
+            manifest: self.manifest.clone(),
+            tail_bytes: self.bytes.tail,
+            hot_bytes: self.bytes.hot,
+            bulk_bytes: self.bytes.bulk,
+        }
+    }
+}

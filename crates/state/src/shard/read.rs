@@ -1,0 +1,189 @@
+//! Replies that carry tail records or blobs. The machine decides what they contain, and takes along whatever is not
+//! flushed yet; the driver reads the rest from storage on another thread.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use quirelog_format::{CommitRecord, Epoch, Lsn, Manifest, PackId, PinId, Tier, WorkflowSummary};
+use quirelog_protocol::shard::{Rejection, Reply, SessionImage};
+
+use super::keys::{BLOB_CHUNK_BYTES, get_chunk_key, get_segment_key};
+use super::session::Session;
+use super::tail::{LsnRange, decode_segment};
+use super::{Answer, ShardMachine, ensure_valid};
+use crate::storage::{StateStorage, StorageError, decode_payload, get_required, report_corruption};
+
+const MAX_PRELOAD_BYTES: u32 = 16 << 20;
+
+/// The reply that carries an image.
+pub enum ImageReply {
+    Opened(Epoch),
+    Pinned(PinId),
+    Image,
+}
+
+enum BlobSource {
+    Memory(Bytes),
+    Storage(PackId, Range<usize>),
+}
+
+struct ImageRead {
+    reply: ImageReply,
+    /// Lacks the flushed records and the blobs.
+    image: Box<SessionImage>,
+    tail_range: LsnRange,
+    segment_lsns: Vec<Lsn>,
+    blobs: Vec<(PackId, BlobSource)>,
+}
+
+enum Read {
+    Blob(BlobSource),
+    Image(ImageRead),
+}
+
+pub struct PendingRead(Read);
+
+impl PendingRead {
+    /// `storage` must hold every flush taken before this read was returned, and none taken after it: use a snapshot,
+    /// or run reads and writes in one queue.
+    pub fn resolve(self, storage: &dyn StateStorage) -> Result<Reply, StorageError> {
+        match self.0 {
+            Read::Blob(source) => source.read_bytes(storage).map(Reply::Blob),
+            Read::Image(read) => read.resolve(storage),
+        }
+    }
+}
+
+impl Answer {
+    /// Returns the reply, reading `storage` as `PendingRead::resolve` does if it must.
+    pub fn resolve(self, storage: &dyn StateStorage) -> Result<Reply, StorageError> {
+        match self {
+            Self::Ready(reply) => Ok(reply),
+            Self::Pending(read) => read.resolve(storage),
+        }
+    }
+}
+
+impl BlobSource {
+    fn read_bytes(self, storage: &dyn StateStorage) -> Result<Bytes, StorageError> {
+        let (pack, range) = match self {
+            Self::Memory(bytes) => return Ok(bytes),
+            Self::Storage(pack, range) => (pack, range),
+        };
+        let mut parts = Vec::new();
+        let mut offset = range.start;
+        while offset < range.end {
+            let key = get_chunk_key(pack, offset / BLOB_CHUNK_BYTES);
+            let chunk = decode_payload(&key, get_required(storage, &key)?)?;
+            let start = offset % BLOB_CHUNK_BYTES;
+            let size_bytes = (range.end - offset).min(BLOB_CHUNK_BYTES - start);
+            let part = chunk.get(start..start + size_bytes).ok_or_else(|| report_corruption(&key, "is short"))?;
+            parts.push(chunk.slice_ref(part));
+            offset += size_bytes;
+        }
+        Ok(if let [part] = &parts[..] { part.clone() } else { parts.concat().into() })
+    }
+}
+
+impl ImageRead {
+    fn resolve(self, storage: &dyn StateStorage) -> Result<Reply, StorageError> {
+        let mut image = self.image;
+        let mut tail: Vec<CommitRecord> = Vec::new();
+        for first_lsn in self.segment_lsns {
+            let key = get_segment_key(image.uid, first_lsn);
+            let records = decode_segment(&key, get_required(storage, &key)?)?;
+            tail.extend(records.into_iter().filter(|record| self.tail_range.contains(&record.state.lsn)));
+        }
+        tail.append(&mut image.tail);
+        if !tail.iter().map(|record| record.state.lsn.0).eq(self.tail_range.start().0..=self.tail_range.end().0) {
+            return Err(StorageError::Corrupt(format!("the tail of session uid {} has a gap", image.uid)));
+        }
+        image.tail = tail;
+        for (pack, source) in self.blobs {
+            image.blobs.push((pack, source.read_bytes(storage)?));
+        }
+        Ok(self.reply.wrap_image(image))
+    }
+}
+
+impl ImageReply {
+    fn wrap_image(self, image: Box<SessionImage>) -> Reply {
+        match self {
+            Self::Opened(epoch) => Reply::Opened { epoch, image },
+            Self::Pinned(pin) => Reply::Pinned { pin, image },
+            Self::Image => Reply::Image(image),
+        }
+    }
+}
+
+impl ShardMachine {
+    pub(super) fn read_blob(&self, pack: PackId, offset: u32, size_bytes: u32) -> Result<Answer, Rejection> {
+        let blob_bytes =
+            self.find_pack(pack).and_then(|pack| pack.blob_size_bytes).ok_or(Rejection::PackMissing(pack))?;
+        let range = offset as usize..offset as usize + size_bytes as usize;
+        ensure_valid!(
+            range.end <= blob_bytes as usize,
+            "range {range:?} exceeds the {blob_bytes} bytes of pack {pack}"
+        );
+        Ok(match self.locate_blob(pack, range) {
+            BlobSource::Memory(bytes) => Answer::Ready(Reply::Blob(bytes)),
+            source => Answer::Pending(Box::new(PendingRead(Read::Blob(source)))),
+        })
+    }
+
+    fn locate_blob(&self, pack: PackId, range: Range<usize>) -> BlobSource {
+        match self.unflushed.blobs.get(&pack) {
+            Some(blob) => BlobSource::Memory(blob.slice(range)),
+            None => BlobSource::Storage(pack, range),
+        }
+    }
+
+    pub(super) fn read_current_image(&self, session: &Session, preload_bytes: u32, reply: ImageReply) -> Answer {
+        self.read_image(session, (&session.manifest, session.get_tail_range(), session.summary), preload_bytes, reply)
+    }
+
+    pub(super) fn read_pinned_image(&self, id: PinId, preload_bytes: u32) -> Result<Answer, Rejection> {
+        let (session, pin) = self.find_pin(id)?;
+        let version = (&pin.manifest, pin.get_tail_range(), pin.summary);
+        Ok(self.read_image(session, version, preload_bytes, ImageReply::Image))
+    }
+
+    fn read_image(
+        &self,
+        session: &Session,
+        (manifest, tail_range, summary): (&Manifest, LsnRange, WorkflowSummary),
+        preload_bytes: u32,
+        reply: ImageReply,
+    ) -> Answer {
+        let (segment_lsns, tail) = session.tail.locate_records(&tail_range);
+        let blobs = self.select_preloaded_blobs(manifest, preload_bytes);
+        let image = Box::new(SessionImage {
+            session: session.id.clone(),
+            uid: session.uid,
+            manifest: manifest.clone(),
+            tail,
+            summary,
+            blobs: Vec::new(),
+        });
+        if segment_lsns.is_empty() && blobs.is_empty() {
+            return Answer::Ready(reply.wrap_image(image));
+        }
+        let read = ImageRead { reply, image, tail_range, segment_lsns, blobs };
+        Answer::Pending(Box::new(PendingRead(Read::Image(read))))
+    }
+
+    fn select_preloaded_blobs(&self, manifest: &Manifest, preload_bytes: u32) -> Vec<(PackId, BlobSource)> {
+        let mut packs: Vec<_> = manifest.packs.iter().rev().collect();
+        packs.sort_by_key(|info| (info.tier != Tier::Bulk, !info.is_warm_set));
+        let mut remaining_bytes = u64::from(preload_bytes.min(MAX_PRELOAD_BYTES));
+        let mut blobs = Vec::new();
+        for info in packs {
+            let size_bytes = info.hot_size_bytes();
+            if size_bytes <= remaining_bytes && self.uids_by_pack.contains_key(&info.id) {
+                remaining_bytes -= size_bytes;
+                blobs.push((info.id, self.locate_blob(info.id, 0..size_bytes as usize)));
+            }
+        }
+        blobs
+    }
+}

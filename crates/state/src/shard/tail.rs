@@ -1,0 +1,132 @@
+//! The commit records that a shard retains for one session.
+//!
+//! Memory holds 24 bytes per record, which is all that a decision needs. The records themselves wait in memory for the
+//! next flush, which writes them as one segment. A record that is checkpointed first is never written.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use quirelog_format::{Checksum, CommitRecord, DatabaseState, Lsn};
+use quirelog_protocol::shard::get_record_charge;
+
+use super::keys::get_segment_key;
+use crate::storage::{StateWrite, StorageError, decode_payload, encode_parts, report_corruption, serialize_value};
+
+/// A segment is deleted only with its last needed record, so this bounds the dead bytes that it can keep on disk.
+const SEGMENT_TARGET_BYTES: u64 = 256 << 10;
+
+pub type LsnRange = RangeInclusive<Lsn>;
+
+#[derive(Debug, PartialEq, Eq)]
+struct Entry {
+    lsn: Lsn,
+    checksum: Checksum,
+    page_count: u32,
+    charge_bytes: u32,
+}
+
+/// Each list is in LSN order. Pins can leave gaps below the manifest's LSN.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Tail {
+    entries: Vec<Entry>,
+    segments: Vec<LsnRange>,
+    unflushed_records: Vec<CommitRecord>,
+}
+
+impl Tail {
+    pub fn has_unflushed_records(&self) -> bool {
+        !self.unflushed_records.is_empty()
+    }
+
+    pub fn append_record(&mut self, record: CommitRecord) {
+        self.append_entry(&record);
+        self.unflushed_records.push(record);
+    }
+
+    pub fn append_segment(&mut self, records: &[CommitRecord]) {
+        records.iter().for_each(|record| self.append_entry(record));
+        self.segments.extend(get_lsn_range(records));
+    }
+
+    fn append_entry(&mut self, record: &CommitRecord) {
+        let DatabaseState { lsn, checksum, page_count, .. } = record.state;
+        self.entries.push(Entry { lsn, checksum, page_count, charge_bytes: get_record_charge(record) as u32 });
+    }
+
+    /// Whether the record at `state.lsn` produced `state`, or `None` if that record is not retained.
+    pub fn matches_state(&self, state: &DatabaseState) -> Option<bool> {
+        let entry = &self.entries[self.entries.binary_search_by_key(&state.lsn, |entry| entry.lsn).ok()?];
+        Some(entry.checksum == state.checksum && entry.page_count == state.page_count)
+    }
+
+    pub fn sum_charges(&self, is_included: impl Fn(Lsn) -> bool) -> u64 {
+        self.entries.iter().filter(|entry| is_included(entry.lsn)).map(|entry| u64::from(entry.charge_bytes)).sum()
+    }
+
+    /// Drops the records outside `needed_ranges`. Returns the first LSN of each segment that can now be deleted.
+    pub fn trim(&mut self, needed_ranges: &[LsnRange], unflushed_bytes: &mut u64) -> Vec<Lsn> {
+        let is_needed = |lsn: Lsn| needed_ranges.iter().any(|range| range.contains(&lsn));
+        self.entries.retain(|entry| is_needed(entry.lsn));
+        self.entries.shrink_to(2 * self.entries.len());
+        for record in self.unflushed_records.extract_if(.., |record| !is_needed(record.state.lsn)) {
+            *unflushed_bytes -= get_record_charge(&record);
+        }
+        self.segments
+            .extract_if(.., |segment| !needed_ranges.iter().any(|range| is_overlapping(range, segment)))
+            .map(|segment| *segment.start())
+            .collect()
+    }
+
+    /// Returns the first LSNs of the segments that hold records of `range`, and the records that follow them.
+    pub fn locate_records(&self, range: &LsnRange) -> (Vec<Lsn>, Vec<CommitRecord>) {
+        let segments = self.segments.iter().filter(|segment| is_overlapping(range, segment));
+        let records = self.unflushed_records.iter().filter(|record| range.contains(&record.state.lsn));
+        (segments.map(|segment| *segment.start()).collect(), records.cloned().collect())
+    }
+
+    /// Moves the unflushed records to `output`, as segments that the caller must write.
+    pub fn take_segments(&mut self, output: &mut Vec<Vec<CommitRecord>>) {
+        let mut records = std::mem::take(&mut self.unflushed_records).into_iter();
+        while records.len() > 0 {
+            let mut size_bytes = 0;
+            let fitting_records = records.as_slice().iter().take_while(|record| {
+                size_bytes += get_record_charge(record);
+                size_bytes <= SEGMENT_TARGET_BYTES
+            });
+            let record_count = fitting_records.count().max(1);
+            let segment: Vec<_> = records.by_ref().take(record_count).collect();
+            self.segments.extend(get_lsn_range(&segment));
+            output.push(segment);
+        }
+    }
+}
+
+fn get_lsn_range(records: &[CommitRecord]) -> Option<LsnRange> {
+    Some(records.first()?.state.lsn..=records.last()?.state.lsn)
+}
+
+fn is_overlapping(left: &LsnRange, right: &LsnRange) -> bool {
+    left.start().max(right.start()) <= left.end().min(right.end())
+}
+
+/// The payload is the records without their deltas, each with its deltas' size, then all the deltas. That lets
+/// decoding share the deltas with the stored value. `records` is not empty.
+pub fn encode_segment(mut records: Vec<CommitRecord>) -> StateWrite {
+    let key = get_segment_key(records[0].uid, records[0].state.lsn);
+    let deltas: Vec<Bytes> = records.iter_mut().map(|record| std::mem::take(&mut record.deltas)).collect();
+    let headers: Vec<(&CommitRecord, usize)> = records.iter().zip(deltas.iter().map(Bytes::len)).collect();
+    let encoded_headers = serialize_value(&headers);
+    let parts: Vec<&[u8]> = [&encoded_headers[..]].into_iter().chain(deltas.iter().map(|bytes| &bytes[..])).collect();
+    encode_parts(key, &parts)
+}
+
+pub fn decode_segment(key: &[u8], value: Bytes) -> Result<Vec<CommitRecord>, StorageError> {
+    let payload = decode_payload(key, value)?;
+    let (headers, mut remainder): (Vec<(CommitRecord, usize)>, _) =
+        postcard::take_from_bytes(&payload).map_err(|_| report_corruption(key, "cannot be decoded"))?;
+    let attach_deltas = |(record, size_bytes)| {
+        let deltas = remainder.split_off(..size_bytes).ok_or_else(|| report_corruption(key, "lacks deltas"))?;
+        Ok(CommitRecord { deltas: payload.slice_ref(deltas), ..record })
+    };
+    headers.into_iter().map(attach_deltas).collect()
+}
