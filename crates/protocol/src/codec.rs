@@ -1,0 +1,31 @@
+//! The serialization of every message.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed message: {0}")]
+pub struct DecodeError(String);
+
+pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
+    let size_bytes = postcard::serialized_size(message).expect("messages have no fallible serializer");
+    let mut buffer = vec![0; size_bytes];
+    postcard::to_slice(message, &mut buffer).expect("buffer has the serialized size");
+    buffer
+}
+
+/// Decodes `bytes`, which must hold exactly one message.
+pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes_exact(bytes).map_err(|error| DecodeError(error.to_string()))
+}
+
+/// Decodes a concatenation of messages.
+pub(crate) fn decode_sequence<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<Vec<T>, DecodeError> {
+    let mut messages = Vec::new();
+    while !bytes.is_empty() {
+        let (message, remainder) = postcard::take_from_bytes(bytes).map_err(|error| DecodeError(error.to_string()))?;
+        messages.push(message);
+        bytes = remainder;
+    }
+    Ok(messages)
+}

@@ -1,0 +1,79 @@
+//! What a client and a store node exchange, one message per frame. Responses may arrive in any order.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quirelog_format::ShardId;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{DecodeError, decode_sequence, encode_message};
+use crate::control::{ClusterMap, ControlReply, ControlRequest, NodeId};
+use crate::shard::{Command, Query, Rejection, Reply};
+
+/// A Raft group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum GroupId {
+    Control,
+    Shard(ShardId),
+}
+
+/// Concatenated encoded commands. A leader puts these bytes in a log entry unchanged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandBatch(pub Bytes);
+
+impl CommandBatch {
+    pub fn encode<'a>(commands: impl IntoIterator<Item = &'a Command>) -> Self {
+        Self(commands.into_iter().map(encode_message).collect::<Vec<_>>().concat().into())
+    }
+
+    pub fn decode(&self) -> Result<Vec<Command>, DecodeError> {
+        decode_sequence(&self.0)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Chosen by the client and repeated in the response.
+    pub id: u64,
+    pub body: RequestBody,
+}
+
+/// A node answers every request exactly once while the connection is open, and proposes the `Commands` of one
+/// connection and shard in arrival order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RequestBody {
+    /// Answered with `Replies` once the entry is applied.
+    Commands { shard: ShardId, batch: CommandBatch },
+    /// Answered with `Replies`.
+    Queries { shard: ShardId, queries: Vec<Query> },
+    /// Answered with `Control`.
+    Control(ControlRequest),
+    /// Answered from the node's local Raft state with `Done` if it leads the group, and otherwise with `NotLeader`.
+    ProbeLeader(GroupId),
+    /// Answered by any node with `Map`, its own possibly stale copy, or with `Failed` if it has none yet.
+    GetMap,
+    /// Answered with `Done` by the listener. It never reaches a `ConnectionHandler`.
+    Ping,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Response {
+    pub id: u64,
+    pub body: ResponseBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ResponseBody {
+    Done,
+    /// One result per command or query, in request order.
+    Replies(Vec<Result<Reply, Rejection>>),
+    Control(Result<ControlReply, Rejection>),
+    Map(Arc<ClusterMap>),
+    /// The node does not lead the group, has no replica of it, dropped the proposal, or lost leadership with the
+    /// request pending. The request may still be applied. The client resends it and all that follow it.
+    NotLeader {
+        leader: Option<NodeId>,
+    },
+    /// The client does not resend, and reports `StoreError::Unavailable` with this message.
+    Failed(String),
+}

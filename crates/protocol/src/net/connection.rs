@@ -1,0 +1,59 @@
+//! The handshake. Each side sends its identity and checks the other's, so both can name the cause of a refusal.
+
+use std::io;
+use std::time::Duration;
+
+use quirelog_format::ClusterId;
+use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWriteExt;
+
+use super::{FrameReader, FrameSender, Stream, Transport, create_invalid_data_error, encode_frame_header};
+use crate::codec::{decode_message, encode_message};
+use crate::control::NodeId;
+
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// `None` until the process has learned which cluster it belongs to.
+    pub cluster_id: Option<ClusterId>,
+    /// A store node's id. A connection opened with `Some` carries opaque peer messages; with `None`, requests.
+    pub node: Option<NodeId>,
+}
+
+/// An established connection. The stream closes when both halves are dropped.
+pub struct Connection {
+    pub remote: Identity,
+    pub reader: FrameReader,
+    pub sender: FrameSender,
+}
+
+impl Connection {
+    /// Connects to `address` within a timeout. An address can be reused, so the caller checks `remote.node`.
+    pub async fn open(transport: &dyn Transport, address: &str, local: Identity) -> io::Result<Self> {
+        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.connect(address)).await??;
+        Self::establish(stream, local).await
+    }
+
+    /// Runs the handshake on either end of `stream`. Refuses another protocol version or another cluster id.
+    pub async fn establish(stream: Stream, local: Identity) -> io::Result<Self> {
+        let (read_half, mut write_half) = tokio::io::split(stream);
+        let mut reader = FrameReader::new(read_half);
+        let exchange = async {
+            let payload = encode_message(&local);
+            write_half.write_all(&[&encode_frame_header(&payload)[..], &payload].concat()).await?;
+            write_half.flush().await?;
+            reader.read_frame().await
+        };
+        let payload = tokio::time::timeout(HANDSHAKE_TIMEOUT, exchange)
+            .await??
+            .ok_or_else(|| io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed during the handshake"))?;
+        let remote: Identity = decode_message(&payload).map_err(create_invalid_data_error)?;
+        if let (Some(local_id), Some(remote_id)) = (local.cluster_id, remote.cluster_id)
+            && local_id != remote_id
+        {
+            return Err(create_invalid_data_error(format!("remote cluster id is {remote_id}, expected {local_id}")));
+        }
+        Ok(Self { remote, reader, sender: FrameSender::spawn(write_half) })
+    }
+}

@@ -1,0 +1,177 @@
+//! The accepting side of a store node: one task per connection, which passes messages to a handler in arrival order.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+
+use super::connection::HANDSHAKE_TIMEOUT;
+use super::{Connection, FrameReader, FrameSender, Identity, SendError, Stream, TlsOptions, create_invalid_data_error};
+use crate::codec::decode_message;
+use crate::control::NodeId;
+use crate::envelope::{Request, RequestBody, Response, ResponseBody};
+
+const MAX_CONNECTION_COUNT: usize = 16_384;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Unique among the connections of one listener.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// The next message of a connection is not read until the handler's future resolves, which applies backpressure.
+pub trait ConnectionHandler: Send + Sync + 'static {
+    /// This node's identity, for the handshake.
+    fn get_identity(&self) -> Identity;
+
+    fn handle_request(&self, request: RequestBody, responder: Responder) -> impl Future<Output = ()> + Send;
+
+    fn handle_peer_message(&self, peer: NodeId, message: Bytes) -> impl Future<Output = ()> + Send;
+
+    /// The last call for an established connection. `peer` is `None` for a client.
+    fn handle_close(&self, connection: ConnectionId, peer: Option<NodeId>) -> impl Future<Output = ()> + Send;
+}
+
+/// Answers one request, from any thread. Dropping it answers `NotLeader`, so the client resends.
+pub struct Responder {
+    connection: ConnectionId,
+    request_id: u64,
+    sender: Option<FrameSender>,
+}
+
+impl Responder {
+    pub fn get_connection_id(&self) -> ConnectionId {
+        self.connection
+    }
+
+    /// Encodes `body` on the calling thread and queues it without blocking.
+    pub fn respond(mut self, body: ResponseBody) {
+        self.send_response(body);
+    }
+
+    fn send_response(&mut self, body: ResponseBody) {
+        let Some(sender) = self.sender.take() else { return };
+        let id = self.request_id;
+        let result = match sender.send_message(&Response { id, body }) {
+            Err(error @ SendError::TooLarge { .. }) => {
+                sender.send_message(&Response { id, body: ResponseBody::Failed(error.to_string()) })
+            }
+            result => result,
+        };
+        // The client would wait for a dropped response, but it resends after a closed connection.
+        if result.is_err() {
+            sender.close();
+        }
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        self.send_response(ResponseBody::NotLeader { leader: None });
+    }
+}
+
+pub struct Listener {
+    listener: TcpListener,
+    acceptor: Option<TlsAcceptor>,
+}
+
+impl Listener {
+    /// Refuses a non-loopback `address` without TLS.
+    pub async fn bind(address: SocketAddr, tls: &TlsOptions) -> io::Result<Self> {
+        let acceptor = tls.load_server_config()?.map(|config| TlsAcceptor::from(Arc::new(config)));
+        if acceptor.is_none() && !address.ip().is_loopback() {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidInput,
+                format!("listen address {address} is not loopback, so --tls-ca, --tls-cert and --tls-key are required"),
+            ));
+        }
+        let listener = TcpListener::bind(address)
+            .await
+            .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
+        Ok(Self { listener, acceptor })
+    }
+
+    pub fn get_local_address(&self) -> io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    /// Accepts connections until the future is dropped, which closes all of them.
+    pub async fn serve<H: ConnectionHandler>(self, handler: Arc<H>) {
+        let mut tasks = JoinSet::new();
+        for id in (0..).map(ConnectionId) {
+            while tasks.try_join_next().is_some() {}
+            if tasks.len() >= MAX_CONNECTION_COUNT {
+                tasks.join_next().await;
+            }
+            let (stream, address) = match self.listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            let (acceptor, handler) = (self.acceptor.clone(), handler.clone());
+            tasks.spawn(async move {
+                let result = async { serve_connection(accept_stream(stream, acceptor).await?, id, &*handler).await };
+                match result.await {
+                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                        tracing::warn!(%address, %error, "refused a connection");
+                    }
+                    Err(error) => tracing::debug!(%address, %error, "connection failed"),
+                    Ok(()) => {}
+                }
+            });
+        }
+    }
+}
+
+async fn accept_stream(stream: TcpStream, acceptor: Option<TlsAcceptor>) -> io::Result<Stream> {
+    stream.set_nodelay(true)?;
+    Ok(match acceptor {
+        Some(acceptor) => Box::new(tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??),
+        None => Box::new(stream),
+    })
+}
+
+/// Serves one accepted stream until it closes. A simulation calls this in place of `Listener::serve`.
+pub async fn serve_connection(stream: Stream, id: ConnectionId, handler: &impl ConnectionHandler) -> io::Result<()> {
+    let Connection { remote, reader, sender } = Connection::establish(stream, handler.get_identity()).await?;
+    let result = dispatch_messages(reader, &sender, id, remote.node, handler).await;
+    sender.close();
+    handler.handle_close(id, remote.node).await;
+    result
+}
+
+async fn dispatch_messages(
+    mut reader: FrameReader,
+    sender: &FrameSender,
+    connection: ConnectionId,
+    peer: Option<NodeId>,
+    handler: &impl ConnectionHandler,
+) -> io::Result<()> {
+    let mut closed = std::pin::pin!(sender.wait_until_closed());
+    loop {
+        let payload = tokio::select! {
+            biased;
+            payload = reader.read_frame() => payload?,
+            () = &mut closed => None,
+        };
+        let Some(payload) = payload else { return Ok(()) };
+        if let Some(peer) = peer {
+            handler.handle_peer_message(peer, payload).await;
+            continue;
+        }
+        let Request { id, body } = decode_message(&payload).map_err(create_invalid_data_error)?;
+        let responder = Responder { connection, request_id: id, sender: Some(sender.clone()) };
+        match body {
+            RequestBody::Ping => responder.respond(ResponseBody::Done),
+            body => handler.handle_request(body, responder).await,
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! Framed connections between nodes, over TCP, TLS or any other byte stream.
+
+mod connection;
+mod frame;
+mod listener;
+mod sender;
+mod tls;
+mod transport;
+
+pub use connection::{Connection, Identity};
+pub use frame::{FrameReader, MAX_FRAME_BYTES, PROTOCOL_VERSION, encode_frame_header};
+pub use listener::{ConnectionHandler, ConnectionId, Listener, Responder, serve_connection};
+pub use sender::{FrameSender, SendError};
+pub use tls::TlsOptions;
+pub use transport::{ByteStream, Stream, TcpTransport, Transport};
+
+fn create_invalid_data_error(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> std::io::Error {
+    std::io::Error::new(std::io::ErrorKind::InvalidData, error)
+}

@@ -1,0 +1,92 @@
+//! Mutual TLS between nodes. Holding a certificate signed by the cluster's CA is what makes a process a member.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+/// Every node certificate carries this DNS name, so a node can change its address without a new certificate.
+pub(super) const NODE_DNS_NAME: &str = "node.quirelog.internal";
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct TlsOptions {
+    /// PEM file with the cluster's CA certificate. Enables mutual TLS between nodes
+    #[arg(long, value_name = "FILE", requires_all = ["tls_cert", "tls_key"])]
+    pub tls_ca: Option<PathBuf>,
+    /// PEM file with this node's certificate chain
+    #[arg(long, value_name = "FILE", requires = "tls_ca")]
+    pub tls_cert: Option<PathBuf>,
+    /// PEM file with this node's private key
+    #[arg(long, value_name = "FILE", requires = "tls_ca")]
+    pub tls_key: Option<PathBuf>,
+}
+
+struct Credentials {
+    roots: RootCertStore,
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+}
+
+impl TlsOptions {
+    /// A configuration that trusts only the cluster's CA and presents this node's certificate. `None` without TLS.
+    pub fn load_client_config(&self) -> io::Result<Option<ClientConfig>> {
+        let Some(Credentials { roots, chain, key }) = self.load_credentials()? else { return Ok(None) };
+        ClientConfig::builder_with_provider(Arc::new(default_provider()))
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_root_certificates(roots).with_client_auth_cert(chain, key))
+            .map(Some)
+            .map_err(describe_key_error)
+    }
+
+    /// A configuration that requires a client certificate signed by the cluster's CA. `None` without TLS.
+    pub fn load_server_config(&self) -> io::Result<Option<ServerConfig>> {
+        let Some(Credentials { roots, chain, key }) = self.load_credentials()? else { return Ok(None) };
+        let provider = Arc::new(default_provider());
+        let verifier = WebPkiClientVerifier::builder_with_provider(Arc::new(roots), provider.clone())
+            .build()
+            .map_err(io::Error::other)?;
+        ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
+            .map(Some)
+            .map_err(describe_key_error)
+    }
+
+    fn load_credentials(&self) -> io::Result<Option<Credentials>> {
+        let (ca_path, certificate_path, key_path) = match (&self.tls_ca, &self.tls_cert, &self.tls_key) {
+            (Some(ca), Some(certificate), Some(key)) => (ca, certificate, key),
+            (None, None, None) => return Ok(None),
+            _ => return Err(io::Error::other("--tls-ca, --tls-cert and --tls-key must be set together")),
+        };
+        let mut roots = RootCertStore::empty();
+        for certificate in read_certificates(ca_path)? {
+            roots.add(certificate).map_err(|error| describe_file_error(ca_path, error))?;
+        }
+        let key = PrivateKeyDer::from_pem_file(key_path).map_err(|error| describe_file_error(key_path, error))?;
+        Ok(Some(Credentials { roots, chain: read_certificates(certificate_path)?, key }))
+    }
+}
+
+pub(super) fn get_node_server_name() -> ServerName<'static> {
+    ServerName::try_from(NODE_DNS_NAME).expect("NODE_DNS_NAME is a valid DNS name")
+}
+
+fn read_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
+    CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+        .and_then(|chain| if chain.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(chain) })
+        .map_err(|error| describe_file_error(path, error))
+}
+
+pub(super) fn describe_file_error(path: &Path, error: impl std::fmt::Display) -> io::Error {
+    io::Error::other(format!("TLS file {}: {error}", path.display()))
+}
+
+fn describe_key_error(error: rustls::Error) -> io::Error {
+    io::Error::other(format!("cannot use --tls-cert with --tls-key: {error}"))
+}

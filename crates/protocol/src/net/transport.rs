@@ -1,0 +1,46 @@
+//! Outgoing byte streams. Everything above this seam runs unchanged in a simulation.
+
+use std::io;
+
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use super::tls::{TlsOptions, get_node_server_name};
+
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
+
+pub type Stream = Box<dyn ByteStream>;
+
+pub trait Transport: Send + Sync + 'static {
+    /// Opens an ordered, reliable stream to `address`, which is `host:port`.
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
+}
+
+/// TCP, with mutual TLS if that is configured.
+#[derive(Clone)]
+pub struct TcpTransport {
+    connector: Option<TlsConnector>,
+}
+
+impl TcpTransport {
+    pub fn new(tls: &TlsOptions) -> io::Result<Self> {
+        Ok(Self { connector: tls.load_client_config()?.map(|config| TlsConnector::from(std::sync::Arc::new(config))) })
+    }
+}
+
+impl Transport for TcpTransport {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        Box::pin(async move {
+            let stream = TcpStream::connect(address).await?;
+            stream.set_nodelay(true)?;
+            Ok(match &self.connector {
+                Some(connector) => Box::new(connector.connect(get_node_server_name(), stream).await?) as Stream,
+                None => Box::new(stream),
+            })
+        })
+    }
+}
