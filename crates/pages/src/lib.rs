@@ -2,19 +2,13 @@
 #![allow(dead_code)]
 
 mod api;
+pub mod bulk;
+mod cache;
 mod config;
 mod error;
+mod garbage;
+pub mod read;
 
 pub use api::{BlockingSource, Gate, OwnedSession, Pages, Verification, View};
 pub use config::PagesConfig;
 pub use error::{CommitError, Error, Outcome, Result};
-
-pub mod bulk {
-    pub trait BulkStore: object_store::ObjectStore + object_store::multipart::MultipartStore {}
-    impl<T: object_store::ObjectStore + object_store::multipart::MultipartStore> BulkStore for T {}
-}
-pub mod read {
-    #[derive(Clone, Debug, Default)]
-    pub struct ReadConfig {}
-    pub struct PackStore;
-}

@@ -1,0 +1,48 @@
+//! Limits and timeouts of the bulk scheduler. journal/bulk-scheduler.md has the measurements behind the defaults.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct BulkConfig {
+    /// Seeds the jitter of retry delays. Give each process its own.
+    pub seed: u64,
+    /// Limit on requests in flight. A quarter is set aside for maintenance.
+    pub max_requests: u64,
+    /// Limit on the payload bytes in flight, divided in the same way.
+    pub max_bytes: u64,
+    /// A larger object is uploaded in parts of this size. S3 requires at least 5 MiB.
+    pub part_size_bytes: usize,
+    pub max_attempts: u32,
+    /// Doubles after each failed attempt, up to `max_retry_delay`.
+    pub first_retry_delay: Duration,
+    pub max_retry_delay: Duration,
+    /// Timeout of a first attempt without payload. It grows with the payload and doubles after each timeout.
+    pub attempt_timeout: Duration,
+    /// Limit on a demand read, including its time in the queue and all its attempts.
+    pub demand_timeout: Duration,
+    /// The same limit for read-ahead and prefetch.
+    pub scan_timeout: Duration,
+    /// The same limit for maintenance. It is long so that a slow upload finishes instead of restarting.
+    pub maintenance_timeout: Duration,
+    /// Whether a demand read that takes longer than 90% of recent ones is sent a second time.
+    pub hedges_reads: bool,
+}
+
+impl Default for BulkConfig {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            max_requests: 256,
+            max_bytes: 128 << 20,
+            part_size_bytes: 5 << 20,
+            max_attempts: 10,
+            first_retry_delay: Duration::from_millis(20),
+            max_retry_delay: Duration::from_secs(2),
+            attempt_timeout: Duration::from_secs(4),
+            demand_timeout: Duration::from_secs(15),
+            scan_timeout: Duration::from_secs(60),
+            maintenance_timeout: Duration::from_secs(600),
+            hedges_reads: true,
+        }
+    }
+}

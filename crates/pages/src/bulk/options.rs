@@ -1,0 +1,64 @@
+//! Command-line options that build the S3 client. Credentials come only from the environment.
+
+use std::sync::Arc;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientConfigKey, RetryConfig};
+
+use super::BulkStore;
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Bulk storage")]
+pub struct BulkOptions {
+    /// S3 bucket. Credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or, without those, from the
+    /// machine's web identity, container role or instance role
+    #[arg(long, value_name = "NAME", default_value = "quirelog")]
+    pub bulk_bucket: String,
+    /// URL of an S3-compatible service [default: AWS_ENDPOINT_URL, or Amazon S3]
+    #[arg(long, value_name = "URL", value_parser = parse_endpoint)]
+    pub bulk_endpoint: Option<String>,
+    /// S3 region [default: AWS_REGION, or us-east-1]
+    #[arg(long, value_name = "REGION")]
+    pub bulk_region: Option<String>,
+    /// Prefix of every object key. It must be the same on all serving processes
+    #[arg(long, value_name = "PREFIX")]
+    pub bulk_prefix: Option<String>,
+    /// Send unsigned requests and look for no credentials, as for `quirelog s3`
+    #[arg(long, requires = "bulk_endpoint")]
+    pub bulk_anonymous: bool,
+}
+
+impl BulkOptions {
+    /// Builds the client without sending a request.
+    pub fn build_store(&self) -> Result<Arc<dyn BulkStore>, object_store::Error> {
+        // The scheduler owns retries and timeouts, so the client's are set out of the way.
+        let mut builder = AmazonS3Builder::from_env()
+            .with_bucket_name(&self.bulk_bucket)
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
+            .with_disable_bulk_delete(true);
+        if let Some(endpoint) = &self.bulk_endpoint {
+            // `S3Endpoint` takes precedence over every endpoint variable.
+            builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint).with_allow_http(true);
+        }
+        if let Some(region) = &self.bulk_region {
+            builder = builder.with_region(region);
+        }
+        if self.bulk_anonymous {
+            // Static credentials keep the builder from choosing a provider that asks a metadata service.
+            builder = builder.with_access_key_id("anonymous").with_secret_access_key("").with_skip_signature(true);
+        }
+        let prefix = Path::parse(self.bulk_prefix.as_deref().unwrap_or_default())?;
+        Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
+    }
+}
+
+fn parse_endpoint(text: &str) -> Result<String, String> {
+    let uri: http::Uri = text.parse().map_err(|error| format!("endpoint is not a URL: {error}"))?;
+    if !matches!(uri.scheme_str(), Some("http" | "https")) {
+        return Err("endpoint must start with http:// or https://".into());
+    }
+    Ok(text.into())
+}

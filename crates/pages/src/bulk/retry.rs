@@ -1,0 +1,159 @@
+//! Runs one operation on bulk storage: admission, timeouts, hedging, retries and the classification of failures.
+//!
+//! Every operation is idempotent, because a key only ever receives the same bytes. A permit is held during an
+//! attempt, not during the delay before the next one.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::select_ok;
+use quirelog_format::{FormatError, PackId, SessionUid};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::admission::Admission;
+use super::hedge::HedgeDelay;
+use super::{BulkConfig, PackError, Priority};
+
+/// Number of reads that must fail their checksum before the stored bytes, not the transfer, are blamed.
+const MAX_CORRUPT_ATTEMPTS: u32 = 5;
+/// The slowest transfer that a first attempt waits for.
+const MIN_BYTES_PER_SECOND: f64 = 512.0 * 1024.0;
+
+#[derive(Clone, Copy)]
+pub(super) struct Request {
+    /// Label for metrics and errors.
+    pub operation: &'static str,
+    pub uid: SessionUid,
+    /// The pack to report as missing if the store answers "not found". With `None`, that answer means unavailable.
+    pub required_pack: Option<PackId>,
+    pub priority: Priority,
+    pub size_bytes: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum AttemptError {
+    #[error(transparent)]
+    Store(#[from] object_store::Error),
+    #[error(transparent)]
+    Corrupt(#[from] FormatError),
+    #[error("no response within {0:?}")]
+    Timeout(Duration),
+}
+
+pub(super) struct RequestRunner {
+    pub config: BulkConfig,
+    admission: Arc<Admission>,
+    hedge_delay: HedgeDelay,
+    retry_count: AtomicU64,
+}
+
+impl RequestRunner {
+    pub fn new(config: BulkConfig) -> Self {
+        let admission = Admission::new(&config);
+        Self { config, admission, hedge_delay: HedgeDelay::new(), retry_count: AtomicU64::new(0) }
+    }
+
+    pub async fn run_request<T, F>(&self, request: Request, send: impl Fn() -> F) -> Result<T, PackError>
+    where
+        F: Future<Output = Result<T, AttemptError>>,
+    {
+        let limit = match request.priority {
+            Priority::Demand => self.config.demand_timeout,
+            Priority::Scan | Priority::Prefetch => self.config.scan_timeout,
+            Priority::Maintenance => self.config.maintenance_timeout,
+        };
+        let started_at = Instant::now();
+        let result = timeout(limit, self.retry_request(request, send)).await.unwrap_or_else(|_| {
+            Err(PackError::BulkUnavailable(format!("{} did not finish within {limit:?}", request.operation)))
+        });
+        let labels = [("operation", request.operation), ("priority", request.priority.as_str())];
+        metrics::histogram!("quirelog_bulk_operation_seconds", &labels).record(started_at.elapsed());
+        match result {
+            Ok(_) => metrics::counter!("quirelog_bulk_bytes_total", &labels).increment(request.size_bytes),
+            Err(_) => metrics::counter!("quirelog_bulk_failures_total", &labels).increment(1),
+        }
+        result
+    }
+
+    async fn retry_request<T, F>(&self, request: Request, send: impl Fn() -> F) -> Result<T, PackError>
+    where
+        F: Future<Output = Result<T, AttemptError>>,
+    {
+        use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+
+        let transfer_time = Duration::from_secs_f64(request.size_bytes as f64 / MIN_BYTES_PER_SECOND);
+        let mut attempt_timeout = self.config.attempt_timeout + transfer_time;
+        let mut retry_delay = self.config.first_retry_delay;
+        let (mut attempt_count, mut corrupt_count) = (0, 0);
+        loop {
+            let permit = self.admission.acquire(request.uid, request.priority, request.size_bytes).await;
+            let error = match timeout(attempt_timeout, self.send_hedged(request, &send)).await {
+                Ok(Ok(value)) => return Ok(value),
+                Ok(Err(error)) => error,
+                Err(_) => AttemptError::Timeout(attempt_timeout),
+            };
+            drop(permit);
+            attempt_count += 1;
+            let describe = || format!("{} failed at attempt {attempt_count}: {error}", request.operation);
+            match (&error, request.required_pack) {
+                (AttemptError::Store(NotFound { .. }), Some(pack)) => return Err(PackError::Missing(pack)),
+                (AttemptError::Store(NotFound { .. } | PermissionDenied { .. } | Unauthenticated { .. }), _) => {
+                    return Err(PackError::BulkUnavailable(describe()));
+                }
+                (AttemptError::Corrupt(_), Some(pack)) if corrupt_count + 1 == MAX_CORRUPT_ATTEMPTS => {
+                    return Err(PackError::Corrupt(format!("bulk object of pack {pack}: {error}")));
+                }
+                (AttemptError::Corrupt(_), _) => corrupt_count += 1,
+                (AttemptError::Timeout(_), _) => attempt_timeout = attempt_timeout.saturating_mul(2),
+                (AttemptError::Store(_), _) => {}
+            }
+            if attempt_count - corrupt_count >= self.config.max_attempts {
+                return Err(PackError::BulkUnavailable(describe()));
+            }
+            tracing::debug!(operation = request.operation, attempt_count, %error, "retrying a bulk request");
+            metrics::counter!("quirelog_bulk_retries_total", "operation" => request.operation).increment(1);
+            sleep(self.add_jitter(retry_delay)).await;
+            retry_delay = (retry_delay * 2).min(self.config.max_retry_delay);
+        }
+    }
+
+    /// Sends the request, and a slow demand read once more if there is room for it. The first success wins.
+    async fn send_hedged<T, F>(&self, request: Request, send: &impl Fn() -> F) -> Result<T, AttemptError>
+    where
+        F: Future<Output = Result<T, AttemptError>>,
+    {
+        let send_counted = || {
+            metrics::counter!("quirelog_bulk_requests_total", "operation" => request.operation).increment(1);
+            send()
+        };
+        if request.priority != Priority::Demand || !self.config.hedges_reads {
+            return send_counted().await;
+        }
+        let started_at = Instant::now();
+        let mut first = pin!(send_counted());
+        let result = match timeout(self.hedge_delay.get(), &mut first).await {
+            Ok(result) => result,
+            Err(_) => match self.admission.acquire(request.uid, request.priority, request.size_bytes).now_or_never() {
+                Some(_permit) => {
+                    metrics::counter!("quirelog_bulk_hedges_total").increment(1);
+                    select_ok([first, pin!(send_counted())]).await.map(|(value, _)| value)
+                }
+                None => first.await,
+            },
+        };
+        if result.is_ok() {
+            self.hedge_delay.record_latency(started_at.elapsed());
+        }
+        result
+    }
+
+    /// Returns between half and all of `delay`.
+    fn add_jitter(&self, delay: Duration) -> Duration {
+        let count = self.retry_count.fetch_add(1, Ordering::Relaxed);
+        let random = xxhash_rust::xxh3::xxh3_64_with_seed(&count.to_le_bytes(), self.config.seed);
+        delay.mul_f64(0.5 + 0.5 * (random as f64 / u64::MAX as f64))
+    }
+}

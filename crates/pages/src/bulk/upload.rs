@@ -1,0 +1,110 @@
+//! Uploads one object as a stream of parts, in bounded memory. The object appears only when `finish` succeeds, or
+//! after a `finish` whose outcome is unknown.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::RemoteHandle;
+use object_store::multipart::PartId;
+use object_store::{MultipartId, ObjectStoreExt};
+use quirelog_format::ObjectKey;
+
+use super::retry::Request;
+use super::scheduler::format_path;
+use super::{BulkScheduler, PackError, spawn_cancellable};
+
+/// One connection to S3 carries about 85 MB/s, so this many keep up with compression.
+const MAX_PARTS_IN_FLIGHT: usize = 6;
+
+/// Dropping an unfinished upload aborts it in the background.
+pub(crate) struct Upload {
+    scheduler: Arc<BulkScheduler>,
+    key: ObjectKey,
+    /// Present from the first part until the upload is complete.
+    multipart_id: Option<MultipartId>,
+    finished_parts: Vec<PartId>,
+    parts_in_flight: VecDeque<RemoteHandle<Result<PartId, PackError>>>,
+    size_bytes: u64,
+}
+
+impl Upload {
+    pub fn new(scheduler: Arc<BulkScheduler>, key: ObjectKey) -> Self {
+        let (finished_parts, parts_in_flight) = Default::default();
+        Self { scheduler, key, multipart_id: None, finished_parts, parts_in_flight, size_bytes: 0 }
+    }
+
+    /// Starts to upload the next part, first waiting for an earlier one if too many are in flight.
+    pub async fn add_part(&mut self, bytes: Bytes) -> Result<(), PackError> {
+        let (scheduler, path) = (self.scheduler.clone(), format_path(self.key));
+        let id = match &self.multipart_id {
+            Some(id) => id.clone(),
+            None => {
+                let request = Request::for_maintenance("create_multipart", self.key.uid, 0);
+                let send = || async { Ok(scheduler.store.create_multipart(&path).await?) };
+                self.multipart_id.insert(scheduler.runner.run_request(request, send).await?).clone()
+            }
+        };
+        self.wait_for_parts(MAX_PARTS_IN_FLIGHT - 1).await?;
+        let part_index = self.finished_parts.len() + self.parts_in_flight.len();
+        let request = Request::for_maintenance("put_part", self.key.uid, bytes.len());
+        self.size_bytes += request.size_bytes;
+        self.parts_in_flight.push_back(spawn_cancellable(async move {
+            let send = || async { Ok(scheduler.store.put_part(&path, &id, part_index, bytes.clone().into()).await?) };
+            scheduler.runner.run_request(request, send).await
+        }));
+        Ok(())
+    }
+
+    /// Ends the object with `bytes`. Without earlier parts this is a single PUT.
+    pub async fn finish(mut self, bytes: Bytes) -> Result<(), PackError> {
+        let (scheduler, path) = (self.scheduler.clone(), format_path(self.key));
+        let Some(id) = self.multipart_id.clone() else {
+            let send = || async { Ok(scheduler.store.put(&path, bytes.clone().into()).await.map(drop)?) };
+            return scheduler
+                .runner
+                .run_request(Request::for_maintenance("put", self.key.uid, bytes.len()), send)
+                .await;
+        };
+        self.add_part(bytes).await?;
+        self.wait_for_parts(0).await?;
+        let send = || async {
+            let Err(error) = scheduler.store.complete_multipart(&path, &id, self.finished_parts.clone()).await else {
+                return Ok(());
+            };
+            // An earlier attempt may have completed the upload and lost its response. Nothing else writes this key.
+            match scheduler.store.head(&path).await {
+                Ok(object) if object.size == self.size_bytes => Ok(()),
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => Err(error.into()),
+                Err(head_error) => Err(head_error.into()),
+            }
+        };
+        scheduler.runner.run_request(Request::for_maintenance("complete_multipart", self.key.uid, 0), send).await?;
+        self.multipart_id = None;
+        Ok(())
+    }
+
+    async fn wait_for_parts(&mut self, max_in_flight: usize) -> Result<(), PackError> {
+        while self.parts_in_flight.len() > max_in_flight
+            && let Some(part) = self.parts_in_flight.pop_front()
+        {
+            self.finished_parts.push(part.await?);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Upload {
+    fn drop(&mut self) {
+        let (Some(id), Ok(runtime)) = (self.multipart_id.take(), tokio::runtime::Handle::try_current()) else { return };
+        let (scheduler, key) = (self.scheduler.clone(), self.key);
+        runtime.spawn(async move {
+            let path = format_path(key);
+            let send = || async { Ok(scheduler.store.abort_multipart(&path, &id).await?) };
+            let request = Request::for_maintenance("abort_multipart", key.uid, 0);
+            if let Err(error) = scheduler.runner.run_request(request, send).await {
+                tracing::warn!(%key, %error, "multipart upload is left to the bucket's lifecycle rule");
+            }
+        });
+    }
+}

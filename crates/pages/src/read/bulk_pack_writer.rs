@@ -1,0 +1,95 @@
+//! Writes a bulk pack as a stream: batches of pages are compressed and checked in parallel, then uploaded in parts.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use quirelog_format::{EncodedBlock, FormatError, PackId, PackInfo, PackOptions, PackWriter, Page, SessionUid, Tier};
+
+use super::{PackError, PackStore};
+use crate::bulk::Upload;
+
+const BLOCKS_PER_BATCH: usize = 16;
+const MAX_CONCURRENT_BATCHES: usize = 4;
+
+/// Takes pages in strictly ascending order. After an error or a cancelled call, drop it, which aborts the upload.
+pub struct BulkPackWriter {
+    store: PackStore,
+    id: PackId,
+    page_size: u32,
+    options: PackOptions,
+    page_count: u32,
+    batch: Vec<Page>,
+    encoding_batches: VecDeque<BoxFuture<'static, Result<Vec<EncodedBlock>, FormatError>>>,
+    writer: PackWriter,
+    upload: Upload,
+}
+
+impl PackStore {
+    /// `pack` must be reserved, and must never be written again, not even after a failure.
+    pub fn create_bulk_pack(&self, uid: SessionUid, pack: PackId, page_size: u32) -> BulkPackWriter {
+        let options = PackOptions { block_size_bytes: self.0.config.bulk_block_bytes, ..PackOptions::BULK };
+        BulkPackWriter {
+            store: self.clone(),
+            id: pack,
+            page_size,
+            options,
+            page_count: 0,
+            batch: Vec::new(),
+            encoding_batches: VecDeque::new(),
+            writer: PackWriter::new(page_size, options),
+            upload: Upload::new(self.0.bulk.clone(), self.get_object_key(uid, pack)),
+        }
+    }
+}
+
+impl BulkPackWriter {
+    pub async fn add_page(&mut self, page: Page) -> Result<(), PackError> {
+        self.page_count += 1;
+        self.batch.push(page);
+        if self.batch.len() == BLOCKS_PER_BATCH * self.options.count_block_pages(self.page_size) as usize {
+            self.start_batch();
+            self.write_batches(MAX_CONCURRENT_BATCHES - 1).await?;
+        }
+        Ok(())
+    }
+
+    pub fn page_count(&self) -> u32 {
+        self.page_count
+    }
+
+    /// Returns the manifest entry and the hot blob once the object is durable. A pack holds at least one page.
+    pub async fn finish(mut self) -> Result<(PackInfo, Bytes), PackError> {
+        self.start_batch();
+        self.write_batches(0).await?;
+        let pack = self.writer.finish(self.id, Tier::Bulk)?;
+        if pack.info.page_count != self.page_count {
+            let (id, actual, expected) = (self.id, pack.info.page_count, self.page_count);
+            return Err(PackError::Corrupt(format!("pack {id} holds {actual} of its {expected} input pages")));
+        }
+        self.upload.finish(pack.bytes).await?;
+        Ok((pack.info, pack.index))
+    }
+
+    fn start_batch(&mut self) {
+        let (pages, page_size, options) = (std::mem::take(&mut self.batch), self.page_size, self.options);
+        self.encoding_batches.push_back(self.store.start_computation(move || {
+            let blocks = pages.chunks(options.count_block_pages(page_size) as usize);
+            blocks.map(|pages| EncodedBlock::encode(pages, page_size, options.compression)).collect()
+        }));
+    }
+
+    async fn write_batches(&mut self, max_remaining: usize) -> Result<(), PackError> {
+        while self.encoding_batches.len() > max_remaining
+            && let Some(batch) = self.encoding_batches.pop_front()
+        {
+            for block in batch.await? {
+                self.writer.add_block(block)?;
+            }
+            while let Some(part) = self.writer.take_output(self.store.0.config.bulk.part_size_bytes.max(1)) {
+                self.upload.add_part(part).await?;
+            }
+        }
+        Ok(())
+    }
+}

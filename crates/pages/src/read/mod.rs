@@ -1,0 +1,23 @@
+//! Reads the pages of a manifest from the caches, the hot tier and bulk storage, and writes bulk packs.
+//!
+//! A page is returned only from a block whose hash the manifest vouches for, or from `PackStore::cache_pages`.
+
+mod bulk_pack_writer;
+mod config;
+mod pack;
+mod pack_set;
+mod pack_store;
+mod page_stream;
+mod prefetch;
+mod read_ahead;
+mod scan_reader;
+
+pub use bulk_pack_writer::BulkPackWriter;
+pub use config::ReadConfig;
+pub use pack_set::PackSet;
+pub use pack_store::PackStore;
+pub use page_stream::PageSelection;
+pub use scan_reader::ScanReader;
+
+pub use crate::bulk::PackError;
+pub use crate::cache::DiskCacheConfig;

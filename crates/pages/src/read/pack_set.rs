@@ -1,0 +1,153 @@
+//! Point reads of the pages of one manifest.
+//!
+//! A page comes from the newest pack that holds it. Until the index of every newer pack that might hold it is loaded,
+//! the page is a miss, whatever the cache has from older packs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use quirelog_format::{Manifest, PackId, PackIndex, Page, PageNumber, SessionUid};
+
+use super::pack::Pack;
+use super::{PackError, PackStore};
+use crate::bulk::Priority;
+
+/// Limit on the concurrent reads of one `fetch_pages` call.
+const MAX_CONCURRENT_READS: usize = 64;
+
+/// An immutable manifest and the means to read it. Cloning shares it. The caller keeps the packs from being cleaned
+/// up, by its epoch or by a pin.
+#[derive(Clone)]
+pub struct PackSet(pub(super) Arc<Contents>);
+
+pub(super) struct Contents {
+    pub store: PackStore,
+    uid: SessionUid,
+    manifest: Manifest,
+    /// In the manifest's order, oldest first.
+    pub packs: Vec<Arc<Pack>>,
+}
+
+impl PackSet {
+    /// `blobs` are whole hot blobs of any of the packs. The rest, and any that is corrupt, are read on demand.
+    pub fn new(store: &PackStore, uid: SessionUid, manifest: Manifest, blobs: &[(PackId, Bytes)]) -> Self {
+        Self::build(store, uid, manifest, blobs, &[])
+    }
+
+    /// Returns the set for a later manifest of the same session, keeping the loaded indexes. A hot pack that
+    /// `manifest` lacks leaves the memory cache when the last set that has it is dropped.
+    pub fn with_manifest(&self, manifest: Manifest, blobs: &[(PackId, Bytes)]) -> Self {
+        for pack in &self.0.packs {
+            if manifest.packs.iter().all(|info| info.id != pack.info.id) {
+                pack.mark_removed();
+            }
+        }
+        Self::build(&self.0.store, self.0.uid, manifest, blobs, &self.0.packs)
+    }
+
+    fn build(
+        store: &PackStore,
+        uid: SessionUid,
+        manifest: Manifest,
+        blobs: &[(PackId, Bytes)],
+        known_packs: &[Arc<Pack>],
+    ) -> Self {
+        let mut packs = Vec::with_capacity(manifest.packs.len());
+        for info in &manifest.packs {
+            let known = known_packs.iter().find(|pack| pack.info.id == info.id).cloned();
+            let pack = known.unwrap_or_else(|| Arc::new(Pack::new(store, uid, info.clone())));
+            if let Some((_, blob)) = blobs.iter().find(|(id, _)| *id == info.id) {
+                pack.preload_blob(blob);
+            }
+            packs.push(pack);
+        }
+        Self(Arc::new(Contents { store: store.clone(), uid, manifest, packs }))
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        &self.0.manifest
+    }
+
+    /// Returns the page if that needs no I/O.
+    pub fn try_read_page(&self, number: PageNumber) -> Option<Page> {
+        let pack = self.find_candidates(number).next()?;
+        pack.get_cached_page(pack.get_loaded_index()?, number)
+    }
+
+    /// Returns the pages in the order of `numbers`, reading in parallel those that are not in memory. They enter the
+    /// cache, which may evict them at any time: a caller that must make progress keeps the result.
+    pub async fn fetch_pages(&self, numbers: &[PageNumber], priority: Priority) -> Result<Vec<Page>, PackError> {
+        self.load_candidate_indexes(numbers).await?;
+        let mut pages = vec![None; numbers.len()];
+        let mut reads = BTreeMap::new();
+        for (slot, &number) in numbers.iter().enumerate() {
+            let located = self.find_candidates(number).next().and_then(|pack| {
+                let index = pack.get_loaded_index()?;
+                Some((pack, index, index.locate_page(number)?))
+            });
+            let (pack, index, position) = located.ok_or_else(|| self.describe_absent_page(number))?;
+            pages[slot] = pack.get_cached_page(index, number);
+            if pages[slot].is_none() {
+                let blocks = pack.get_fetch_range(index, position.block_index);
+                let read = reads.entry((pack.info.id, blocks.start));
+                read.or_insert((pack, index, blocks, Vec::new())).3.push((slot, number, position));
+            }
+        }
+        let reads: Vec<_> = (reads.into_values())
+            .map(|(pack, index, blocks, misses)| async move {
+                metrics::counter!("quirelog_page_misses_total").increment(misses.len() as u64);
+                let fetched = pack.fetch_blocks(index, blocks.clone(), priority).await?;
+                let mut pages = Vec::with_capacity(misses.len());
+                for (slot, number, position) in misses {
+                    let block = &fetched[(position.block_index - blocks.start) as usize];
+                    let page = block.read_page(number, position.index_in_block)?;
+                    pack.store.0.memory.insert_page(pack.info.id, page.clone());
+                    pages.push((slot, page));
+                }
+                Ok::<_, PackError>(pages)
+            })
+            .collect();
+        let mut reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READS);
+        while let Some(fetched) = reads.try_next().await? {
+            for (slot, page) in fetched {
+                pages[slot] = Some(page);
+            }
+        }
+        Ok(pages.into_iter().flatten().collect())
+    }
+
+    /// Returns the index of `pack`, or `Missing` if the manifest lacks that pack.
+    pub async fn load_index(&self, pack: PackId) -> Result<Arc<PackIndex>, PackError> {
+        let found = self.0.packs.iter().find(|candidate| candidate.info.id == pack);
+        found.ok_or(PackError::Missing(pack))?.load_index().await.cloned()
+    }
+
+    /// The packs that hold page `number`, or might because their index is not loaded. Newest first.
+    fn find_candidates(&self, number: PageNumber) -> impl Iterator<Item = &Arc<Pack>> {
+        self.0.packs.iter().rev().filter(move |pack| {
+            (pack.info.first_page..=pack.info.last_page).contains(&number)
+                && pack.get_loaded_index().is_none_or(|index| index.contains(number))
+        })
+    }
+
+    /// Loads, in one round trip, every index that could decide which pack has the current version of a page.
+    async fn load_candidate_indexes(&self, numbers: &[PageNumber]) -> Result<(), PackError> {
+        let mut unloaded = BTreeMap::new();
+        for &number in numbers {
+            // Another task may load an index between the two checks, so the search ends only at a known holder.
+            let is_holder = |pack: &Pack| pack.get_loaded_index().is_some_and(|index| index.contains(number));
+            let undecided = self.find_candidates(number).take_while(|pack| !is_holder(pack));
+            unloaded.extend(undecided.map(|pack| (pack.info.id, pack)));
+        }
+        let loads: Vec<_> = unloaded.into_values().map(|pack| pack.load_index()).collect();
+        try_join_all(loads).await.map(drop)
+    }
+
+    pub(super) fn describe_absent_page(&self, number: PageNumber) -> PackError {
+        let (version, uid) = (self.0.manifest.version, self.0.uid);
+        PackError::Corrupt(format!("no pack in manifest version {version} of session {uid} holds page {number}"))
+    }
+}

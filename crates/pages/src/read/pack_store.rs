@@ -1,0 +1,145 @@
+//! What all sessions of a process share to reach packs: both tiers, the caches and the budgets.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use quirelog_format::{ClusterId, FormatError, ObjectKey, PackId, PackIndex, PackInfo, Page, SessionUid, Tier};
+use quirelog_protocol::shard::{Query, Rejection, Reply};
+use quirelog_protocol::{Store, StoreError};
+use tokio::sync::Semaphore;
+
+use super::prefetch::PrefetchBudget;
+use super::{PackError, ReadConfig};
+use crate::bulk::{BulkScheduler, BulkStore};
+use crate::cache::{DiskCache, MemoryCache};
+
+/// Number of reads of a hot blob that must fail their checksum before it is reported as corrupt.
+const MAX_HOT_READ_ATTEMPTS: u32 = 3;
+
+/// One per process. Cloning shares it.
+#[derive(Clone)]
+pub struct PackStore(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub store: Arc<dyn Store>,
+    pub bulk: Arc<BulkScheduler>,
+    pub cluster: ClusterId,
+    pub(super) config: ReadConfig,
+    pub(super) memory: MemoryCache,
+    pub(super) disk: Option<Arc<DiskCache>>,
+    /// One permit per unit of read-ahead.
+    pub(super) read_ahead_budget: Arc<Semaphore>,
+    pub(super) prefetch_budget: PrefetchBudget,
+}
+
+impl PackStore {
+    /// Fails only if the disk cache cannot be created.
+    pub fn new(
+        store: Arc<dyn Store>,
+        bulk_store: Arc<dyn BulkStore>,
+        cluster: ClusterId,
+        config: ReadConfig,
+    ) -> io::Result<Self> {
+        let read_ahead_units = config.total_read_ahead_bytes / u64::from(config.scan_request_bytes.max(1));
+        Ok(Self(Arc::new(Shared {
+            store,
+            bulk: BulkScheduler::new(bulk_store, config.bulk.clone()),
+            cluster,
+            memory: MemoryCache::new(config.memory_cache_bytes),
+            disk: config.disk_cache.as_ref().map(DiskCache::create).transpose()?,
+            read_ahead_budget: Arc::new(Semaphore::new(read_ahead_units as usize)),
+            prefetch_budget: PrefetchBudget::new(&config),
+            config,
+        })))
+    }
+
+    /// Puts `pages`, which must be the versions that `pack` holds, in the memory cache.
+    pub fn cache_pages(&self, pack: PackId, pages: impl IntoIterator<Item = Page>) {
+        for page in pages {
+            self.0.memory.insert_page(pack, page);
+        }
+    }
+
+    pub fn get_memory_cache_bytes(&self) -> u64 {
+        self.0.memory.size_bytes()
+    }
+
+    /// Copies the object of a bulk pack to the key of a reserved pack, without downloading it.
+    pub async fn copy_bulk_pack(
+        &self,
+        source: (SessionUid, PackId),
+        target: (SessionUid, PackId),
+    ) -> Result<(), PackError> {
+        let (source, target) = (self.get_object_key(source.0, source.1), self.get_object_key(target.0, target.1));
+        self.0.bulk.copy_object(source, target).await
+    }
+
+    /// Reads and verifies the whole hot blob of a pack, bypassing the caches.
+    pub async fn read_hot_blob(&self, info: &PackInfo) -> Result<Bytes, PackError> {
+        let verify = |blob: Bytes| {
+            if info.tier == Tier::Bulk {
+                PackIndex::decode(info, &blob)?;
+            } else {
+                let index = PackIndex::decode_from_pack(info, &blob)?;
+                index.verify_blocks(0..index.block_count(), blob.clone())?;
+            }
+            Ok(blob)
+        };
+        self.read_hot_range(info.id, 0..info.hot_size_bytes(), verify).await
+    }
+
+    /// Reads `range` of the hot blob of `pack`, again if `verify` rejects the bytes.
+    pub(super) async fn read_hot_range<T>(
+        &self,
+        pack: PackId,
+        range: Range<u64>,
+        verify: impl Fn(Bytes) -> Result<T, FormatError>,
+    ) -> Result<T, PackError> {
+        let (offset, size_bytes) = (range.start as u32, (range.end - range.start) as u32);
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            metrics::counter!("quirelog_hot_reads_total").increment(1);
+            metrics::counter!("quirelog_hot_read_bytes_total").increment(size_bytes.into());
+            let bytes = match self.0.store.query(pack.shard(), Query::ReadBlob { pack, offset, size_bytes }).await {
+                Ok(Reply::Blob(bytes)) => bytes,
+                Ok(_) => return Err(PackError::StoreUnavailable("reply to ReadBlob is not Blob".into())),
+                Err(StoreError::Rejected(Rejection::PackMissing(_))) => return Err(PackError::Missing(pack)),
+                Err(error) => return Err(PackError::StoreUnavailable(error.to_string())),
+            };
+            match verify(bytes) {
+                Ok(value) => return Ok(value),
+                Err(_) if attempt_count < MAX_HOT_READ_ATTEMPTS => {}
+                Err(error) => return Err(PackError::Corrupt(format!("hot blob of pack {pack}: {error}"))),
+            }
+        }
+    }
+
+    pub(crate) fn get_object_key(&self, uid: SessionUid, pack: PackId) -> ObjectKey {
+        ObjectKey { cluster: self.0.cluster, uid, pack }
+    }
+
+    /// Starts `work` at once, off the threads that run steps if the configuration allows.
+    pub(super) fn start_computation<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> BoxFuture<'static, T> {
+        if !self.0.config.use_blocking_threads {
+            return std::future::ready(work()).boxed();
+        }
+        let task = tokio::task::spawn_blocking(work);
+        async move {
+            match task.await.map_err(tokio::task::JoinError::try_into_panic) {
+                Ok(value) => value,
+                Err(Ok(panic)) => std::panic::resume_unwind(panic),
+                // The runtime is shutting down and is about to drop the waiting task too.
+                Err(Err(_)) => std::future::pending().await,
+            }
+        }
+        .boxed()
+    }
+}

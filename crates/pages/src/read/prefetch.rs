@@ -1,0 +1,80 @@
+//! Copies the bulk packs of an active session into the disk cache in the background.
+//!
+//! The newest packs and the highest pages come first, because recent rows are the likeliest to be read. A pack keeps
+//! its part of the process's budget while any reader has it, so prefetch never cycles the cache.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quirelog_format::Tier;
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+
+use super::pack::Pack;
+use super::{PackError, PackSet, ReadConfig};
+use crate::bulk::Priority;
+use crate::cache::DiskCache;
+
+pub(super) struct PrefetchBudget {
+    /// One permit per byte.
+    space: Arc<Semaphore>,
+    /// Held for the time that a request is worth at the rate limit. The lock is fair, so sessions take turns.
+    rate: Mutex<()>,
+}
+
+impl PrefetchBudget {
+    pub fn new(config: &ReadConfig) -> Self {
+        let space_bytes = config.disk_cache.as_ref().map_or(0, |disk_cache| disk_cache.size_bytes / 2);
+        Self { space: Arc::new(Semaphore::new(space_bytes as usize)), rate: Mutex::new(()) }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct PrefetchProgress {
+    /// Counted from the end of the pack.
+    block_count: u32,
+    size_bytes: u64,
+    space: Vec<OwnedSemaphorePermit>,
+}
+
+impl PackSet {
+    /// Returns when everything is cached, a budget is used up, or a read fails. It can be cancelled at any point, and
+    /// a later call resumes where it stopped.
+    pub async fn prefetch(&self) {
+        let shared = &self.0.store.0;
+        let (Some(disk), 1..) = (&shared.disk, shared.config.prefetch_bytes_per_s) else { return };
+        let mut remaining_bytes = shared.config.prefetch_session_bytes;
+        for pack in self.0.packs.iter().rev().filter(|pack| pack.info.tier == Tier::Bulk) {
+            match prefetch_pack(pack, disk, remaining_bytes).await {
+                Ok(size_bytes) => remaining_bytes = remaining_bytes.saturating_sub(size_bytes),
+                Err(error) => return tracing::debug!(pack = %pack.info.id, %error, "prefetch stopped"),
+            }
+        }
+    }
+}
+
+/// Returns how many bytes of `pack` have been prefetched, by this call and earlier ones.
+async fn prefetch_pack(pack: &Pack, disk: &Arc<DiskCache>, limit_bytes: u64) -> Result<u64, PackError> {
+    let (config, budget) = (&pack.store.0.config, &pack.store.0.prefetch_budget);
+    let index = pack.load_index().await?;
+    let blocks_per_request = (config.scan_request_bytes / (index.pages_per_block() * index.page_size())).max(1);
+    let mut progress = pack.prefetch.lock().await;
+    while progress.block_count < index.block_count() {
+        let end = index.block_count() - progress.block_count;
+        let blocks = end.saturating_sub(blocks_per_request)..end;
+        let range = index.get_byte_range(blocks.clone());
+        let size_bytes = range.end - range.start;
+        let space = budget.space.clone().try_acquire_many_owned(size_bytes as u32);
+        let (Ok(space), true) = (space, progress.size_bytes + size_bytes <= limit_bytes) else { break };
+        if !blocks.clone().all(|block_index| disk.contains_block(pack.info.id, block_index)) {
+            let turn = budget.rate.lock().await;
+            tokio::time::sleep(Duration::from_secs_f64(size_bytes as f64 / config.prefetch_bytes_per_s as f64)).await;
+            drop(turn);
+            let fetched = pack.read_durable_blocks(index, blocks.clone(), Priority::Prefetch).await?;
+            disk.insert_blocks(pack.info.id, blocks.start, fetched);
+        }
+        progress.block_count += blocks.len() as u32;
+        progress.size_bytes += size_bytes;
+        progress.space.push(space);
+    }
+    Ok(progress.size_bytes)
+}
