@@ -1,5 +1,6 @@
 //! What a client and a store node exchange, one message per frame. Responses may arrive in any order.
 
+use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,6 +16,15 @@ use crate::shard::{Command, Query, Rejection, Reply};
 pub enum GroupId {
     Control,
     Shard(ShardId),
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Control => formatter.write_str("the control group"),
+            Self::Shard(shard) => write!(formatter, "shard {shard}"),
+        }
+    }
 }
 
 /// Concatenated encoded commands. A leader puts these bytes in a log entry unchanged.

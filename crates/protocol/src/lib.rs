@@ -1,5 +1,6 @@
 //! The messages between serving processes and store nodes, and the means to exchange them.
 
+mod client;
 pub mod codec;
 pub mod control;
 pub mod envelope;
@@ -7,4 +8,5 @@ pub mod net;
 pub mod shard;
 mod store;
 
+pub use client::{StoreClient, StoreClientConfig};
 pub use store::{Store, StoreError, StoreFuture};

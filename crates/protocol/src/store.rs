@@ -21,7 +21,8 @@ pub enum StoreError {
 /// Finds leaders, batches, and resends until a timeout, so a command can be applied more than once.
 ///
 /// Each method enqueues its request before it returns, whether or not the future is polled. Commands for one shard
-/// are sent, and resent, in call order.
+/// are sent, and resent, in call order, except `Open` and `Stage`: those move many bytes and travel separately, so
+/// await their replies before sending a command that depends on them.
 pub trait Store: Send + Sync + 'static {
     /// Resolves once the command is on a quorum's disks and has been applied.
     fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply>;

@@ -1,0 +1,128 @@
+//! A call on its way to the driver. Encoding and classification happen here, on the caller's thread.
+
+use quirelog_format::ShardId;
+use tokio::sync::{mpsc, oneshot};
+
+use super::driver::Event;
+use super::lane::{LaneKey, LaneKind};
+use crate::codec::encode_message;
+use crate::control::{ControlReply, ControlRequest};
+use crate::envelope::GroupId;
+use crate::net::MAX_FRAME_BYTES;
+use crate::shard::{Command, Query, Rejection, Reply};
+use crate::{StoreError, StoreFuture};
+
+/// Assumed size of a reply whose size the request does not state: a listing, or the manifest and tail of an image.
+const ESTIMATED_REPLY_BYTES: usize = 64 << 10;
+/// Memory that a queued call takes besides its encoded command.
+const CALL_OVERHEAD_BYTES: usize = 256;
+const MAX_COMMAND_BYTES: usize = MAX_FRAME_BYTES / 4;
+
+type ReplySender<T> = oneshot::Sender<Result<T, StoreError>>;
+
+pub(super) enum Call {
+    Command { encoded: Vec<u8>, reply_bytes: usize, sender: ReplySender<Reply> },
+    Query { query: Query, reply_bytes: usize, sender: ReplySender<Reply> },
+    Control { request: ControlRequest, sender: ReplySender<ControlReply> },
+}
+
+impl Call {
+    pub fn get_size_bytes(&self) -> usize {
+        match self {
+            Self::Command { encoded, .. } => CALL_OVERHEAD_BYTES + encoded.len(),
+            Self::Query { .. } | Self::Control { .. } => CALL_OVERHEAD_BYTES,
+        }
+    }
+
+    /// The call's share of a batch: its own size plus that of the expected reply.
+    pub fn get_transfer_bytes(&self) -> usize {
+        match self {
+            Self::Command { reply_bytes, .. } | Self::Query { reply_bytes, .. } => self.get_size_bytes() + reply_bytes,
+            Self::Control { .. } => self.get_size_bytes(),
+        }
+    }
+
+    // A send fails only if the caller has dropped its future, so its result is ignored.
+    pub fn fail(self, error: StoreError) {
+        match self {
+            Self::Command { sender, .. } | Self::Query { sender, .. } => drop(sender.send(Err(error))),
+            Self::Control { sender, .. } => drop(sender.send(Err(error))),
+        }
+    }
+
+    pub fn complete_shard_call(self, result: Result<Reply, Rejection>) {
+        match self {
+            Self::Command { sender, .. } | Self::Query { sender, .. } => drop(sender.send(result.map_err(Into::into))),
+            Self::Control { .. } => self.fail(create_mismatch_error()),
+        }
+    }
+
+    pub fn complete_control_call(self, result: Result<ControlReply, Rejection>) {
+        match self {
+            Self::Control { sender, .. } => drop(sender.send(result.map_err(Into::into))),
+            Self::Command { .. } | Self::Query { .. } => self.fail(create_mismatch_error()),
+        }
+    }
+}
+
+pub(super) fn create_mismatch_error() -> StoreError {
+    StoreError::Unavailable("response does not match the request".into())
+}
+
+#[derive(Clone)]
+pub(super) struct Caller {
+    events: mpsc::UnboundedSender<Event>,
+}
+
+impl Caller {
+    pub fn new(events: mpsc::UnboundedSender<Event>) -> Self {
+        Self { events }
+    }
+
+    pub fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
+        let (kind, reply_bytes) = match &command {
+            Command::Open(request) => (LaneKind::Open, ESTIMATED_REPLY_BYTES + request.preload_bytes as usize),
+            Command::Stage { .. } => (LaneKind::Stage, 0),
+            Command::Pin { .. } => (LaneKind::Commit, ESTIMATED_REPLY_BYTES),
+            _ => (LaneKind::Commit, 0),
+        };
+        let encoded = encode_message(&command);
+        if encoded.len() > MAX_COMMAND_BYTES {
+            let message = format!("command of {} bytes exceeds the limit of {MAX_COMMAND_BYTES} bytes", encoded.len());
+            return Box::pin(std::future::ready(Err(Rejection::Invalid(message).into())));
+        }
+        self.enqueue_call(GroupId::Shard(shard), kind, |sender| Call::Command { encoded, reply_bytes, sender })
+    }
+
+    pub fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
+        let (kind, reply_bytes) = match query {
+            Query::CheckEpoch(_) => (LaneKind::EpochCheck, 0),
+            Query::ReadBlob { size_bytes, .. } => (LaneKind::Read, size_bytes as usize),
+            Query::LoadSession { preload_bytes, .. } | Query::LoadPin { preload_bytes, .. } => {
+                (LaneKind::Read, ESTIMATED_REPLY_BYTES + preload_bytes as usize)
+            }
+            _ => (LaneKind::Read, ESTIMATED_REPLY_BYTES),
+        };
+        self.enqueue_call(GroupId::Shard(shard), kind, |sender| Call::Query { query, reply_bytes, sender })
+    }
+
+    pub fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
+        let kind = match request {
+            ControlRequest::WatchMap { .. } => LaneKind::MapWatch,
+            _ => LaneKind::Control,
+        };
+        self.enqueue_call(GroupId::Control, kind, |sender| Call::Control { request, sender })
+    }
+
+    fn enqueue_call<T: Send + 'static>(
+        &self,
+        group: GroupId,
+        kind: LaneKind,
+        create_call: impl FnOnce(ReplySender<T>) -> Call,
+    ) -> StoreFuture<T> {
+        let (sender, receiver) = oneshot::channel();
+        // If the driver has stopped, this drops `sender`, which the receiver reports.
+        let _ = self.events.send(Event::Call(LaneKey { group, kind }, create_call(sender)));
+        Box::pin(async { receiver.await.unwrap_or_else(|_| Err(StoreError::Unavailable("client is closed".into()))) })
+    }
+}

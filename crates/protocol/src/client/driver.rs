@@ -1,0 +1,253 @@
+//! Routes lanes to leaders over links.
+//!
+//! All batches in flight for a group went to its presumed leader. A slow or silent leader is not abandoned on a
+//! timeout, because resending would add to its load: the driver probes the other replicas, and switches only when one
+//! of them says that it leads.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use metrics::{Counter, counter};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, MissedTickBehavior};
+
+use super::StoreClientConfig;
+use super::call::Call;
+use super::lane::{Lane, LaneKey};
+use super::link::{Link, LinkKey, Purpose, TrafficClass};
+use crate::control::{ClusterMap, NodeId};
+use crate::envelope::{GroupId, RequestBody, Response, ResponseBody};
+use crate::net::{FrameSender, Identity, Transport};
+use crate::shard::Rejection;
+
+const MAX_EVENTS_PER_TURN: usize = 4096;
+/// Stale hints can form a cycle, so after this many redirects in a row the driver waits for a probe.
+const MAX_REDIRECT_COUNT: u32 = 2;
+
+/// The channel of events needs no bound of its own: the driver never waits, lanes refuse excess calls, and windows
+/// limit responses.
+pub(super) enum Event {
+    Call(LaneKey, Call),
+    Connected(LinkKey, FrameSender),
+    Response(LinkKey, Response),
+    Closed(LinkKey),
+}
+
+#[derive(Default)]
+struct Route {
+    leader: Option<NodeId>,
+    /// The leader that another node named last. It may be missing from the map's intended replicas.
+    hint: Option<NodeId>,
+    redirect_count: u32,
+}
+
+pub(super) struct Driver {
+    config: StoreClientConfig,
+    map: watch::Receiver<Arc<ClusterMap>>,
+    routes: BTreeMap<GroupId, Route>,
+    lanes: BTreeMap<LaneKey, Lane>,
+    links: Links,
+    /// Lanes that may have become able to send during this turn.
+    ready_lanes: BTreeSet<LaneKey>,
+    /// Groups that had calls and no responsive leader at the last tick.
+    probed_groups: BTreeSet<GroupId>,
+    last_request_id: u64,
+    sent_batches: Counter,
+    sent_calls: Counter,
+    resent_calls: Counter,
+}
+
+struct Links {
+    transport: Arc<dyn Transport>,
+    events: mpsc::UnboundedSender<Event>,
+    map: watch::Receiver<Arc<ClusterMap>>,
+    open: BTreeMap<LinkKey, Link>,
+    /// Links that closed since the last tick. Each is reopened at once only if it closed once, after connecting.
+    may_reopen: BTreeMap<LinkKey, bool>,
+}
+
+impl Links {
+    /// Returns the link if it is connected, and otherwise starts to connect it.
+    fn get_or_open(&mut self, key: LinkKey) -> Option<&mut Link> {
+        if !self.open.contains_key(&key) && self.may_reopen.get(&key) != Some(&false) {
+            let map = self.map.borrow();
+            let address = map.stores.get(&key.node)?.address.clone();
+            let identity = Identity { cluster_id: Some(map.settings.cluster_id), node: None };
+            self.open.insert(key, Link::open(key, address, identity, self.transport.clone(), self.events.clone()));
+        }
+        self.open.get_mut(&key).filter(|link| link.is_connected())
+    }
+
+    fn remove_link(&mut self, key: LinkKey) {
+        let was_connected = self.open.remove(&key).is_some_and(|link| link.is_connected());
+        self.may_reopen.entry(key).and_modify(|may_reopen| *may_reopen = false).or_insert(was_connected);
+    }
+}
+
+impl Driver {
+    pub fn new(
+        transport: Arc<dyn Transport>,
+        config: StoreClientConfig,
+        map: watch::Receiver<Arc<ClusterMap>>,
+        events: mpsc::UnboundedSender<Event>,
+    ) -> Self {
+        let routes = {
+            let map = map.borrow();
+            let shards = (0..map.settings.shard_count).map(|shard| GroupId::Shard(quirelog_format::ShardId(shard)));
+            let create_route = |group| Route { leader: get_replicas(&map, group).first().copied(), ..Route::default() };
+            shards.chain([GroupId::Control]).map(|group| (group, create_route(group))).collect()
+        };
+        Self {
+            config,
+            routes,
+            lanes: BTreeMap::new(),
+            links: Links { transport, events, map: map.clone(), open: BTreeMap::new(), may_reopen: BTreeMap::new() },
+            map,
+            ready_lanes: BTreeSet::new(),
+            probed_groups: BTreeSet::new(),
+            last_request_id: 0,
+            sent_batches: counter!("quirelog_store_client_batches_total"),
+            sent_calls: counter!("quirelog_store_client_calls_total"),
+            resent_calls: counter!("quirelog_store_client_resent_calls_total"),
+        }
+    }
+
+    pub async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Event>) {
+        let mut ticks = tokio::time::interval(self.config.tick_interval);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut events = Vec::new();
+        loop {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => self.handle_tick(Instant::now()),
+                _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_TURN) => {}
+            }
+            let now = Instant::now();
+            events.drain(..).for_each(|event| self.handle_event(event, now));
+            while let Some(key) = self.ready_lanes.pop_first() {
+                self.send_batches(key, now);
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: Event, now: Instant) {
+        match event {
+            Event::Call(key, call) if self.routes.contains_key(&key.group) => {
+                self.lanes.entry(key).or_insert_with(|| Lane::new(key)).push_call(call, now, &self.config);
+                self.ready_lanes.insert(key);
+            }
+            Event::Call(key, call) => call.fail(Rejection::Invalid(format!("{} does not exist", key.group)).into()),
+            Event::Connected(key, sender) => {
+                if let Some(link) = self.links.open.get_mut(&key) {
+                    link.set_connected(sender);
+                }
+                self.ready_lanes.extend(self.lanes.keys());
+            }
+            Event::Response(key, response) => self.handle_response(key, response),
+            Event::Closed(key) => {
+                self.links.remove_link(key);
+                let lanes = self.lanes.keys().filter(|lane| self.get_link_key(**lane) == Some(key));
+                self.requeue_lanes(lanes.copied().collect());
+            }
+        }
+    }
+
+    fn handle_response(&mut self, link: LinkKey, Response { id, body }: Response) {
+        match self.links.open.get_mut(&link).and_then(|link| link.record_response(id)) {
+            Some(Purpose::Batch(key)) => {
+                let Some(lane) = self.lanes.get_mut(&key).filter(|lane| lane.is_awaiting(id)) else { return };
+                let route = self.routes.entry(key.group).or_default();
+                if let ResponseBody::NotLeader { leader } = body {
+                    route.hint = leader;
+                    route.redirect_count = route.redirect_count.saturating_add(1);
+                    let may_redirect = route.redirect_count <= MAX_REDIRECT_COUNT;
+                    self.change_leader(key.group, leader.filter(|_| may_redirect));
+                } else {
+                    route.redirect_count = 0;
+                    lane.complete_batch(id, body);
+                    self.ready_lanes.insert(key);
+                }
+            }
+            Some(Purpose::Probe(group)) if self.probed_groups.contains(&group) => match body {
+                ResponseBody::Done if self.routes[&group].leader != Some(link.node) => {
+                    self.change_leader(group, Some(link.node));
+                }
+                ResponseBody::NotLeader { leader: hint @ Some(_) } => self.routes.entry(group).or_default().hint = hint,
+                _ => {}
+            },
+            Some(Purpose::Probe(_) | Purpose::Ping) | None => {}
+        }
+    }
+
+    fn change_leader(&mut self, group: GroupId, leader: Option<NodeId>) {
+        tracing::debug!(%group, ?leader, "presumed leader changed");
+        self.routes.entry(group).or_default().leader = leader;
+        self.probed_groups.remove(&group);
+        self.requeue_lanes(self.lanes.keys().filter(|lane| lane.group == group).copied().collect());
+    }
+
+    fn requeue_lanes(&mut self, keys: Vec<LaneKey>) {
+        for key in keys {
+            self.resent_calls.increment(self.lanes.get_mut(&key).map_or(0, Lane::requeue_batches) as u64);
+            self.ready_lanes.insert(key);
+        }
+    }
+
+    fn get_link_key(&self, lane: LaneKey) -> Option<LinkKey> {
+        Some(LinkKey { node: self.routes[&lane.group].leader?, class: lane.kind.get_traffic_class() })
+    }
+
+    fn send_batches(&mut self, key: LaneKey, now: Instant) {
+        let Some(link_key) = self.get_link_key(key) else { return };
+        let Some(lane) = self.lanes.get_mut(&key) else { return };
+        while lane.can_send(&self.config) {
+            let Some(link) = self.links.get_or_open(link_key) else { return };
+            self.last_request_id += 1;
+            let (body, call_count) = lane.start_batch(self.last_request_id, now, &self.config);
+            link.send_request(self.last_request_id, body, Purpose::Batch(key));
+            self.sent_batches.increment(1);
+            self.sent_calls.increment(call_count as u64);
+        }
+    }
+
+    fn handle_tick(&mut self, now: Instant) {
+        self.links.may_reopen.clear();
+        for link in self.links.open.values_mut() {
+            self.last_request_id += 1;
+            link.check_liveness(self.last_request_id, &self.config);
+        }
+        self.lanes.values_mut().for_each(|lane| lane.expire_calls(now, &self.config));
+        self.probed_groups.clear();
+        for (&key, lane) in self.lanes.iter().filter(|(_, lane)| !lane.is_idle()) {
+            let link = self.get_link_key(key).and_then(|link| self.links.open.get(&link));
+            if lane.is_stalled(now, &self.config) || !link.is_some_and(|link| link.is_responsive(&self.config)) {
+                self.probed_groups.insert(key.group);
+            }
+            self.ready_lanes.insert(key);
+        }
+        for group in self.probed_groups.clone() {
+            self.probe_replicas(group);
+        }
+    }
+
+    fn probe_replicas(&mut self, group: GroupId) {
+        let Route { leader, hint, .. } = self.routes[&group];
+        let nodes: BTreeSet<NodeId> = get_replicas(&self.map.borrow(), group).iter().copied().chain(hint).collect();
+        let class = if group == GroupId::Control { TrafficClass::Control } else { TrafficClass::Commit };
+        for node in nodes.into_iter().filter(|node| Some(*node) != leader) {
+            if let Some(link) = self.links.get_or_open(LinkKey { node, class })
+                && !link.is_awaiting(Purpose::Probe(group))
+            {
+                self.last_request_id += 1;
+                link.send_request(self.last_request_id, RequestBody::ProbeLeader(group), Purpose::Probe(group));
+            }
+        }
+    }
+}
+
+fn get_replicas(map: &ClusterMap, group: GroupId) -> &[NodeId] {
+    match group {
+        GroupId::Control => &map.control_replicas,
+        GroupId::Shard(shard) => map.shard_replicas.get(usize::from(shard.0)).map_or(&[], Vec::as_slice),
+    }
+}

@@ -1,0 +1,192 @@
+//! A lane is the FIFO of one group's calls of one kind. It forms batches, and resends go-back-N: after any failure,
+//! every unanswered call returns to the queue in call order, and responses to the earlier copies are ignored.
+
+use std::collections::VecDeque;
+
+use tokio::time::Instant;
+
+use super::StoreClientConfig;
+use super::call::{Call, create_mismatch_error};
+use super::link::TrafficClass;
+use crate::StoreError;
+use crate::envelope::{CommandBatch, GroupId, RequestBody, ResponseBody};
+
+const READ_WINDOW: usize = 8;
+const STAGE_WINDOW: usize = 2;
+const CONTROL_WINDOW: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum LaneKind {
+    /// Every command except `Open` and `Stage`.
+    Commit,
+    EpochCheck,
+    Open,
+    Read,
+    Stage,
+    Control,
+    MapWatch,
+}
+
+impl LaneKind {
+    pub fn get_traffic_class(self) -> TrafficClass {
+        match self {
+            Self::Commit | Self::EpochCheck => TrafficClass::Commit,
+            Self::Open | Self::Read | Self::MapWatch => TrafficClass::Download,
+            Self::Stage => TrafficClass::Upload,
+            Self::Control => TrafficClass::Control,
+        }
+    }
+
+    fn get_window(self, config: &StoreClientConfig) -> usize {
+        match self {
+            Self::Commit | Self::EpochCheck => config.commit_window,
+            Self::Open | Self::Read => READ_WINDOW,
+            Self::Stage => STAGE_WINDOW,
+            Self::Control | Self::MapWatch => CONTROL_WINDOW,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LaneKey {
+    pub group: GroupId,
+    pub kind: LaneKind,
+}
+
+struct QueuedCall {
+    call: Call,
+    deadline: Instant,
+}
+
+struct Batch {
+    request_id: u64,
+    sent_at: Instant,
+    /// Not empty.
+    calls: Vec<QueuedCall>,
+    /// Withheld until the earlier batches are answered.
+    response: Option<ResponseBody>,
+}
+
+pub(super) struct Lane {
+    key: LaneKey,
+    queue: VecDeque<QueuedCall>,
+    in_flight: VecDeque<Batch>,
+    /// Of `queue` and `in_flight` together.
+    size_bytes: usize,
+}
+
+impl Lane {
+    pub fn new(key: LaneKey) -> Self {
+        Self { key, queue: VecDeque::new(), in_flight: VecDeque::new(), size_bytes: 0 }
+    }
+
+    pub fn push_call(&mut self, call: Call, now: Instant, config: &StoreClientConfig) {
+        if self.size_bytes >= config.max_queued_bytes {
+            let message = format!("{} bytes of calls are already queued for {}", self.size_bytes, self.key.group);
+            return call.fail(StoreError::Unavailable(message));
+        }
+        self.size_bytes += call.get_size_bytes();
+        self.queue.push_back(QueuedCall { call, deadline: now + config.request_timeout });
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.in_flight.is_empty()
+    }
+
+    pub fn can_send(&self, config: &StoreClientConfig) -> bool {
+        !self.queue.is_empty() && self.in_flight.len() < self.key.kind.get_window(config)
+    }
+
+    /// Whether a response is overdue. A map watch is a long poll, so its age says nothing.
+    pub fn is_stalled(&self, now: Instant, config: &StoreClientConfig) -> bool {
+        self.key.kind != LaneKind::MapWatch
+            && self.in_flight.front().is_some_and(|batch| now - batch.sent_at >= config.probe_delay)
+    }
+
+    pub fn is_awaiting(&self, request_id: u64) -> bool {
+        self.in_flight.iter().any(|batch| batch.request_id == request_id)
+    }
+
+    /// Moves the next calls into flight, and returns their request and their count. Requires `can_send`.
+    pub fn start_batch(&mut self, request_id: u64, now: Instant, config: &StoreClientConfig) -> (RequestBody, usize) {
+        let max_bytes = if self.key.group == GroupId::Control { 0 } else { config.max_batch_bytes };
+        let mut batch_bytes = 0;
+        let fitting_calls = self.queue.iter().take_while(|queued| {
+            batch_bytes += queued.call.get_transfer_bytes();
+            batch_bytes <= max_bytes
+        });
+        let call_count = fitting_calls.count().max(1);
+        let calls: Vec<_> = self.queue.drain(..call_count).collect();
+        let body = build_request(self.key.group, &calls);
+        self.in_flight.push_back(Batch { request_id, sent_at: now, calls, response: None });
+        (body, call_count)
+    }
+
+    pub fn complete_batch(&mut self, request_id: u64, response: ResponseBody) {
+        let Some(index) = self.in_flight.iter().position(|batch| batch.request_id == request_id) else { return };
+        // A rejection may be due to an earlier batch that the node dropped. If so, both are about to be resent.
+        let has_rejection = matches!(&response, ResponseBody::Replies(results) if results.iter().any(Result::is_err));
+        if index > 0 && has_rejection && self.key.kind == LaneKind::Commit {
+            self.in_flight[index].response = Some(response);
+            return;
+        }
+        self.deliver_response(index, response);
+        while let Some(response) = self.in_flight.front_mut().and_then(|batch| batch.response.take()) {
+            self.deliver_response(0, response);
+        }
+    }
+
+    /// Returns the calls in flight to the queue, and returns their count.
+    pub fn requeue_batches(&mut self) -> usize {
+        let previous_count = self.queue.len();
+        for queued in self.in_flight.drain(..).flat_map(|batch| batch.calls).rev() {
+            self.queue.push_front(queued);
+        }
+        self.queue.len() - previous_count
+    }
+
+    /// Fails the calls whose deadline has passed. A batch in flight fails as a whole.
+    pub fn expire_calls(&mut self, now: Instant, config: &StoreClientConfig) {
+        let group = self.key.group;
+        let describe_timeout = || format!("no leader of {group} answered within {:?}", config.request_timeout);
+        while let Some(batch) = self.in_flight.front().filter(|batch| batch.calls[0].deadline <= now) {
+            self.complete_batch(batch.request_id, ResponseBody::Failed(describe_timeout()));
+        }
+        while let Some(queued) = self.queue.pop_front_if(|queued| queued.deadline <= now) {
+            self.size_bytes -= queued.call.get_size_bytes();
+            queued.call.fail(StoreError::Unavailable(describe_timeout()));
+        }
+    }
+
+    fn deliver_response(&mut self, index: usize, response: ResponseBody) {
+        let Some(batch) = self.in_flight.remove(index) else { return };
+        self.size_bytes -= batch.calls.iter().map(|queued| queued.call.get_size_bytes()).sum::<usize>();
+        let calls = batch.calls.into_iter().map(|queued| queued.call);
+        match response {
+            ResponseBody::Replies(results) if results.len() == calls.len() => {
+                calls.zip(results).for_each(|(call, result)| call.complete_shard_call(result));
+            }
+            ResponseBody::Control(result) => calls.for_each(|call| call.complete_control_call(result.clone())),
+            ResponseBody::Failed(message) => calls.for_each(|call| call.fail(StoreError::Unavailable(message.clone()))),
+            _ => calls.for_each(|call| call.fail(create_mismatch_error())),
+        }
+    }
+}
+
+/// All calls of a lane are of the same variant.
+fn build_request(group: GroupId, calls: &[QueuedCall]) -> RequestBody {
+    let (mut commands, mut queries) = (Vec::new(), Vec::new());
+    for queued in calls {
+        match &queued.call {
+            Call::Command { encoded, .. } => commands.push(&encoded[..]),
+            Call::Query { query, .. } => queries.push(query.clone()),
+            Call::Control { request, .. } => return RequestBody::Control(request.clone()),
+        }
+    }
+    let GroupId::Shard(shard) = group else { unreachable!("the control group has only control calls") };
+    if queries.is_empty() {
+        RequestBody::Commands { shard, batch: CommandBatch(commands.concat().into()) }
+    } else {
+        RequestBody::Queries { shard, queries }
+    }
+}

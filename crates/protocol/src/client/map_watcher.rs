@@ -1,0 +1,92 @@
+//! Keeps the cluster map current: from any node at first, then by long polls of the control leader.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select_ok;
+use quirelog_format::ClusterId;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::StoreClientConfig;
+use super::call::Caller;
+use crate::StoreError;
+use crate::codec::decode_message;
+use crate::control::{ClusterMap, ControlReply, ControlRequest};
+use crate::envelope::{Request, RequestBody, Response, ResponseBody};
+use crate::net::{Connection, Identity, Transport};
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) async fn fetch_initial_map(
+    transport: &dyn Transport,
+    config: &StoreClientConfig,
+) -> Result<Arc<ClusterMap>, StoreError> {
+    if config.seeds.is_empty() {
+        return Err(StoreError::Unavailable("no store address is configured".into()));
+    }
+    let deadline = Instant::now() + config.request_timeout;
+    // Each seed retries by itself, so a silent one does not delay the others.
+    let attempts = config.seeds.iter().map(|address| {
+        Box::pin(async move {
+            loop {
+                match fetch_map(transport, address, config.cluster_id).await {
+                    Ok(map) => return Ok(map),
+                    Err(error) if Instant::now() >= deadline => return Err(format!("{address}: {error}")),
+                    Err(_) => sleep(config.tick_interval).await,
+                }
+            }
+        })
+    });
+    let (map, _) = select_ok(attempts).await.map_err(|error| {
+        StoreError::Unavailable(format!("no seed returned a cluster map within {:?}; {error}", config.request_timeout))
+    })?;
+    Ok(map)
+}
+
+pub(super) async fn follow_map(
+    transport: Arc<dyn Transport>,
+    config: StoreClientConfig,
+    caller: Caller,
+    sender: watch::Sender<Arc<ClusterMap>>,
+) {
+    let publish_map = |map: Arc<ClusterMap>| {
+        if map.version > sender.borrow().version {
+            sender.send_replace(map);
+        }
+    };
+    loop {
+        let known = sender.borrow().clone();
+        match caller.call_control(ControlRequest::WatchMap { known_version: known.version }).await {
+            Ok(ControlReply::Map(map)) => publish_map(map),
+            Ok(_) => {}
+            Err(error) => {
+                // The control group may have moved to nodes that the known map does not list.
+                tracing::warn!(%error, "cannot watch the cluster map");
+                let stores = known.stores.values().map(|store| &store.address);
+                let addresses: BTreeSet<_> = stores.chain(&config.seeds).collect();
+                let cluster_id = Some(known.settings.cluster_id);
+                let fetches = addresses.into_iter().map(|address| fetch_map(&*transport, address, cluster_id));
+                futures::future::join_all(fetches).await.into_iter().flatten().for_each(publish_map);
+                sleep(config.probe_delay).await;
+            }
+        }
+    }
+}
+
+async fn fetch_map(
+    transport: &dyn Transport,
+    address: &str,
+    cluster_id: Option<ClusterId>,
+) -> io::Result<Arc<ClusterMap>> {
+    let mut connection = Connection::open(transport, address, Identity { cluster_id, node: None }).await?;
+    connection.sender.send_message(&Request { id: 0, body: RequestBody::GetMap }).map_err(io::Error::other)?;
+    let payload = timeout(FETCH_TIMEOUT, connection.reader.read_frame()).await??.ok_or(io::ErrorKind::UnexpectedEof)?;
+    match decode_message::<Response>(&payload).map_err(io::Error::other)?.body {
+        ResponseBody::Map(map) => Ok(map),
+        ResponseBody::Failed(message) => Err(io::Error::other(message)),
+        _ => Err(io::Error::other("node has no cluster map")),
+    }
+}

@@ -1,0 +1,101 @@
+//! `Store` over the network. One driver task owns all routing state, so a call costs one channel send and one
+//! oneshot: no task, timer or lock per request.
+
+mod call;
+mod driver;
+mod lane;
+mod link;
+mod map_watcher;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quirelog_format::{ClusterId, ShardId};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+
+use self::call::Caller;
+use self::driver::Driver;
+use crate::control::{ClusterMap, ControlReply, ControlRequest};
+use crate::net::Transport;
+use crate::shard::{Command, Query, Reply};
+use crate::{Store, StoreError, StoreFuture};
+
+#[derive(Clone, Debug)]
+pub struct StoreClientConfig {
+    /// `host:port` of any store nodes of the cluster.
+    pub seeds: Vec<String>,
+    /// If set, nodes of any other cluster are refused. Otherwise the first seed to answer decides.
+    pub cluster_id: Option<ClusterId>,
+    /// How long a call, or `connect`, keeps trying before it fails with `StoreError::Unavailable`.
+    pub request_timeout: Duration,
+    /// Period of timeout checks, leader probes and reconnection attempts.
+    pub tick_interval: Duration,
+    /// After this long without an answer from a leader, the other replicas are asked whether they have taken over.
+    pub probe_delay: Duration,
+    /// A connection that answers neither requests nor a ping for this long is closed.
+    pub silence_timeout: Duration,
+    /// Bound on the request bytes plus expected reply bytes of a batch. One larger call travels alone.
+    pub max_batch_bytes: usize,
+    /// Batches of commits per shard that may await a response. Calls made meanwhile form the next batch.
+    pub commit_window: usize,
+    /// Bound on the unanswered calls of one shard and kind. Further calls fail with `StoreError::Unavailable`.
+    pub max_queued_bytes: usize,
+}
+
+impl StoreClientConfig {
+    pub fn new(seeds: Vec<String>) -> Self {
+        Self {
+            seeds,
+            cluster_id: None,
+            request_timeout: Duration::from_secs(10),
+            tick_interval: Duration::from_millis(25),
+            probe_delay: Duration::from_millis(200),
+            silence_timeout: Duration::from_secs(3),
+            max_batch_bytes: 1 << 20,
+            commit_window: 2,
+            max_queued_bytes: 128 << 20,
+        }
+    }
+}
+
+/// Dropping the last clone closes every connection and fails the pending calls.
+#[derive(Clone)]
+pub struct StoreClient {
+    caller: Caller,
+    map: watch::Receiver<Arc<ClusterMap>>,
+    _tasks: Arc<JoinSet<()>>,
+}
+
+impl StoreClient {
+    /// Fetches a cluster map from a seed, then spawns the client's tasks on the current runtime.
+    pub async fn connect(transport: Arc<dyn Transport>, config: StoreClientConfig) -> Result<Self, StoreError> {
+        let initial_map = map_watcher::fetch_initial_map(&*transport, &config).await?;
+        let (map_sender, map) = watch::channel(initial_map);
+        let (event_sender, events) = mpsc::unbounded_channel();
+        let caller = Caller::new(event_sender.clone());
+        let mut tasks = JoinSet::new();
+        tasks.spawn(Driver::new(transport.clone(), config.clone(), map.clone(), event_sender).run(events));
+        tasks.spawn(map_watcher::follow_map(transport, config, caller.clone(), map_sender));
+        Ok(Self { caller, map, _tasks: Arc::new(tasks) })
+    }
+
+    /// The newest map that the client has seen. Its version only rises, and the first may be stale.
+    pub fn watch_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        self.map.clone()
+    }
+}
+
+impl Store for StoreClient {
+    fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
+        self.caller.submit(shard, command)
+    }
+
+    fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
+        self.caller.query(shard, query)
+    }
+
+    fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
+        self.caller.call_control(request)
+    }
+}
