@@ -1,14 +1,35 @@
 //! The entry point of an application that embeds the engine.
 
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
 
+use anyhow::Context;
+use quirelog_protocol::net::TcpTransport;
+use quirelog_protocol::{Store, StoreClient, StoreClientConfig};
+use tokio::net::TcpSocket;
+use tokio::runtime::{Builder, Handle};
+
+use crate::clock::SystemClock;
 use crate::options::ServeOptions;
+use crate::server::Server;
 use crate::workflow::Registry;
+
+/// After a failover, the clients of a whole process connect at once.
+const LISTEN_BACKLOG: u32 = 4_096;
+const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A serving process and the workflows that it can run.
 #[derive(Default)]
 pub struct App {
     pub(crate) registry: Registry,
+}
+
+/// Runs a Quirelog serving process with this application's workflows.
+#[derive(clap::Parser)]
+struct CommandLine {
+    #[command(flatten)]
+    options: ServeOptions,
 }
 
 impl App {
@@ -18,11 +39,64 @@ impl App {
 
     /// Serves until SIGINT or SIGTERM, with the options on the process's command line.
     pub fn serve(self) -> ExitCode {
-        todo!()
+        self.serve_with(quirelog_process::parse_options::<CommandLine>().options)
     }
 
     /// Serves until SIGINT or SIGTERM.
     pub fn serve_with(self, options: ServeOptions) -> ExitCode {
-        todo!()
+        quirelog_process::init_logging();
+        quirelog_process::install_metrics();
+        quirelog_process::report_exit(self.run_runtimes(&options))
+    }
+
+    fn run_runtimes(self, options: &ServeOptions) -> anyhow::Result<()> {
+        let thread_count = options.threads.map_or_else(std::thread::available_parallelism, Ok)?;
+        let workers = Builder::new_multi_thread().worker_threads(thread_count.get()).enable_all().build()?;
+        let heartbeats = Builder::new_multi_thread().worker_threads(1).thread_name("heartbeat").enable_all().build()?;
+        let result = workers.block_on(self.run(options, heartbeats.handle()));
+        // A step that is still on a blocking thread can no longer commit, so the exit does not wait for it.
+        workers.shutdown_background();
+        result
+    }
+
+    async fn run(self, options: &ServeOptions, heartbeat_runtime: &Handle) -> anyhow::Result<()> {
+        let mut shutdown_signal = std::pin::pin!(quirelog_process::wait_for_shutdown_signal());
+        let socket = if options.listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        let listener = socket.bind(options.listen).and_then(|()| socket.listen(LISTEN_BACKLOG));
+        let listener = listener.with_context(|| format!("cannot listen on {}", options.listen))?;
+        let mut config = options.build_config(listener.local_addr()?)?;
+        let bulk = options.bulk.build_store().context("invalid bulk storage options")?;
+        let transport = Arc::new(TcpTransport::new(&options.tls)?);
+
+        let mut server = Server::listen(listener, &config.limits);
+        let join_cluster = async {
+            let store = connect_store(transport.clone(), options.stores.clone()).await;
+            let heartbeat_store = heartbeat_runtime.spawn(connect_store(transport, options.stores.clone())).await?;
+            config.heartbeat_channel = Some((heartbeat_runtime.clone(), heartbeat_store));
+            let (name, url) = (config.name.clone(), config.url.clone());
+            server.join_cluster(self, store, bulk, Arc::new(SystemClock), config).await?;
+            tracing::info!(name, url, "serving");
+            anyhow::Ok(())
+        };
+        tokio::select! {
+            result = join_cluster => result?,
+            () = &mut shutdown_signal => return Ok(()),
+        }
+        shutdown_signal.await;
+        tracing::info!("handing sessions over");
+        server.stop().await;
+        Ok(())
+    }
+}
+
+/// Waits for the store, which may start later than this process.
+async fn connect_store(transport: Arc<TcpTransport>, seeds: Vec<String>) -> Arc<dyn Store> {
+    loop {
+        match StoreClient::connect(transport.clone(), StoreClientConfig::new(seeds.clone())).await {
+            Ok(client) => return Arc::new(client),
+            Err(error) => tracing::warn!(%error, "waiting for the store nodes"),
+        }
+        tokio::time::sleep(CONNECT_RETRY_DELAY).await;
     }
 }

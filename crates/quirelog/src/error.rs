@@ -1,5 +1,7 @@
 //! The engine's error type, which is also the body of every HTTP error reply.
 
+use quirelog_format::SessionId;
+use quirelog_protocol::StoreError;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +63,10 @@ impl Error {
         Self::new(ErrorCode::NotFound, detail)
     }
 
+    pub fn session_not_found(session: &SessionId) -> Self {
+        Self::not_found(format!("session {:?} does not exist", session.as_str()))
+    }
+
     pub fn limit_exceeded(detail: impl Into<String>) -> Self {
         Self::new(ErrorCode::LimitExceeded, detail)
     }
@@ -96,5 +102,55 @@ impl From<rusqlite::Error> for Error {
             rusqlite::Error::SqlInputError { msg, .. } => Self::new(code, msg),
             error => Self::new(code, error.to_string()),
         }
+    }
+}
+
+impl From<quirelog_pages::Error> for Error {
+    fn from(error: quirelog_pages::Error) -> Self {
+        use quirelog_pages::Error::*;
+        let code = match error {
+            Fenced => return Self::ownership_lost(error.to_string()),
+            NotFound => ErrorCode::NotFound,
+            AlreadyExists => ErrorCode::AlreadyExists,
+            PinExpired => ErrorCode::SnapshotExpired,
+            HotTierFull => ErrorCode::HotTierFull,
+            BulkUnavailable(_) => ErrorCode::BulkUnavailable,
+            StaleView | StoreUnavailable(_) | Input(_) => ErrorCode::Unavailable,
+            Corrupt(_) => ErrorCode::CorruptData,
+        };
+        Self::new(code, error.to_string())
+    }
+}
+
+impl From<quirelog_pages::CommitError> for Error {
+    fn from(error: quirelog_pages::CommitError) -> Self {
+        Self::from(error.cause).with_outcome(match error.outcome {
+            quirelog_pages::Outcome::NotCommitted => Outcome::NotCommitted,
+            quirelog_pages::Outcome::Unknown => Outcome::Unknown,
+        })
+    }
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        quirelog_pages::Error::from(error).into()
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::unavailable(format!("temporary file I/O failed: {error}"))
+    }
+}
+
+impl Error {
+    pub fn from_unexpected_reply(request_name: &str) -> Self {
+        Self::unavailable(format!("the store answered {request_name} with a reply of another type"))
+    }
+}
+
+impl From<std::convert::Infallible> for Error {
+    fn from(never: std::convert::Infallible) -> Self {
+        match never {}
     }
 }

@@ -1,14 +1,17 @@
 //! Durable execution with an embedded SQLite database per session.
-#![allow(dead_code, unused)]
+#![allow(dead_code)]
 
 mod app;
 mod clock;
 mod engine;
 mod error;
 mod http;
+mod journal;
 mod options;
+pub mod server;
 mod session;
 mod sql;
+mod task;
 mod workflow;
 
 pub use app::App;

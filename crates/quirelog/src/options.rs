@@ -1,9 +1,125 @@
-//! Options of a serving process.
+//! The command-line options of a serving process.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use quirelog_pages::bulk::BulkOptions;
+use quirelog_pages::read::DiskCacheConfig;
+use quirelog_process::{parse_duration, parse_size_bytes};
+use quirelog_protocol::net::TlsOptions;
+
+use crate::engine::EngineConfig;
+
+/// The engine's own retries of a request must find its idempotency record.
+const MIN_RETENTION: Duration = Duration::from_secs(600);
 
 /// Options of a serving process.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ServeOptions {
-    /// Name of this process, unique in the cluster [default: its advertised URL]
+    /// Name of this process, unique in the cluster [default: the host and port of its URL]
     #[arg(long, env = "QUIRELOG_NAME")]
     pub name: Option<String>,
+    /// Address of the HTTP API
+    #[arg(long, env = "QUIRELOG_LISTEN", value_name = "ADDRESS", default_value = "127.0.0.1:7400")]
+    pub listen: SocketAddr,
+    /// URL at which clients and other serving processes reach this one [default: from --listen]
+    #[arg(long, env = "QUIRELOG_ADVERTISE_URL", value_name = "URL")]
+    pub advertise_url: Option<http::Uri>,
+    /// Addresses of some store nodes, separated by commas
+    #[arg(long, env = "QUIRELOG_STORES", value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+    pub stores: Vec<String>,
+    /// Directory for the disk cache and temporary files. It may be deleted while the process is down [default: no
+    /// disk cache]
+    #[arg(long, env = "QUIRELOG_CACHE_DIR", value_name = "DIR")]
+    pub cache_dir: Option<PathBuf>,
+    /// Worker threads [default: the number of cores]
+    #[arg(long, env = "QUIRELOG_THREADS", value_name = "COUNT")]
+    pub threads: Option<NonZeroUsize>,
+
+    /// Memory for cached pack pages
+    #[arg(long, env = "QUIRELOG_MEMORY_CACHE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "256MiB")]
+    pub memory_cache: u64,
+    /// Disk space for cached bulk blocks, under --cache-dir
+    #[arg(long, env = "QUIRELOG_DISK_CACHE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "4GiB")]
+    pub disk_cache: u64,
+    /// Memory for the pages that open sessions changed since their last checkpoint
+    #[arg(long, env = "QUIRELOG_TAIL_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "384MiB")]
+    pub tail_memory: u64,
+    /// Memory for requests in progress; beyond it they get `overloaded`
+    #[arg(long, env = "QUIRELOG_REQUEST_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "256MiB")]
+    pub request_memory: u64,
+    /// Open sessions above which idle ones are closed early
+    #[arg(long, env = "QUIRELOG_MAX_OPEN_SESSIONS", value_name = "COUNT", default_value = "65536")]
+    pub max_open_sessions: NonZeroUsize,
+    /// SQLite connections kept between transactions
+    #[arg(long, env = "QUIRELOG_MAX_IDLE_CONNECTIONS", value_name = "COUNT", default_value = "512")]
+    pub max_idle_connections: usize,
+
+    /// Largest request body, other than an import
+    #[arg(long, env = "QUIRELOG_MAX_REQUEST_SIZE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "16MiB")]
+    pub max_request_size: u64,
+    /// Largest JSON results of one transaction or query
+    #[arg(long, env = "QUIRELOG_MAX_RESULT_SIZE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "32MiB")]
+    pub max_result_size: u64,
+    /// Largest database of one session
+    #[arg(long, env = "QUIRELOG_MAX_DATABASE_SIZE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "64GiB")]
+    pub max_database_size: u64,
+    /// Longest execution time of one transaction or query, not counting waits for storage
+    #[arg(long, env = "QUIRELOG_STEP_TIMEOUT", value_name = "DURATION", value_parser = parse_duration, default_value = "30s")]
+    pub step_timeout: Duration,
+    /// How long idempotency keys, journal entries and finished workflows are kept
+    #[arg(long, env = "QUIRELOG_RETENTION", value_name = "DURATION", value_parser = parse_duration, default_value = "45days")]
+    pub retention: Duration,
+    /// Time between two searches of bulk storage for objects that failed uploads left behind
+    #[arg(long, env = "QUIRELOG_SWEEP_INTERVAL", value_name = "DURATION", value_parser = parse_duration, default_value = "15m")]
+    pub sweep_interval: Duration,
+
+    #[command(flatten)]
+    pub bulk: BulkOptions,
+    #[command(flatten)]
+    pub tls: TlsOptions,
+}
+
+impl ServeOptions {
+    /// Also creates the directories under `cache_dir`. `address` is the one that the listener was bound to.
+    pub(crate) fn build_config(&self, address: SocketAddr) -> anyhow::Result<EngineConfig> {
+        ensure!(self.retention >= MIN_RETENTION, "--retention must be at least {MIN_RETENTION:?}");
+        let authority = match &self.advertise_url {
+            Some(url) => {
+                let is_base_url = url.scheme_str() == Some("http") && url.path() == "/";
+                let authority = url.authority().filter(|_| is_base_url);
+                authority.context("--advertise-url must have the form http://HOST:PORT")?.to_string()
+            }
+            None => {
+                ensure!(!address.ip().is_unspecified(), "--listen {address} needs --advertise-url");
+                address.to_string()
+            }
+        };
+        let mut config = EngineConfig {
+            url: format!("http://{authority}"),
+            name: self.name.clone().unwrap_or(authority),
+            max_open_sessions: self.max_open_sessions.get(),
+            sweep_interval: self.sweep_interval,
+            ..EngineConfig::default()
+        };
+        config.limits.max_request_bytes = self.max_request_size as usize;
+        config.limits.max_result_bytes = self.max_result_size as usize;
+        config.limits.request_memory_bytes = self.request_memory as usize;
+        config.limits.retention = self.retention;
+        config.limits.sqlite.execution_timeout = self.step_timeout;
+        config.limits.sqlite.max_database_size_bytes = self.max_database_size;
+        config.pool.max_idle_connections = self.max_idle_connections;
+        config.pages.tail_memory_bytes = self.tail_memory;
+        config.pages.read.memory_cache_bytes = self.memory_cache;
+        if let Some(directory) = &self.cache_dir {
+            std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+            config.pool.temporary_directory = directory.clone();
+            let disk_cache = DiskCacheConfig { directory: directory.clone(), size_bytes: self.disk_cache };
+            config.pages.read.disk_cache = (self.disk_cache > 0).then_some(disk_cache);
+        }
+        Ok(config)
+    }
 }

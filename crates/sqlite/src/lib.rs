@@ -82,6 +82,11 @@ impl Transaction<'_> {
         todo!()
     }
 
+    /// The same transaction under a shorter lifetime, for a wrapper that owns it.
+    pub fn reborrow(&mut self) -> Transaction<'_> {
+        Transaction(self.0)
+    }
+
     /// The unrestricted connection, with its own `prepare_cached` cache. It must not issue transaction control.
     pub fn engine(&self) -> &Connection {
         todo!()

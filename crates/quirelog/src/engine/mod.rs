@@ -1,73 +1,193 @@
-//! The serving process without its sockets.
+//! The serving process without its listener: membership, open sessions and background work.
+
+mod background;
+mod config;
+mod membership;
+mod session_table;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::ObjectStore;
-use quirelog_format::SessionId;
+use anyhow::Context;
+pub use config::{EngineConfig, Limits};
+use futures::StreamExt;
+use membership::Membership;
+use quirelog_format::{SessionId, ShardId};
+use quirelog_pages::Pages;
+use quirelog_pages::bulk::BulkStore;
 use quirelog_protocol::Store;
+use quirelog_protocol::control::ServerInfo;
+use quirelog_sqlite::ConnectionPool;
+use session_table::SessionTable;
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::clock::Clock;
-use crate::error::Result;
-use crate::http::{Response, SessionRequest};
-use crate::session::Session;
-use crate::workflow::Registry;
+use crate::error::{Error, ErrorCode, Result};
+use crate::http::{Forwarder, SnapshotReaders};
+use crate::session::{Runner, Session};
+use crate::workflow::{self, Registry};
 
-pub struct EngineConfig {
-    pub name: String,
-    pub url: String,
-    pub limits: Limits,
-}
-
-impl Default for EngineConfig {
-    fn default() -> Self {
-        todo!()
-    }
-}
-
-pub struct Limits {
-    pub max_request_bytes: usize,
-    pub max_result_bytes: usize,
-    /// How long idempotency keys and finished workflows are kept.
-    pub retention: Duration,
-}
+/// Bounds each stage of a graceful stop, since the store may be stopping too.
+const STOP_STAGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Engine {
     pub config: EngineConfig,
     pub clock: Arc<dyn Clock>,
     pub registry: Arc<Registry>,
+    pub store: Arc<dyn Store>,
+    pub pages: Pages,
+    pub membership: Membership,
+    pub runner: Arc<Runner>,
+    pub forwarder: Forwarder,
+    pub snapshot_readers: SnapshotReaders,
+    sessions: SessionTable,
+    pacing: background::Pacing,
+    stopped: CancellationToken,
 }
 
 impl Engine {
-    /// Joins the cluster and starts the background tasks. Needs a tokio runtime; on a current-thread one, long steps
-    /// block the thread.
+    /// Starts the background tasks, and returns once the process has joined the cluster. On a current-thread runtime,
+    /// long steps block the thread. The tasks run until `stop` or `abort`.
     pub async fn start(
         store: Arc<dyn Store>,
-        bulk: Arc<dyn ObjectStore>,
+        bulk: Arc<dyn BulkStore>,
         clock: Arc<dyn Clock>,
         registry: Arc<Registry>,
         config: EngineConfig,
     ) -> anyhow::Result<Arc<Self>> {
-        todo!()
+        let info = ServerInfo { name: config.name.clone(), url: config.url.clone(), is_draining: false };
+        let membership = Membership::connect(&*store, info).await;
+        let settings = membership.get_routes().map.settings;
+        let pages = Pages::new(store.clone(), bulk, settings, membership.server, config.pages.clone())
+            .context("cannot create the page cache")?;
+        let runner = Runner::new(ConnectionPool::new(config.pool.clone()), config.limits.clone(), clock.clone());
+        let engine = Arc::new(Self {
+            config,
+            clock,
+            registry,
+            store,
+            pages,
+            membership,
+            runner: Arc::new(runner),
+            forwarder: Forwarder::new(),
+            snapshot_readers: SnapshotReaders::default(),
+            sessions: SessionTable::new(),
+            pacing: background::Pacing::new(),
+            stopped: CancellationToken::new(),
+        });
+        engine.spawn_tasks();
+        engine.membership.wait_for_routes(|routes| routes.map.servers.contains_key(&engine.membership.server)).await;
+        Ok(engine)
     }
 
     /// Returns a session of a slot that this process owns. Without `create`, an absent session is `not_found`.
     pub async fn open_session(self: &Arc<Self>, id: &SessionId, create: bool) -> Result<Arc<Session>> {
-        todo!()
+        let version = self.require_assignment(id)?;
+        if let Some(session) = self.sessions.find(id, version) {
+            return Ok(session);
+        }
+        if self.stopped.is_cancelled() {
+            return Err(Error::unavailable("this process has stopped"));
+        }
+        // Eviction keeps the table near its capacity, unless that many sessions are in use.
+        if self.sessions.count_sessions() >= 2 * self.config.max_open_sessions {
+            return Err(Error::new(ErrorCode::Overloaded, "too many sessions are open in this process"));
+        }
+        let open = async {
+            let owned = self.pages.open_session(id.clone(), version, create).await.map_err(|error| match error {
+                quirelog_pages::Error::NotFound => Error::session_not_found(id),
+                quirelog_pages::Error::StoreUnavailable(_) => Error::ownership_lost(error.to_string()),
+                error => error.into(),
+            })?;
+            metrics::counter!("quirelog_session_opens_total").increment(1);
+            Ok(Arc::new(Session::new(owned, &self.runner, version)))
+        };
+        // Opens are rare, and their future would enlarge that of every step.
+        let session = Box::pin(self.sessions.find_or_open(id, version, open)).await?;
+        if self.require_assignment(id) != Ok(session.assignment_version) {
+            session.abandon();
+            return Err(Error::ownership_lost("the slot's assignment changed while the session was opened"));
+        }
+        self.wake_if_due(&session);
+        Ok(session)
     }
 
-    /// Serves `request` on the session's owner, here or elsewhere, across failovers. An error reply is an `Err`.
-    pub async fn call_session(self: &Arc<Self>, request: &SessionRequest) -> Result<Response> {
-        todo!()
+    /// Hands the slots to the other processes, if there are any.
+    pub async fn drain(&self) {
+        self.membership.start_draining();
+        let server = self.membership.server;
+        let handover = self.membership.wait_for_routes(|routes| {
+            let has_successor = routes.map.servers.iter().any(|(id, info)| *id != server && !info.is_draining);
+            !has_successor || routes.map.slots.iter().all(|slot| slot.server != Some(server))
+        });
+        if timeout(STOP_STAGE_TIMEOUT, handover).await.is_err() {
+            tracing::warn!("slots were not handed over within {STOP_STAGE_TIMEOUT:?}");
+        }
     }
 
-    /// Opens and wakes the sessions that are due now. A background task does the same periodically.
-    pub async fn wake_due_sessions(self: &Arc<Self>) -> Result<()> {
-        todo!()
+    /// Closes every session and leaves the cluster.
+    pub async fn stop(&self) {
+        self.stopped.cancel();
+        let sessions = futures::stream::iter(self.sessions.remove_where(|_| true));
+        let leave = async {
+            sessions.for_each_concurrent(1_024, |session| async move { session.close().await }).await;
+            self.membership.leave(&*self.store).await;
+        };
+        if timeout(STOP_STAGE_TIMEOUT, leave).await.is_err() {
+            tracing::warn!("the store did not confirm the stop within {STOP_STAGE_TIMEOUT:?}");
+        }
     }
 
     /// Stops as a crash would: closes every session locally and ends the background tasks.
     pub fn abort(&self) {
-        todo!()
+        self.stopped.cancel();
+        self.sessions.remove_where(|_| true).iter().for_each(|session| session.abandon());
+    }
+
+    pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.membership.get_routes().map.settings.shard_count).map(ShardId)
+    }
+
+    pub fn find_shard(&self, session: &SessionId) -> ShardId {
+        session.slot().shard(self.membership.get_routes().map.settings.shard_count)
+    }
+
+    /// Returns the version of the assignment that gives this process the slot of `id`.
+    fn require_assignment(&self, id: &SessionId) -> Result<u64> {
+        let assignment = self.membership.get_routes().get_assignment(id);
+        if assignment.server != Some(self.membership.server) {
+            return Err(Error::ownership_lost("this process does not own the session's slot"));
+        }
+        Ok(assignment.version)
+    }
+
+    fn wake_if_due(self: &Arc<Self>, session: &Arc<Session>) {
+        if session.summary().wake_at_ms.is_some_and(|wake_at_ms| wake_at_ms <= self.clock.now_ms()) {
+            workflow::wake_session(self, session);
+        }
+    }
+
+    fn spawn_tasks(self: &Arc<Self>) {
+        let runtime = Handle::current();
+        let (heartbeat_runtime, heartbeat_store) =
+            self.config.heartbeat_channel.clone().unwrap_or_else(|| (runtime.clone(), self.store.clone()));
+        self.spawn_task(&heartbeat_runtime, |engine| async move {
+            engine.membership.send_heartbeats(&*heartbeat_store, &engine.runner.step_counts).await
+        });
+        self.spawn_task(&runtime, |engine| async move { engine.membership.watch_map(&*engine.store).await });
+        self.spawn_task(&runtime, background::close_unused_sessions);
+        for shard in self.list_shards() {
+            self.spawn_task(&runtime, |engine| background::poll_due_sessions(engine, shard));
+            self.spawn_task(&runtime, |engine| background::collect_garbage(engine, shard));
+        }
+    }
+
+    fn spawn_task<F>(self: &Arc<Self>, runtime: &Handle, create_task: impl FnOnce(Arc<Self>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        runtime.spawn(self.stopped.clone().run_until_cancelled_owned(create_task(self.clone())));
     }
 }

@@ -1,7 +1,23 @@
-//! The HTTP API.
+//! The HTTP API. A request passes `service` (limits, parsing of the path), then `routing` (to the session's owner),
+//! then one handler.
 
+mod body;
+mod budget;
+mod cluster;
+mod database;
+mod forward;
+mod listener;
 mod request;
 mod response;
+mod routing;
+mod service;
+mod sessions;
+mod snapshots;
+mod transactions;
 
+pub use forward::Forwarder;
+pub use listener::serve_connections;
 pub use request::SessionRequest;
 pub use response::{Response, build_json_response, build_raw_json_response};
+pub use service::Service;
+pub use snapshots::SnapshotReaders;

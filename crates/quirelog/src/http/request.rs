@@ -2,9 +2,11 @@
 
 use std::borrow::Cow;
 
+use axum::body::Body;
 use bytes::Bytes;
 use http::{Method, Uri};
-use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use parking_lot::Mutex;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use quirelog_format::SessionId;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -13,6 +15,13 @@ use crate::error::{Error, Result};
 
 pub const SESSIONS_PREFIX: &str = "/v1/sessions/";
 
+const ENCODED_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-');
+
+/// The body or query of a route that takes no fields.
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NoFields {}
+
 pub struct SessionRequest {
     pub session: SessionId,
     pub method: Method,
@@ -20,21 +29,38 @@ pub struct SessionRequest {
     /// The client's `Idempotency-Key`, or the one that the first process to receive the request generated.
     pub idempotency_key: String,
     pub body: Bytes,
+    /// The streamed body of an import. The attempt that takes it is the last.
+    pub upload: Mutex<Option<Body>>,
 }
 
 impl SessionRequest {
     /// Builds an internal request for `/v1/sessions/{session}/{segments}`.
     pub fn new(session: SessionId, method: Method, segments: &[&str], key: String, body: Bytes) -> Result<Self> {
-        let encode = |segment| utf8_percent_encode(segment, NON_ALPHANUMERIC).to_string();
+        let encode = |segment| utf8_percent_encode(segment, ENCODED_BYTES).to_string();
         let segments: Vec<_> = [session.as_str()].into_iter().chain(segments.iter().copied()).map(encode).collect();
         let uri = Uri::try_from(format!("{SESSIONS_PREFIX}{}", segments.join("/")))
             .map_err(|error| Error::invalid_request(format!("invalid path: {error}")))?;
-        Ok(Self { session, method, uri, idempotency_key: key, body })
+        Ok(Self { session, method, uri, idempotency_key: key, body, upload: Mutex::default() })
     }
 
     /// The percent-decoded path segments after the session id.
     pub fn decode_segments(&self) -> Result<Vec<Cow<'_, str>>> {
         self.uri.path()[SESSIONS_PREFIX.len()..].split('/').skip(1).map(decode_segment).collect()
+    }
+
+    /// The path after the session id, still percent-encoded: empty, or starting with a slash.
+    pub fn get_route(&self) -> &str {
+        let path = &self.uri.path()[SESSIONS_PREFIX.len()..];
+        &path[path.find('/').unwrap_or(path.len())..]
+    }
+
+    pub fn take_upload(&self) -> Option<Body> {
+        self.upload.lock().take()
+    }
+
+    /// Like `parse_body`, with the default value for an empty body.
+    pub fn parse_optional_body<T: DeserializeOwned + Default>(&self) -> Result<T> {
+        if self.body.trim_ascii().is_empty() { Ok(T::default()) } else { self.parse_body() }
     }
 
     pub fn parse_body<'a, T: Deserialize<'a>>(&'a self) -> Result<T> {
@@ -70,4 +96,12 @@ pub fn parse_query<T: DeserializeOwned>(uri: &Uri) -> Result<T> {
 
 pub fn reject_method(method: &Method, uri: &Uri) -> Error {
     Error::new(crate::error::ErrorCode::MethodNotAllowed, format!("{} does not support {method}", uri.path()))
+}
+
+pub fn reject_path(uri: &Uri) -> Error {
+    Error::not_found(format!("no route matches {}", uri.path()))
+}
+
+pub fn parse_session_id(id: &str) -> Result<SessionId> {
+    SessionId::new(id).map_err(|error| Error::invalid_request(error.to_string()))
 }

@@ -1,9 +1,11 @@
 //! Reply bodies: JSON for a success, RFC 9457 problem details for an error.
 
 use axum::body::Body;
-use http::HeaderValue;
-use http::header::CONTENT_TYPE;
+use http::header::{CONTENT_TYPE, RETRY_AFTER};
+use http::{HeaderValue, StatusCode};
 use serde::Serialize;
+
+use crate::error::{Error, ErrorCode, Outcome};
 
 pub type Response = http::Response<Body>;
 
@@ -15,4 +17,55 @@ pub fn build_raw_json_response(json: Vec<u8>) -> Response {
     let mut response = Response::new(Body::from(json));
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     response
+}
+
+#[derive(Serialize)]
+struct Problem<'a> {
+    title: &'a str,
+    status: u16,
+    code: ErrorCode,
+    detail: &'a str,
+    retryable: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    outcome: Option<Outcome>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    statement_index: Option<usize>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_ownership_lost: bool,
+}
+
+pub fn build_problem_response(error: &Error, is_write: bool) -> Response {
+    let status = get_status(error.code);
+    let mut response = build_json_response(&Problem {
+        title: status.canonical_reason().unwrap_or_default(),
+        status: status.as_u16(),
+        code: error.code,
+        detail: &error.detail,
+        retryable: error.is_retryable(),
+        outcome: is_write.then_some(error.outcome),
+        statement_index: error.statement_index,
+        is_ownership_lost: error.is_ownership_lost,
+    });
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
+    if error.is_retryable() {
+        response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+    }
+    response
+}
+
+fn get_status(code: ErrorCode) -> StatusCode {
+    use ErrorCode::*;
+    match code {
+        InvalidRequest | SqlError | InvalidDatabase => StatusCode::BAD_REQUEST,
+        NotFound => StatusCode::NOT_FOUND,
+        MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+        AlreadyExists | IdempotencyConflict => StatusCode::CONFLICT,
+        SnapshotExpired => StatusCode::GONE,
+        LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,
+        StepTimeout => StatusCode::UNPROCESSABLE_ENTITY,
+        Overloaded => StatusCode::TOO_MANY_REQUESTS,
+        HotTierFull | BulkUnavailable | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        CorruptData => StatusCode::INTERNAL_SERVER_ERROR,
+    }
 }

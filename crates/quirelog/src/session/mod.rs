@@ -1,37 +1,94 @@
 //! An open session: one epoch of one database on its owner.
+//!
+//! Writes are serialized by the write lock, which is held while SQL runs but not while a short step waits for a page
+//! or for durability. Every future here may be dropped at any await without leaving half a step.
 
-use quirelog_format::{Lsn, SessionId, SessionUid, WorkflowSummary};
-use rusqlite::Connection;
+mod gate;
+mod lifecycle;
+mod runner;
+mod step;
 
-use crate::error::{Error, Result};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+pub use gate::Gated;
+use quirelog_format::{Lsn, PageSource, SessionId, SessionUid, WorkflowSummary, WriteSet, WrittenPages};
+use quirelog_pages::{CommitError, Gate, OwnedSession, View};
+use runner::Execution;
+pub use runner::{Reader, Runner};
+pub use step::Step;
+use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore};
+use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use crate::error::{Error, ErrorCode, Result};
+use crate::task::run_to_completion;
 use crate::workflow;
+
+/// Bounds the total wait for admission, so that a queue of steps on a throttled session fails together.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// It is never evicted while another `Arc` to it exists. Once closed it stays closed; a reopen makes a new one.
 pub struct Session {
     pub workflows: workflow::SessionState,
+    /// The version of the slot's assignment under which the epoch was opened.
+    pub assignment_version: u64,
+    /// The session table's tick at the last lookup.
+    pub last_used_tick: AtomicU64,
+    owned: OwnedSession,
+    reader: Reader,
+    write_lock: Arc<Mutex<()>>,
+    write_queue: Semaphore,
+    closed: CancellationToken,
 }
 
 impl Session {
+    pub fn new(owned: OwnedSession, runner: &Arc<Runner>, assignment_version: u64) -> Self {
+        let closed = CancellationToken::new();
+        let closed_on_loss = closed.clone();
+        owned.set_loss_listener(move |_| closed_on_loss.cancel());
+        Self {
+            workflows: Default::default(),
+            assignment_version,
+            last_used_tick: AtomicU64::new(0),
+            owned,
+            reader: Reader::new(runner),
+            write_lock: Arc::default(),
+            write_queue: Semaphore::new(runner.limits.max_queued_steps),
+            closed,
+        }
+    }
+
     pub fn id(&self) -> &SessionId {
-        todo!()
+        self.owned.id()
     }
 
     pub fn uid(&self) -> SessionUid {
-        todo!()
+        self.owned.uid()
     }
 
     /// The summary of the last step, durable or not.
     pub fn summary(&self) -> WorkflowSummary {
-        todo!()
+        self.owned.get_summary()
+    }
+
+    /// Whether a write has created the session, durably or not.
+    pub fn exists(&self) -> bool {
+        self.owned.get_state().lsn != Lsn(0)
     }
 
     pub fn is_closed(&self) -> bool {
-        todo!()
+        self.closed.is_cancelled()
     }
 
     /// Resolves once the session is fenced, deleted or handed over.
     pub async fn wait_until_closed(&self) {
-        todo!()
+        self.closed.cancelled().await
+    }
+
+    pub fn mark_used(&self, tick: u64) {
+        self.last_used_tick.store(tick, Ordering::Relaxed);
     }
 
     /// Runs `body` as one transaction under the session lock, again after each page miss, and does not wait for
@@ -39,9 +96,31 @@ impl Session {
     /// rolled it back. The outer error is the infrastructure's: never record it as the step's result.
     pub async fn write<T: Send, E: From<Error> + Send>(
         &self,
-        body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
+        mut body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
     ) -> Result<Gated<Result<T, E>>> {
-        todo!()
+        let _queue_permit = self
+            .write_queue
+            .try_acquire()
+            .map_err(|_| Error::new(ErrorCode::Overloaded, "the session's queue of steps is full"))?;
+        let mut execution = Execution::new(&self.reader);
+        loop {
+            let lock = self.admit_and_lock().await?;
+            let view = self.get_view().await?;
+            let permit = execution.acquire_blocking_permit().await;
+            let attempt = execution.write(&view, self.summary(), &mut body)?;
+            drop(permit);
+            match attempt {
+                Ok(Ok((value, Some(write_set), summary))) => {
+                    let gate = self.commit(lock, view, write_set, summary).await?;
+                    return Ok(Gated::new(Ok(value), gate));
+                }
+                Ok(result) => return Ok(self.gate_on_view(result.map(|(value, ..)| value), &view)),
+                Err(rerun) => {
+                    drop(lock);
+                    execution.prepare_rerun(rerun, &view).await.map_err(|error| self.convert_error(error))?;
+                }
+            }
+        }
     }
 
     /// Runs `body` on a snapshot that includes every earlier `write`, without the session lock.
@@ -49,89 +128,72 @@ impl Session {
         &self,
         body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
     ) -> Result<Gated<Result<T, E>>> {
-        todo!()
+        let view = self.get_view().await?;
+        // The epoch check overlaps the query.
+        let gate = self.owned.confirm_view(&view);
+        let result = match view.state().lsn {
+            Lsn(0) => Err(Error::session_not_found(self.id()).into()),
+            _ => self.reader.read(&view, self.summary(), body).await.map_err(|error| self.convert_error(error))?,
+        };
+        Ok(Gated::new(result, gate))
     }
 
     /// A gate for everything written so far, with an epoch check.
-    pub fn confirm(&self) -> Gated<()> {
-        todo!()
-    }
-}
-
-/// One run of a transaction. In a `read`, every write fails.
-pub struct Step<'a> {
-    connection: &'a Connection,
-}
-
-impl Step<'_> {
-    /// Runs application SQL in the sandbox.
-    pub fn user<T>(&mut self, body: impl FnOnce(&Connection) -> T) -> T {
-        todo!()
+    pub async fn confirm(&self) -> Result<Gated<Lsn>> {
+        let view = self.get_view().await?;
+        Ok(self.gate_on_view(view.state().lsn, &view))
     }
 
-    /// The connection with access to the `_quirelog_*` tables.
-    pub fn engine(&self) -> &Connection {
-        todo!()
+    fn gate_on_view<T>(&self, value: T, view: &View) -> Gated<T> {
+        Gated::new(value, self.owned.confirm_view(view))
     }
 
-    /// The LSN that a `write` commits at, or that a `read` sees.
-    pub fn lsn(&self) -> Lsn {
-        todo!()
+    async fn admit_and_lock(&self) -> Result<OwnedMutexGuard<()>> {
+        let deadline = Instant::now() + ADMISSION_TIMEOUT;
+        self.owned.admit_step().await.map_err(|error| self.convert_error(error))?;
+        if let Ok(lock) = self.write_lock.clone().try_lock_owned() {
+            return Ok(lock);
+        }
+        let lock = self.write_lock.clone().lock_owned().await;
+        // The steps that were ahead in the queue may have used up the window or the credit.
+        match timeout_at(deadline, self.owned.admit_step()).await {
+            Ok(admission) => admission.map(|()| lock).map_err(|error| self.convert_error(error)),
+            Err(_) => Err(Error::new(ErrorCode::Overloaded, format!("no step was admitted in {ADMISSION_TIMEOUT:?}"))),
+        }
     }
 
-    pub fn now_ms(&self) -> u64 {
-        todo!()
+    async fn get_view(&self) -> Result<View> {
+        if self.is_closed() {
+            return Err(Error::ownership_lost("the session's epoch has ended"));
+        }
+        self.owned.get_view().await.map_err(|error| self.convert_error(error))
     }
 
-    /// Adds this step to the session's journal, at most once per step.
-    pub fn append_journal(&mut self, kind: &str, name: &str) -> Result<()> {
-        todo!()
+    async fn commit(
+        &self,
+        lock: OwnedMutexGuard<()>,
+        view: View,
+        write_set: WriteSet,
+        summary: WorkflowSummary,
+    ) -> Result<Gate> {
+        self.reader.runner.step_counts[usize::from(self.id().slot().0)].fetch_add(1, Ordering::Relaxed);
+        let result = if matches!(write_set.pages, WrittenPages::Memory(_)) {
+            self.owned.commit(view, write_set, summary).await
+        } else {
+            // A staged commit that is dropped halfway would end the epoch for every other client.
+            let owned = self.owned.clone();
+            run_to_completion(async move {
+                let _lock = lock;
+                owned.commit(view, write_set, summary).await
+            })
+            .await?
+        };
+        result.map_err(|error: CommitError| self.convert_error(error))
     }
 
-    /// Like `append_journal` with an idempotency record, unless `key` is recorded. In that case it returns the
-    /// earlier step, or `idempotency_conflict` if `request_hash` differs.
-    pub fn find_keyed_step(&mut self, key: &str, request_hash: u64) -> Result<Option<KeyedStep>> {
-        todo!()
-    }
-
-    /// Adds this step to the session's journal under `key`, which `find_keyed_step` did not find.
-    pub fn append_keyed_journal(&mut self, kind: &str, key: &str, request_hash: u64, reply: &[u8]) -> Result<()> {
-        todo!()
-    }
-
-    pub fn summary(&self) -> WorkflowSummary {
-        todo!()
-    }
-
-    /// Takes effect only if the step changes the database.
-    pub fn set_summary(&mut self, summary: WorkflowSummary) {
-        todo!()
-    }
-}
-
-pub struct KeyedStep {
-    pub lsn: Lsn,
-    pub reply: Vec<u8>,
-}
-
-/// A value that must not leave the process before the state that it was computed from is durable.
-#[must_use]
-pub struct Gated<T> {
-    value: T,
-}
-
-impl<T> Gated<T> {
-    pub async fn wait(self) -> Result<T> {
-        todo!()
-    }
-
-    /// For use inside the session only: a later gate of the same session covers this one.
-    pub fn into_ungated(self) -> T {
-        self.value
-    }
-
-    /// Separates the value, for use inside the session only, from its gate.
-    pub fn split(self) -> (T, Gated<()>) {
-        todo!()
+    /// Whatever ended the epoch, a new one may succeed.
+    fn convert_error(&self, error: impl Into<Error>) -> Error {
+        let error = error.into();
+        Error { is_ownership_lost: error.is_ownership_lost || (error.is_retryable() && self.is_closed()), ..error }
     }
 }

@@ -1,22 +1,8 @@
-//! Statements and results in their JSON form.
+//! Statements, values and results in their JSON form.
 
-use rusqlite::Connection;
-use serde::Deserialize;
+mod execute;
+mod statement;
+mod value;
 
-use crate::error::Result;
-
-/// `{"sql": "...", "params": [...]}`. It borrows from the JSON text, so deserialize it with `serde_json::from_str`.
-#[derive(Debug, Deserialize)]
-pub struct Statement<'a> {
-    sql: &'a str,
-}
-
-/// Runs `statements` in order and appends the JSON list of their results to `output`.
-pub fn execute_statements(
-    connection: &Connection,
-    statements: &[Statement<'_>],
-    max_result_bytes: usize,
-    output: &mut Vec<u8>,
-) -> Result<()> {
-    todo!()
-}
+pub use execute::{execute_statements, restore_results, shorten_results};
+pub use statement::{Statement, StatementList};

@@ -1,0 +1,173 @@
+//! Work that does not depend on traffic: wake-ups, maintenance, garbage collection and eviction of sessions.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use quirelog_format::{SLOT_COUNT, SessionId, ShardId, SlotId};
+use quirelog_protocol::shard::{DueSession, Query, Reply};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Engine;
+use crate::error::{Error, Result};
+use crate::session::Session;
+
+const MIN_DUE_LIMIT: u32 = 1_024;
+const MAX_DUE_LIMIT: u32 = 65_536;
+/// Sessions of all shards that are being opened for a wake-up, and being maintained.
+const WAKE_CONCURRENCY: usize = 128;
+const MAINTENANCE_CONCURRENCY: usize = 32;
+
+const EVICTION_TICK: Duration = Duration::from_secs(2);
+const MAX_IDLE_TICKS: u64 = 300;
+/// For a session that a failed first write left at LSN 0.
+const MAX_IDLE_TICKS_IF_ABSENT: u64 = 2;
+
+pub struct Pacing {
+    wake_permits: Semaphore,
+    maintenance_permits: Semaphore,
+}
+
+impl Pacing {
+    pub fn new() -> Self {
+        Self {
+            wake_permits: Semaphore::new(WAKE_CONCURRENCY),
+            maintenance_permits: Semaphore::new(MAINTENANCE_CONCURRENCY),
+        }
+    }
+}
+
+impl Engine {
+    /// Opens and wakes the sessions that are due now. A background task does the same periodically.
+    pub async fn wake_due_sessions(self: &Arc<Self>) -> Result<()> {
+        for shard in self.list_shards() {
+            wake_sessions(self, &list_due_sessions(self, shard).await?).await;
+        }
+        Ok(())
+    }
+}
+
+pub async fn poll_due_sessions(engine: Arc<Engine>, shard: ShardId) {
+    // Maintenance may wait for bulk storage, so it has a task of its own and never delays a wake-up.
+    let mut maintenance = JoinSet::new();
+    loop {
+        sleep(engine.config.due_poll_interval).await;
+        let due_sessions = match list_due_sessions(&engine, shard).await {
+            Ok(due_sessions) => due_sessions,
+            Err(error) => {
+                tracing::debug!(%shard, %error, "cannot list due sessions");
+                continue;
+            }
+        };
+        maintenance.try_join_next();
+        let maintained_ids: Vec<_> =
+            due_sessions.iter().filter(|due| due.needs_maintenance).map(|due| due.session.clone()).collect();
+        if maintenance.is_empty() && !maintained_ids.is_empty() {
+            maintenance.spawn(maintain_sessions(engine.clone(), maintained_ids));
+        }
+        wake_sessions(&engine, &due_sessions).await;
+    }
+}
+
+async fn list_due_sessions(engine: &Engine, shard: ShardId) -> Result<Vec<DueSession>> {
+    let map = engine.membership.get_routes().map.clone();
+    let shard_slots = (shard.0..SLOT_COUNT).step_by(map.settings.shard_count.into());
+    let is_owned = |slot: &u16| map.slots[usize::from(*slot)].server == Some(engine.membership.server);
+    let slots: Vec<_> = shard_slots.filter(is_owned).map(SlotId).collect();
+    if slots.is_empty() {
+        return Ok(Vec::new());
+    }
+    // A session with a running workflow stays due, so a full page may hide the sessions that need a wake-up.
+    let mut limit = MIN_DUE_LIMIT;
+    loop {
+        let query = Query::ListDue { slots: slots.clone(), until_ms: engine.clock.now_ms(), limit };
+        let Reply::Due(due_sessions) = engine.store.query(shard, query).await? else {
+            return Err(Error::from_unexpected_reply("ListDue"));
+        };
+        if due_sessions.len() < limit as usize || limit >= MAX_DUE_LIMIT {
+            return Ok(due_sessions);
+        }
+        limit *= 4;
+    }
+}
+
+async fn wake_sessions(engine: &Arc<Engine>, due_sessions: &[DueSession]) {
+    let now_ms = engine.clock.now_ms();
+    let wake_ups = stream::iter(due_sessions).for_each_concurrent(WAKE_CONCURRENCY, |due| async move {
+        if due.wake_at_ms.is_none_or(|wake_at_ms| wake_at_ms > now_ms) {
+            return;
+        }
+        let _permit = engine.pacing.wake_permits.acquire().await;
+        match engine.open_session(&due.session, false).await {
+            Ok(session) => engine.wake_if_due(&session),
+            Err(error) => tracing::debug!(session = %due.session, %error, "cannot open a due session"),
+        }
+    });
+    wake_ups.await;
+}
+
+async fn maintain_sessions(engine: Arc<Engine>, ids: Vec<SessionId>) {
+    let engine = &engine;
+    let jobs = stream::iter(ids).for_each_concurrent(MAINTENANCE_CONCURRENCY, |id| async move {
+        let _permit = engine.pacing.maintenance_permits.acquire().await;
+        let job = async { Ok::<_, Error>(engine.open_session(&id, false).await?.pages().run_maintenance().await?) };
+        if let Err(error) = job.await {
+            tracing::debug!(session = %id, %error, "maintenance failed; the shard lists the session again");
+        }
+    });
+    jobs.await;
+}
+
+/// The owner of a shard's first slot deletes its dead objects. A second collector during a handover is harmless.
+pub async fn collect_garbage(engine: Arc<Engine>, shard: ShardId) {
+    // The random start keeps the shards from listing the bucket at the same time.
+    let mut next_sweep_at = Instant::now() + engine.config.sweep_interval.mul_f64(rand::random());
+    loop {
+        sleep(engine.config.garbage_collection_interval).await;
+        if engine.membership.get_routes().map.slots[usize::from(shard.0)].server != Some(engine.membership.server) {
+            continue;
+        }
+        if let Err(error) = engine.pages.pack_store().collect_garbage(shard).await {
+            tracing::warn!(%shard, %error, "garbage collection failed");
+        }
+        if Instant::now() >= next_sweep_at {
+            if let Err(error) = engine.pages.pack_store().sweep_objects(shard).await {
+                tracing::warn!(%shard, %error, "sweep of bulk storage failed");
+            }
+            next_sweep_at = Instant::now() + engine.config.sweep_interval;
+        }
+    }
+}
+
+/// Closes the sessions of lost slots at once, and idle sessions after a time that shrinks while the table is full.
+pub async fn close_unused_sessions(engine: Arc<Engine>) {
+    let mut next_tick_at = Instant::now();
+    let (mut tick, mut max_idle_ticks) = (0, MAX_IDLE_TICKS);
+    loop {
+        if Instant::now() >= next_tick_at {
+            next_tick_at = Instant::now() + EVICTION_TICK;
+            tick = engine.sessions.advance_tick();
+            let is_full = engine.sessions.count_sessions() > engine.config.max_open_sessions;
+            max_idle_ticks = if is_full { max_idle_ticks / 4 } else { (max_idle_ticks + 1).min(MAX_IDLE_TICKS) };
+        }
+        let routes = engine.membership.get_routes().clone();
+        let is_idle = |session: &Arc<Session>| {
+            let idle_ticks = tick.saturating_sub(session.last_used_tick.load(Ordering::Relaxed));
+            Arc::strong_count(session) == 1
+                && (idle_ticks > max_idle_ticks || (idle_ticks > MAX_IDLE_TICKS_IF_ABSENT && !session.exists()))
+        };
+        let is_lost = |session: &Session| routes.get_assignment(session.id()).version > session.assignment_version;
+        for session in
+            engine.sessions.remove_where(|session| session.is_closed() || is_lost(session) || is_idle(session))
+        {
+            session.abandon();
+            tokio::spawn(async move { session.close().await });
+        }
+        metrics::gauge!("quirelog_open_sessions").set(engine.sessions.count_sessions() as f64);
+        let map_change = engine.membership.wait_for_routes(|newer| newer.map.version > routes.map.version);
+        let _ = timeout(EVICTION_TICK, map_change).await;
+    }
+}

@@ -1,0 +1,155 @@
+//! This process's membership of the cluster: heartbeats out, cluster maps in.
+//!
+//! The map only routes requests. A stale one costs time, never safety, because the shards check epochs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::Duration;
+
+use arc_swap::{ArcSwap, Guard};
+use http::HeaderValue;
+use quirelog_format::{SessionId, SlotId};
+use quirelog_protocol::Store;
+use quirelog_protocol::control::{
+    ClusterMap, ControlCommand, ControlReply, ControlRequest, ServerId, ServerInfo, SlotAssignment,
+};
+use tokio::sync::Notify;
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+const HEARTBEATS_PER_LOAD_REPORT: u64 = 10;
+const MAP_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// One version of the cluster map, prepared for routing.
+pub struct Routes {
+    pub map: Arc<ClusterMap>,
+    url_headers: BTreeMap<ServerId, HeaderValue>,
+}
+
+impl Routes {
+    fn new(map: Arc<ClusterMap>) -> Self {
+        let url_headers = map.servers.iter().filter_map(|(id, info)| Some((*id, info.url.parse().ok()?))).collect();
+        Self { map, url_headers }
+    }
+
+    pub fn get_assignment(&self, session: &SessionId) -> SlotAssignment {
+        self.map.slots[usize::from(session.slot().0)]
+    }
+
+    pub fn find_owner(&self, session: &SessionId) -> Option<&ServerInfo> {
+        self.map.servers.get(&self.get_assignment(session).server?)
+    }
+
+    pub fn find_owner_url(&self, session: &SessionId) -> Option<&HeaderValue> {
+        self.url_headers.get(&self.get_assignment(session).server?)
+    }
+}
+
+pub struct Membership {
+    pub server: ServerId,
+    info: ServerInfo,
+    is_draining: AtomicBool,
+    routes: ArcSwap<Routes>,
+    routes_changed: Notify,
+}
+
+impl Membership {
+    /// Waits for the first cluster map.
+    pub async fn connect(store: &dyn Store, info: ServerInfo) -> Self {
+        Self {
+            server: ServerId(rand::random()),
+            info,
+            is_draining: AtomicBool::new(false),
+            routes: ArcSwap::from_pointee(Routes::new(fetch_newer_map(store, 0).await)),
+            routes_changed: Notify::new(),
+        }
+    }
+
+    pub fn get_routes(&self) -> Guard<Arc<Routes>> {
+        self.routes.load()
+    }
+
+    pub async fn wait_for_routes(&self, mut condition: impl FnMut(&Routes) -> bool) {
+        loop {
+            let changed = self.routes_changed.notified();
+            if condition(&self.get_routes()) {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    /// Whether this process is a member, is not draining, and has an owner for every slot.
+    pub fn is_ready(&self) -> bool {
+        let map = &self.get_routes().map;
+        !self.is_draining.load(Ordering::Relaxed)
+            && map.servers.get(&self.server).is_some_and(|info| !info.is_draining)
+            && map.slots.iter().all(|slot| slot.server.is_some())
+    }
+
+    pub fn start_draining(&self) {
+        self.is_draining.store(true, Ordering::Relaxed);
+    }
+
+    pub async fn leave(&self, store: &dyn Store) {
+        if let Err(error) = store.call_control(ControlRequest::Change(ControlCommand::RemoveServer(self.server))).await
+        {
+            tracing::warn!(%error, "cannot leave the cluster; the control group will detect the exit");
+        }
+    }
+
+    /// Adopts `map` if it is newer.
+    pub fn update_map(&self, map: Arc<ClusterMap>) {
+        let routes = Arc::new(Routes::new(map));
+        let previous =
+            self.routes.rcu(|current| if current.map.version < routes.map.version { &routes } else { current }.clone());
+        let is_member = |routes: &Routes| routes.map.servers.contains_key(&self.server);
+        if previous.map.version < routes.map.version && is_member(&previous) && !is_member(&routes) {
+            tracing::warn!("the control group removed this process; its next heartbeat registers it again");
+        }
+        self.routes_changed.notify_waiters();
+    }
+
+    pub async fn watch_map(&self, store: &dyn Store) {
+        loop {
+            let known_version = self.get_routes().map.version;
+            self.update_map(fetch_newer_map(store, known_version).await);
+        }
+    }
+
+    /// A heartbeat also registers the process, at its start and after a wrong suspicion.
+    pub async fn send_heartbeats(&self, store: &dyn Store, step_counts: &[AtomicU32]) {
+        let mut ticks = interval(HEARTBEAT_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        for heartbeat_index in 0u64.. {
+            ticks.tick().await;
+            let is_report_due = heartbeat_index.is_multiple_of(HEARTBEATS_PER_LOAD_REPORT);
+            let load = if is_report_due { take_load(step_counts) } else { Vec::new() };
+            let info = ServerInfo { is_draining: self.is_draining.load(Ordering::Relaxed), ..self.info.clone() };
+            let heartbeat = store.call_control(ControlRequest::Heartbeat { server: self.server, info, load });
+            // A slow reply must not delay the next heartbeat.
+            if let Ok(Err(error)) = timeout(HEARTBEAT_INTERVAL, heartbeat).await {
+                tracing::debug!(%error, "heartbeat failed");
+            }
+        }
+    }
+}
+
+fn take_load(step_counts: &[AtomicU32]) -> Vec<(SlotId, u32)> {
+    let used_slots = (0..).map(SlotId).zip(step_counts).filter(|(_, count)| count.load(Ordering::Relaxed) > 0);
+    used_slots.map(|(slot, count)| (slot, count.swap(0, Ordering::Relaxed))).collect()
+}
+
+async fn fetch_newer_map(store: &dyn Store, known_version: u64) -> Arc<ClusterMap> {
+    loop {
+        match store.call_control(ControlRequest::WatchMap { known_version }).await {
+            Ok(ControlReply::Map(map)) => return map,
+            Ok(_) => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot read the cluster map");
+                sleep(MAP_RETRY_DELAY).await;
+            }
+        }
+    }
+}

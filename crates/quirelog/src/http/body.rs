@@ -1,0 +1,64 @@
+//! Reads request bodies within a size limit and a timeout.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use http_body_util::BodyExt;
+use hyper::body::Body;
+use tokio::time::timeout;
+
+use super::budget::Reservation;
+use crate::error::{Error, Result};
+
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub trait RequestBody: Body<Data = Bytes, Error: Display> + Unpin {}
+
+impl<B: Body<Data = Bytes, Error: Display> + Unpin> RequestBody for B {}
+
+pub async fn read_body(
+    body: &mut impl RequestBody,
+    max_bytes: usize,
+    reservation: &mut Reservation<'_>,
+) -> Result<Bytes> {
+    let declared_bytes = body.size_hint().lower();
+    check_body_size(declared_bytes, max_bytes as u64)?;
+    reservation.cover_body(declared_bytes as usize)?;
+    let mut buffer = BytesMut::new();
+    while let Some(chunk) = read_chunk(body).await? {
+        let size_bytes = buffer.len() + chunk.len();
+        check_body_size(size_bytes as u64, max_bytes as u64)?;
+        reservation.cover_body(size_bytes)?;
+        if buffer.is_empty() && body.is_end_stream() {
+            return Ok(chunk);
+        }
+        buffer.extend_from_slice(&chunk);
+    }
+    Ok(buffer.freeze())
+}
+
+pub async fn read_chunk(body: &mut impl RequestBody) -> Result<Option<Bytes>> {
+    match timeout(CHUNK_TIMEOUT, body.frame()).await {
+        Ok(None) => Ok(None),
+        Ok(Some(Ok(frame))) => Ok(frame.into_data().ok()),
+        Ok(Some(Err(error))) => Err(Error::invalid_request(format!("cannot read the request body: {error}"))),
+        Err(_) => Err(Error::invalid_request(format!("no byte of the request body arrived for {CHUNK_TIMEOUT:?}"))),
+    }
+}
+
+pub fn check_body_size(size_bytes: u64, max_bytes: u64) -> Result<()> {
+    if size_bytes > max_bytes {
+        return Err(Error::limit_exceeded(format!("the request body exceeds the limit of {max_bytes} bytes")));
+    }
+    Ok(())
+}
+
+/// Consumes the rest of a refused request in the background. Closing a socket with unread data resets it, and a client
+/// that is still sending would never see the error reply.
+pub fn discard_body(mut body: impl RequestBody + Send + 'static) {
+    if !body.is_end_stream() {
+        tokio::spawn(timeout(DISCARD_TIMEOUT, async move { while body.frame().await.is_some_and(|f| f.is_ok()) {} }));
+    }
+}

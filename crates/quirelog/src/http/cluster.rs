@@ -1,0 +1,148 @@
+//! Cluster-wide routes: status, the session list, and the operator's changes to membership and to the hot budget.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use http::{Method, Uri};
+use quirelog_protocol::StoreError;
+use quirelog_protocol::control::{
+    ClusterMap, ControlCommand, ControlReply, ControlRequest, NodeId, ServerId, StoreInfo,
+};
+use quirelog_protocol::shard::{Query, Reply, ShardUsage};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use super::request::{decode_segment, parse_body, reject_method, reject_path};
+use super::{Response, build_json_response, sessions};
+use crate::engine::Engine;
+use crate::error::{Error, Outcome, Result};
+
+/// The status is most useful while a shard is down, so it does not wait out the store client's timeout.
+const USAGE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NewStore {
+    id: std::num::NonZeroU64,
+    address: String,
+    #[serde(default)]
+    zone: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HotBudget {
+    hot_budget_bytes: std::num::NonZeroU64,
+}
+
+pub async fn handle_request(engine: &Engine, method: &Method, uri: &Uri, body: &[u8]) -> Result<Response> {
+    let segments = uri.path().split('/').skip(1).map(decode_segment).collect::<Result<Vec<_>>>()?;
+    let segments: Vec<&str> = segments.iter().map(AsRef::as_ref).collect();
+    let route = match (method, segments.as_slice()) {
+        (&Method::GET, ["v1", "sessions"]) => return sessions::list_sessions(engine, uri).await,
+        (&Method::GET, ["v1", "cluster"]) => return get_cluster_status(engine).await,
+        (_, ["v1", "sessions" | "cluster"]) => return Err(reject_method(method, uri)),
+        (_, ["v1", "cluster", route @ ..]) => route,
+        _ => return Err(reject_path(uri)),
+    };
+    let command = match (method, route) {
+        (&Method::PUT, ["hot_budget"]) => {
+            ControlCommand::SetHotBudget { hot_budget_bytes: parse_body::<HotBudget>(body)?.hot_budget_bytes.get() }
+        }
+        (&Method::PUT, ["stores", name]) => {
+            let NewStore { id, address, zone } = parse_body(body)?;
+            let info = StoreInfo { name: (*name).to_owned(), address, zone, is_draining: false };
+            ControlCommand::AddStore { node: NodeId(id.get()), info }
+        }
+        (&Method::POST, ["stores", name, "drain"]) => ControlCommand::DrainStore(find_store(engine, name)?),
+        (&Method::DELETE, ["stores", name]) => ControlCommand::RemoveStore(find_store(engine, name)?),
+        (&Method::POST, ["servers", name, "drain"]) => ControlCommand::DrainServer(find_server(engine, name)?),
+        (&Method::DELETE, ["servers", name]) => ControlCommand::RemoveServer(find_server(engine, name)?),
+        (_, ["hot_budget"] | ["stores" | "servers", _] | ["stores" | "servers", _, "drain"]) => {
+            return Err(reject_method(method, uri));
+        }
+        _ => return Err(reject_path(uri)),
+    };
+    change_cluster(engine, command).await?;
+    Ok(build_json_response(&describe_map(&engine.membership.get_routes().map)))
+}
+
+/// On return, this process routes by the resulting map.
+pub async fn change_cluster(engine: &Engine, command: ControlCommand) -> Result<()> {
+    match engine.store.call_control(ControlRequest::Change(command)).await {
+        Ok(ControlReply::Map(map)) => engine.membership.update_map(map),
+        Ok(_) => return Err(Error::from_unexpected_reply("Change")),
+        Err(StoreError::Rejected(rejection)) => return Err(Error::invalid_request(rejection.to_string())),
+        Err(error) => return Err(Error::from(error).with_outcome(Outcome::Unknown)),
+    }
+    Ok(())
+}
+
+pub fn find_server(engine: &Engine, name: &str) -> Result<ServerId> {
+    let routes = engine.membership.get_routes();
+    let server = routes.map.servers.iter().find(|(_, info)| info.name == name);
+    server.map(|(id, _)| *id).ok_or_else(|| Error::not_found(format!("no serving process is named {name:?}")))
+}
+
+fn find_store(engine: &Engine, name: &str) -> Result<NodeId> {
+    let routes = engine.membership.get_routes();
+    let store = routes.map.stores.iter().find(|(_, info)| info.name == name);
+    store.map(|(id, _)| *id).ok_or_else(|| Error::not_found(format!("no store node is named {name:?}")))
+}
+
+async fn get_cluster_status(engine: &Engine) -> Result<Response> {
+    let queries = engine.list_shards().map(|shard| timeout(USAGE_TIMEOUT, engine.store.query(shard, Query::GetUsage)));
+    let (mut usages, mut unavailable_shards) = (Vec::new(), Vec::new());
+    for (shard, reply) in engine.list_shards().zip(join_all(queries).await) {
+        match reply {
+            Ok(Ok(Reply::Usage(usage))) => usages.push(usage),
+            _ => unavailable_shards.push(shard),
+        }
+    }
+    let sum = |get_field: fn(&ShardUsage) -> u64| json!(usages.iter().map(get_field).sum::<u64>());
+    let mut status = describe_map(&engine.membership.get_routes().map);
+    status["session_count"] = sum(|usage| usage.session_count);
+    status["hot_bytes"] = sum(|usage| usage.hot_bytes);
+    status["bulk_bytes"] = sum(|usage| usage.bulk_bytes);
+    status["bulk_object_count"] = sum(|usage| usage.bulk_object_count);
+    status["garbage_object_count"] = sum(|usage| usage.garbage_object_count);
+    status["promotion_backlog_bytes"] = sum(|usage| usage.promotion_backlog_bytes);
+    status["unavailable_shards"] = json!(unavailable_shards);
+    Ok(build_json_response(&status))
+}
+
+fn describe_map(map: &ClusterMap) -> Value {
+    let servers = map.servers.iter().map(|(id, info)| {
+        let slot_count = map.slots.iter().filter(|slot| slot.server == Some(*id)).count();
+        json!({
+            "name": info.name,
+            "role": "server",
+            "url": info.url,
+            "is_draining": info.is_draining,
+            "slot_count": slot_count,
+        })
+    });
+    let stores = map.stores.iter().map(|(id, info)| {
+        let replica_count = map.shard_replicas.iter().filter(|replicas| replicas.contains(id)).count();
+        json!({
+            "name": info.name,
+            "role": "store",
+            "id": id,
+            "address": info.address,
+            "zone": info.zone,
+            "is_draining": info.is_draining,
+            "replica_count": replica_count,
+        })
+    });
+    let mut nodes: Vec<_> = servers.chain(stores).collect();
+    nodes.sort_by_cached_key(|node| (node["role"].to_string(), node["name"].to_string()));
+    json!({
+        "cluster_id": format!("{:016x}", map.settings.cluster_id.0),
+        "map_version": map.version,
+        "shard_count": map.settings.shard_count,
+        "hot_budget_bytes": map.settings.hot_budget_bytes,
+        "promotion_threshold_bytes": map.settings.promotion_threshold_bytes,
+        "nodes": nodes,
+    })
+}

@@ -1,0 +1,125 @@
+//! Whole databases: streamed import and export, and clone.
+
+use std::fs::File;
+use std::io::Seek;
+use std::sync::Arc;
+
+use axum::body::{Body, HttpBody};
+use bytes::{Bytes, BytesMut};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use http::{HeaderValue, Method};
+use quirelog_format::{Page, PageSource};
+use serde::Deserialize;
+use serde_json::json;
+use tokio::io::{AsyncWriteExt, BufWriter};
+
+use super::body::{check_body_size, discard_body, read_chunk};
+use super::request::parse_session_id;
+use super::snapshots::TemporaryPin;
+use super::{Response, SessionRequest, build_json_response};
+use crate::engine::Engine;
+use crate::error::{Error, Result};
+use crate::task::run_to_completion;
+
+/// The internal route by which a clone reaches the owner of its target. The body is the source's id.
+pub const COPY_ROUTE: &str = "/_copy";
+
+const CHUNK_BYTES: usize = 1 << 20;
+
+pub async fn import_database(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
+    // A session that exists is refused before the upload, and again when the import commits.
+    let precheck = async { engine.open_session(&request.session, true).await?.require_absent().await };
+    if let Err(error) = precheck.await {
+        if !error.is_ownership_lost
+            && let Some(upload) = request.take_upload()
+        {
+            discard_body(upload);
+        }
+        return Err(error);
+    }
+    let mut upload = request.take_upload().ok_or_else(|| Error::invalid_request("an import needs a body"))?;
+    let file = spool_upload(engine, &mut upload).await.inspect_err(|_| discard_body(upload))?;
+    let session = engine.open_session(&request.session, true).await?;
+    let lsn = run_to_completion(async move { session.import(file).await }).await??;
+    Ok(build_json_response(&json!({"lsn": lsn})))
+}
+
+/// The file has no name, so a failure or a crash leaves nothing behind.
+async fn spool_upload(engine: &Engine, upload: &mut Body) -> Result<File> {
+    let max_bytes = engine.config.limits.sqlite.max_database_size_bytes;
+    check_body_size(upload.size_hint().lower(), max_bytes)?;
+    let file = tempfile::tempfile_in(&engine.config.pool.temporary_directory)?;
+    let mut writer = BufWriter::with_capacity(CHUNK_BYTES, tokio::fs::File::from_std(file));
+    let mut size_bytes = 0;
+    while let Some(chunk) = read_chunk(upload).await? {
+        size_bytes += chunk.len() as u64;
+        check_body_size(size_bytes, max_bytes)?;
+        writer.write_all(&chunk).await?;
+    }
+    writer.flush().await?;
+    let mut file = writer.into_inner().into_std().await;
+    file.rewind()?;
+    Ok(file)
+}
+
+/// Reads from a pin, so the export survives a failover of the session.
+pub async fn export_database(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
+    let pin = TemporaryPin::create(engine, &request.session).await?;
+    let state = pin.view.state();
+    let mut export = Export { pages: pin.view.stream_pages().fuse(), next_page: None, _pin: pin };
+    // An early failure still gets a problem reply. A later one aborts the body.
+    let first_chunk = export.read_chunk().await?;
+    let later_chunks = stream::try_unfold(export, |mut export| async {
+        Ok::<_, Error>(export.read_chunk().await?.map(|chunk| (chunk, export)))
+    });
+    let mut response = Response::new(Body::from_stream(stream::iter(first_chunk.map(Ok)).chain(later_chunks)));
+    let headers = response.headers_mut();
+    headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/vnd.sqlite3"));
+    headers.insert(CONTENT_LENGTH, state.size_bytes().into());
+    headers.insert("quirelog-lsn", state.lsn.0.into());
+    Ok(response)
+}
+
+struct Export {
+    pages: stream::Fuse<BoxStream<'static, quirelog_pages::Result<Page>>>,
+    next_page: Option<Page>,
+    _pin: TemporaryPin,
+}
+
+impl Export {
+    /// Holds one page back, so that the body is complete only after the stream has verified the database checksum.
+    async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
+        let mut chunk = BytesMut::with_capacity(CHUNK_BYTES);
+        while chunk.len() < CHUNK_BYTES {
+            let next_page = self.pages.try_next().await?;
+            match std::mem::replace(&mut self.next_page, next_page) {
+                Some(page) => chunk.extend_from_slice(page.bytes()),
+                None if self.next_page.is_none() => break,
+                None => {}
+            }
+        }
+        Ok((!chunk.is_empty()).then(|| chunk.freeze()))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CloneOptions {
+    target: String,
+}
+
+pub fn build_copy_request(clone: &SessionRequest) -> Result<SessionRequest> {
+    let target = parse_session_id(&clone.parse_body::<CloneOptions>()?.target)?;
+    let source = json!(clone.session).to_string().into();
+    SessionRequest::new(target, Method::PUT, &[&COPY_ROUTE[1..]], clone.idempotency_key.clone(), source)
+}
+
+pub async fn copy_database(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
+    let source = TemporaryPin::create(engine, &request.parse_body()?).await?;
+    let session = engine.open_session(&request.session, true).await?;
+    session.require_absent().await?;
+    let lsn = run_to_completion(async move { session.copy_from(&source.view).await }).await??;
+    Ok(build_json_response(&json!({"lsn": lsn})))
+}

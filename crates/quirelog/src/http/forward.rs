@@ -1,0 +1,81 @@
+//! Sends one attempt of a request to the session's owner, over pooled connections.
+
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use http::{HeaderName, Request};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use metrics::{Counter, counter};
+
+use super::{Response, SessionRequest};
+use crate::error::{Error, Outcome, Result};
+
+pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+/// Marks a forwarded request, and names the only assignment of the slot under which it may run.
+pub const ASSIGNMENT_VERSION: HeaderName = HeaderName::from_static("quirelog-assignment-version");
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Keepalive probes detect an owner that this process cannot reach although the control group can.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+const KEEPALIVE_PROBE_COUNT: u32 = 3;
+const MAX_IDLE_CONNECTIONS_PER_OWNER: usize = 512;
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// Far above any reply that an owner builds.
+const MAX_REPLY_BYTES: usize = 1 << 30;
+
+pub struct Forwarder {
+    client: Client<HttpConnector, Body>,
+    request_counter: Counter,
+}
+
+impl Forwarder {
+    pub fn new() -> Self {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
+        connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
+        connector.set_keepalive_retries(Some(KEEPALIVE_PROBE_COUNT));
+        let client = Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+            .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS_PER_OWNER)
+            .build(connector);
+        Self { client, request_counter: counter!("quirelog_forwarded_requests_total") }
+    }
+
+    pub async fn forward(
+        &self,
+        request: &SessionRequest,
+        owner_url: &str,
+        assignment_version: u64,
+    ) -> Result<Response> {
+        self.request_counter.increment(1);
+        let path = request.uri.path_and_query().map_or("", |path| path.as_str());
+        let forwarded = Request::builder()
+            .method(&request.method)
+            .uri(format!("{owner_url}{path}"))
+            .header(IDEMPOTENCY_KEY, request.idempotency_key.as_bytes())
+            .header(ASSIGNMENT_VERSION, assignment_version)
+            .body(request.take_upload().unwrap_or_else(|| request.body.clone().into()))
+            .map_err(|error| Error::invalid_request(format!("cannot forward the request to {owner_url}: {error}")))?;
+        let fail = |cause: &dyn std::error::Error, outcome| {
+            Error::ownership_lost(format!("no reply from the session's owner at {owner_url}: {cause}"))
+                .with_outcome(outcome)
+        };
+        let response =
+            self.client.request(forwarded).await.map_err(|error| {
+                fail(&error, if error.is_connect() { Outcome::NotCommitted } else { Outcome::Unknown })
+            })?;
+        // The whole reply is read first, so that an owner that dies while sending it causes a retry.
+        let (mut parts, body) = response.into_parts();
+        let body = to_bytes(Body::new(body), MAX_REPLY_BYTES).await.map_err(|error| fail(&error, Outcome::Unknown))?;
+        if !parts.status.is_success() {
+            return Err(serde_json::from_slice(&body).unwrap_or_else(|error| fail(&error, Outcome::Unknown)));
+        }
+        parts.headers.remove(http::header::CONNECTION);
+        Ok(Response::from_parts(parts, body.into()))
+    }
+}

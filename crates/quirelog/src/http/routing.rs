@@ -1,0 +1,124 @@
+//! Brings a session request to its handler, on the session's owner if the route needs it.
+//!
+//! Only the process that first received a request retries it. A forwarded copy takes one hop, runs at most once, and
+//! only under the slot assignment that its sender saw, so a paused owner cannot run it after a later attempt.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use http::Method;
+use quirelog_protocol::control::SlotAssignment;
+use tokio::time::{Instant, timeout};
+
+use super::{Response, SessionRequest, database, sessions, snapshots, transactions};
+use crate::engine::Engine;
+use crate::error::{Error, Outcome, Result};
+use crate::workflow;
+
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// How long an owner waits for the map that the forwarding process already has.
+const MAP_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a previous owner that is still a member may take to answer a request in progress.
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(250);
+
+impl Engine {
+    /// Serves `request` on the session's owner, here or elsewhere, across failovers. An error reply is an `Err`.
+    pub async fn call_session(self: &Arc<Self>, request: &SessionRequest) -> Result<Response> {
+        // These routes read the shard or a pin, which any process can do.
+        match (&request.method, request.get_route()) {
+            (&Method::GET, "") => sessions::get_status(self, request).boxed().await,
+            (&Method::GET, "/database") => database::export_database(self, request).boxed().await,
+            (&Method::POST, "/move") => sessions::move_session(self, request).boxed().await,
+            (&Method::POST, "/clone") => self.route_to_owner(&database::build_copy_request(request)?).boxed().await,
+            (_, route) if route.starts_with("/snapshots") => snapshots::handle_request(self, request).boxed().await,
+            _ => self.route_to_owner(request).await,
+        }
+    }
+
+    pub(super) async fn serve_forwarded(self: &Arc<Self>, request: &SessionRequest, version: u64) -> Result<Response> {
+        let _ = timeout(MAP_CATCH_UP_TIMEOUT, self.membership.wait_for_routes(|routes| routes.map.version >= version))
+            .await;
+        let expected = SlotAssignment { server: Some(self.membership.server), version };
+        if self.membership.get_routes().get_assignment(&request.session) != expected {
+            return Err(Error::ownership_lost(format!("this process does not hold slot assignment {version}")));
+        }
+        self.serve_on_owner(request).await
+    }
+
+    async fn route_to_owner(self: &Arc<Self>, request: &SessionRequest) -> Result<Response> {
+        let mut outcome = Outcome::NotCommitted;
+        let mut retry_delay = FIRST_RETRY_DELAY;
+        let mut deadline = None;
+        loop {
+            let assignment = self.membership.get_routes().get_assignment(&request.session);
+            let result = if assignment.server == Some(self.membership.server) {
+                self.serve_on_owner(request).await
+            } else {
+                self.forward_to_owner(request, assignment).boxed().await
+            };
+            let Err(error) = result else { return result };
+            if error.outcome == Outcome::Unknown {
+                outcome = Outcome::Unknown;
+            }
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.config.failover_timeout);
+            if !error.is_ownership_lost || !can_retry(request, outcome) || Instant::now() >= deadline {
+                return Err(error.with_outcome(outcome));
+            }
+            metrics::counter!("quirelog_request_retries_total").increment(1);
+            let _ = timeout(retry_delay, self.wait_for_reassignment(request, assignment)).await;
+            retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+        }
+    }
+
+    async fn forward_to_owner(&self, request: &SessionRequest, assignment: SlotAssignment) -> Result<Response> {
+        let find_url = || Some(self.membership.get_routes().map.servers.get(&assignment.server?)?.url.clone());
+        let url = find_url().ok_or_else(|| Error::ownership_lost("no serving process owns the session's slot"))?;
+        let reassignment = async {
+            self.wait_for_reassignment(request, assignment).await;
+            if find_url().is_some() {
+                tokio::time::sleep(HANDOVER_TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.forwarder.forward(request, &url, assignment.version) => result,
+            () = reassignment => {
+                Err(Error::ownership_lost("the slot moved before its owner replied").with_outcome(Outcome::Unknown))
+            }
+        }
+    }
+
+    async fn wait_for_reassignment(&self, request: &SessionRequest, assignment: SlotAssignment) {
+        self.membership.wait_for_routes(|routes| routes.get_assignment(&request.session) != assignment).await
+    }
+
+    /// Every route but the first is boxed, to keep the future of a transaction small.
+    async fn serve_on_owner(self: &Arc<Self>, request: &SessionRequest) -> Result<Response> {
+        match (&request.method, request.get_route()) {
+            (&Method::POST, "/transactions") => transactions::run_transaction(self, request).await,
+            (&Method::POST, "/query") => transactions::run_query(self, request).boxed().await,
+            (&Method::GET, "/journal") => transactions::list_journal(self, request).boxed().await,
+            (&Method::PUT, "/database") => database::import_database(self, request).boxed().await,
+            (&Method::PUT, database::COPY_ROUTE) => database::copy_database(self, request).boxed().await,
+            (&Method::DELETE, "") => sessions::delete_session(self, request).boxed().await,
+            (_, "" | "/transactions" | "/query" | "/journal" | "/database" | "/clone" | "/move") => {
+                Err(request.reject_method())
+            }
+            (_, route) => match sessions::Maintenance::from_route(route) {
+                Some(maintenance) => sessions::run_maintenance(self, request, maintenance).boxed().await,
+                None => workflow::handle_request(self, request).boxed().await,
+            },
+        }
+    }
+}
+
+/// A delete, an import and a clone have no idempotency record, so a second attempt could misreport the first.
+fn can_retry(request: &SessionRequest, outcome: Outcome) -> bool {
+    match (&request.method, request.get_route()) {
+        (&Method::PUT, "/database") => request.upload.lock().is_some(),
+        (&Method::DELETE, "") | (&Method::PUT, database::COPY_ROUTE) => outcome == Outcome::NotCommitted,
+        _ => true,
+    }
+}

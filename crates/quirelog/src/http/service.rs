@@ -1,0 +1,160 @@
+//! The entry point of every HTTP request: it applies the limits, builds the reply's headers and records metrics.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use axum::body::Body;
+use bytes::Bytes;
+use http::request::Parts;
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request};
+use hyper::body::Incoming;
+use metrics::{Histogram, counter, histogram};
+use parking_lot::Mutex;
+use quirelog_format::{SessionId, SlotId};
+use serde_json::json;
+
+use super::body::{discard_body, read_body};
+use super::budget::{RequestBudget, Reservation};
+use super::forward::{ASSIGNMENT_VERSION, IDEMPOTENCY_KEY};
+use super::request::{SESSIONS_PREFIX, decode_segment, parse_body, parse_session_id, reject_method};
+use super::response::build_problem_response;
+use super::{Response, SessionRequest, build_json_response, cluster};
+use crate::engine::{Engine, Limits};
+use crate::error::{Error, Result};
+
+const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
+const MAX_KEY_BYTES: usize = 256;
+
+pub struct Service {
+    /// Empty until the process has joined the cluster.
+    pub engine: OnceLock<Arc<Engine>>,
+    max_request_bytes: usize,
+    budget: RequestBudget,
+    transaction_durations: Histogram,
+    query_durations: Histogram,
+}
+
+impl Service {
+    pub fn new(limits: &Limits) -> Self {
+        Self {
+            engine: OnceLock::new(),
+            max_request_bytes: limits.max_request_bytes,
+            budget: RequestBudget::new(limits.request_memory_bytes),
+            transaction_durations: histogram!("quirelog_request_duration_seconds", "route" => "transactions"),
+            query_durations: histogram!("quirelog_request_duration_seconds", "route" => "query"),
+        }
+    }
+
+    pub async fn handle_request(&self, request: Request<Incoming>) -> Response {
+        let (parts, body) = request.into_parts();
+        let is_forwarded = parts.headers.contains_key(ASSIGNMENT_VERSION);
+        let is_write = parts.method != Method::GET && !parts.uri.path().ends_with("/query");
+        let build_error_response = |mut error: Error| {
+            counter!("quirelog_request_errors_total", "code" => json!(error.code).as_str().unwrap_or("").to_owned())
+                .increment(1);
+            error.is_ownership_lost &= is_forwarded;
+            build_problem_response(&error, is_write)
+        };
+        let Some(path) = parts.uri.path().strip_prefix(SESSIONS_PREFIX) else {
+            return Box::pin(self.serve_process_request(parts, body)).await.unwrap_or_else(build_error_response);
+        };
+        let encoded_id = path.split_once('/').map_or(path, |(encoded_id, _)| encoded_id);
+        let session = match decode_segment(encoded_id).and_then(|id| parse_session_id(&id)) {
+            Ok(session) => session,
+            Err(error) => return build_error_response(error),
+        };
+        let result = self.serve_session_request(session.clone(), parts, body).await;
+        let mut response = result.unwrap_or_else(build_error_response);
+        if let Some(engine) = self.engine.get()
+            && let Some(url) = engine.membership.get_routes().find_owner_url(&session)
+        {
+            response.headers_mut().insert(OWNER, url.clone());
+        }
+        response
+    }
+
+    async fn serve_session_request(&self, session: SessionId, parts: Parts, body: Incoming) -> Result<Response> {
+        let started_at = Instant::now();
+        let engine = self.require_engine()?;
+        let mut reservation = self.budget.create_reservation(session.slot());
+        let mut request = SessionRequest {
+            idempotency_key: read_or_generate_key(&parts.headers, engine)?,
+            session,
+            method: parts.method,
+            uri: parts.uri,
+            body: Bytes::new(),
+            upload: Mutex::default(),
+        };
+        if request.method == Method::PUT && request.get_route() == "/database" {
+            reservation.cover_body(self.max_request_bytes / 4)?;
+            *request.upload.get_mut() = Some(Body::new(body));
+        } else {
+            request.body = self.read_body(body, &mut reservation).await?;
+        }
+        if let Some(version) = parts.headers.get(ASSIGNMENT_VERSION) {
+            return engine.serve_forwarded(&request, parse_version(version)?).await;
+        }
+        let result = engine.call_session(&request).await;
+        match request.get_route() {
+            "/transactions" => self.transaction_durations.record(started_at.elapsed()),
+            "/query" => self.query_durations.record(started_at.elapsed()),
+            _ => {}
+        }
+        result
+    }
+
+    async fn serve_process_request(&self, parts: Parts, body: Incoming) -> Result<Response> {
+        match (&parts.method, parts.uri.path()) {
+            (&Method::GET, "/healthz") => Ok(build_json_response(&json!({"status": "ok"}))),
+            (&Method::GET, "/readyz") => match self.require_engine()?.membership.is_ready() {
+                true => Ok(build_json_response(&json!({"status": "ready"}))),
+                false => Err(Error::unavailable("this process is draining or is not a member of the cluster")),
+            },
+            (&Method::GET, "/metrics") => {
+                let mut response = Response::new(quirelog_process::install_metrics().render().into());
+                let content_type = HeaderValue::from_static("text/plain; version=0.0.4");
+                response.headers_mut().insert(http::header::CONTENT_TYPE, content_type);
+                Ok(response)
+            }
+            (method, "/healthz" | "/readyz" | "/metrics") => Err(reject_method(method, &parts.uri)),
+            (method, path) => {
+                let mut reservation = self.budget.create_reservation(SlotId(0));
+                let body = self.read_body(body, &mut reservation).await?;
+                if quirelog_faults::IS_ENABLED && method == Method::PUT && path == "/_fault_points" {
+                    quirelog_faults::arm_points(parse_body(&body)?);
+                    return Ok(build_json_response(&json!({})));
+                }
+                cluster::handle_request(self.require_engine()?, method, &parts.uri, &body).await
+            }
+        }
+    }
+
+    async fn read_body(&self, mut body: Incoming, reservation: &mut Reservation<'_>) -> Result<Bytes> {
+        read_body(&mut body, self.max_request_bytes, reservation).await.inspect_err(|_| discard_body(body))
+    }
+
+    fn require_engine(&self) -> Result<&Arc<Engine>> {
+        self.engine.get().ok_or_else(|| Error::unavailable("this process has not joined the cluster yet"))
+    }
+}
+
+/// A generated key deduplicates the engine's own retries. It is a version 7 UUID, which the journal indexes cheaply.
+fn read_or_generate_key(headers: &HeaderMap, engine: &Engine) -> Result<String> {
+    let mut values = headers.get_all(IDEMPOTENCY_KEY).iter();
+    let Some(value) = values.next() else {
+        return Ok(uuid::Builder::from_unix_timestamp_millis(engine.clock.now_ms(), &rand::random())
+            .as_uuid()
+            .to_string());
+    };
+    match str::from_utf8(value.as_bytes()) {
+        Ok(key) if (1..=MAX_KEY_BYTES).contains(&key.len()) && values.next().is_none() => Ok(key.to_owned()),
+        _ => Err(Error::invalid_request(format!(
+            "Idempotency-Key must be one value of 1 to {MAX_KEY_BYTES} bytes of UTF-8"
+        ))),
+    }
+}
+
+fn parse_version(value: &HeaderValue) -> Result<u64> {
+    let version = value.to_str().ok().and_then(|text| text.parse().ok());
+    version.ok_or_else(|| Error::invalid_request(format!("{ASSIGNMENT_VERSION} must be an integer")))
+}

@@ -1,0 +1,102 @@
+//! Transactions, queries and the session's journal.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use quirelog_format::Lsn;
+use serde::Deserialize;
+use serde_json::json;
+
+use super::{Response, SessionRequest, build_json_response, build_raw_json_response};
+use crate::engine::Engine;
+use crate::error::{Error, Result};
+use crate::journal;
+use crate::session::Step;
+use crate::sql::{StatementList, restore_results, shorten_results};
+
+const DEFAULT_PAGE_SIZE: u32 = 1_000;
+const MAX_PAGE_SIZE: u32 = 10_000;
+
+pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
+    let list = parse_statements(request)?;
+    let (key, request_hash) = (&request.idempotency_key, list.compute_hash());
+    let session = engine.open_session(&request.session, true).await?;
+    let gated = session.write(|step| {
+        if let Some(recorded) = step.find_keyed_step(key, request_hash)? {
+            let mut reply = start_reply(recorded.lsn);
+            reply.extend(restore_results(&recorded.reply));
+            return Ok::<_, Error>(reply);
+        }
+        let mut reply = start_reply(step.lsn());
+        let results_offset = reply.len();
+        step.execute_statements(&list.statements, &mut reply)?;
+        step.append_keyed_journal("transaction", key, request_hash, &shorten_results(&reply[results_offset..]))?;
+        Ok(reply)
+    });
+    Ok(finish_reply(gated.await?.wait().await??))
+}
+
+pub async fn run_query(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
+    let list = parse_statements(request)?;
+    let session = engine.open_session(&request.session, false).await?;
+    session.read(|step| execute_query(step, &list)).await?.wait().await?
+}
+
+pub fn parse_statements(request: &SessionRequest) -> Result<StatementList<'_>> {
+    let list: StatementList = request.parse_body()?;
+    list.validate()?;
+    Ok(list)
+}
+
+pub fn execute_query(step: &mut Step<'_>, list: &StatementList<'_>) -> Result<Response> {
+    let mut reply = start_reply(step.lsn());
+    step.execute_statements(&list.statements, &mut reply)?;
+    Ok(finish_reply(reply))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct JournalQuery {
+    #[serde(default)]
+    cursor: String,
+    limit: Option<u32>,
+}
+
+pub async fn list_journal(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
+    let query: JournalQuery = request.parse_query()?;
+    let limit = validate_page_size(query.limit)?;
+    let after_lsn = match query.cursor.as_str() {
+        "" => 0,
+        cursor => cursor.parse().map_err(|_| Error::invalid_request(format!("cursor {cursor:?} is not valid")))?,
+    };
+    let session = engine.open_session(&request.session, false).await?;
+    let gated = session.read(|step| journal::list_entries(step.engine(), after_lsn, limit + 1)).await?;
+    let mut entries = gated.wait().await??;
+    let next_cursor = truncate_page(&mut entries, limit).map(|last| last.lsn.to_string());
+    Ok(build_json_response(&json!({"entries": entries, "next_cursor": next_cursor})))
+}
+
+pub fn validate_page_size(limit: Option<u32>) -> Result<u32> {
+    match limit.unwrap_or(DEFAULT_PAGE_SIZE) {
+        limit @ 1..=MAX_PAGE_SIZE => Ok(limit),
+        limit => Err(Error::invalid_request(format!("limit must be 1 to {MAX_PAGE_SIZE}, but is {limit}"))),
+    }
+}
+
+/// Cuts `items` to `limit`, and returns the last one that is kept if any was cut.
+pub fn truncate_page<T>(items: &mut Vec<T>, limit: u32) -> Option<&T> {
+    let has_more = items.len() > limit as usize;
+    items.truncate(limit as usize);
+    items.last().filter(|_| has_more)
+}
+
+fn start_reply(lsn: Lsn) -> Vec<u8> {
+    let mut reply = Vec::with_capacity(512);
+    write!(reply, r#"{{"lsn":{lsn},"results":"#).expect("writing to a vector cannot fail");
+    reply
+}
+
+fn finish_reply(mut reply: Vec<u8>) -> Response {
+    reply.push(b'}');
+    build_raw_json_response(reply)
+}

@@ -1,0 +1,216 @@
+//! Decides on which thread a transaction runs.
+//!
+//! A transaction first runs inline, on the worker that received it, over pages in memory. After a miss it fetches the
+//! page and runs again. After too many misses, or past the inline budget, it runs once more on a thread that may block.
+
+use std::convert::identity;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+
+use metrics::{Counter, counter};
+use quirelog_format::{PageNumber, PageReadError, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
+use quirelog_pages::{BlockingSource, View};
+use quirelog_sqlite::{ConnectionPool, Database, Error as SqliteError};
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::Step;
+use crate::clock::Clock;
+use crate::engine::Limits;
+use crate::error::{Error, ErrorCode, Result};
+use crate::journal::Journal;
+
+/// A scan misses on every block, and only a blocking source reads ahead.
+const MAX_INLINE_MISS_COUNT: u32 = 16;
+/// Ends a transaction whose pages do not fit in the cache, where no thread may block.
+const MAX_MISS_COUNT: u32 = 100_000;
+/// Queries of one session that run at once inline, and the same number on blocking threads.
+const QUERY_CONCURRENCY: usize = 4;
+
+/// What the transactions of all sessions share.
+pub struct Runner {
+    pub limits: Limits,
+    pub clock: Arc<dyn Clock>,
+    /// Steps since the last heartbeat, by slot.
+    pub step_counts: Box<[AtomicU32]>,
+    pub(super) pool: ConnectionPool,
+    pub(super) blocking_permits: Semaphore,
+    /// False on a current-thread runtime.
+    can_block: bool,
+    miss_counter: Counter,
+    waiting_counter: Counter,
+    blocking_counter: Counter,
+}
+
+impl Runner {
+    pub fn new(pool: ConnectionPool, limits: Limits, clock: Arc<dyn Clock>) -> Self {
+        Self {
+            clock,
+            step_counts: (0..SLOT_COUNT).map(|_| AtomicU32::new(0)).collect(),
+            pool,
+            blocking_permits: Semaphore::new(limits.max_blocking_steps),
+            limits,
+            can_block: Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread,
+            miss_counter: counter!("quirelog_transaction_page_misses_total"),
+            waiting_counter: counter!("quirelog_transactions_with_page_miss_total"),
+            blocking_counter: counter!("quirelog_blocking_transactions_total"),
+        }
+    }
+}
+
+/// Runs transactions on the views of one session, and bounds the threads that its queries occupy.
+pub struct Reader {
+    pub(super) runner: Arc<Runner>,
+    pub(super) database: Database,
+    pub(super) journal: Journal,
+    query_queue: Semaphore,
+    inline_permits: Semaphore,
+    blocking_permits: Semaphore,
+}
+
+impl Reader {
+    pub fn new(runner: &Arc<Runner>) -> Self {
+        Self {
+            runner: runner.clone(),
+            database: runner.pool.create_database(),
+            journal: Journal::default(),
+            query_queue: Semaphore::new(runner.limits.max_queued_steps),
+            inline_permits: Semaphore::new(QUERY_CONCURRENCY),
+            blocking_permits: Semaphore::new(QUERY_CONCURRENCY),
+        }
+    }
+
+    /// Runs `body` on `view`. The errors are those of `Session::write`.
+    pub async fn read<T: Send, E: From<Error> + Send>(
+        &self,
+        view: &View,
+        summary: WorkflowSummary,
+        mut body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
+    ) -> Result<Result<T, E>> {
+        let _queue_permit = self
+            .query_queue
+            .try_acquire()
+            .map_err(|_| Error::new(ErrorCode::Overloaded, "the session's queue of queries is full"))?;
+        let mut execution = Execution::new(self);
+        loop {
+            let session_permits = if execution.is_blocking { &self.blocking_permits } else { &self.inline_permits };
+            let permits = (session_permits.acquire().await, execution.acquire_blocking_permit().await);
+            let attempt = execution.run(view, |source, limits| {
+                self.database.read(source, limits, |transaction| {
+                    body(&mut Step {
+                        transaction: transaction.reborrow(),
+                        reader: self,
+                        lsn: view.state().lsn,
+                        summary,
+                    })
+                })
+            })?;
+            drop(permits);
+            match attempt {
+                Ok(result) => return Ok(result),
+                Err(rerun) => execution.prepare_rerun(rerun, view).await?,
+            }
+        }
+    }
+}
+
+/// Why a transaction must run again.
+pub(super) enum Rerun {
+    PageMiss(PageNumber),
+    InlineBudgetExceeded,
+}
+
+/// One run: the infrastructure's error, a reason to run again, or the transaction's own result.
+type Attempt<T, E> = Result<Result<Result<T, E>, Rerun>>;
+
+/// The progress of one transaction across its runs.
+pub(super) struct Execution<'a> {
+    reader: &'a Reader,
+    miss_count: u32,
+    is_blocking: bool,
+}
+
+impl<'a> Execution<'a> {
+    pub fn new(reader: &'a Reader) -> Self {
+        Self { reader, miss_count: 0, is_blocking: false }
+    }
+
+    pub async fn acquire_blocking_permit(&self) -> Option<SemaphorePermit<'a>> {
+        if self.is_blocking { self.reader.runner.blocking_permits.acquire().await.ok() } else { None }
+    }
+
+    pub fn write<T, E: From<Error>>(
+        &self,
+        view: &View,
+        summary: WorkflowSummary,
+        body: &mut impl FnMut(&mut Step<'_>) -> Result<T, E>,
+    ) -> Attempt<(T, Option<WriteSet>, WorkflowSummary), E> {
+        let (reader, lsn) = (self.reader, view.state().lsn.next());
+        self.run(view, |source, limits| {
+            let ((value, summary), write_set) = reader.database.write(source, limits, |transaction| {
+                let mut step = Step { transaction: transaction.reborrow(), reader, lsn, summary };
+                body(&mut step).map(|value| (value, step.summary))
+            })?;
+            Ok((value, write_set, summary))
+        })
+    }
+
+    pub async fn prepare_rerun(&mut self, rerun: Rerun, view: &View) -> Result<()> {
+        let runner = &self.reader.runner;
+        let Rerun::PageMiss(page) = rerun else {
+            self.is_blocking = true;
+            return Ok(());
+        };
+        runner.miss_counter.increment(1);
+        runner.waiting_counter.increment(u64::from(self.miss_count == 0));
+        self.miss_count += 1;
+        if self.miss_count > MAX_MISS_COUNT {
+            return Err(Error::unavailable(format!("the transaction missed {MAX_MISS_COUNT} pages")));
+        }
+        self.is_blocking = runner.can_block && self.miss_count > MAX_INLINE_MISS_COUNT;
+        Ok(view.fetch_pages(&[page]).await?)
+    }
+
+    fn run<T, E: From<Error>>(
+        &self,
+        view: &View,
+        transaction: impl FnOnce(Arc<dyn PageSource>, &quirelog_sqlite::Limits) -> Result<T, SqliteError<E>>,
+    ) -> Attempt<T, E> {
+        let runner = &self.reader.runner;
+        if !self.is_blocking {
+            let inline_budget = runner.can_block.then_some(runner.limits.inline_budget);
+            let limits = quirelog_sqlite::Limits { inline_budget, ..runner.limits.sqlite };
+            return classify_result(transaction(view.to_source(), &limits), None, identity);
+        }
+        runner.blocking_counter.increment(1);
+        let source = view.create_blocking_source();
+        let result = tokio::task::block_in_place(|| transaction(source.clone(), &runner.limits.sqlite));
+        classify_result(result, Some(&source), identity)
+    }
+}
+
+pub(super) fn classify_result<T, B, E: From<Error>>(
+    result: Result<T, SqliteError<B>>,
+    source: Option<&BlockingSource>,
+    convert_body_error: impl FnOnce(B) -> E,
+) -> Attempt<T, E> {
+    let step_error = match result {
+        Ok(value) => return Ok(Ok(Ok(value))),
+        Err(SqliteError::Body(error)) => return Ok(Ok(Err(convert_body_error(error)))),
+        Err(SqliteError::InlineBudgetExceeded) => return Ok(Err(Rerun::InlineBudgetExceeded)),
+        Err(SqliteError::Page(PageReadError::Miss(page))) => return Ok(Err(Rerun::PageMiss(page))),
+        Err(SqliteError::Page(error)) => {
+            let cause = source.and_then(BlockingSource::take_error);
+            return Err(cause.map_or_else(|| Error::unavailable(error.to_string()), Error::from));
+        }
+        Err(SqliteError::Io(error)) => return Err(error.into()),
+        Err(SqliteError::Timeout(timeout)) => {
+            Error::new(ErrorCode::StepTimeout, format!("the transaction exceeded its execution timeout of {timeout:?}"))
+        }
+        Err(SqliteError::Limit(limit)) => Error::limit_exceeded(limit.to_string()),
+        Err(SqliteError::RolledBack) => Error::new(ErrorCode::SqlError, "a statement rolled back the transaction"),
+        Err(SqliteError::InvalidDatabase(detail)) => Error::new(ErrorCode::InvalidDatabase, detail),
+        Err(SqliteError::Sqlite(error)) => error.into(),
+    };
+    Ok(Ok(Err(step_error.into())))
+}

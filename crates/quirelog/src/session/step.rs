@@ -1,0 +1,83 @@
+//! One run of a transaction, as a step's body sees it.
+
+use quirelog_format::{Lsn, WorkflowSummary};
+use quirelog_sqlite::Transaction;
+use rusqlite::Connection;
+
+use super::Reader;
+use crate::error::Result;
+use crate::journal::{IdempotencyRecord, KeyedStep, NewEntry};
+use crate::sql::{Statement, execute_statements};
+
+/// In a `read`, every write fails.
+pub struct Step<'a> {
+    pub(super) transaction: Transaction<'a>,
+    pub(super) reader: &'a Reader,
+    pub(super) lsn: Lsn,
+    pub(super) summary: WorkflowSummary,
+}
+
+impl Step<'_> {
+    /// Runs application SQL in the sandbox. An error rolls back only what `body` changed.
+    pub fn user<T, E: From<rusqlite::Error>>(
+        &mut self,
+        body: impl FnOnce(&Connection) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.transaction.user(body)
+    }
+
+    /// Runs a client's statements in the sandbox and appends the JSON list of their results to `output`.
+    pub fn execute_statements(&mut self, statements: &[Statement<'_>], output: &mut Vec<u8>) -> Result<()> {
+        let max_result_bytes = self.reader.runner.limits.max_result_bytes;
+        let result = self.user(|connection| execute_statements(connection, statements, max_result_bytes, output));
+        result.map_err(|mut error| {
+            if let Some(reason) = self.transaction.take_denial_reason() {
+                error.detail = format!("{}: {reason}", error.detail);
+            }
+            error
+        })
+    }
+
+    /// The connection with access to the `_quirelog_*` tables.
+    pub fn engine(&self) -> &Connection {
+        self.transaction.engine()
+    }
+
+    /// The LSN that a `write` commits at, or that a `read` sees.
+    pub fn lsn(&self) -> Lsn {
+        self.lsn
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.reader.runner.clock.now_ms()
+    }
+
+    /// Returns the step recorded under `key`, or `idempotency_conflict` if its request had another hash.
+    pub fn find_keyed_step(&mut self, key: &str, request_hash: u64) -> Result<Option<KeyedStep>> {
+        self.reader.journal.find_keyed_step(self.engine(), key, request_hash)
+    }
+
+    /// Adds this step to the session's journal, at most once per step.
+    pub fn append_journal(&mut self, kind: &str, name: &str) -> Result<()> {
+        self.append_entry(kind, name, None)
+    }
+
+    /// Adds this step to the session's journal under `key`, which `find_keyed_step` did not find.
+    pub fn append_keyed_journal(&mut self, kind: &str, key: &str, request_hash: u64, reply: &[u8]) -> Result<()> {
+        self.append_entry(kind, key, Some(IdempotencyRecord { request_hash, reply }))
+    }
+
+    pub fn summary(&self) -> WorkflowSummary {
+        self.summary
+    }
+
+    /// Takes effect only if the step changes the database.
+    pub fn set_summary(&mut self, summary: WorkflowSummary) {
+        self.summary = summary;
+    }
+
+    fn append_entry(&mut self, kind: &str, name: &str, record: Option<IdempotencyRecord<'_>>) -> Result<()> {
+        let entry = NewEntry { lsn: self.lsn, committed_at_ms: self.now_ms(), kind, name, record };
+        self.reader.journal.append(self.engine(), &entry, self.reader.runner.limits.retention.as_millis() as u64)
+    }
+}

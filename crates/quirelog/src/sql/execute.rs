@@ -1,0 +1,109 @@
+//! Runs statements and writes their results straight into a JSON buffer.
+
+use rusqlite::Connection;
+
+use super::Statement;
+use super::value::{write_json, write_value};
+use crate::error::{Error, ErrorCode, Result};
+
+/// How the result of a statement without columns starts. It makes up nearly all of a typical reply.
+const EMPTY_RESULT_PREFIX: &str = r#"{"columns":[],"rows":[],"changes":"#;
+/// Stands for `EMPTY_RESULT_PREFIX` in the journal. JSON text never holds a raw control character.
+const EMPTY_RESULT_MARKER: &str = "\u{1}";
+
+/// Runs `statements` in order and appends the JSON list of their results to `output`.
+pub fn execute_statements(
+    connection: &Connection,
+    statements: &[Statement<'_>],
+    max_result_bytes: usize,
+    output: &mut Vec<u8>,
+) -> Result<()> {
+    output.push(b'[');
+    for (index, statement) in statements.iter().enumerate() {
+        if index > 0 {
+            output.push(b',');
+        }
+        execute_statement(connection, statement, max_result_bytes, output).map_err(|error| Error {
+            detail: format!("statement {index}: {}", error.detail),
+            statement_index: Some(index),
+            ..error
+        })?;
+    }
+    output.push(b']');
+    Ok(())
+}
+
+/// Converts a JSON list of results to the form that the journal stores.
+pub fn shorten_results(results: &[u8]) -> Vec<u8> {
+    String::from_utf8_lossy(results).replace(EMPTY_RESULT_PREFIX, EMPTY_RESULT_MARKER).into_bytes()
+}
+
+/// The inverse of `shorten_results`.
+pub fn restore_results(stored: &[u8]) -> Vec<u8> {
+    String::from_utf8_lossy(stored).replace(EMPTY_RESULT_MARKER, EMPTY_RESULT_PREFIX).into_bytes()
+}
+
+fn execute_statement(
+    connection: &Connection,
+    statement: &Statement<'_>,
+    max_result_bytes: usize,
+    output: &mut Vec<u8>,
+) -> Result<()> {
+    // SQLite would silently ignore everything after the NUL, such as a WHERE clause.
+    if statement.sql.contains('\0') {
+        return Err(Error::new(ErrorCode::SqlError, "sql holds a NUL character"));
+    }
+    let mut prepared = connection.prepare_cached(&statement.sql)?;
+    statement.bind_parameters(&mut prepared)?;
+    let previous_total_changes = connection.total_changes();
+
+    // Columns are read after the first step, because that step recompiles a cached statement whose schema changed.
+    let mut column_count = None;
+    let mut rows = prepared.raw_query();
+    while let Some(row) = rows.next()? {
+        if column_count.is_some() {
+            output.push(b',');
+        }
+        let column_count = *column_count.get_or_insert_with(|| write_columns(row.as_ref(), output));
+        output.push(b'[');
+        for column_index in 0..column_count {
+            if column_index > 0 {
+                output.push(b',');
+            }
+            write_value(row.get_ref(column_index)?, column_index, output)?;
+            check_result_size(output, max_result_bytes)?;
+        }
+        output.push(b']');
+    }
+    drop(rows);
+    if column_count.is_none() {
+        write_columns(&prepared, output);
+    }
+
+    // `changes` keeps the count of the last INSERT, UPDATE or DELETE across other statements.
+    let has_changed_rows = connection.total_changes() != previous_total_changes && !prepared.readonly();
+    output.extend_from_slice(br#"],"changes":"#);
+    write_json(&if has_changed_rows { connection.changes() } else { 0 }, output);
+    output.push(b'}');
+    check_result_size(output, max_result_bytes)
+}
+
+/// Writes a result up to its first row, and returns the number of columns.
+fn write_columns(prepared: &rusqlite::Statement<'_>, output: &mut Vec<u8>) -> usize {
+    output.extend_from_slice(br#"{"columns":["#);
+    for (index, name) in prepared.column_names().enumerate() {
+        if index > 0 {
+            output.push(b',');
+        }
+        write_json(&name, output);
+    }
+    output.extend_from_slice(br#"],"rows":["#);
+    prepared.column_count()
+}
+
+fn check_result_size(output: &[u8], max_result_bytes: usize) -> Result<()> {
+    if output.len() > max_result_bytes {
+        return Err(Error::limit_exceeded(format!("results exceed the limit of {max_result_bytes} bytes")));
+    }
+    Ok(())
+}
