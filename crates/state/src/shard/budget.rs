@@ -19,6 +19,8 @@ const FLOOR_PERCENT: u64 = 75;
 const THRESHOLD_FLOOR_BYTES: u64 = 2 << 20;
 /// Bounds the credit granted beyond servers' immediate needs, so that steps are refused only above 75% use.
 const SPARE_CREDIT_PERCENT: u64 = 3;
+/// Keeps the first servers that ask from taking all the spare credit.
+const MIN_SHARE_COUNT: usize = 8;
 
 /// Why bytes are added. Each purpose has room that the ones before it cannot take, so a full tier can always drain.
 #[derive(Clone, Copy)]
@@ -162,12 +164,12 @@ impl ShardMachine {
         let free_bytes = budget.get_free_bytes(self.index.hot_bytes, Purpose::Step(key.1));
         let balance_bytes = budget.accounts.entry(key).or_default().balance_bytes;
 
-        // Far from the limit, unspent credit harms nobody, and larger grants save round trips.
-        let spare_bytes = take_percent(budget.get_share_bytes(), SPARE_CREDIT_PERCENT).max(free_bytes / 4);
-        let fair_share_bytes = spare_bytes / budget.accounts.len() as u64;
-        let available_bytes = balance_bytes + free_bytes;
-        let mut granted_bytes = target_bytes.min(fair_share_bytes).min(available_bytes).max(balance_bytes);
-        if minimum_bytes <= available_bytes {
+        let spare_bytes = take_percent(budget.get_share_bytes(), SPARE_CREDIT_PERCENT);
+        let fair_share_bytes = spare_bytes / budget.accounts.len().max(MIN_SHARE_COUNT) as u64;
+        let unclaimed_bytes = spare_bytes.saturating_sub(budget.credit_bytes).min(free_bytes);
+        let mut granted_bytes =
+            target_bytes.min(fair_share_bytes).clamp(balance_bytes, balance_bytes + unclaimed_bytes);
+        if minimum_bytes <= balance_bytes + free_bytes {
             granted_bytes = granted_bytes.max(minimum_bytes);
         }
         budget.credit_bytes += granted_bytes - balance_bytes;

@@ -134,6 +134,7 @@ impl ShardMachine {
                 LeaderCommand::ExpireEpoch { ownership, sequence } => self.expire_epoch(ownership, sequence),
                 LeaderCommand::SetHotBudget { hot_budget_bytes, map_version } => {
                     self.header.budget.resize(hot_budget_bytes, map_version);
+                    self.header.budget.observe_usage(self.index.hot_bytes);
                 }
             },
         }

@@ -1,0 +1,105 @@
+use std::collections::BTreeSet;
+
+use quirelog_protocol::control::*;
+use quirelog_state::{ControlMachine, ControlSupervisor, SupervisorConfig};
+
+use crate::fixture::{SETTINGS, assert_invalid};
+
+const SHARD_COUNT: usize = 24;
+
+fn create_store(node: u64, zone_count: u64) -> (NodeId, StoreInfo) {
+    let (name, zone) = (format!("store-{node}"), format!("zone-{}", node % zone_count));
+    (NodeId(node), StoreInfo { name, address: String::new(), zone, is_draining: false })
+}
+
+fn create_machine(node_count: u64, zone_count: u64) -> ControlMachine {
+    let stores = (1..=node_count).map(|node| create_store(node, zone_count)).collect();
+    ControlMachine::create(ClusterSettings { shard_count: SHARD_COUNT as u16, ..SETTINGS }, stores)
+}
+
+fn count_replicas(machine: &ControlMachine, node: u64) -> usize {
+    machine.get_map().shard_replicas.iter().filter(|replicas| replicas.contains(&NodeId(node))).count()
+}
+
+fn count_leaders(machine: &ControlMachine, node: u64) -> usize {
+    machine.get_map().shard_replicas.iter().filter(|replicas| replicas[0] == NodeId(node)).count()
+}
+
+#[test]
+fn replicas_and_leaders_are_balanced_as_a_cluster_grows_from_one_node() {
+    let mut grown_machine = create_machine(1, 1);
+    for node_count in 1..=12 {
+        let (node, info) = create_store(node_count, 1);
+        grown_machine.apply(ControlCommand::AddStore { node, info }).unwrap();
+        let replica_count = node_count.min(3) as usize;
+        for machine in [&grown_machine, &create_machine(node_count, 1)] {
+            let map = machine.get_map();
+            for replicas in map.shard_replicas.iter().chain([&map.control_replicas]) {
+                assert_eq!(
+                    (replicas.len(), replicas.iter().collect::<BTreeSet<_>>().len()),
+                    (replica_count, replica_count)
+                );
+            }
+            let leader_share = SHARD_COUNT / node_count as usize;
+            for node in 1..=node_count {
+                assert!(count_replicas(machine, node).abs_diff(SHARD_COUNT * replica_count / node_count as usize) <= 1);
+                assert!(count_leaders(machine, node).abs_diff(leader_share) <= 1, "node {node} of {node_count}");
+            }
+        }
+    }
+}
+
+#[test]
+fn replicas_are_in_distinct_zones_even_if_that_is_uneven() {
+    let machine = create_machine(7, 3);
+    let map = machine.get_map();
+    for replicas in map.shard_replicas.iter().chain([&map.control_replicas]) {
+        assert_eq!(replicas.iter().map(|node| &map.stores[node].zone).collect::<BTreeSet<_>>().len(), 3);
+    }
+}
+
+#[test]
+fn added_node_causes_only_moves_onto_itself() {
+    let mut machine = create_machine(5, 1);
+    let old_map = machine.get_map().clone();
+    let (node, info) = create_store(6, 1);
+    machine.apply(ControlCommand::AddStore { node, info }).unwrap();
+    for (old_replicas, replicas) in old_map.shard_replicas.iter().zip(&machine.get_map().shard_replicas) {
+        assert!(replicas.iter().all(|replica| *replica == node || old_replicas.contains(replica)));
+    }
+}
+
+#[test]
+fn drained_node_keeps_its_replicas_until_there_is_a_replacement() {
+    let mut machine = create_machine(3, 1);
+    machine.apply(ControlCommand::DrainStore(NodeId(1))).unwrap();
+    assert_eq!((count_replicas(&machine, 1), count_leaders(&machine, 1)), (SHARD_COUNT, 0));
+    let (node, info) = create_store(4, 1);
+    machine.apply(ControlCommand::AddStore { node, info }).unwrap();
+    assert_eq!((count_replicas(&machine, 1), count_replicas(&machine, 4)), (0, SHARD_COUNT));
+    assert!(!machine.get_map().control_replicas.contains(&NodeId(1)));
+}
+
+#[test]
+fn removal_that_would_lose_a_quorum_is_refused() {
+    let mut machine = create_machine(3, 1);
+    machine.apply(ControlCommand::RemoveStore(NodeId(1))).unwrap();
+    assert_eq!(count_replicas(&machine, 1), 0);
+    assert_invalid(machine.apply(ControlCommand::RemoveStore(NodeId(2))), "without a quorum");
+}
+
+#[test]
+fn silent_node_loses_its_replicas_until_it_is_heard_again() {
+    let mut machine = create_machine(4, 1);
+    // Each phase has a new leader, which must not take its own lack of news for the node's return.
+    for (duration_ms, live_count, expected_count) in [(4_900, 3, 18), (5_100, 3, 0), (1_000, 3, 0), (100, 4, 18)] {
+        let mut supervisor = ControlSupervisor::new(SupervisorConfig { store_timeout_ms: 5_000, ..Default::default() });
+        for now_ms in (0..duration_ms).step_by(100) {
+            (1..=live_count).for_each(|node| supervisor.record_store_contact(now_ms, NodeId(node)));
+            for command in supervisor.tick(now_ms, &machine) {
+                machine.apply(command).unwrap();
+            }
+        }
+        assert_eq!(count_replicas(&machine, 4), expected_count);
+    }
+}

@@ -1,0 +1,224 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use quirelog_format::{SLOT_COUNT, SlotId};
+use quirelog_protocol::control::*;
+use quirelog_state::{ControlMachine, ControlSupervisor, MemoryStorage, SupervisorConfig};
+
+use crate::fixture::{SETTINGS, assert_invalid};
+
+const SHARD_COUNT: u16 = 8;
+
+pub fn create_server_info(server: u64) -> ServerInfo {
+    ServerInfo { name: format!("server-{server}"), url: String::new(), is_draining: false }
+}
+
+/// A control leader, and servers that send it a heartbeat every 100 ms.
+struct Cluster {
+    machine: ControlMachine,
+    supervisor: ControlSupervisor,
+    now_ms: u64,
+    live_servers: BTreeMap<u64, ServerInfo>,
+    /// Steps per heartbeat.
+    load: Vec<(SlotId, u32)>,
+}
+
+impl Cluster {
+    fn start(server_count: u64) -> Self {
+        let mut cluster = Self {
+            machine: ControlMachine::create(ClusterSettings { shard_count: SHARD_COUNT, ..SETTINGS }, BTreeMap::new()),
+            supervisor: ControlSupervisor::new(SupervisorConfig::default()),
+            now_ms: 0,
+            live_servers: (0..server_count).map(|server| (server, create_server_info(server))).collect(),
+            load: Vec::new(),
+        };
+        cluster.run_for(100);
+        cluster
+    }
+
+    fn run_for(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / 100 {
+            self.now_ms += 100;
+            let map = self.get_map();
+            for (&server, info) in &self.live_servers {
+                let is_owned =
+                    |(slot, _): &(SlotId, u32)| map.slots[usize::from(slot.0)].server == Some(ServerId(server));
+                let load: Vec<_> = self.load.iter().copied().filter(is_owned).collect();
+                self.supervisor.record_heartbeat(self.now_ms, ServerId(server), info.clone(), &load);
+            }
+            self.tick_supervisor();
+        }
+    }
+
+    fn tick_supervisor(&mut self) {
+        for command in self.supervisor.tick(self.now_ms, &self.machine) {
+            self.machine.apply(command).unwrap();
+        }
+    }
+
+    fn get_map(&self) -> Arc<ClusterMap> {
+        self.machine.get_map().clone()
+    }
+
+    fn get_slots(&self, server: u64) -> Vec<SlotId> {
+        let map = self.get_map();
+        (0..SLOT_COUNT)
+            .filter(|&slot| map.slots[usize::from(slot)].server == Some(ServerId(server)))
+            .map(SlotId)
+            .collect()
+    }
+
+    fn assert_balanced(&self) {
+        let share = usize::from(SLOT_COUNT) / self.live_servers.len();
+        for &server in self.live_servers.keys() {
+            let slots = self.get_slots(server);
+            assert!((share..=share + 1).contains(&slots.len()), "server {server} has {} slots", slots.len());
+            for shard in 0..SHARD_COUNT {
+                let slot_count = slots.iter().filter(|slot| slot.shard(SHARD_COUNT).0 == shard).count();
+                assert!(slot_count.abs_diff(share / usize::from(SHARD_COUNT)) <= 3, "{slot_count} in shard {shard}");
+            }
+        }
+    }
+}
+
+#[test]
+fn starting_cluster_is_balanced_at_once_and_then_stable() {
+    let mut cluster = Cluster::start(60);
+    cluster.assert_balanced();
+    let map = cluster.get_map();
+    cluster.run_for(10_000);
+    assert_eq!(cluster.get_map(), map);
+}
+
+#[test]
+fn closed_connection_spreads_only_that_servers_slots_over_all_survivors() {
+    let mut cluster = Cluster::start(60);
+    let (old_map, lost_slots) = (cluster.get_map(), cluster.get_slots(7));
+    cluster.live_servers.remove(&7);
+    cluster.supervisor.record_disconnect(ServerId(7));
+    cluster.tick_supervisor();
+
+    let map = cluster.get_map();
+    let moved_slots = (0..SLOT_COUNT).filter(|&slot| map.slots[usize::from(slot)] != old_map.slots[usize::from(slot)]);
+    assert_eq!(moved_slots.map(SlotId).collect::<Vec<_>>(), lost_slots);
+    let assignments: Vec<_> = lost_slots.iter().map(|slot| map.slots[usize::from(slot.0)]).collect();
+    assert!(assignments.iter().all(|assignment| assignment.version > old_map.version));
+    assert_eq!(assignments.iter().map(|assignment| assignment.server).collect::<BTreeSet<_>>().len(), 59);
+    cluster.run_for(300);
+    assert_eq!(cluster.get_map(), map, "the dead server's last heartbeat does not register it again");
+}
+
+#[test]
+fn silent_server_is_removed_and_rejoins_gradually() {
+    let mut cluster = Cluster::start(4);
+    cluster.run_for(6_000);
+    let info = cluster.live_servers.remove(&0).unwrap();
+    cluster.run_for(700);
+    assert_eq!(cluster.get_map().servers.len(), 4);
+    cluster.run_for(100);
+    assert_eq!(cluster.get_map().servers.len(), 3);
+
+    cluster.live_servers.insert(0, info);
+    cluster.run_for(2_500);
+    assert!((1..=1_024).contains(&cluster.get_slots(0).len()));
+    cluster.run_for(10_000);
+    cluster.assert_balanced();
+}
+
+#[test]
+fn new_leader_grants_everyone_a_full_timeout() {
+    let mut cluster = Cluster::start(3);
+    cluster.supervisor = ControlSupervisor::new(SupervisorConfig::default());
+    cluster.now_ms += 60_000;
+    cluster.live_servers.clear();
+    cluster.run_for(800);
+    assert_eq!(cluster.get_map().servers.len(), 3);
+    cluster.run_for(100);
+    assert!(cluster.get_map().slots.iter().all(|assignment| assignment.server.is_none()));
+}
+
+#[test]
+fn leader_that_was_paused_expires_nobody() {
+    let mut cluster = Cluster::start(3);
+    let map = cluster.get_map();
+    cluster.now_ms += 3_000;
+    cluster.tick_supervisor();
+    assert_eq!(cluster.get_map(), map);
+}
+
+#[test]
+fn two_live_servers_with_one_name_do_not_replace_each_other() {
+    let mut cluster = Cluster::start(2);
+    let map = cluster.get_map();
+    cluster.live_servers.insert(9, create_server_info(0));
+    cluster.run_for(2_000);
+    assert_eq!(cluster.get_map(), map);
+    cluster.live_servers.remove(&0);
+    cluster.run_for(1_000);
+    assert_eq!(cluster.get_map().servers.keys().collect::<Vec<_>>(), [&ServerId(1), &ServerId(9)]);
+}
+
+#[test]
+fn draining_server_hands_over_its_slots_unless_it_is_the_last() {
+    let mut cluster = Cluster::start(2);
+    for server in 0..2 {
+        cluster.live_servers.get_mut(&server).unwrap().is_draining = true;
+        cluster.run_for(2_000);
+        assert_eq!(cluster.get_slots(1).len(), usize::from(SLOT_COUNT));
+    }
+    let command = ControlCommand::MoveSlot { slot: SlotId(0), server_name: "server-0".into() };
+    assert_invalid(cluster.machine.apply(command), "no server named");
+}
+
+#[test]
+fn operator_move_resists_rebalancing_for_ten_minutes() {
+    let mut cluster = Cluster::start(2);
+    let slot = cluster.get_slots(0)[0];
+    cluster.machine.apply(ControlCommand::MoveSlot { slot, server_name: "server-1".into() }).unwrap();
+    let move_back = ControlCommand::RebalanceSlots(vec![SlotMove { slot, source: ServerId(1), target: ServerId(0) }]);
+    for (duration_ms, expected_server) in [(599_000, 1), (2_000, 0)] {
+        cluster.run_for(duration_ms);
+        cluster.machine.apply(move_back.clone()).unwrap();
+        assert!(cluster.get_slots(expected_server).contains(&slot));
+    }
+}
+
+#[test]
+fn sustained_overload_moves_busy_slots_but_a_spike_does_not() {
+    let mut cluster = Cluster::start(3);
+    let (map, busy_slots) = (cluster.get_map(), cluster.get_slots(0)[..12].to_vec());
+    let load: Vec<_> = busy_slots.iter().map(|&slot| (slot, 20)).collect();
+    cluster.load = load.clone();
+    cluster.run_for(2_000);
+    cluster.load.clear();
+    cluster.run_for(30_000);
+    assert_eq!(cluster.get_map(), map);
+
+    cluster.load = load;
+    cluster.run_for(60_000);
+    for server in 0..3 {
+        let busy_count = cluster.get_slots(server).iter().filter(|slot| busy_slots.contains(slot)).count();
+        assert!((3..=5).contains(&busy_count), "server {server} has {busy_count} busy slots");
+    }
+    let map = cluster.get_map();
+    cluster.run_for(300_000);
+    assert_eq!(cluster.get_map(), map);
+}
+
+#[test]
+fn single_dominant_slot_does_not_move_back_and_forth() {
+    let mut cluster = Cluster::start(3);
+    let map = cluster.get_map();
+    cluster.load = vec![(SlotId(5), 10_000)];
+    cluster.run_for(60_000);
+    assert_eq!(cluster.get_map(), map);
+}
+
+#[test]
+fn control_machine_loads_what_it_flushed() {
+    let mut cluster = Cluster::start(3);
+    cluster.machine.apply(ControlCommand::MoveSlot { slot: SlotId(1), server_name: "server-1".into() }).unwrap();
+    let mut storage = MemoryStorage::default();
+    storage.write_changes(cluster.machine.flush());
+    assert_eq!(ControlMachine::load(&storage).unwrap().unwrap(), cluster.machine);
+}

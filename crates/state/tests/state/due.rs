@@ -1,0 +1,99 @@
+use quirelog_format::*;
+use quirelog_protocol::control::ClusterSettings;
+use quirelog_protocol::shard::*;
+
+use crate::expect_reply;
+use crate::fixture::*;
+
+fn commit_summary(shard: &mut Shard, id: &str, summary: WorkflowSummary) -> Owner {
+    let mut owner = Owner { summary, ..shard.open_session(id, 1) };
+    shard.commit_record(&mut owner, 100).unwrap();
+    owner
+}
+
+fn set_wake_time(shard: &mut Shard, id: &str, wake_at_ms: Option<u64>) -> Owner {
+    commit_summary(shard, id, WorkflowSummary { wake_at_ms, ..WorkflowSummary::default() })
+}
+
+fn list_due(shard: &Shard, slot_ids: &[&str], until_ms: u64, limit: u32) -> Vec<String> {
+    let slots = slot_ids.iter().map(|id| parse_id(id).slot()).collect();
+    let due = expect_reply!(shard.query(Query::ListDue { slots, until_ms, limit }), Reply::Due(due) => due);
+    due.iter()
+        .map(|due| format!("{}{}", due.session, if due.needs_maintenance { " maintenance" } else { "" }))
+        .collect()
+}
+
+#[test]
+fn earliest_wake_times_of_the_requested_slots_are_listed_without_an_owner() {
+    let mut shard = Shard::new();
+    for (id, wake_at_ms) in [("a", 30), ("b", 10), ("c", 20), ("d", 31), ("other", 1)] {
+        let owner = set_wake_time(&mut shard, id, Some(wake_at_ms));
+        shard.apply(Command::Close(owner.ownership)).unwrap();
+    }
+    shard.restart();
+    let ids = ["a", "b", "b", "c", "d"];
+    assert_eq!(list_due(&shard, &ids, 30, 9), ["b", "c", "a"]);
+    assert_eq!(list_due(&shard, &ids, 30, 2), ["b", "c"]);
+
+    set_wake_time(&mut shard, "b", None);
+    let owner = shard.open_session("c", 1);
+    shard.apply(Command::Delete(owner.ownership)).unwrap();
+    assert_eq!(list_due(&shard, &ids, 30, 9), ["a"]);
+}
+
+#[test]
+fn timers_do_not_crowd_out_maintenance() {
+    let mut shard = Shard::with_settings(ClusterSettings { promotion_threshold_bytes: 50_000, ..SETTINGS });
+    set_wake_time(&mut shard, "timer", Some(0));
+    let mut owner = shard.create_session("large", LARGE_PAGE_COUNT);
+    shard.commit_record(&mut owner, 60_000).unwrap();
+    assert_eq!(list_due(&shard, &["timer", "large"], 0, 1), ["timer", "large maintenance"]);
+    assert_eq!(shard.machine.get_usage().promotion_backlog_bytes, 10_100);
+    shard.promote_session(&mut owner).unwrap();
+    assert_eq!(list_due(&shard, &["timer", "large"], 0, 1), ["timer"]);
+}
+
+#[test]
+fn idle_sessions_become_due_as_the_shard_fills() {
+    let mut shard = Shard::with_settings(ClusterSettings { hot_budget_bytes: 10 << 20, ..SETTINGS });
+    for (id, page_count) in [("large", LARGE_PAGE_COUNT), ("small", SMALL_PAGE_COUNT)] {
+        let mut owner = shard.create_session(id, page_count);
+        shard.commit_record(&mut owner, 400_000).unwrap();
+    }
+    assert!(list_due(&shard, &["large", "small"], 0, 9).is_empty());
+    let mut owner = shard.open_session("busy", 1);
+    while shard.commit_record(&mut owner, 100_000).is_ok() {}
+    assert_eq!(list_due(&shard, &["large", "small"], 0, 9), ["large maintenance", "small maintenance"]);
+}
+
+#[test]
+fn session_that_shrank_is_due_for_compaction() {
+    let mut shard = Shard::new();
+    let mut owner = shard.create_session("a", LARGE_PAGE_COUNT);
+    shard.promote_session(&mut owner).unwrap();
+    owner.page_count = LARGE_PAGE_COUNT / 3;
+    shard.commit_record(&mut owner, 100).unwrap();
+    assert_eq!(list_due(&shard, &["a"], 0, 9), ["a maintenance"]);
+    shard.promote_session(&mut owner).unwrap();
+    assert!(list_due(&shard, &["a"], 0, 9).is_empty());
+}
+
+#[test]
+fn listing_pages_by_prefix_and_filter() {
+    let mut shard = Shard::new();
+    for (id, paused_count, failed_count) in [("a", 1, 0), ("b", 0, 0), ("b1", 1, 0), ("b2", 0, 1), ("c", 1, 1)] {
+        commit_summary(&mut shard, id, WorkflowSummary { wake_at_ms: None, paused_count, failed_count });
+    }
+    commit_summary(&mut shard, "c", WorkflowSummary::default());
+    let list_ids = |prefix: &str, after: Option<&str>, filter, limit| -> Vec<String> {
+        let query = Query::ListSessions { prefix: prefix.into(), after: after.map(parse_id), filter, limit };
+        let sessions = expect_reply!(shard.query(query), Reply::Sessions(sessions) => sessions);
+        sessions.iter().map(|status| status.session.to_string()).collect()
+    };
+    assert_eq!(list_ids("b", None, SessionFilter::All, 2), ["b", "b1"]);
+    assert_eq!(list_ids("b", Some("a"), SessionFilter::All, 1), ["b"]);
+    assert_eq!(list_ids("b", Some("b"), SessionFilter::All, 9), ["b1", "b2"]);
+    assert_eq!(list_ids("", None, SessionFilter::HasPausedWorkflows, 9), ["a", "b1"]);
+    assert_eq!(list_ids("", None, SessionFilter::HasFailedWorkflows, 9), ["b2"]);
+    assert!(list_ids(&"b".repeat(300), None, SessionFilter::All, 9).is_empty());
+}

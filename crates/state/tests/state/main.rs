@@ -1,0 +1,11 @@
+mod budget;
+mod control_placement;
+mod control_slots;
+mod due;
+mod edits;
+mod fencing;
+mod fixture;
+mod invariants;
+mod memory_store;
+mod persistence;
+mod pins;
