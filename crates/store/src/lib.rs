@@ -1,5 +1,6 @@
 //! The store node: sharded Raft on one log.
 
+pub mod disk;
 mod options;
 pub mod storage;
 

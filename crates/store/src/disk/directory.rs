@@ -1,0 +1,84 @@
+//! The data directory: its lock, its format version, and the replacement of a corrupt store.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use crate::storage::{DiskError, DiskResult};
+
+const FORMAT_VERSION: &str = "1";
+
+pub(super) struct DataDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataDirectory {
+    pub fn open(path: PathBuf) -> DiskResult<Self> {
+        let lock = open_locked_file(&path.join("lock"))?;
+        let version_path = path.join("format-version");
+        match fs::read_to_string(&version_path) {
+            Ok(version) if version.trim() == FORMAT_VERSION => Ok(()),
+            Ok(version) => Err(io::Error::other(format!("version is {:?}, expected {FORMAT_VERSION}", version.trim()))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                replace_file(&version_path, FORMAT_VERSION.as_bytes())
+            }
+            Err(error) => Err(error),
+        }
+        .map_err(|error| describe_io_error(&version_path, error))?;
+        Ok(Self { path, _lock: lock })
+    }
+
+    /// Opens the store in the subdirectory `name`. The last corrupt copy is kept for an operator to inspect.
+    pub fn open_store<T>(&self, name: &str, open: impl Fn(&Path) -> DiskResult<T>) -> DiskResult<T> {
+        let path = create_directory(&self.path.join(name))?;
+        let reason = match open(&path) {
+            Err(DiskError::Corrupt(reason)) => reason,
+            result => return result,
+        };
+        let corrupt_path = path.with_extension("corrupt");
+        tracing::error!(reason, moved_to = %corrupt_path.display(), "replacing a corrupt store with an empty one");
+        metrics::counter!("quirelog_store_corrupt_stores_total").increment(1);
+        if corrupt_path.exists() {
+            fs::remove_dir_all(&corrupt_path).map_err(|error| describe_io_error(&corrupt_path, error))?;
+        }
+        fs::rename(&path, &corrupt_path).map_err(|error| describe_io_error(&path, error))?;
+        open(&create_directory(&path)?)
+    }
+}
+
+/// Atomically and durably sets the contents of the file at `path`.
+pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(contents)?;
+    file.sync_all()?;
+    fs::rename(&temporary_path, path)?;
+    sync_parent(&path.canonicalize()?)
+}
+
+/// Durably creates `path` if it is absent, and returns its canonical form.
+pub(super) fn create_directory(path: &Path) -> DiskResult<PathBuf> {
+    fs::create_dir_all(path)
+        .and_then(|()| path.canonicalize())
+        .and_then(|path| sync_parent(&path).map(|()| path))
+        .map_err(|error| describe_io_error(path, error))
+}
+
+pub(super) fn open_locked_file(path: &Path) -> DiskResult<File> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
+    let file = file.map_err(|error| describe_io_error(path, error))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(describe_io_error(path, "locked by another store node")),
+        Err(TryLockError::Error(error)) => Err(describe_io_error(path, error)),
+    }
+}
+
+pub(super) fn describe_io_error(path: &Path, error: impl std::fmt::Display) -> DiskError {
+    DiskError::Io(format!("{}: {error}", path.display()))
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+}

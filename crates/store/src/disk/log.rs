@@ -1,0 +1,141 @@
+//! The Raft logs of all groups in one raft-engine. Each write is one checksummed batch and one fdatasync.
+//!
+//! Recovery cuts the newest file at its first bad batch and cannot tell a torn write from damage there. The stamp is
+//! in every batch, so a cut that loses acknowledged writes shows as a stamp behind the witness.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use quirelog_protocol::codec::{decode_message, encode_message};
+use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize, RecoveryMode};
+
+use super::directory::{DataDirectory, describe_io_error};
+use super::{DiskConfig, catch_panic};
+use crate::storage::{DiskError, DiskResult, Entry, GroupId, LogStorage, LogWrite, WriteStamp};
+
+/// The engine's id for data of the whole node. It is outside the range of `GroupId`.
+const NODE_REGION: u64 = 1 << 32;
+const STAMP_KEY: &[u8] = b"stamp";
+const OPEN_KEY: &[u8] = b"open";
+const RECORD_KEY: &[u8] = b"record";
+/// The engine allocates an index for the whole requested range.
+const MAX_ENTRIES_PER_READ: u64 = 16_384;
+
+struct EntryCodec;
+
+impl MessageExt for EntryCodec {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+pub(super) struct EngineLog {
+    engine: Engine,
+    /// The kernel drops dirty pages after a failed fsync, so a later success would prove nothing.
+    write_failure: OnceLock<DiskError>,
+    _directory: Arc<DataDirectory>,
+}
+
+impl EngineLog {
+    pub fn open(path: &Path, config: DiskConfig, directory: Arc<DataDirectory>) -> DiskResult<Self> {
+        let config = Config {
+            dir: path.to_str().ok_or_else(|| describe_io_error(path, "path is not UTF-8"))?.to_owned(),
+            recovery_mode: RecoveryMode::TolerateTailCorruption,
+            // Compression would run between a proposal and its fsync, and deltas and packs are already compact.
+            batch_compression_threshold: ReadableSize(0),
+            target_file_size: ReadableSize(config.log_file_bytes),
+            purge_threshold: ReadableSize(config.log_purge_threshold_bytes),
+            enable_log_recycle: true,
+            ..Config::default()
+        };
+        let engine = catch_panic(|| Engine::open(config).map_err(classify_read_error))?;
+        let log = Self { engine, write_failure: OnceLock::new(), _directory: directory };
+        // Recovery may have read batches that a killed process never synced. `Engine::sync` does nothing, because
+        // the engine skips an empty batch, so write one key.
+        log.write_batch(|batch| batch.put(NODE_REGION, OPEN_KEY.to_vec(), Vec::new()))?;
+        Ok(log)
+    }
+
+    fn write_batch(&self, fill_batch: impl FnOnce(&mut LogBatch) -> Result<(), Error>) -> DiskResult<()> {
+        if let Some(failure) = self.write_failure.get() {
+            return Err(failure.clone());
+        }
+        let mut batch = LogBatch::default();
+        catch_panic(|| {
+            let result = fill_batch(&mut batch).and_then(|()| self.engine.write(&mut batch, true));
+            result.map(drop).map_err(|error| DiskError::Io(format!("Raft log write: {error}")))
+        })
+        .map_err(|error| self.write_failure.get_or_init(|| error).clone())
+    }
+}
+
+impl LogStorage for EngineLog {
+    fn read_stamp(&self) -> DiskResult<Option<WriteStamp>> {
+        let stamp = self.engine.get(NODE_REGION, STAMP_KEY).map(|value| decode_message(&value));
+        stamp.transpose().map_err(|error| DiskError::Corrupt(format!("Raft log stamp: {error}")))
+    }
+
+    fn read_records(&self) -> DiskResult<Vec<(GroupId, Bytes)>> {
+        let mut regions = self.engine.raft_groups();
+        regions.sort_unstable();
+        let get_record = |region| Some((convert_region(region)?, self.engine.get(region, RECORD_KEY)?.into()));
+        Ok(regions.into_iter().filter_map(get_record).collect())
+    }
+
+    fn read_entries(&self, group: GroupId, indexes: Range<u64>, max_bytes: usize) -> DiskResult<Vec<Entry>> {
+        let end = indexes.end.min(indexes.start.saturating_add(MAX_ENTRIES_PER_READ)).max(indexes.start);
+        let fetch_entries = || {
+            let mut entries = Vec::new();
+            self.engine
+                .fetch_entries_to::<EntryCodec>(group.0.into(), indexes.start, end, Some(max_bytes), &mut entries)
+                .map_err(classify_read_error)?;
+            if entries.is_empty() {
+                return Err(DiskError::Corrupt(format!("Raft log of {group} lacks entries {indexes:?}")));
+            }
+            Ok(entries)
+        };
+        // A concurrent purge can move the entries and remove their file between the index lookup and the read.
+        fetch_entries().or_else(|_| fetch_entries())
+    }
+
+    fn write(&self, stamp: WriteStamp, writes: &[LogWrite]) -> DiskResult<()> {
+        self.write_batch(|batch| {
+            for write in writes {
+                let region = u64::from(write.group.0);
+                if write.clear {
+                    batch.add_command(region, Command::Clean);
+                }
+                batch.add_entries::<EntryCodec>(region, &write.entries)?;
+                if let Some(index) = write.truncate_before {
+                    batch.add_command(region, Command::Compact { index });
+                }
+                batch.put(region, RECORD_KEY.to_vec(), write.record.to_vec())?;
+            }
+            batch.put(NODE_REGION, STAMP_KEY.to_vec(), encode_message(&stamp))
+        })
+    }
+
+    fn reclaim_space(&self) -> DiskResult<Vec<GroupId>> {
+        let regions = catch_panic(|| self.engine.purge_expired_files().map_err(classify_read_error))?;
+        metrics::gauge!("quirelog_store_log_disk_bytes").set(self.engine.get_used_size() as f64);
+        Ok(regions.into_iter().filter_map(convert_region).collect())
+    }
+}
+
+fn convert_region(region: u64) -> Option<GroupId> {
+    u32::try_from(region).ok().map(GroupId)
+}
+
+fn classify_read_error(error: Error) -> DiskError {
+    let message = format!("Raft log: {error}");
+    match error {
+        Error::Corruption(_) | Error::Codec(_) | Error::Protobuf(_) | Error::EntryCompacted | Error::EntryNotFound => {
+            DiskError::Corrupt(message)
+        }
+        _ => DiskError::Io(message),
+    }
+}

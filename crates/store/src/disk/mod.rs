@@ -1,0 +1,60 @@
+//! The `storage` traits on files.
+//!
+//! A data directory holds `format-version`, `lock`, `log/` and `applied/`. A store that is too corrupt to open is
+//! renamed to `*.corrupt` and replaced with an empty one, which the node refills from its peers.
+
+mod applied;
+mod directory;
+mod log;
+mod witness;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use self::applied::FjallStorage;
+pub use self::directory::replace_file;
+use self::directory::{DataDirectory, create_directory, describe_io_error};
+use self::log::EngineLog;
+use self::witness::FileWitness;
+use crate::storage::{DiskError, DiskResult, Disks};
+
+#[derive(Clone, Copy, Debug)]
+pub struct DiskConfig {
+    pub log_file_bytes: u64,
+    /// Log size above which old files are purged and recycled.
+    pub log_purge_threshold_bytes: u64,
+    /// Block and value cache of the applied state, shared by all groups.
+    pub cache_bytes: u64,
+}
+
+impl Default for DiskConfig {
+    fn default() -> Self {
+        Self { log_file_bytes: 64 << 20, log_purge_threshold_bytes: 1 << 30, cache_bytes: 64 << 20 }
+    }
+}
+
+/// Opens or creates a node's storage. Both directories stay locked until the result is dropped.
+pub fn open_disks(data_dir: &Path, runtime_dir: &Path) -> DiskResult<Disks> {
+    open_disks_with_config(data_dir, runtime_dir, DiskConfig::default())
+}
+
+pub fn open_disks_with_config(data_dir: &Path, runtime_dir: &Path, config: DiskConfig) -> DiskResult<Disks> {
+    let (data_dir, runtime_dir) = (create_directory(data_dir)?, create_directory(runtime_dir)?);
+    if runtime_dir.starts_with(&data_dir) {
+        let error = "runtime directory is inside the data directory, so a restored backup would roll both back";
+        return Err(describe_io_error(&runtime_dir, error));
+    }
+    let directory = Arc::new(DataDirectory::open(data_dir)?);
+    let witness = FileWitness::open(&runtime_dir)?;
+    let log = directory.open_store("log", |path| EngineLog::open(path, config, directory.clone()))?;
+    let applied = directory.open_store("applied", |path| FjallStorage::open(path, config, directory.clone()))?;
+    Ok(Disks { log: Arc::new(log), applied: Arc::new(applied), witness: Arc::new(witness) })
+}
+
+/// raft-engine panics when an fsync fails.
+fn catch_panic<T>(operation: impl FnOnce() -> DiskResult<T>) -> DiskResult<T> {
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(operation)).unwrap_or_else(|payload| {
+        let message = payload.downcast_ref::<String>().map_or("no message", String::as_str);
+        Err(DiskError::Io(format!("storage engine panicked: {message}")))
+    })
+}
