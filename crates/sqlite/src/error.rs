@@ -1,5 +1,7 @@
 //! Why a transaction produced no result. In every case it changed nothing.
 
+use std::convert::Infallible;
+use std::ffi::c_int;
 use std::io;
 use std::time::Duration;
 
@@ -43,4 +45,35 @@ pub enum LimitExceeded {
     TemporaryFileSize { limit_bytes: u64 },
     #[error("the transaction exceeded its memory limit of {limit_bytes} bytes")]
     Memory { limit_bytes: u64 },
+}
+
+/// An error that does not come from the closure.
+pub(crate) type Failure = Error<Infallible>;
+
+impl Failure {
+    pub(crate) fn widen<E>(self) -> Error<E> {
+        self.replace_body(|never| match never {})
+    }
+}
+
+impl<E> Error<E> {
+    /// Replaces `Body` with the result of `convert`, and keeps every other variant.
+    pub(crate) fn replace_body<F>(self, convert: impl FnOnce(E) -> Error<F>) -> Error<F> {
+        match self {
+            Self::Body(error) => convert(error),
+            Self::Page(error) => Error::Page(error),
+            Self::InlineBudgetExceeded => Error::InlineBudgetExceeded,
+            Self::Timeout(timeout) => Error::Timeout(timeout),
+            Self::Limit(limit) => Error::Limit(limit),
+            Self::RolledBack => Error::RolledBack,
+            Self::InvalidDatabase(reason) => Error::InvalidDatabase(reason),
+            Self::Io(error) => Error::Io(error),
+            Self::Sqlite(error) => Error::Sqlite(error),
+        }
+    }
+}
+
+/// Builds an error of the kind that SQLite itself returns.
+pub(crate) fn create_sql_error(code: c_int, message: impl Into<String>) -> rusqlite::Error {
+    rusqlite::Error::SqliteFailure(rusqlite::ffi::Error::new(code), Some(message.into()))
 }

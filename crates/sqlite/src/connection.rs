@@ -1,0 +1,199 @@
+//! A pooled connection: runs one transaction at a time, on any database whose schema fingerprint matches.
+//!
+//! Between transactions it keeps its parsed schema, its prepared statements and, tagged with the exact state that they
+//! belong to, its cached pages. A connection in which anything else may have changed is closed instead of reused.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+
+use quirelog_format::{Checksum, PageSource, WriteSet};
+
+use crate::capture::capture_write_set;
+use crate::context::Context;
+use crate::error::Failure;
+use crate::ffi::{Handle, MemoryBudget};
+use crate::sandbox::count_reserved_objects;
+use crate::schema::SchemaFingerprint;
+use crate::transaction::{execute_cached, roll_back_if_open};
+use crate::{Error, Limits, PoolOptions, Transaction};
+
+/// With these two, an idle connection holds little memory whatever it last ran.
+const MAX_IDLE_CACHE_SIZE_BYTES: i32 = 512 << 10;
+const MAX_RETAINED_BYTES: i64 = 4 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    Read,
+    Write,
+    /// Writes without an enclosing transaction, as VACUUM requires.
+    Autocommit,
+}
+
+/// Identifies the contents of one database. With `database_id`, a checksum collision cannot cross sessions.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct StateKey {
+    pub database_id: u64,
+    pub page_count: u32,
+    pub checksum: Checksum,
+}
+
+impl StateKey {
+    pub fn apply(self, write_set: Option<&WriteSet>) -> Self {
+        write_set.map_or(self, |write_set| Self {
+            page_count: write_set.page_count,
+            checksum: write_set.checksum,
+            ..self
+        })
+    }
+}
+
+/// What a transaction needs from a connection.
+pub(crate) struct Request<'a> {
+    pub source: Arc<dyn PageSource>,
+    pub limits: &'a Limits,
+    pub access: Access,
+    pub state: StateKey,
+    pub schema: Arc<SchemaFingerprint>,
+}
+
+pub(crate) struct PooledConnection {
+    handle: Handle,
+    pub schema: Arc<SchemaFingerprint>,
+    is_read_only: bool,
+    reserved_object_count: i64,
+    /// Virtual tables and ANALYZE statistics cache table contents in the connection, which the fingerprint does not
+    /// cover. Such a connection serves only `state`.
+    is_bound_to_state: bool,
+    /// The state that the page cache holds pages of.
+    state: StateKey,
+    /// Net allocation of all its transactions: mostly cached statements and pages.
+    retained_bytes: i64,
+    pub is_reusable: bool,
+}
+
+impl PooledConnection {
+    pub fn open(options: Arc<PoolOptions>, request: &Request) -> Result<Self, Failure> {
+        let _budget = MemoryBudget::start(request.limits.max_memory_bytes);
+        let context = Context::new(options);
+        context.attach_source(request.source.clone(), request.limits);
+        let mut handle = Handle::open(context)?;
+        let is_read_only = request.access == Access::Read;
+        let result = configure_connection(&mut handle, is_read_only);
+        let (reserved_object_count, is_bound_to_state) = handle.context().resolve_result(result)?;
+        Ok(Self {
+            handle,
+            schema: request.schema.clone(),
+            is_read_only,
+            reserved_object_count,
+            is_bound_to_state,
+            state: request.state,
+            retained_bytes: 0,
+            is_reusable: false,
+        })
+    }
+
+    pub fn can_serve(&self, request: &Request) -> bool {
+        self.is_read_only == (request.access == Access::Read)
+            && (!self.is_bound_to_state || self.state == request.state)
+            && self.schema == request.schema
+    }
+
+    /// Runs one transaction. Afterwards `is_reusable` tells whether the connection may return to the pool.
+    pub fn run<T, E>(
+        &mut self,
+        request: Request,
+        body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<(T, Option<WriteSet>), Error<E>> {
+        let budget = MemoryBudget::start(request.limits.max_memory_bytes);
+        let (handle, context) = (&self.handle, self.handle.context());
+        if self.state != request.state {
+            handle.reset_page_cache();
+        }
+        context.attach_source(request.source, request.limits);
+        let result = self.run_body(request.access, body);
+        let result = result.and_then(|value| Ok((value, self.commit(request.access).map_err(Failure::widen)?)));
+
+        // A rollback may need memory even when the transaction has exhausted its budget.
+        let used_bytes = budget.get_used_bytes();
+        let cleanup_budget = MemoryBudget::start(u64::MAX);
+        let is_idle = roll_back_if_open(handle).is_ok() && !handle.engine().is_busy();
+        // A rollback does not restore free pages byte for byte, so the cache matches no state after one.
+        if result.is_err() || handle.get_page_cache_size_bytes() > MAX_IDLE_CACHE_SIZE_BYTES {
+            handle.reset_page_cache();
+        }
+        handle.remove_trace_callbacks();
+        context.detach_source();
+        if let Some(payload) = context.source_panic.take() {
+            resume_unwind(payload);
+        }
+
+        self.retained_bytes += used_bytes + cleanup_budget.get_used_bytes();
+        self.state = request.state.apply(result.as_ref().ok().and_then(|(_, write_set)| write_set.as_ref()));
+        let may_be_inconsistent = match &result {
+            Ok(_) | Err(Error::Body(_)) => false,
+            Err(Error::Page(_) | Error::InlineBudgetExceeded) => self.is_bound_to_state,
+            Err(_) => true,
+        };
+        self.is_reusable = is_idle
+            && !may_be_inconsistent
+            && request.access != Access::Autocommit
+            && request.state.page_count > 0
+            && self.retained_bytes <= MAX_RETAINED_BYTES
+            && !context.sandbox.has_compiled_ddl.get()
+            && !handle.have_settings_changed();
+        result
+    }
+
+    fn run_body<T, E>(
+        &self,
+        access: Access,
+        body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<T, Error<E>> {
+        let (handle, context) = (&self.handle, self.handle.context());
+        if access != Access::Autocommit {
+            context.resolve_result(execute_cached(handle, "BEGIN")).map_err(Failure::widen)?;
+        }
+        context.may_commit.set(access == Access::Autocommit);
+        context.is_interruptible.set(true);
+        let outcome =
+            catch_unwind(AssertUnwindSafe(|| body(&mut Transaction::new(handle, self.reserved_object_count))));
+        context.is_interruptible.set(false);
+        context.sandbox.is_active.set(false);
+        handle.set_max_value_size(u32::MAX);
+        match (context.take_failure(), outcome) {
+            // This includes a panic, such as an `unwrap` of the error that a page miss caused.
+            (Some(failure), _) => Err(failure.widen()),
+            (None, Err(payload)) => resume_unwind(payload),
+            (None, Ok(Err(error))) => Err(Error::Body(error)),
+            (None, Ok(Ok(_))) if context.is_rolled_back.get() => Err(Error::RolledBack),
+            (None, Ok(Ok(value))) => Ok(value),
+        }
+    }
+
+    fn commit(&self, access: Access) -> Result<Option<WriteSet>, Failure> {
+        let (handle, context) = (&self.handle, self.handle.context());
+        if access != Access::Autocommit {
+            context.may_commit.set(true);
+            let result = execute_cached(handle, "COMMIT");
+            context.may_commit.set(false);
+            context.resolve_result(result)?;
+        }
+        capture_write_set(context)
+    }
+}
+
+/// Returns the number of objects with a reserved name, and whether the connection is bound to its state.
+fn configure_connection(handle: &mut Handle, is_read_only: bool) -> rusqlite::Result<(i64, bool)> {
+    let page_size = handle.context().borrow_overlay().page_size;
+    let cache_page_count = handle.context().options.cache_size_bytes / u64::from(page_size);
+    handle.engine().execute_batch(&format!(
+        "PRAGMA page_size = {page_size}; PRAGMA cache_size = {cache_page_count}; PRAGMA synchronous = OFF;
+         PRAGMA temp_store = FILE; PRAGMA foreign_keys = ON; PRAGMA query_only = {is_read_only};"
+    ))?;
+    let is_bound_to_state = handle
+        .engine()
+        .prepare("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND (rootpage < 2 OR name LIKE 'sqlite_stat_')")?
+        .exists([])?;
+    handle.record_settings()?;
+    Ok((count_reserved_objects(handle.engine(), "main")?, is_bound_to_state))
+}

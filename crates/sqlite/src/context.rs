@@ -1,0 +1,142 @@
+//! The state that a connection shares with SQLite's callbacks.
+//!
+//! A callback can only return an error code, which user code may ignore or mistake for a SQL error. So the first
+//! failure is recorded here, interrupts every later statement, and decides the transaction's result.
+
+use std::any::Any;
+use std::cell::{Cell, RefCell, RefMut};
+use std::fs::File;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quirelog_format::{Page, PageNumber, PageReadError, PageSource};
+
+use crate::error::Failure;
+use crate::ffi::is_memory_budget_exceeded;
+use crate::overlay::Overlay;
+use crate::sandbox::Sandbox;
+use crate::{LimitExceeded, Limits, PoolOptions};
+
+pub(crate) struct Context {
+    pub options: Arc<PoolOptions>,
+    pub sandbox: Sandbox,
+    pub limits: Cell<Limits>,
+    /// Set only while the engine commits. The commit hook turns any other commit into a rollback.
+    pub may_commit: Cell<bool>,
+    /// Set by the rollback hook: the whole transaction was rolled back.
+    pub is_rolled_back: Cell<bool>,
+    /// Cleared for statements that must run to completion, such as the final ROLLBACK.
+    pub is_interruptible: Cell<bool>,
+    pub total_changes_at_start: Cell<u64>,
+    /// A panic of the page source, which must not unwind through SQLite.
+    pub source_panic: Cell<Option<Box<dyn Any + Send>>>,
+    source: RefCell<Option<Arc<dyn PageSource>>>,
+    overlay: RefCell<Overlay>,
+    failure: RefCell<Option<Failure>>,
+    /// The transaction's start, moved forward by the time spent blocked on pages.
+    started_at: Cell<Instant>,
+}
+
+impl Context {
+    pub fn new(options: Arc<PoolOptions>) -> Self {
+        Self {
+            options,
+            sandbox: Sandbox::default(),
+            limits: Cell::default(),
+            may_commit: Cell::new(false),
+            is_rolled_back: Cell::new(false),
+            is_interruptible: Cell::new(false),
+            total_changes_at_start: Cell::new(0),
+            source_panic: Cell::new(None),
+            source: RefCell::new(None),
+            overlay: RefCell::default(),
+            failure: RefCell::new(None),
+            started_at: Cell::new(Instant::now()),
+        }
+    }
+
+    /// Starts a transaction on `source`.
+    pub fn attach_source(&self, source: Arc<dyn PageSource>, limits: &Limits) {
+        self.borrow_overlay().reset(source.state(), self.options.page_size);
+        self.source.replace(Some(source));
+        self.limits.set(*limits);
+        self.failure.take();
+        self.is_rolled_back.set(false);
+        self.started_at.set(Instant::now());
+    }
+
+    /// Releases the source and the overlay, which an idle connection must not keep alive.
+    pub fn detach_source(&self) {
+        self.source.take();
+        self.borrow_overlay().discard_writes();
+    }
+
+    pub fn borrow_overlay(&self) -> RefMut<'_, Overlay> {
+        self.overlay.borrow_mut()
+    }
+
+    pub fn read_source_page(&self, number: PageNumber) -> Result<Page, Failure> {
+        let fetch_failure = PageReadError::FetchFailed(number);
+        let source = self.source.borrow();
+        let Some(source) = source.as_ref().filter(|_| !self.has_failed()) else {
+            return Err(Failure::Page(fetch_failure));
+        };
+        // An inline transaction's source never blocks, so the step path does not read the clock per page.
+        let blocked_at = self.limits.get().inline_budget.is_none().then(Instant::now);
+        let result = catch_unwind(AssertUnwindSafe(|| source.read_page(number))).unwrap_or_else(|payload| {
+            self.source_panic.set(Some(payload));
+            Err(fetch_failure)
+        });
+        if let Some(blocked_at) = blocked_at {
+            self.started_at.set(self.started_at.get() + blocked_at.elapsed());
+        }
+        result.map_err(Failure::Page)
+    }
+
+    pub fn create_temporary_file(&self) -> Result<File, Failure> {
+        if self.limits.get().inline_budget.is_some() {
+            return Err(Failure::InlineBudgetExceeded);
+        }
+        metrics::counter!("quirelog_sqlite_temporary_files_total").increment(1);
+        tempfile::tempfile_in(&self.options.temporary_directory).map_err(Failure::Io)
+    }
+
+    pub fn record_failure(&self, failure: Failure) {
+        self.failure.borrow_mut().get_or_insert(failure);
+    }
+
+    pub fn has_failed(&self) -> bool {
+        if is_memory_budget_exceeded() {
+            let limit_bytes = self.limits.get().max_memory_bytes;
+            self.record_failure(Failure::Limit(LimitExceeded::Memory { limit_bytes }));
+        }
+        self.failure.borrow().is_some()
+    }
+
+    pub fn take_failure(&self) -> Option<Failure> {
+        self.has_failed().then(|| self.failure.take()).flatten()
+    }
+
+    /// Returns the recorded failure if there is one, because it is the cause of any error in `result`.
+    pub fn resolve_result<T>(&self, result: rusqlite::Result<T>) -> Result<T, Failure> {
+        match self.take_failure() {
+            Some(failure) => Err(failure),
+            None => result.map_err(Failure::Sqlite),
+        }
+    }
+
+    pub fn should_interrupt(&self) -> bool {
+        if !self.is_interruptible.get() {
+            return false;
+        }
+        let limits = self.limits.get();
+        let elapsed = self.started_at.get().elapsed();
+        if elapsed > limits.execution_timeout {
+            self.record_failure(Failure::Timeout(limits.execution_timeout));
+        } else if elapsed > limits.inline_budget.unwrap_or(Duration::MAX) {
+            self.record_failure(Failure::InlineBudgetExceeded);
+        }
+        self.has_failed()
+    }
+}

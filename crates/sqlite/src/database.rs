@@ -1,0 +1,93 @@
+//! The per-session handle: finds the schema fingerprint of a state, and runs a transaction on a matching connection.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use quirelog_format::{PageSource, WriteSet};
+
+use crate::connection::{Access, Request, StateKey};
+use crate::error::Failure;
+use crate::schema::SchemaFingerprint;
+use crate::{ConnectionPool, Error, Limits, Transaction};
+
+/// A session's handle. Its transactions may run concurrently: each sees only its own `source`.
+pub struct Database {
+    pool: ConnectionPool,
+    id: u64,
+    known_schema: Mutex<Option<KnownSchema>>,
+}
+
+/// Keyed by state rather than by schema cookie: after a rejected commit, one cookie can stand for two schemas.
+struct KnownSchema {
+    /// Before and after the last transaction.
+    states: [StateKey; 2],
+    schema: Arc<SchemaFingerprint>,
+}
+
+impl Database {
+    pub(crate) fn new(pool: ConnectionPool) -> Self {
+        static DATABASE_COUNT: AtomicU64 = AtomicU64::new(0);
+        Self { pool, id: DATABASE_COUNT.fetch_add(1, Ordering::Relaxed), known_schema: Mutex::new(None) }
+    }
+
+    /// Runs `body` in one transaction on `source`. The write set is `None` if no page changed.
+    pub fn write<T, E>(
+        &self,
+        source: Arc<dyn PageSource>,
+        limits: &Limits,
+        body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<(T, Option<WriteSet>), Error<E>> {
+        self.run_transaction(source, limits, Access::Write, body)
+    }
+
+    /// Runs `body` in one transaction on `source` in which every write is a SQL error.
+    pub fn read<T, E>(
+        &self,
+        source: Arc<dyn PageSource>,
+        limits: &Limits,
+        body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<T, Error<E>> {
+        self.run_transaction(source, limits, Access::Read, body).map(|(value, _)| value)
+    }
+
+    /// Rebuilds the database without free pages. Needs a blocking source.
+    pub fn vacuum(&self, source: Arc<dyn PageSource>, limits: &Limits) -> Result<Option<WriteSet>, Error<Infallible>> {
+        self.run_transaction(source, limits, Access::Autocommit, |transaction| {
+            transaction.engine().execute_batch("VACUUM")
+        })
+        .map(|((), write_set)| write_set)
+        .map_err(|error| error.replace_body(Error::Sqlite))
+    }
+
+    fn run_transaction<T, E>(
+        &self,
+        source: Arc<dyn PageSource>,
+        limits: &Limits,
+        access: Access,
+        body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<(T, Option<WriteSet>), Error<E>> {
+        let base = source.state();
+        let state = StateKey { database_id: self.id, page_count: base.page_count, checksum: base.checksum };
+        let schema = self.get_schema(&*source, state).map_err(Failure::widen)?;
+        let request = Request { source, limits, access, state, schema };
+        let mut connection = self.pool.acquire_connection(&request).map_err(Failure::widen)?;
+        let result = connection.run(request, body);
+        if connection.is_reusable {
+            // A reusable connection changed no schema. Adopting its fingerprint makes all sessions share one copy.
+            let write_set = result.as_ref().ok().and_then(|(_, write_set)| write_set.as_ref());
+            let known = KnownSchema { states: [state, state.apply(write_set)], schema: connection.schema.clone() };
+            *self.known_schema.lock() = Some(known);
+            self.pool.release_connection(connection);
+        }
+        result
+    }
+
+    fn get_schema(&self, source: &dyn PageSource, state: StateKey) -> Result<Arc<SchemaFingerprint>, Failure> {
+        if let Some(known) = self.known_schema.lock().as_ref().filter(|known| known.states.contains(&state)) {
+            return Ok(known.schema.clone());
+        }
+        SchemaFingerprint::read(source).map(Arc::new)
+    }
+}

@@ -1,0 +1,151 @@
+//! Process-wide SQLite configuration: mimalloc as its allocator, with a memory budget per transaction.
+//!
+//! SQLite's own heap limit is process-wide and takes a global mutex on each allocation. A transaction runs on one
+//! thread from start to end, so a thread-local counter bounds it without any lock.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::ptr;
+use std::sync::Once;
+
+use libmimalloc_sys::{mi_free, mi_malloc, mi_realloc, mi_usable_size};
+use rusqlite::ffi;
+
+/// Pages that each page cache allocates in one block and recycles. It covers a typical step.
+const PREALLOCATED_PAGE_COUNT: c_int = 32;
+const UNLIMITED_BYTES: i64 = i64::MAX / 2;
+
+thread_local! {
+    static REMAINING_BYTES: Cell<i64> = const { Cell::new(UNLIMITED_BYTES) };
+    static IS_EXCEEDED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Configures SQLite for this process. [`ConnectionPool::new`](crate::ConnectionPool::new) calls it. A program that
+/// opens a SQLite connection of its own earlier must call it first, or `Limits::max_memory_bytes` is not enforced.
+pub fn initialize_sqlite() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        let methods = ffi::sqlite3_mem_methods {
+            xMalloc: Some(allocate),
+            xFree: Some(free),
+            xRealloc: Some(reallocate),
+            xSize: Some(get_size),
+            xRoundup: Some(round_up),
+            xInit: Some(initialize),
+            xShutdown: None,
+            pAppData: ptr::null_mut(),
+        };
+        // SAFETY: each option gets the argument types that it documents, and SQLite copies `methods`. Once SQLite is
+        // initialized, these options change nothing and return SQLITE_MISUSE.
+        let codes = unsafe {
+            [
+                ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &raw const methods),
+                ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0),
+                ffi::sqlite3_config(
+                    ffi::SQLITE_CONFIG_PAGECACHE,
+                    ptr::null_mut::<c_void>(),
+                    0,
+                    PREALLOCATED_PAGE_COUNT,
+                ),
+                ffi::sqlite3_initialize(),
+            ]
+        };
+        if codes != [ffi::SQLITE_OK; 4] {
+            tracing::warn!(?codes, "SQLite was used before initialize_sqlite(): the SQL memory limit is not enforced");
+        }
+    });
+}
+
+/// Limits SQLite's net allocation on this thread until it is dropped.
+pub(crate) struct MemoryBudget {
+    limit_bytes: i64,
+    outer_remaining_bytes: i64,
+    is_outer_exceeded: bool,
+}
+
+impl MemoryBudget {
+    pub fn start(limit_bytes: u64) -> Self {
+        let limit_bytes = limit_bytes.min(UNLIMITED_BYTES as u64) as i64;
+        Self {
+            limit_bytes,
+            outer_remaining_bytes: REMAINING_BYTES.replace(limit_bytes),
+            is_outer_exceeded: IS_EXCEEDED.replace(false),
+        }
+    }
+
+    /// Bytes allocated minus bytes freed since the start.
+    pub fn get_used_bytes(&self) -> i64 {
+        self.limit_bytes - REMAINING_BYTES.get()
+    }
+}
+
+impl Drop for MemoryBudget {
+    fn drop(&mut self) {
+        REMAINING_BYTES.set(self.outer_remaining_bytes);
+        IS_EXCEEDED.set(self.is_outer_exceeded);
+    }
+}
+
+pub(crate) fn is_memory_budget_exceeded() -> bool {
+    IS_EXCEEDED.get()
+}
+
+fn admit_growth(growth_bytes: i64) -> bool {
+    let is_admitted = growth_bytes <= REMAINING_BYTES.get();
+    if !is_admitted {
+        IS_EXCEEDED.set(true);
+    }
+    is_admitted
+}
+
+fn charge_bytes(size_bytes: c_int) {
+    REMAINING_BYTES.set(REMAINING_BYTES.get() - i64::from(size_bytes));
+}
+
+unsafe extern "C" fn allocate(size_bytes: c_int) -> *mut c_void {
+    if !admit_growth(size_bytes.into()) {
+        return ptr::null_mut();
+    }
+    // SAFETY: SQLite passes a positive multiple of 8, and `get_size` accepts what mimalloc returns, null included.
+    unsafe {
+        let block = mi_malloc(size_bytes as usize);
+        charge_bytes(get_size(block));
+        block
+    }
+}
+
+unsafe extern "C" fn free(block: *mut c_void) {
+    // SAFETY: `block` is a live result of `allocate` or `reallocate`.
+    unsafe {
+        charge_bytes(-get_size(block));
+        mi_free(block);
+    }
+}
+
+unsafe extern "C" fn reallocate(block: *mut c_void, size_bytes: c_int) -> *mut c_void {
+    // SAFETY: `block` is a live result of `allocate` or `reallocate`, and stays live if null is returned.
+    unsafe {
+        let old_size_bytes = get_size(block);
+        if !admit_growth((size_bytes - old_size_bytes).into()) {
+            return ptr::null_mut();
+        }
+        let new_block = mi_realloc(block, size_bytes as usize);
+        if !new_block.is_null() {
+            charge_bytes(get_size(new_block) - old_size_bytes);
+        }
+        new_block
+    }
+}
+
+unsafe extern "C" fn get_size(block: *mut c_void) -> c_int {
+    // SAFETY: `block` is null or a live mimalloc block.
+    c_int::try_from(unsafe { mi_usable_size(block) }).unwrap_or(c_int::MAX)
+}
+
+extern "C" fn round_up(size_bytes: c_int) -> c_int {
+    (size_bytes + 7) & !7
+}
+
+extern "C" fn initialize(_: *mut c_void) -> c_int {
+    ffi::SQLITE_OK
+}

@@ -1,0 +1,168 @@
+//! One SQLite connection with its VFS, hooks and context, behind a safe interface.
+//!
+//! User and engine code get separate `rusqlite::Connection` values over the same C handle. SQLite authorizes a
+//! statement only when it is prepared, so they must not share a statement cache. Neither value owns the handle, so an
+//! interrupt handle that user code keeps cannot reach a later transaction.
+
+use std::ffi::c_int;
+use std::ptr;
+
+use rusqlite::config::DbConfig;
+use rusqlite::{Connection, OpenFlags, ffi};
+
+use super::check_result_code;
+use super::counters::install_counters;
+use super::hooks::install_hooks;
+use super::vfs::Vfs;
+use crate::context::Context;
+
+const STATEMENT_CACHE_CAPACITY: usize = 128;
+
+pub(crate) struct Handle {
+    // Fields drop in this order, and cached statements must be finalized before the owner closes the connection.
+    user: Connection,
+    engine: Connection,
+    owner: Owner,
+}
+
+struct Owner {
+    connection: Option<Connection>,
+    vfs: Option<Vfs>,
+    raw: *mut ffi::sqlite3,
+    /// A statement that is never run. SQLite expires it when a setting that affects compilation changes.
+    sentinel: *mut ffi::sqlite3_stmt,
+    context: *mut Context,
+}
+
+// SAFETY: the handle owns everything that its pointers reach, `Context` is `Send`, and a SQLite connection may move
+// between threads while one thread at a time uses it.
+unsafe impl Send for Owner where Context: Send {}
+
+impl Handle {
+    /// `context` must have a running transaction, because opening reads the database header. Errors that the VFS
+    /// recorded in it take precedence over SQLite's.
+    pub fn open(context: Context) -> Result<Self, crate::error::Failure> {
+        let (raw, sentinel) = (ptr::null_mut(), ptr::null_mut());
+        let mut owner = Owner { connection: None, vfs: None, raw, sentinel, context: Box::into_raw(Box::new(context)) };
+        let result = owner.connect();
+        let (user, engine) = owner.context().resolve_result(result)?;
+        Ok(Self { user, engine, owner })
+    }
+
+    pub fn context(&self) -> &Context {
+        self.owner.context()
+    }
+
+    pub fn user(&self) -> &Connection {
+        &self.user
+    }
+
+    pub fn engine(&self) -> &Connection {
+        &self.engine
+    }
+
+    /// Records the current settings as the reference for `have_settings_changed`.
+    pub fn record_settings(&mut self) -> rusqlite::Result<()> {
+        let Owner { raw, sentinel, .. } = &mut self.owner;
+        assert!(sentinel.is_null(), "record_settings was called twice");
+        // SAFETY: the connection is open, and the owner finalizes the statement.
+        check_result_code(unsafe { ffi::sqlite3_prepare_v2(*raw, c"SELECT 1".as_ptr(), -1, sentinel, ptr::null_mut()) })
+    }
+
+    /// True after a flag pragma, `sqlite3_db_config`, ANALYZE, a replaced function, or a rolled-back schema change.
+    pub fn have_settings_changed(&self) -> bool {
+        // SAFETY: the statement is live or null, and null counts as expired.
+        unsafe { ffi::sqlite3_expired(self.owner.sentinel) != 0 }
+    }
+
+    /// Drops all cached pages. It has an effect only outside a transaction.
+    pub fn reset_page_cache(&self) {
+        // SAFETY: the connection is open, and this operation takes no argument.
+        unsafe {
+            ffi::sqlite3_file_control(self.owner.raw, ptr::null(), ffi::SQLITE_FCNTL_RESET_CACHE, ptr::null_mut())
+        };
+    }
+
+    pub fn get_page_cache_size_bytes(&self) -> c_int {
+        self.get_status(ffi::SQLITE_DBSTATUS_CACHE_USED)
+    }
+
+    pub fn has_deferred_violations(&self) -> bool {
+        self.get_status(ffi::SQLITE_DBSTATUS_DEFERRED_FKS) != 0
+    }
+
+    fn get_status(&self, parameter: c_int) -> c_int {
+        let (mut current, mut highest) = (0, 0);
+        // SAFETY: the connection is open, and both output pointers are valid.
+        unsafe { ffi::sqlite3_db_status(self.owner.raw, parameter, &raw mut current, &raw mut highest, 0) };
+        current
+    }
+
+    pub fn has_written(&self) -> bool {
+        // SAFETY: the connection is open, and a null name selects all schemas.
+        unsafe { ffi::sqlite3_txn_state(self.owner.raw, ptr::null()) == ffi::SQLITE_TXN_WRITE }
+    }
+
+    pub fn reset_last_insert_rowid(&self) {
+        // SAFETY: the connection is open.
+        unsafe { ffi::sqlite3_set_last_insert_rowid(self.owner.raw, 0) };
+    }
+
+    /// SQLite lowers `size_bytes` to its compile-time maximum.
+    pub fn set_max_value_size(&self, size_bytes: u32) {
+        let size_bytes = c_int::try_from(size_bytes).unwrap_or(c_int::MAX);
+        // SAFETY: the connection is open.
+        unsafe { ffi::sqlite3_limit(self.owner.raw, ffi::SQLITE_LIMIT_LENGTH, size_bytes) };
+    }
+
+    /// Removes the only callbacks that rusqlite lets a holder of `&Connection` install.
+    pub fn remove_trace_callbacks(&self) {
+        // SAFETY: the connection is open.
+        unsafe { ffi::sqlite3_trace_v2(self.owner.raw, 0, None, ptr::null_mut()) };
+    }
+}
+
+impl Owner {
+    fn context(&self) -> &Context {
+        // SAFETY: the box lives until `drop`, and is only ever accessed through shared references.
+        unsafe { &*self.context }
+    }
+
+    fn connect(&mut self) -> rusqlite::Result<(Connection, Connection)> {
+        // SAFETY: `drop` frees the context and the VFS only after the connection has closed. The two non-owning
+        // connections drop before the owner.
+        unsafe {
+            let vfs = self.vfs.insert(Vfs::register(self.context)?);
+            let flags = OpenFlags::SQLITE_OPEN_READ_WRITE
+                | OpenFlags::SQLITE_OPEN_NO_MUTEX
+                | OpenFlags::SQLITE_OPEN_PRIVATE_CACHE;
+            let connection =
+                self.connection.insert(Connection::open_with_flags_and_vfs("quirelog", flags, vfs.name())?);
+            self.raw = connection.handle();
+            connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
+            install_hooks(self.raw, self.context)?;
+            install_counters(self.raw, self.context)?;
+            let (user, engine) = (Connection::from_handle(self.raw)?, Connection::from_handle(self.raw)?);
+            user.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
+            engine.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
+            Ok((user, engine))
+        }
+    }
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        // SAFETY: the statement is live or null.
+        unsafe { ffi::sqlite3_finalize(self.sentinel) };
+        if let Some(Err((connection, error))) = self.connection.take().map(Connection::close) {
+            // User code leaked a statement. The open connection still points to the VFS and the context.
+            tracing::warn!(%error, "leaking a SQLite connection that cannot be closed");
+            self.context().detach_source();
+            std::mem::forget((connection, self.vfs.take()));
+            return;
+        }
+        self.vfs = None;
+        // SAFETY: this is the box from `Handle::open`, and nothing points to it any more.
+        drop(unsafe { Box::from_raw(self.context) });
+    }
+}

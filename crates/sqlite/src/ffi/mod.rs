@@ -1,0 +1,19 @@
+//! Everything that touches SQLite's C interface. The callbacks here only translate; the decisions are in safe code.
+
+mod allocator;
+mod counters;
+mod handle;
+mod hooks;
+mod vfs;
+
+pub use allocator::initialize_sqlite;
+pub(crate) use allocator::{MemoryBudget, is_memory_budget_exceeded};
+pub(crate) use counters::RESET_CHANGES_SQL;
+pub(crate) use handle::Handle;
+
+fn check_result_code(code: std::ffi::c_int) -> rusqlite::Result<()> {
+    match code {
+        rusqlite::ffi::SQLITE_OK => Ok(()),
+        _ => Err(rusqlite::Error::SqliteFailure(rusqlite::ffi::Error::new(code), None)),
+    }
+}

@@ -1,0 +1,231 @@
+//! The VFS of one connection. The main database is the context's overlay; every other file (rollback journal,
+//! statement journal, sorter, TEMP database) is an anonymous `TemporaryFile`. No path is ever opened.
+//!
+//! A transaction has its state to itself and nothing outlives it, so locks and syncs are no-ops.
+
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::{ptr, slice};
+
+use rusqlite::ffi::{self, sqlite3_file, sqlite3_vfs};
+
+use super::check_result_code;
+use crate::context::Context;
+use crate::error::Failure;
+use crate::temporary_file::TemporaryFile;
+
+/// A registered VFS. Each connection has its own, because `xOpen` has no other way to find the connection.
+pub(super) struct Vfs {
+    raw: *mut sqlite3_vfs,
+    name: CString,
+}
+
+impl Vfs {
+    /// # Safety
+    /// `context` and the result must outlive every connection that is opened with this VFS.
+    pub unsafe fn register(context: *const Context) -> rusqlite::Result<Self> {
+        let name = CString::new(format!("quirelog-{context:p}"))?;
+        // SAFETY: the platform's VFS is static. Its clock and randomness methods, which the copy inherits, ignore
+        // their VFS argument. The box and `name` stay allocated until `drop` has unregistered them.
+        unsafe {
+            let platform = ffi::sqlite3_vfs_find(c"unix".as_ptr()).as_ref().expect("SQLite has a unix VFS");
+            let raw = Box::into_raw(Box::new(sqlite3_vfs {
+                iVersion: 2,
+                szOsFile: size_of::<OpenFile>() as c_int,
+                mxPathname: platform.mxPathname,
+                zName: name.as_ptr(),
+                pAppData: context.cast_mut().cast(),
+                xOpen: Some(open_file),
+                xDelete: Some(delete_file),
+                xAccess: Some(check_access),
+                xFullPathname: Some(resolve_path),
+                xRandomness: platform.xRandomness,
+                xSleep: platform.xSleep,
+                xCurrentTime: platform.xCurrentTime,
+                xCurrentTimeInt64: platform.xCurrentTimeInt64,
+                ..std::mem::zeroed()
+            }));
+            let vfs = Self { raw, name };
+            check_result_code(ffi::sqlite3_vfs_register(raw, 0))?;
+            Ok(vfs)
+        }
+    }
+
+    pub fn name(&self) -> &CStr {
+        &self.name
+    }
+}
+
+impl Drop for Vfs {
+    fn drop(&mut self) {
+        // SAFETY: `raw` is the box from `register`, and by its contract no connection uses it any more.
+        unsafe {
+            ffi::sqlite3_vfs_unregister(self.raw);
+            drop(Box::from_raw(self.raw));
+        }
+    }
+}
+
+#[repr(C)]
+struct OpenFile {
+    base: sqlite3_file,
+    context: *const Context,
+    /// `None` for the main database.
+    temporary: Option<TemporaryFile>,
+}
+
+static IO_METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
+    iVersion: 1,
+    xClose: Some(close_file),
+    xRead: Some(read_file),
+    xWrite: Some(write_file),
+    xTruncate: Some(truncate_file),
+    xSync: Some(ignore_request),
+    xFileSize: Some(get_file_size),
+    xLock: Some(ignore_request),
+    xUnlock: Some(ignore_request),
+    xCheckReservedLock: Some(check_reserved_lock),
+    xFileControl: Some(control_file),
+    xSectorSize: None,
+    xDeviceCharacteristics: Some(get_device_characteristics),
+    xShmMap: None,
+    xShmLock: None,
+    xShmBarrier: None,
+    xShmUnmap: None,
+    xFetch: None,
+    xUnfetch: None,
+};
+
+unsafe extern "C" fn open_file(
+    vfs: *mut sqlite3_vfs,
+    _name: ffi::sqlite3_filename,
+    file: *mut sqlite3_file,
+    flags: c_int,
+    output_flags: *mut c_int,
+) -> c_int {
+    let temporary = (flags & ffi::SQLITE_OPEN_MAIN_DB == 0).then(TemporaryFile::default);
+    // SAFETY: `file` points to `szOsFile` writable bytes with 8-byte alignment, and `output_flags` is null or valid.
+    unsafe {
+        let base = sqlite3_file { pMethods: &raw const IO_METHODS };
+        file.cast::<OpenFile>().write(OpenFile { base, context: (*vfs).pAppData.cast(), temporary });
+        if !output_flags.is_null() {
+            *output_flags = flags;
+        }
+    }
+    ffi::SQLITE_OK
+}
+
+extern "C" fn delete_file(_: *mut sqlite3_vfs, _name: *const c_char, _sync_directory: c_int) -> c_int {
+    ffi::SQLITE_OK
+}
+
+/// No journal or WAL file exists before a transaction.
+unsafe extern "C" fn check_access(_: *mut sqlite3_vfs, _name: *const c_char, _: c_int, exists: *mut c_int) -> c_int {
+    // SAFETY: SQLite passes a valid output pointer.
+    unsafe { *exists = 0 };
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn resolve_path(_: *mut sqlite3_vfs, name: *const c_char, size: c_int, output: *mut c_char) -> c_int {
+    // SAFETY: `name` is a C string, and `output` has room for `size` bytes.
+    unsafe { ffi::sqlite3_snprintf(size, output, c"%s".as_ptr(), name) };
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
+    // SAFETY: `open_file` initialized `file`, and SQLite closes it once.
+    drop(unsafe { (*file.cast::<OpenFile>()).temporary.take() });
+    ffi::SQLITE_OK
+}
+
+/// Runs `operation`, and records its failure in the context, so that user code cannot hide it.
+///
+/// # Safety
+/// `file` must be open, and used by no other thread.
+unsafe fn run_file_operation(
+    file: *mut sqlite3_file,
+    operation: impl FnOnce(&Context, Option<&mut TemporaryFile>) -> Result<c_int, Failure>,
+) -> c_int {
+    // SAFETY: `open_file` initialized `file`, and the context outlives the connection.
+    let (context, temporary) = unsafe {
+        let file = &mut *file.cast::<OpenFile>();
+        (&*file.context, file.temporary.as_mut())
+    };
+    operation(context, temporary).unwrap_or_else(|failure| {
+        context.record_failure(failure);
+        ffi::SQLITE_IOERR
+    })
+}
+
+unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, size: c_int, offset: i64) -> c_int {
+    // SAFETY: `file` is open. `buffer` has room for `size` bytes, and is written before it is read.
+    unsafe {
+        let buffer = slice::from_raw_parts_mut(buffer.cast::<u8>(), size as usize);
+        run_file_operation(file, |context, temporary| {
+            let read_size = match temporary {
+                Some(temporary) => temporary.read(buffer, offset as u64)?,
+                None => context.borrow_overlay().read(context, buffer, offset as u64)?,
+            };
+            buffer[read_size..].fill(0);
+            Ok(if read_size == buffer.len() { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ })
+        })
+    }
+}
+
+unsafe extern "C" fn write_file(file: *mut sqlite3_file, buffer: *const c_void, size: c_int, offset: i64) -> c_int {
+    // SAFETY: `file` is open, and `buffer` holds `size` bytes.
+    unsafe {
+        let bytes = slice::from_raw_parts(buffer.cast::<u8>(), size as usize);
+        run_file_operation(file, |context, temporary| {
+            match temporary {
+                Some(temporary) => temporary.write(context, bytes, offset as u64)?,
+                None => context.borrow_overlay().write(context, bytes, offset as u64)?,
+            }
+            Ok(ffi::SQLITE_OK)
+        })
+    }
+}
+
+unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, size_bytes: i64) -> c_int {
+    // SAFETY: `file` is open.
+    unsafe {
+        run_file_operation(file, |context, temporary| {
+            match temporary {
+                Some(temporary) => temporary.truncate(size_bytes as u64)?,
+                None => context.borrow_overlay().truncate(size_bytes as u64)?,
+            }
+            Ok(ffi::SQLITE_OK)
+        })
+    }
+}
+
+unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size_bytes: *mut i64) -> c_int {
+    // SAFETY: `file` is open, and SQLite passes a valid output pointer.
+    unsafe {
+        run_file_operation(file, |context, temporary| {
+            *size_bytes = match temporary {
+                Some(temporary) => temporary.size_bytes(),
+                None => context.borrow_overlay().size_bytes(),
+            } as i64;
+            Ok(ffi::SQLITE_OK)
+        })
+    }
+}
+
+extern "C" fn ignore_request(_: *mut sqlite3_file, _: c_int) -> c_int {
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn check_reserved_lock(_: *mut sqlite3_file, is_reserved: *mut c_int) -> c_int {
+    // SAFETY: SQLite passes a valid output pointer.
+    unsafe { ptr::write(is_reserved, 0) };
+    ffi::SQLITE_OK
+}
+
+extern "C" fn control_file(_: *mut sqlite3_file, _operation: c_int, _argument: *mut c_void) -> c_int {
+    ffi::SQLITE_NOTFOUND
+}
+
+/// Without this flag SQLite would journal all pages of a sector together when pages are smaller than 4 KiB.
+extern "C" fn get_device_characteristics(_: *mut sqlite3_file) -> c_int {
+    ffi::SQLITE_IOCAP_POWERSAFE_OVERWRITE
+}

@@ -1,0 +1,211 @@
+//! What user SQL may do. `docs/sql.md` states the same rules for users.
+//!
+//! The authorizer sees each action when a statement is compiled, including the actions of triggers, views and foreign
+//! keys. It is not told the new name in a rename or the parent of a foreign key, so the schema is checked after DDL.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::ffi::c_int;
+use std::sync::LazyLock;
+
+use rusqlite::{Connection, ffi};
+
+use crate::error::create_sql_error;
+
+const RESERVED_PREFIX: &str = "_quirelog_";
+/// `RESERVED_PREFIX` as the right-hand side of LIKE, which ignores letter case as SQLite's name lookup does.
+const RESERVED_PATTERN: &str = r"'\_quirelog\_%' ESCAPE '\'";
+
+/// Pragmas that report on the database, or change only its contents or the current transaction.
+const UNRESTRICTED_PRAGMAS: &[&str] = &[
+    "application_id",
+    "defer_foreign_keys",
+    "foreign_key_check",
+    "foreign_key_list",
+    "incremental_vacuum",
+    "index_info",
+    "index_list",
+    "index_xinfo",
+    "integrity_check",
+    "optimize",
+    "quick_check",
+    "recursive_triggers",
+    "table_info",
+    "table_list",
+    "table_xinfo",
+    "user_version",
+];
+
+const READ_ONLY_PRAGMAS: &[&str] = &[
+    "auto_vacuum",
+    "collation_list",
+    "compile_options",
+    "data_version",
+    "database_list",
+    "encoding",
+    "foreign_keys",
+    "freelist_count",
+    "function_list",
+    "journal_mode",
+    "module_list",
+    "page_count",
+    "page_size",
+    "pragma_list",
+    "schema_version",
+];
+
+/// The functions of a new connection, less the two that load native code. A function that one step registered on a
+/// shared connection is not among them, so no other step can call it.
+static ALLOWED_FUNCTIONS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
+    let list_functions = || {
+        Connection::open_in_memory()?
+            .prepare("SELECT name FROM pragma_function_list WHERE name NOT IN ('load_extension', 'fts3_tokenizer')")?
+            .query_map([], |row| row.get(0))?
+            .collect::<rusqlite::Result<_>>()
+    };
+    list_functions().expect("an in-memory SQLite connection lists its functions")
+});
+
+/// Loads the function list now, so that it is never built inside a callback or a memory budget.
+pub(crate) fn initialize_sandbox() {
+    LazyLock::force(&ALLOWED_FUNCTIONS);
+}
+
+#[derive(Default)]
+pub(crate) struct Sandbox {
+    /// Set while user code runs. Engine statements are not restricted.
+    pub is_active: Cell<bool>,
+    /// Set once this connection has compiled a statement that changes a schema, TEMP included. It is never cleared:
+    /// such a connection does not return to the pool, so the statement cannot run unnoticed from a cache.
+    pub has_compiled_ddl: Cell<bool>,
+    pub denial_reason: Cell<Option<String>>,
+}
+
+impl Sandbox {
+    /// `action`, `first` and `second` are the arguments of SQLite's authorizer callback.
+    pub fn authorize(&self, action: c_int, first: &str, second: Option<&str>) -> bool {
+        if is_schema_change(action, first) {
+            self.has_compiled_ddl.set(true);
+        }
+        let reason = self.is_active.get().then(|| find_denial_reason(action, first, second)).flatten();
+        let is_allowed = reason.is_none();
+        if !is_allowed {
+            self.denial_reason.set(reason);
+        }
+        is_allowed
+    }
+}
+
+/// `CREATE TABLE IF NOT EXISTS` reports its action even if the table exists, so a new table or view is recognized by
+/// the update of its schema row instead.
+fn is_schema_change(action: c_int, first: &str) -> bool {
+    match action {
+        ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => matches!(first, "sqlite_master" | "sqlite_temp_master"),
+        ffi::SQLITE_CREATE_TABLE | ffi::SQLITE_CREATE_VIEW => false,
+        ffi::SQLITE_ANALYZE => true,
+        _ => is_ddl_action(action),
+    }
+}
+
+fn is_ddl_action(action: c_int) -> bool {
+    matches!(
+        action,
+        ffi::SQLITE_CREATE_INDEX..=ffi::SQLITE_CREATE_VIEW
+            | ffi::SQLITE_DROP_INDEX..=ffi::SQLITE_DROP_VIEW
+            | ffi::SQLITE_ALTER_TABLE
+            | ffi::SQLITE_CREATE_VTABLE
+            | ffi::SQLITE_DROP_VTABLE
+    )
+}
+
+fn find_denial_reason(action: c_int, first: &str, second: Option<&str>) -> Option<String> {
+    let second_name = second.unwrap_or_default();
+    match action {
+        ffi::SQLITE_READ | ffi::SQLITE_SELECT | ffi::SQLITE_RECURSIVE | ffi::SQLITE_ANALYZE | ffi::SQLITE_REINDEX => {
+            None
+        }
+        ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => check_name(first),
+        ffi::SQLITE_SAVEPOINT => check_name(second_name),
+        ffi::SQLITE_FUNCTION => check_function(second_name),
+        ffi::SQLITE_PRAGMA => check_pragma(&first.to_ascii_lowercase(), second),
+        ffi::SQLITE_TRANSACTION => Some(format!("{first} is not allowed: a step is one transaction; use savepoints")),
+        ffi::SQLITE_ATTACH | ffi::SQLITE_DETACH => Some("ATTACH, DETACH and VACUUM are not allowed".to_owned()),
+        _ if is_ddl_action(action) => check_name(first).or_else(|| check_name(second_name)),
+        _ => Some(format!("authorizer action {action} is not allowed")),
+    }
+}
+
+fn is_reserved_name(name: &str) -> bool {
+    name.get(..RESERVED_PREFIX.len()).is_some_and(|prefix| prefix.eq_ignore_ascii_case(RESERVED_PREFIX))
+}
+
+fn check_name(name: &str) -> Option<String> {
+    is_reserved_name(name).then(|| format!("{name} is reserved: names that start with {RESERVED_PREFIX} are read-only"))
+}
+
+fn check_function(name: &str) -> Option<String> {
+    // ALTER TABLE calls internal functions with this prefix, which the function list leaves out.
+    let is_allowed = ALLOWED_FUNCTIONS.contains(name) || name.starts_with("sqlite_");
+    (!is_allowed).then(|| format!("function {name} is not allowed"))
+}
+
+fn check_pragma(name: &str, value: Option<&str>) -> Option<String> {
+    match value {
+        _ if UNRESTRICTED_PRAGMAS.contains(&name) => None,
+        _ if !READ_ONLY_PRAGMAS.contains(&name) => Some(format!("PRAGMA {name} is not allowed")),
+        None => None,
+        // Schema scripts commonly start with this, and it changes nothing.
+        Some(value)
+            if name == "foreign_keys" && matches!(&*value.to_ascii_lowercase(), "on" | "1" | "true" | "yes") =>
+        {
+            None
+        }
+        Some(value) => Some(format!("PRAGMA {name} cannot be set to {value}")),
+    }
+}
+
+/// The number of objects with a reserved name in `schema`. User SQL cannot create or drop one, so a higher count after
+/// it reveals a rename.
+pub(crate) fn count_reserved_objects(connection: &Connection, schema: &str) -> rusqlite::Result<i64> {
+    let sql = format!("SELECT count(*) FROM {schema}.sqlite_schema WHERE name LIKE {RESERVED_PATTERN}");
+    connection.query_row(&sql, [], |row| row.get(0))
+}
+
+/// Fails if user DDL renamed an object to a reserved name, or made a user object depend on an engine table.
+pub(crate) fn check_user_schema(connection: &Connection, expected_reserved_count: i64) -> rusqlite::Result<()> {
+    if count_reserved_objects(connection, "main")? != expected_reserved_count
+        || count_reserved_objects(connection, "temp")? != 0
+    {
+        let message = format!("cannot rename a table to a name that starts with {RESERVED_PREFIX}");
+        return Err(create_sql_error(ffi::SQLITE_AUTH, message));
+    }
+    check_engine_table_dependents(connection)
+}
+
+/// Fails if an engine write could fire a user's trigger or be blocked by a user's foreign key.
+pub(crate) fn check_engine_table_dependents(connection: &Connection) -> rusqlite::Result<()> {
+    let mut statement = connection.prepare(&format!(
+        "SELECT type, name, tbl_name FROM main.sqlite_schema WHERE instr(lower(sql), '{RESERVED_PREFIX}')"
+    ))?;
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let (kind, name, table): (String, String, String) = row.try_into()?;
+        let check_dependency = |parent: &str| {
+            if is_reserved_name(parent) {
+                return Err(create_sql_error(
+                    ffi::SQLITE_AUTH,
+                    format!("{kind} {name} depends on engine table {parent}"),
+                ));
+            }
+            Ok(())
+        };
+        if kind == "trigger" {
+            check_dependency(&table)?;
+        } else if kind == "table" && !is_reserved_name(&name) {
+            connection.pragma(Some("main"), "foreign_key_list", &name, |key| {
+                check_dependency(&key.get::<_, String>("table")?)
+            })?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,142 @@
+//! A running transaction, as the engine's closure sees it.
+
+use rusqlite::{Connection, ffi};
+
+use crate::error::{Failure, create_sql_error};
+use crate::ffi::{Handle, RESET_CHANGES_SQL};
+use crate::sandbox::{check_user_schema, count_reserved_objects};
+
+/// The borrow rules keep the two connections apart: no engine statement is reachable while user code runs.
+pub struct Transaction<'a> {
+    handle: &'a Handle,
+    /// The number of objects with a reserved name when the transaction began.
+    reserved_object_count: i64,
+}
+
+impl<'a> Transaction<'a> {
+    pub(crate) fn new(handle: &'a Handle, reserved_object_count: i64) -> Self {
+        Self { handle, reserved_object_count }
+    }
+
+    /// The same transaction with a shorter lifetime, for a wrapper that holds one by value.
+    pub fn reborrow(&mut self) -> Transaction<'_> {
+        Transaction { ..*self }
+    }
+
+    /// Runs all user SQL of one step in the sandbox. `last_insert_rowid()`, `changes()` and `total_changes()` start
+    /// at 0.
+    ///
+    /// If this returns `Err`, the user's changes are rolled back and the transaction can still commit engine rows. The
+    /// exception is a statement that rolls back the whole transaction after earlier writes: then nothing can commit.
+    /// A deferred foreign key violation, a forbidden schema change and a full rollback that `body` ignored are reported
+    /// here, through `E::from`.
+    pub fn user<T, E: From<rusqlite::Error>>(
+        &mut self,
+        body: impl FnOnce(&Connection) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let (handle, context) = (self.handle, self.handle.context());
+        let has_earlier_writes = handle.has_written();
+        self.check_alive()?;
+        let reserved_object_count = self.require_success(self.enter_sandbox())?;
+        let result = body(handle.user());
+        context.sandbox.is_active.set(false);
+        handle.set_max_value_size(u32::MAX);
+
+        let result = result.and_then(|value| Ok(self.check_user_changes(reserved_object_count).map(|()| value)?));
+        if context.has_failed() {
+            return result;
+        }
+        let cleanup = match (&result, context.is_rolled_back.get()) {
+            (Ok(_), _) => execute_cached(handle, "RELEASE _quirelog_step"),
+            (Err(_), false) => execute_cached(handle, "ROLLBACK TO _quirelog_step")
+                .and_then(|()| execute_cached(handle, "RELEASE _quirelog_step")),
+            (Err(_), true) if has_earlier_writes => Ok(()),
+            (Err(_), true) => self.restart(),
+        };
+        self.require_success(cleanup)?;
+        result
+    }
+
+    /// The unrestricted connection, with its own `prepare_cached` cache. It must not issue transaction control.
+    pub fn engine(&self) -> &Connection {
+        self.handle.engine()
+    }
+
+    /// The rule behind the last "not authorized" error of `user`, to append to that error's message.
+    pub fn take_denial_reason(&mut self) -> Option<String> {
+        self.handle.context().sandbox.denial_reason.take()
+    }
+
+    /// Returns the current number of objects with a reserved name.
+    fn enter_sandbox(&self) -> rusqlite::Result<i64> {
+        let (handle, context) = (self.handle, self.handle.context());
+        let reserved_object_count = match context.sandbox.has_compiled_ddl.get() {
+            true => count_reserved_objects(handle.engine(), "main")?,
+            false => self.reserved_object_count,
+        };
+        if handle.engine().changes() != 0 {
+            execute_cached(handle, RESET_CHANGES_SQL)?;
+        }
+        execute_cached(handle, "SAVEPOINT _quirelog_step")?;
+        handle.reset_last_insert_rowid();
+        context.total_changes_at_start.set(handle.engine().total_changes());
+        handle.set_max_value_size(context.limits.get().max_value_size_bytes);
+        context.sandbox.denial_reason.take();
+        context.sandbox.is_active.set(true);
+        Ok(reserved_object_count)
+    }
+
+    fn check_alive(&self) -> rusqlite::Result<()> {
+        let context = self.handle.context();
+        if context.has_failed() {
+            Err(create_sql_error(ffi::SQLITE_INTERRUPT, "the transaction was interrupted"))
+        } else if context.is_rolled_back.get() {
+            Err(create_sql_error(ffi::SQLITE_ABORT_ROLLBACK, Failure::RolledBack.to_string()))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_user_changes(&self, reserved_object_count: i64) -> rusqlite::Result<()> {
+        self.check_alive()?;
+        // COMMIT would fail on this too, but by then the engine could no longer record the step as failed.
+        if self.handle.has_deferred_violations() {
+            return Err(create_sql_error(ffi::SQLITE_CONSTRAINT_FOREIGNKEY, "FOREIGN KEY constraint failed"));
+        }
+        if self.handle.context().sandbox.has_compiled_ddl.get() {
+            check_user_schema(self.engine(), reserved_object_count)?;
+        }
+        Ok(())
+    }
+
+    /// Begins again after a full rollback that undid only the user's writes.
+    fn restart(&self) -> rusqlite::Result<()> {
+        let (handle, context) = (self.handle, self.handle.context());
+        // A SAVEPOINT after the rollback starts another transaction.
+        roll_back_if_open(handle)?;
+        context.borrow_overlay().discard_writes();
+        handle.reset_page_cache();
+        context.is_rolled_back.set(false);
+        execute_cached(handle, "BEGIN")
+    }
+
+    /// Fails the whole transaction on an error, after which the user's changes cannot be told from the engine's.
+    fn require_success<T>(&self, result: rusqlite::Result<T>) -> rusqlite::Result<T> {
+        result.map_err(|error| {
+            let copy = create_sql_error(ffi::SQLITE_ABORT, error.to_string());
+            let context = self.handle.context();
+            if !context.has_failed() {
+                context.record_failure(Failure::Sqlite(error));
+            }
+            copy
+        })
+    }
+}
+
+pub(crate) fn execute_cached(handle: &Handle, sql: &str) -> rusqlite::Result<()> {
+    handle.engine().prepare_cached(sql)?.execute([]).map(drop)
+}
+
+pub(crate) fn roll_back_if_open(handle: &Handle) -> rusqlite::Result<()> {
+    if handle.engine().is_autocommit() { Ok(()) } else { execute_cached(handle, "ROLLBACK") }
+}
