@@ -140,6 +140,7 @@ impl PooledConnection {
             && request.state.page_count > 0
             && self.retained_bytes <= MAX_RETAINED_BYTES
             && !context.sandbox.has_compiled_ddl.get()
+            && !context.sandbox.has_set_pragma.get()
             && !handle.have_settings_changed();
         result
     }

@@ -16,10 +16,12 @@ const RESERVED_PREFIX: &str = "_quirelog_";
 /// `RESERVED_PREFIX` as the right-hand side of LIKE, which ignores letter case as SQLite's name lookup does.
 const RESERVED_PATTERN: &str = r"'\_quirelog\_%' ESCAPE '\'";
 
-/// Pragmas that report on the database, or change only its contents or the current transaction.
+/// Pragmas that change the connection. They last one step, because the connection is closed after it.
+const CONNECTION_PRAGMAS: &[&str] = &["defer_foreign_keys", "recursive_triggers"];
+
+/// Pragmas that report on the database or change only its contents.
 const UNRESTRICTED_PRAGMAS: &[&str] = &[
     "application_id",
-    "defer_foreign_keys",
     "foreign_key_check",
     "foreign_key_list",
     "incremental_vacuum",
@@ -29,7 +31,6 @@ const UNRESTRICTED_PRAGMAS: &[&str] = &[
     "integrity_check",
     "optimize",
     "quick_check",
-    "recursive_triggers",
     "table_info",
     "table_list",
     "table_xinfo",
@@ -78,6 +79,8 @@ pub(crate) struct Sandbox {
     /// Set once this connection has compiled a statement that changes a schema, TEMP included. It is never cleared:
     /// such a connection does not return to the pool, so the statement cannot run unnoticed from a cache.
     pub has_compiled_ddl: Cell<bool>,
+    /// Set once it has compiled an assignment to one of `CONNECTION_PRAGMAS`, which applies even if it never runs.
+    pub has_set_pragma: Cell<bool>,
     pub denial_reason: Cell<Option<String>>,
 }
 
@@ -86,6 +89,12 @@ impl Sandbox {
     pub fn authorize(&self, action: c_int, first: &str, second: Option<&str>) -> bool {
         if is_schema_change(action, first) {
             self.has_compiled_ddl.set(true);
+        }
+        if action == ffi::SQLITE_PRAGMA
+            && second.is_some()
+            && CONNECTION_PRAGMAS.contains(&&*first.to_ascii_lowercase())
+        {
+            self.has_set_pragma.set(true);
         }
         let reason = self.is_active.get().then(|| find_denial_reason(action, first, second)).flatten();
         let is_allowed = reason.is_none();
@@ -151,7 +160,7 @@ fn check_function(name: &str) -> Option<String> {
 
 fn check_pragma(name: &str, value: Option<&str>) -> Option<String> {
     match value {
-        _ if UNRESTRICTED_PRAGMAS.contains(&name) => None,
+        _ if UNRESTRICTED_PRAGMAS.contains(&name) || CONNECTION_PRAGMAS.contains(&name) => None,
         _ if !READ_ONLY_PRAGMAS.contains(&name) => Some(format!("PRAGMA {name} is not allowed")),
         None => None,
         // Schema scripts commonly start with this, and it changes nothing.

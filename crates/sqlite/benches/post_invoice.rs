@@ -1,0 +1,153 @@
+//! Times the post-invoice step on in-memory databases: `cargo bench -p quirelog-sqlite`.
+//!
+//! A step looks up its idempotency key, inserts an invoice and three postings, updates three balances, and appends a
+//! journal row. The time covers `Database::write`, write set included, but not applying the write set.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::RwLock;
+use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, WrittenPages};
+use quirelog_sqlite::rusqlite::{self, params};
+use quirelog_sqlite::{ConnectionPool, Database, Limits, PoolOptions, Transaction};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const LEDGER_COUNT: usize = 50_000;
+const STEPS_PER_THREAD: usize = 150_000;
+const SCHEMA: &str = "
+    CREATE TABLE _quirelog_journal (lsn INTEGER PRIMARY KEY, key BLOB UNIQUE, result INTEGER NOT NULL);
+    CREATE TABLE invoice (id INTEGER PRIMARY KEY, customer_id INTEGER NOT NULL, amount INTEGER NOT NULL);
+    CREATE INDEX invoice_by_customer ON invoice (customer_id);
+    CREATE TABLE posting (account_id INTEGER NOT NULL, invoice_id INTEGER NOT NULL, amount INTEGER NOT NULL);
+    CREATE INDEX posting_by_account ON posting (account_id);
+    CREATE TABLE account (id INTEGER PRIMARY KEY, balance INTEGER NOT NULL DEFAULT 0);
+    INSERT INTO account (id) VALUES (1), (2), (3);";
+
+#[derive(Default)]
+struct MemorySource(RwLock<(DatabaseState, Vec<Page>)>);
+
+impl PageSource for MemorySource {
+    fn state(&self) -> DatabaseState {
+        self.0.read().0
+    }
+
+    fn read_page(&self, number: PageNumber) -> Result<Page, PageReadError> {
+        Ok(self.0.read().1[number.0 as usize - 1].clone())
+    }
+}
+
+struct Ledger {
+    database: Database,
+    source: Arc<MemorySource>,
+    expected_receivable: i64,
+}
+
+impl Ledger {
+    /// Returns the duration of the transaction and the number of pages that it changed.
+    fn write(&self, body: impl FnOnce(&mut Transaction) -> rusqlite::Result<()>) -> (Duration, usize) {
+        let limits = Limits { inline_budget: Some(Duration::from_secs(10)), ..Limits::default() };
+        let started_at = Instant::now();
+        let write_set = self.database.write(self.source.clone(), &limits, body).unwrap().1.unwrap();
+        let duration = started_at.elapsed();
+
+        let (state, pages) = &mut *self.source.0.write();
+        (state.page_size, state.page_count, state.checksum) =
+            (write_set.page_size, write_set.page_count, write_set.checksum);
+        let WrittenPages::Memory(writes) = write_set.pages else { panic!("a step spilled") };
+        let changed_page_count = writes.len();
+        for write in writes {
+            match pages.get_mut(write.after.number().0 as usize - 1) {
+                Some(page) => *page = write.after,
+                None => pages.push(write.after),
+            }
+        }
+        (duration, changed_page_count)
+    }
+
+    fn post_invoice(&mut self, random: &mut ChaCha8Rng) -> (Duration, usize) {
+        let key: [u8; 16] = random.random();
+        let (customer_id, net_amount) = (random.random_range(1..=200), random.random_range(100..100_000_i64));
+        let tax_amount = net_amount / 5;
+        self.expected_receivable += net_amount + tax_amount;
+        self.write(|transaction| {
+            let lookup_sql = "SELECT result FROM _quirelog_journal WHERE key = ?";
+            assert!(!transaction.engine().prepare_cached(lookup_sql)?.exists([key])?);
+            let invoice_id = transaction.user(|db| {
+                let invoice_id = db
+                    .prepare_cached("INSERT INTO invoice (customer_id, amount) VALUES (?, ?)")?
+                    .insert([customer_id, net_amount + tax_amount])?;
+                for (account_id, amount) in [(1, net_amount + tax_amount), (2, -net_amount), (3, -tax_amount)] {
+                    db.prepare_cached("INSERT INTO posting VALUES (?, ?, ?)")?
+                        .execute([account_id, invoice_id, amount])?;
+                    db.prepare_cached("UPDATE account SET balance = balance + ? WHERE id = ?")?
+                        .execute([amount, account_id])?;
+                }
+                Ok::<_, rusqlite::Error>(invoice_id)
+            })?;
+            let append_sql = "INSERT INTO _quirelog_journal (key, result) VALUES (?, ?)";
+            transaction.engine().prepare_cached(append_sql)?.execute(params![key, invoice_id]).map(drop)
+        })
+    }
+
+    fn check_balance(&self) {
+        let sql = "SELECT balance FROM account WHERE id = 1";
+        let read_balance = |transaction: &mut Transaction| transaction.engine().query_row(sql, [], |row| row.get(0));
+        let balance: i64 = self.database.read(self.source.clone(), &Limits::default(), read_balance).unwrap();
+        assert_eq!(balance, self.expected_receivable);
+    }
+}
+
+/// Returns the mean microseconds per creation and per step, and the mean changed pages per step.
+fn run_thread(ledger_count: usize, get_pool: &impl Fn() -> ConnectionPool) -> [f64; 3] {
+    let mut ledgers: Vec<_> = (0..ledger_count)
+        .map(|_| Ledger { database: get_pool().create_database(), source: Arc::default(), expected_receivable: 0 })
+        .collect();
+    let creation_time: Duration =
+        ledgers.iter().map(|ledger| ledger.write(|transaction| transaction.engine().execute_batch(SCHEMA)).0).sum();
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for ledger in &mut ledgers {
+        ledger.post_invoice(&mut random);
+    }
+    let (mut step_time, mut page_count) = (Duration::ZERO, 0);
+    for _ in 0..STEPS_PER_THREAD {
+        let (duration, changed_page_count) = ledgers[random.random_range(0..ledger_count)].post_invoice(&mut random);
+        step_time += duration;
+        page_count += changed_page_count;
+    }
+    ledgers.iter().for_each(Ledger::check_balance);
+    let step_count = STEPS_PER_THREAD as f64;
+    [
+        creation_time.as_secs_f64() * 1e6 / ledger_count as f64,
+        step_time.as_secs_f64() * 1e6 / step_count,
+        page_count as f64 / step_count,
+    ]
+}
+
+fn run_case(name: &str, ledger_count: usize, thread_count: usize, get_pool: impl Fn() -> ConnectionPool + Sync) {
+    if std::env::args().skip(1).any(|filter| !filter.starts_with('-') && !name.contains(&filter)) {
+        return;
+    }
+    let results: Vec<_> = std::thread::scope(|scope| {
+        let threads: Vec<_> =
+            (0..thread_count).map(|_| scope.spawn(|| run_thread(ledger_count / thread_count, &get_pool))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    });
+    let [creation_us, step_us, page_count] =
+        [0, 1, 2].map(|index| results.iter().map(|result| result[index]).sum::<f64>() / thread_count as f64);
+    println!("{name:<32} {step_us:6.1} us/step {page_count:4.1} pages/step {creation_us:6.0} us/creation");
+}
+
+fn main() {
+    let create_pool =
+        |max_idle_connections| ConnectionPool::new(PoolOptions { max_idle_connections, ..PoolOptions::default() });
+    let (shared_pool, empty_pool) = (ConnectionPool::new(PoolOptions::default()), create_pool(0));
+    run_case("one ledger", 1, 1, || shared_pool.clone());
+    run_case("shared pool, 1 thread", LEDGER_COUNT, 1, || shared_pool.clone());
+    run_case("shared pool, 8 threads", LEDGER_COUNT, 8, || shared_pool.clone());
+    run_case("connection per step", LEDGER_COUNT, 1, || empty_pool.clone());
+    run_case("connection per session", LEDGER_COUNT, 1, || create_pool(1));
+}

@@ -1,0 +1,230 @@
+//! Rollbacks, page misses, panics and limits: none may commit part of a step or be mistaken for a SQL error.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource};
+use quirelog_sqlite::rusqlite::{self, Connection};
+use quirelog_sqlite::{Error, LimitExceeded};
+
+use crate::fixture::*;
+
+const SCHEMA: &str = "
+    CREATE TABLE t (a UNIQUE); INSERT INTO t VALUES (1);
+    CREATE TABLE _quirelog_journal (entry);
+    CREATE TABLE child (a REFERENCES t (a) DEFERRABLE INITIALLY DEFERRED);
+    CREATE TRIGGER refuse_13 BEFORE INSERT ON t WHEN new.a = 13 BEGIN SELECT RAISE(ROLLBACK, 'no 13'); END;";
+const CHILD_ROOT_PAGE: u32 = 5;
+const FULL_ROLLBACKS: [&str; 2] = ["INSERT OR ROLLBACK INTO t VALUES (1)", "INSERT INTO t VALUES (13)"];
+const ENDLESS_QUERY: &str = "WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s) SELECT count(*) FROM s";
+
+fn create_database() -> TestDatabase {
+    TestDatabase::create(&create_pool(), SCHEMA)
+}
+
+fn execute_ignoring_errors(db: &Connection, statements: &[&str]) -> rusqlite::Result<()> {
+    statements.iter().for_each(|sql| drop(db.execute_batch(sql)));
+    Ok(())
+}
+
+#[test]
+fn ignored_full_rollback_fails_the_step() {
+    for rollback_sql in FULL_ROLLBACKS {
+        let mut database = create_database();
+        let statements = [
+            "INSERT INTO t VALUES (2)",
+            rollback_sql,
+            "INSERT INTO t VALUES (3)",
+            "SAVEPOINT s; INSERT INTO t VALUES (4)",
+        ];
+        expect_sql_error(database.run_step(|db| execute_ignoring_errors(db, &statements)), "rolled back the whole");
+        database.execute("INSERT INTO t VALUES (5)").unwrap();
+        assert_eq!(database.query::<String>("SELECT group_concat(a) FROM t"), "1,5");
+    }
+}
+
+#[test]
+fn engine_rows_commit_after_a_failed_step() {
+    let other_failures =
+        ["INSERT INTO t VALUES (1)", "INSERT INTO child VALUES (99)", "ALTER TABLE child RENAME TO _quirelog_x"];
+    for failing_sql in FULL_ROLLBACKS.into_iter().chain(other_failures) {
+        let mut database = TestDatabase::create(&create_tiny_pool(512), SCHEMA);
+        let sql = format!("INSERT INTO t SELECT n + 100 FROM {}; {failing_sql}", select_integers(5000));
+        database
+            .write(|transaction| {
+                let error = transaction.user(|db| db.execute_batch(&sql)).unwrap_err();
+                transaction.engine().execute("INSERT INTO _quirelog_journal VALUES (?)", [error.to_string()])
+            })
+            .unwrap();
+        let sql = "SELECT (SELECT count(*) FROM t) || (SELECT count(*) FROM child) || count(*) FROM _quirelog_journal";
+        assert_eq!(database.query::<String>(sql), "101", "{failing_sql}");
+    }
+}
+
+#[test]
+fn full_rollback_after_an_engine_write_commits_nothing() {
+    let result = create_database().write(|transaction| {
+        transaction.engine().execute_batch("INSERT INTO _quirelog_journal VALUES (1)")?;
+        transaction.user(|db| db.execute_batch(FULL_ROLLBACKS[0])).unwrap_err();
+        transaction.engine().execute_batch("INSERT INTO _quirelog_journal VALUES (2)").unwrap_err();
+        Ok(())
+    });
+    assert!(matches!(result, Err(Error::RolledBack)), "{result:?}");
+}
+
+#[test]
+fn deferred_foreign_key_is_checked_at_the_end_of_the_step() {
+    let mut database = create_database();
+    expect_sql_error(database.execute("INSERT INTO child VALUES (2)"), "FOREIGN KEY constraint failed");
+    database.execute("INSERT INTO child VALUES (2); INSERT INTO t VALUES (2)").unwrap();
+}
+
+#[test]
+fn page_miss_is_reported_whatever_user_code_does_with_the_error() {
+    let bodies: [fn(&Connection) -> rusqlite::Result<()>; 3] = [
+        |db| db.execute_batch("SELECT * FROM child"),
+        |db| {
+            execute_ignoring_errors(
+                db,
+                &["INSERT INTO t VALUES (2)", "SELECT * FROM child", "INSERT INTO t VALUES (3)"],
+            )
+        },
+        |db| {
+            db.execute_batch("SELECT * FROM child").unwrap();
+            Ok(())
+        },
+    ];
+    let pool = create_pool();
+    let mut database = TestDatabase::create(&pool, SCHEMA);
+    database.snapshot.missing_numbers.insert(CHILD_ROOT_PAGE);
+    for body in bodies {
+        let result = database.run_step(body);
+        assert!(matches!(result, Err(Error::Page(PageReadError::Miss(PageNumber(CHILD_ROOT_PAGE))))), "{result:?}");
+    }
+    database.snapshot.missing_numbers.clear();
+    assert_eq!(database.run_step(|db| query_value::<i64>(db, "SELECT count(*) FROM t")).unwrap(), 1);
+    assert_eq!(pool.opened_connection_count(), 2, "a miss must not cost the connection");
+}
+
+#[test]
+fn panic_in_the_closure_leaves_the_pool_usable() {
+    let mut database = create_database();
+    let outcome = catch_unwind(AssertUnwindSafe(|| {
+        database.run_step::<()>(|db| {
+            db.execute_batch("INSERT INTO t VALUES (2)")?;
+            panic!("user code failed")
+        })
+    }));
+    assert_eq!(outcome.unwrap_err().downcast_ref::<&str>(), Some(&"user code failed"));
+    database.execute("INSERT INTO t VALUES (3)").unwrap();
+    assert_eq!(database.query::<String>("SELECT group_concat(a) FROM t"), "1,3");
+}
+
+#[test]
+fn leaked_statement_does_not_affect_later_steps() {
+    let mut database = create_database();
+    database
+        .run_step(|db| {
+            let rows = Box::leak(Box::new(Box::leak(Box::new(db.prepare("SELECT a FROM t")?)).query([])?));
+            rows.next().map(drop)
+        })
+        .unwrap();
+    database.execute("DROP TABLE child; INSERT INTO t VALUES (2)").unwrap();
+    assert_eq!(database.query::<i64>("SELECT count(*) FROM t"), 2);
+}
+
+/// Calls `before_read` when SQLite reads the `child` table.
+struct HookedSource {
+    snapshot: Snapshot,
+    before_read: fn(),
+}
+
+impl PageSource for HookedSource {
+    fn state(&self) -> DatabaseState {
+        self.snapshot.state
+    }
+
+    fn read_page(&self, number: PageNumber) -> Result<Page, PageReadError> {
+        if number.0 == CHILD_ROOT_PAGE {
+            (self.before_read)();
+        }
+        self.snapshot.read_page(number)
+    }
+}
+
+fn read_with_hook(database: &TestDatabase, before_read: fn()) -> StepResult<()> {
+    let source = Arc::new(HookedSource { snapshot: database.snapshot.clone(), before_read });
+    database.database.read(source, &database.limits, |t| t.user(|db| db.execute_batch("SELECT * FROM child; SELECT 1")))
+}
+
+#[test]
+fn panic_in_the_page_source_reaches_the_caller() {
+    let database = create_database();
+    let outcome = catch_unwind(AssertUnwindSafe(|| read_with_hook(&database, || panic!("source failed"))));
+    assert_eq!(outcome.unwrap_err().downcast_ref::<&str>(), Some(&"source failed"));
+}
+
+#[test]
+fn time_blocked_on_pages_is_not_execution_time() {
+    let mut database = create_database();
+    database.limits.execution_timeout = Duration::from_secs(1);
+    read_with_hook(&database, || std::thread::sleep(Duration::from_millis(1100))).unwrap();
+}
+
+#[test]
+fn endless_query_times_out_even_if_its_error_is_ignored() {
+    let mut database = create_database();
+    database.limits.execution_timeout = Duration::from_millis(20);
+    let result = database.run_step(|db| execute_ignoring_errors(db, &["INSERT INTO t VALUES (2)", ENDLESS_QUERY]));
+    assert!(matches!(result, Err(Error::Timeout(_))), "{result:?}");
+}
+
+#[test]
+fn inline_budget_stops_long_queries_endless_loops_and_spills() {
+    let mut database = TestDatabase::create(&create_tiny_pool(512), SCHEMA);
+    database.limits.inline_budget = Some(Duration::from_millis(2));
+    let mut results = vec![
+        database.execute(ENDLESS_QUERY),
+        database.run_step(|db| std::iter::repeat(()).try_for_each(|()| db.execute_batch("SELECT 1"))),
+        database.run_step(|db| std::iter::repeat(()).try_for_each(|()| query_value::<i64>(db, "SELECT 1").map(drop))),
+    ];
+    database.limits.inline_budget = Some(Duration::MAX);
+    results.push(database.execute("INSERT INTO t VALUES (randomblob(50000))"));
+    assert!(results.iter().all(|result| matches!(result, Err(Error::InlineBudgetExceeded))), "{results:?}");
+}
+
+#[test]
+fn database_at_its_size_limit_can_change_but_not_grow() {
+    let mut database = create_database();
+    database.limits.max_database_size_bytes = 4096;
+    let result = database.execute("INSERT INTO t VALUES (randomblob(10000))");
+    assert!(matches!(result, Err(Error::Limit(LimitExceeded::DatabaseSize { limit_bytes: 4096 }))), "{result:?}");
+    database.execute("DELETE FROM t").unwrap();
+}
+
+#[test]
+fn endless_sort_stops_at_the_temporary_file_limit() {
+    let mut database = create_database();
+    database.limits.max_database_size_bytes = 4 << 20;
+    let result = database.execute(&format!("SELECT randomblob(1000) FROM {} ORDER BY 1", select_integers(1 << 40)));
+    assert!(matches!(result, Err(Error::Limit(LimitExceeded::TemporaryFileSize { .. }))), "{result:?}");
+}
+
+#[test]
+fn value_size_limit_applies_to_user_sql_only() {
+    let mut database = create_database();
+    database.limits.max_value_size_bytes = 1000;
+    expect_sql_error(database.execute("INSERT INTO t VALUES (randomblob(2000))"), "too big");
+    database.write(|t| t.engine().execute_batch("INSERT INTO _quirelog_journal VALUES (randomblob(2000))")).unwrap();
+}
+
+#[test]
+fn memory_limit_stops_a_query_whose_error_is_ignored() {
+    let mut database = create_database();
+    database.limits.max_memory_bytes = 8 << 20;
+    let sql = format!("SELECT group_concat(hex(randomblob(1000))) FROM {}", select_integers(20_000));
+    let result = database.run_step(|db| execute_ignoring_errors(db, &["INSERT INTO t VALUES (2)", &sql]));
+    assert!(matches!(result, Err(Error::Limit(LimitExceeded::Memory { .. }))), "{result:?}");
+    assert_eq!(database.query::<i64>("SELECT count(*) FROM t"), 1);
+}

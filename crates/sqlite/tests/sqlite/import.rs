@@ -1,0 +1,111 @@
+//! Files as users save them.
+
+use std::io::Write;
+
+use quirelog_sqlite::rusqlite::Connection;
+use quirelog_sqlite::{ConnectionPool, Error, LimitExceeded, Limits};
+
+use crate::fixture::*;
+
+/// Runs `sql` in a plain SQLite, and returns the file.
+pub fn create_file(sql: &str) -> Vec<u8> {
+    quirelog_sqlite::initialize_sqlite();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("ledger.db");
+    Connection::open(&path).unwrap().execute_batch(&format!("PRAGMA synchronous = OFF; {sql}")).unwrap();
+    std::fs::read(path).unwrap()
+}
+
+pub fn import_file(pool: &ConnectionPool, contents: &[u8], limits: &Limits) -> StepResult<TestDatabase> {
+    let mut file = tempfile::tempfile().unwrap();
+    file.write_all(contents).unwrap();
+    let reset_sql = "DROP TABLE IF EXISTS _quirelog_journal; CREATE TABLE _quirelog_journal (entry)";
+    let ((), write_set) = pool.import(file, limits, |transaction| transaction.engine().execute_batch(reset_sql))?;
+    let mut snapshot = Snapshot::default();
+    snapshot.apply(write_set);
+    Ok(TestDatabase::open(pool, snapshot))
+}
+
+fn create_ledger_file(pragmas: &str) -> Vec<u8> {
+    let integers = select_integers(300);
+    create_file(&format!(
+        "{pragmas}; CREATE TABLE t AS SELECT n, 'é' || hex(zeroblob(200)) AS memo FROM {integers};
+         CREATE TABLE _quirelog_journal AS SELECT * FROM t;"
+    ))
+}
+
+#[track_caller]
+fn check_import(pool: &ConnectionPool, contents: &[u8]) -> TestDatabase {
+    let mut database = import_file(pool, contents, &Limits::default()).unwrap();
+    database.execute("DELETE FROM t WHERE n > 10").unwrap();
+    assert_eq!(database.query::<i64>("SELECT sum(n) FROM t WHERE memo LIKE 'é0%'"), 55);
+    assert_eq!(database.query::<i64>("SELECT count(*) FROM _quirelog_journal"), 0);
+    assert_eq!(database.snapshot.dump_as_file(), database.read(dump_database).unwrap());
+    database
+}
+
+#[test]
+fn every_page_size_journal_mode_encoding_and_vacuum_mode_imports() {
+    let pool = create_tiny_pool(4096);
+    let settings =
+        ["journal_mode = WAL", "encoding = 'UTF-16le'", "encoding = 'UTF-16be'", "auto_vacuum = 1", "auto_vacuum = 2"];
+    for page_size in (9..=16).map(|exponent| 1 << exponent) {
+        for setting in settings {
+            let mut database =
+                check_import(&pool, &create_ledger_file(&format!("PRAGMA page_size = {page_size}; PRAGMA {setting}")));
+            database.execute("PRAGMA incremental_vacuum").unwrap();
+            database.vacuum();
+            assert_eq!(database.snapshot.state.page_size, page_size);
+        }
+    }
+}
+
+#[test]
+fn stale_page_count_and_trailing_bytes_are_accepted() {
+    let (pool, contents) = (create_pool(), create_ledger_file(""));
+    check_import(&pool, &[&contents[..], &[0; 10_000]].concat());
+    let mut legacy_contents = contents;
+    legacy_contents[28..32].copy_from_slice(&2_u32.to_be_bytes());
+    legacy_contents[92..96].fill(0xff);
+    check_import(&pool, &legacy_contents);
+}
+
+#[test]
+fn unusable_files_get_an_error_that_names_the_cause() {
+    let (pool, contents) = (create_pool(), create_ledger_file(""));
+    let replace_byte = |offset: usize, value| {
+        let mut contents = contents.clone();
+        contents[offset] = value;
+        contents
+    };
+    let create_dependent_file = |sql| create_file(&format!("CREATE TABLE _quirelog_journal (id PRIMARY KEY); {sql}"));
+    for (expected_text, contents) in [
+        ("0 bytes", Vec::new()),
+        ("SQLite format 3", b"id,amount\n".repeat(50)),
+        ("truncated", contents[..contents.len() - 4096].to_vec()),
+        ("truncated", contents[..contents.len() - 1].to_vec()),
+        ("page size", replace_byte(17, 1)),
+        ("read version 3", replace_byte(19, 3)),
+        ("text encoding", replace_byte(59, 9)),
+        ("not a database", replace_byte(21, 0)),
+        ("unsupported file format", replace_byte(47, 9)),
+        ("malformed", replace_byte(100, 0)),
+        ("depends on engine table", create_dependent_file("CREATE TABLE t (a REFERENCES _quirelog_journal)")),
+        (
+            "depends on engine table",
+            create_dependent_file("CREATE TRIGGER g DELETE ON _quirelog_journal BEGIN SELECT 1; END"),
+        ),
+    ] {
+        match import_file(&pool, &contents, &Limits::default()).map(drop) {
+            Err(Error::InvalidDatabase(reason)) if reason.contains(expected_text) => {}
+            other => panic!("expected {expected_text:?}, got {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn file_above_the_size_limit_is_refused() {
+    let limits = Limits { max_database_size_bytes: 8192, ..Limits::default() };
+    let result = import_file(&create_pool(), &create_ledger_file(""), &limits).map(drop);
+    assert!(matches!(result, Err(Error::Limit(LimitExceeded::DatabaseSize { .. }))), "{result:?}");
+}

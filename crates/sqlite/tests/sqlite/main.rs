@@ -1,0 +1,7 @@
+mod capture;
+mod failures;
+mod fixture;
+mod import;
+mod isolation;
+mod random_sql;
+mod sandbox;

@@ -1,0 +1,152 @@
+//! What user SQL may and may not do.
+
+use quirelog_sqlite::Error;
+
+use crate::fixture::*;
+
+const SCHEMA: &str = "
+    CREATE TABLE _quirelog_journal (id INTEGER PRIMARY KEY, entry); INSERT INTO _quirelog_journal VALUES (1, 'x');
+    CREATE INDEX journal_by_entry ON _quirelog_journal (entry);
+    CREATE TABLE t (a);";
+
+#[test]
+fn forbidden_statements_are_sql_errors() {
+    let mut database = TestDatabase::create(&create_pool(), SCHEMA);
+    let cases = [
+        ("not authorized", "ATTACH ':memory:' AS other"),
+        ("not authorized", "BEGIN"),
+        ("not authorized", "COMMIT"),
+        ("not authorized", "END"),
+        ("not authorized", "ROLLBACK"),
+        ("not authorized", "RELEASE _QUIRELOG_step"),
+        ("not authorized", "ROLLBACK TO _quirelog_step"),
+        ("not authorized", "SAVEPOINT _quirelog_step"),
+        ("not authorized", "SELECT load_extension('x')"),
+        ("not authorized", "SELECT fts3_tokenizer('simple')"),
+        ("not authorized", "PRAGMA journal_mode = WAL"),
+        ("not authorized", "PRAGMA Writable_Schema = ON"),
+        ("not authorized", "PRAGMA foreign_keys = OFF"),
+        ("not authorized", "PRAGMA main.page_size = 512"),
+        ("not authorized", "PRAGMA schema_version = 1"),
+        ("not authorized", "PRAGMA hard_heap_limit = 1"),
+        ("not authorized", "PRAGMA query_only = 0"),
+        ("not authorized", "DELETE FROM _quirelog_journal"),
+        ("not authorized", "UPDATE main.\"_QuireLog_Journal\" SET entry = 1"),
+        ("not authorized", "REPLACE INTO _quirelog_journal VALUES (1, 2)"),
+        ("not authorized", "DROP TABLE _quirelog_journal"),
+        ("not authorized", "DROP INDEX journal_by_entry"),
+        ("not authorized", "ALTER TABLE _quirelog_journal RENAME TO mine"),
+        ("not authorized", "ALTER TABLE _quirelog_journal ADD COLUMN b"),
+        ("not authorized", "ALTER TABLE _quirelog_journal DROP COLUMN entry"),
+        ("not authorized", "CREATE TABLE _QUIRELOG_new (a)"),
+        ("not authorized", "CREATE TEMP TABLE _quirelog_journal (a)"),
+        ("not authorized", "CREATE VIEW _quirelog_new AS SELECT 1"),
+        ("not authorized", "CREATE INDEX _quirelog_new ON t (a)"),
+        ("not authorized", "CREATE UNIQUE INDEX i ON _quirelog_journal (entry)"),
+        ("not authorized", "CREATE VIRTUAL TABLE _quirelog USING fts5 (a)"),
+        ("not authorized", "CREATE TRIGGER g AFTER INSERT ON _quirelog_journal BEGIN SELECT 1; END"),
+        ("not authorized", "CREATE TEMP TRIGGER g AFTER INSERT ON _quirelog_journal BEGIN SELECT 1; END"),
+        ("not authorized", "CREATE TRIGGER g AFTER INSERT ON t BEGIN DELETE FROM _quirelog_journal; END; INSERT INTO t VALUES (1)"),
+        (
+            "not authorized",
+            "CREATE VIEW v AS SELECT 1 a; CREATE TRIGGER g INSTEAD OF DELETE ON v BEGIN DELETE FROM _quirelog_journal; END;
+             DELETE FROM v",
+        ),
+        ("cannot VACUUM", "VACUUM"),
+        ("cannot VACUUM", "VACUUM INTO ':memory:'"),
+        ("may not be modified", "UPDATE sqlite_schema SET sql = ''"),
+        ("may not be modified", "CREATE VIRTUAL TABLE f USING fts5 (a); DELETE FROM f_data"),
+        ("cannot rename", "ALTER TABLE t RENAME TO _Quirelog_new"),
+        ("cannot rename", "CREATE TEMP TABLE u (id, entry); ALTER TABLE u RENAME TO _quirelog_journal"),
+        ("depends on engine table", "CREATE TABLE c (a REFERENCES _QUIRELOG_JOURNAL)"),
+        ("depends on engine table", "ALTER TABLE t ADD COLUMN b REFERENCES [_quirelog_future] (id)"),
+    ];
+    for (expected_text, sql) in cases {
+        println!("{sql}");
+        expect_sql_error(database.execute(sql), expected_text);
+    }
+}
+
+#[test]
+fn denial_reason_names_the_rule() {
+    let reason = TestDatabase::create(&create_pool(), SCHEMA).write(|transaction| {
+        transaction.user(|db| db.execute_batch("PRAGMA journal_mode = wal")).unwrap_err();
+        Ok(transaction.take_denial_reason())
+    });
+    assert_eq!(reason.unwrap().unwrap(), "PRAGMA journal_mode cannot be set to wal");
+}
+
+#[test]
+fn user_code_cannot_reuse_a_cached_engine_statement() {
+    const SQL: &str = "DELETE FROM _quirelog_journal";
+    let result = TestDatabase::create(&create_pool(), SCHEMA).write(|transaction| {
+        transaction.engine().prepare_cached(SQL)?.execute([])?;
+        transaction.user(|db| db.prepare_cached(SQL)?.execute([]))
+    });
+    expect_sql_error(result, "not authorized");
+}
+
+#[test]
+fn user_savepoint_cannot_undo_engine_writes() {
+    let result = TestDatabase::create(&create_pool(), SCHEMA).write(|transaction| {
+        transaction.user(|db| db.execute_batch("SAVEPOINT s"))?;
+        transaction.engine().execute_batch("INSERT INTO _quirelog_journal VALUES (2, 'y')")?;
+        transaction.user(|db| db.execute_batch("ROLLBACK TO s"))
+    });
+    expect_sql_error(result, "no such savepoint");
+}
+
+#[test]
+fn commit_inside_the_closure_is_vetoed() {
+    let result = TestDatabase::create(&create_pool(), SCHEMA).write(|transaction| {
+        transaction.engine().execute_batch("INSERT INTO t VALUES (1); COMMIT").unwrap_err();
+        Ok(())
+    });
+    assert!(matches!(result, Err(Error::RolledBack)), "{result:?}");
+}
+
+#[test]
+fn read_transaction_refuses_writes() {
+    let database = TestDatabase::create(&create_pool(), SCHEMA);
+    for sql in ["INSERT INTO t VALUES (1)", "CREATE TABLE u (a)", "CREATE TEMP TABLE u (a)", "PRAGMA user_version = 3"]
+    {
+        expect_sql_error(database.read(|db| db.execute_batch(sql)), "readonly");
+    }
+}
+
+#[test]
+fn ordinary_sqlite_features_work() {
+    let mut database = TestDatabase::create(&create_pool(), SCHEMA);
+    for sql in [
+        "PRAGMA foreign_keys = ON; PRAGMA user_version = 7",
+        "CREATE TABLE parent (id INTEGER PRIMARY KEY AUTOINCREMENT, body TEXT, unused ANY) STRICT",
+        "CREATE TABLE child (id REFERENCES parent ON DELETE CASCADE); CREATE VIRTUAL TABLE search USING fts5 (body)",
+        "CREATE VIRTUAL TABLE area USING rtree (id, low, high); INSERT INTO area VALUES (1, 2, 3)",
+        "CREATE TRIGGER g AFTER INSERT ON parent BEGIN INSERT INTO search VALUES (new.body ->> 'memo'); END",
+        "INSERT INTO parent (body) VALUES (json_object('memo', 'overdue rent')), ('{}'); INSERT INTO child VALUES (1), (2)",
+        "SAVEPOINT s; DELETE FROM parent; ROLLBACK TO s; RELEASE s; DELETE FROM parent WHERE id = 2",
+        "ALTER TABLE parent DROP COLUMN unused; ALTER TABLE child RENAME TO line; ALTER TABLE line RENAME id TO parent_id",
+        "ALTER TABLE line ADD COLUMN b NOT NULL DEFAULT 1 CHECK (b > 0); ALTER TABLE search RENAME TO f; ALTER TABLE f RENAME TO search",
+        "CREATE VIEW entries AS SELECT entry FROM _quirelog_journal; ANALYZE; REINDEX; PRAGMA optimize",
+        "PRAGMA defer_foreign_keys = ON; INSERT INTO line VALUES (9, 1); DELETE FROM line WHERE parent_id = 9",
+    ] {
+        database.execute(sql).unwrap_or_else(|error| panic!("{sql}: {error}"));
+    }
+    for (sql, expected) in [
+        ("PRAGMA user_version", 7),
+        ("SELECT count(*) FROM line", 1),
+        ("SELECT count(*) FROM entries", 1),
+        ("SELECT count(*) FROM area WHERE low < 5", 1),
+        ("SELECT instr(highlight(search, 0, '[', ']'), '[') FROM search WHERE search MATCH 'rent' ORDER BY rank", 9),
+        ("SELECT sum(value) FROM json_each('[1, 2]')", 3),
+        ("SELECT count(*) FROM pragma_table_info('line')", 2),
+        ("SELECT row_number() OVER () WHERE 'a' LIKE 'A' AND unixepoch() > 1700000000 AND current_date > '2020'", 1),
+    ] {
+        assert_eq!(database.query::<i64>(sql), expected, "{sql}");
+    }
+    assert_eq!(
+        database.run_step(|db| query_value::<i64>(db, "INSERT INTO parent DEFAULT VALUES RETURNING id")).unwrap(),
+        3
+    );
+    assert_eq!(database.query::<String>("PRAGMA integrity_check"), "ok");
+}
