@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use quirelog_format::{SessionId, SessionUid, SlotId};
+use rustc_hash::FxHashMap;
 
 use super::session::Session;
 
@@ -57,6 +58,8 @@ pub struct SessionIndex {
     pub bulk_bytes: u64,
     pub bulk_object_count: u64,
     by_wake_time: BTreeSet<(SlotId, u64, SessionUid)>,
+    /// The first wake time of each slot in `by_wake_time`. It spares a poll one tree search per slot with nothing due.
+    earliest_wake_times_ms: FxHashMap<SlotId, u64>,
     /// By the binary logarithm of the unpromoted bytes, which rarely changes and suits any threshold.
     by_size_class: BTreeSet<(u32, SessionUid)>,
     pub paused: BTreeSet<SessionId>,
@@ -77,7 +80,15 @@ impl SessionIndex {
         self.bulk_object_count = self.bulk_object_count + new.bulk_object_count - old.bulk_object_count;
 
         let (id, uid) = (&session.id, session.uid);
-        move_key(&mut self.by_wake_time, old.wake_at_ms, new.wake_at_ms, |wake_at_ms| (id.slot(), wake_at_ms, uid));
+        if old.wake_at_ms != new.wake_at_ms {
+            let slot = id.slot();
+            move_key(&mut self.by_wake_time, old.wake_at_ms, new.wake_at_ms, |wake_at_ms| (slot, wake_at_ms, uid));
+            let earliest = self.search_wake_times(slot, u64::MAX).next();
+            match earliest {
+                Some((wake_at_ms, _)) => self.earliest_wake_times_ms.insert(slot, wake_at_ms),
+                None => self.earliest_wake_times_ms.remove(&slot),
+            };
+        }
         move_key(&mut self.by_size_class, old.size_class, new.size_class, |size_class| (size_class, uid));
         toggle_key(&mut self.paused, old.has_paused_workflows, new.has_paused_workflows, || id.clone());
         toggle_key(&mut self.failed, old.has_failed_workflows, new.has_failed_workflows, || id.clone());
@@ -88,6 +99,11 @@ impl SessionIndex {
 
     /// Returns the wake times up to `until_ms` in `slot`, earliest first.
     pub fn iterate_waking(&self, slot: SlotId, until_ms: u64) -> impl Iterator<Item = (u64, SessionUid)> {
+        let is_any_due = self.earliest_wake_times_ms.get(&slot).is_some_and(|&wake_at_ms| wake_at_ms <= until_ms);
+        is_any_due.then(|| self.search_wake_times(slot, until_ms)).into_iter().flatten()
+    }
+
+    fn search_wake_times(&self, slot: SlotId, until_ms: u64) -> impl Iterator<Item = (u64, SessionUid)> {
         self.by_wake_time
             .range((slot, 0, SessionUid(0))..=(slot, until_ms, SessionUid(u64::MAX)))
             .map(|&(_, wake_at_ms, uid)| (wake_at_ms, uid))
