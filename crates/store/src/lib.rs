@@ -1,17 +1,15 @@
 //! The store node: sharded Raft on one log.
+//!
+//! Each layer uses only the ones before it: [`storage`] defines the disks, [`node`] is the core without I/O,
+//! [`driver`] runs the core on tokio, and [`run_store_node`] adds files, threads and sockets.
 
 pub mod disk;
+pub mod driver;
+pub mod memory;
+pub mod node;
 mod options;
+mod runtime;
 pub mod storage;
 
 pub use options::{FoundingMember, InitOptions, StoreOptions};
-
-/// Runs a store node until a shutdown signal or a fatal error.
-pub async fn run_store_node(_options: StoreOptions) -> anyhow::Result<()> {
-    todo!()
-}
-
-/// Formats the data directory of a founding member of a new cluster.
-pub fn initialize_store(_options: InitOptions) -> anyhow::Result<()> {
-    todo!()
-}
+pub use runtime::{initialize_store, run_store_node};

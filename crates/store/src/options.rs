@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use quirelog_process::parse_size_bytes;
 use quirelog_protocol::control::NodeId;
+use quirelog_protocol::net::TlsOptions;
 
 /// Options of [`run_store_node`](crate::run_store_node).
 #[derive(Clone, Debug, clap::Args)]
@@ -40,6 +41,14 @@ pub struct StoreOptions {
     /// Number of threads that run Raft groups.
     #[arg(long, env = "QUIRELOG_RAFT_THREADS", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=64))]
     pub raft_threads: u32,
+    /// Per shard: log bytes after which the applied state is written to disk. Memory use is a small multiple of it.
+    #[arg(long = "flush-size", env = "QUIRELOG_FLUSH_SIZE", default_value = "16MiB", value_parser = parse_size_bytes)]
+    pub flush_bytes: u64,
+    /// Per shard: log bytes kept after a flush, so that a restarted node can catch up without a snapshot.
+    #[arg(long = "log-retention", env = "QUIRELOG_LOG_RETENTION", default_value = "128MiB", value_parser = parse_size_bytes)]
+    pub log_retention_bytes: u64,
+    #[command(flatten)]
+    pub tls: TlsOptions,
 }
 
 /// Options of [`initialize_store`](crate::initialize_store). All but `data_dir` and `node_id` must be the same on

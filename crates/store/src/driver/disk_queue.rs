@@ -1,0 +1,138 @@
+//! Turns the core's log writes and jobs into blocking tasks, and their results into inputs.
+//!
+//! Log writes that arrive during an fsync, from any group and partition, share the next one.
+
+use std::convert::Infallible;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use metrics::{Counter, Histogram, counter, histogram};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use crate::node::{Input, Job, JobKind, LogWriter, NodeConfig};
+use crate::storage::{DiskError, DiskResult, Disks, GroupId, LogWrite};
+
+const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DiskQueue {
+    /// Tasks run one at a time, in order.
+    Log,
+    /// The tasks of one group run one at a time, in order.
+    Write(GroupId),
+    /// Tasks run in any order.
+    Read,
+}
+
+pub type DiskTask = Box<dyn FnOnce() + Send>;
+
+/// Runs tasks that block on the disks, after `schedule` has returned.
+pub trait DiskScheduler: Send + Sync {
+    fn schedule(&self, queue: DiskQueue, task: DiskTask);
+}
+
+pub struct DiskQueues {
+    disks: Disks,
+    scheduler: Arc<dyn DiskScheduler>,
+    /// `None` after a failed write: a later fsync could succeed without having saved the earlier data.
+    writer: Mutex<Option<LogWriter>>,
+    next_batch: Mutex<LogBatch>,
+    events: Vec<mpsc::UnboundedSender<DiskResult<Input>>>,
+    write_duration: Histogram,
+    written_bytes: Counter,
+}
+
+#[derive(Default)]
+struct LogBatch {
+    writes: Vec<LogWrite>,
+    /// The last sequence number of each partition that has writes.
+    sequences: std::collections::BTreeMap<usize, u64>,
+}
+
+impl DiskQueues {
+    pub fn new(
+        disks: Disks,
+        writer: LogWriter,
+        scheduler: Arc<dyn DiskScheduler>,
+        events: Vec<mpsc::UnboundedSender<DiskResult<Input>>>,
+    ) -> Self {
+        Self {
+            disks,
+            scheduler,
+            writer: Mutex::new(Some(writer)),
+            next_batch: Mutex::default(),
+            events,
+            write_duration: histogram!("quirelog_store_log_write_seconds"),
+            written_bytes: counter!("quirelog_store_log_written_bytes_total"),
+        }
+    }
+
+    /// An event for a stopped node is dropped.
+    pub fn send_event(&self, partition: usize, event: DiskResult<Input>) {
+        let _ = self.events[partition].send(event);
+    }
+
+    /// An error or a panic in `task` stops the node.
+    fn schedule_task(self: &Arc<Self>, queue: DiskQueue, task: impl FnOnce(&Self) -> DiskResult<()> + Send + 'static) {
+        let queues = self.clone();
+        let checked_task = move || {
+            let result = catch_unwind(AssertUnwindSafe(|| task(&queues)));
+            if let Err(error) = result.unwrap_or_else(|_| Err(DiskError::Io(format!("a {queue:?} task panicked")))) {
+                queues.send_event(0, Err(error));
+            }
+        };
+        self.scheduler.schedule(queue, Box::new(checked_task));
+    }
+
+    pub fn write_log(self: &Arc<Self>, partition: usize, writes: Vec<LogWrite>, sequence: u64) {
+        let mut batch = self.next_batch.lock();
+        let is_scheduled = !batch.writes.is_empty();
+        batch.writes.extend(writes);
+        batch.sequences.insert(partition, sequence);
+        drop(batch);
+        if !is_scheduled {
+            self.schedule_task(DiskQueue::Log, Self::write_next_batch);
+        }
+    }
+
+    fn write_next_batch(&self) -> DiskResult<()> {
+        let batch = std::mem::take(&mut *self.next_batch.lock());
+        let mut writer_slot = self.writer.lock();
+        let Some(mut writer) = writer_slot.take() else { return Ok(()) };
+        let start = Instant::now();
+        writer.write(&batch.writes)?;
+        *writer_slot = Some(writer);
+        for (partition, sequence) in batch.sequences {
+            self.send_event(partition, Ok(Input::Persisted(sequence)));
+        }
+        self.write_duration.record(start.elapsed());
+        let entries = batch.writes.iter().flat_map(|write| &write.entries);
+        self.written_bytes.increment(entries.map(|entry| entry.data.len() as u64).sum());
+        Ok(())
+    }
+
+    pub fn execute_job(self: &Arc<Self>, partition: usize, job: Job) {
+        let queue = if job.kind == JobKind::Read { DiskQueue::Read } else { DiskQueue::Write(job.group) };
+        self.schedule_task(queue, move |queues| {
+            queues.send_event(partition, Ok(Input::Completed(job.execute(&queues.disks))));
+            Ok(())
+        });
+    }
+
+    pub async fn reclaim_log_space(self: &Arc<Self>, config: &NodeConfig) -> Infallible {
+        loop {
+            tokio::time::sleep(RECLAIM_INTERVAL).await;
+            let (sender, receiver) = oneshot::channel();
+            self.schedule_task(DiskQueue::Read, move |queues| {
+                let _ = sender.send(queues.disks.log.reclaim_space()?);
+                Ok(())
+            });
+            for group in receiver.await.unwrap_or_default() {
+                self.send_event(config.get_partition(group), Ok(Input::Truncate(group)));
+            }
+        }
+    }
+}

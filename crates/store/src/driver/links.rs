@@ -1,0 +1,121 @@
+//! The outgoing connection to each other store node. A message for a node without one, or with a full queue, is lost.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use quirelog_protocol::control::NodeId;
+use quirelog_protocol::net::{Connection, ConnectionHandler, FrameSender, Identity, SendError, Transport};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep};
+
+use super::Driver;
+use crate::node::{Input, PeerMessage};
+
+const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+const REFUSAL_DELAY: Duration = Duration::from_secs(2);
+/// A connection to a silent node is replaced, since TCP could back off for minutes after a network partition.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Links {
+    transport: Arc<dyn Transport>,
+    senders: RwLock<BTreeMap<NodeId, FrameSender>>,
+    announcement_times: Mutex<BTreeMap<NodeId, Instant>>,
+}
+
+impl Links {
+    pub fn new(transport: Arc<dyn Transport>) -> Self {
+        Self { transport, senders: RwLock::default(), announcement_times: Mutex::default() }
+    }
+
+    pub fn record_announcement(&self, peer: NodeId) {
+        self.announcement_times.lock().insert(peer, Instant::now());
+    }
+
+    pub fn send_messages(&self, peer: NodeId, messages: &[PeerMessage]) {
+        let Some(sender) = self.senders.read().get(&peer).cloned() else { return };
+        if matches!(sender.send_message(&messages), Err(SendError::TooLarge { .. })) && messages.len() > 1 {
+            messages.chunks(1).for_each(|message| self.send_messages(peer, message));
+        }
+    }
+
+    /// Retries until `address` accepts, and answers as `expected_node` if one is given.
+    async fn connect(&self, address: &str, expected_node: Option<NodeId>, get_identity: impl Fn() -> Identity) -> Connection {
+        loop {
+            let refusal = match Connection::open(&*self.transport, address, get_identity()).await {
+                Ok(connection) if expected_node.is_none_or(|node| connection.remote.node == Some(node)) => return connection,
+                Ok(connection) => format!("remote node is {:?}, expected {expected_node:?}", connection.remote.node),
+                Err(error) if error.kind() == std::io::ErrorKind::InvalidData => error.to_string(),
+                Err(_) => {
+                    sleep(RECONNECT_DELAY).await;
+                    continue;
+                }
+            };
+            tracing::warn!(address, refusal, "cannot connect to a store node");
+            sleep(REFUSAL_DELAY).await;
+        }
+    }
+
+    async fn wait_until_silent(&self, peer: NodeId) {
+        loop {
+            sleep(SILENCE_TIMEOUT).await;
+            if self.announcement_times.lock().get(&peer).is_none_or(|time| time.elapsed() >= SILENCE_TIMEOUT) {
+                return;
+            }
+        }
+    }
+}
+
+/// Withdraws a link's sender when its connection ends or its task is aborted, which closes the connection.
+struct Registration<'a>(&'a Links, NodeId);
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        self.0.senders.write().remove(&self.1);
+    }
+}
+
+async fn run_link(driver: Arc<Driver>, peer: NodeId, address: String) {
+    let links = &driver.links;
+    loop {
+        let Connection { mut reader, sender, .. } = links.connect(&address, Some(peer), || driver.get_identity()).await;
+        links.senders.write().insert(peer, sender.clone());
+        let registration = Registration(links, peer);
+        tokio::select! {
+            biased;
+            _ = reader.read_frame() => {}
+            () = sender.wait_until_closed() => {}
+            () = links.wait_until_silent(peer) => {}
+        }
+        drop((registration, reader, sender));
+        sleep(RECONNECT_DELAY).await;
+    }
+}
+
+async fn resolve_seed(driver: Arc<Driver>, address: String) {
+    // As a client, because the end of a peer's connection would be taken for the peer's death.
+    let get_identity = || Identity { node: None, ..driver.get_identity() };
+    if let Some(node) = driver.links.connect(&address, None, get_identity).await.remote.node {
+        driver.send_input(0, Input::PeerFound { node, address }).await;
+    }
+}
+
+/// Keeps one link task per address that the core knows.
+pub async fn maintain_links(driver: &Arc<Driver>, seeds: Vec<String>) -> Infallible {
+    let mut tasks: JoinSet<()> = seeds.into_iter().map(|address| resolve_seed(driver.clone(), address)).collect();
+    let mut link_tasks: BTreeMap<NodeId, (String, AbortHandle)> = BTreeMap::new();
+    let mut address_changes = driver.addresses.subscribe();
+    loop {
+        let addresses = address_changes.borrow_and_update().clone();
+        for (_, (_, task)) in link_tasks.extract_if(.., |peer, (address, _)| addresses.get(peer) != Some(address)) {
+            task.abort();
+        }
+        for (peer, address) in addresses {
+            link_tasks.entry(peer).or_insert_with(|| (address.clone(), tasks.spawn(run_link(driver.clone(), peer, address))));
+        }
+        while tasks.try_join_next().is_some() {}
+        address_changes.changed().await.expect("the driver holds the sender");
+    }
+}

@@ -1,0 +1,148 @@
+//! Runs the core as tokio tasks, one per partition, between connections and a disk scheduler.
+//!
+//! It reaches sockets, threads and time only through `Transport`, [`DiskScheduler`] and `tokio::time`, so a simulation
+//! can run it unchanged.
+
+mod disk_queue;
+mod links;
+mod partition;
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use quirelog_format::ClusterId;
+use quirelog_protocol::codec::decode_message;
+use quirelog_protocol::control::NodeId;
+use quirelog_protocol::envelope::RequestBody;
+use quirelog_protocol::net::{ConnectionHandler, ConnectionId, Identity, Responder, Transport};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+
+use self::disk_queue::DiskQueues;
+pub use self::disk_queue::{DiskQueue, DiskScheduler, DiskTask};
+use self::links::Links;
+use crate::node::{Input, LogWriter, Node, NodeConfig, NodeStatus, PeerMessage, get_request_group};
+use crate::storage::{DiskResult, Disks};
+
+/// Per partition. When the queue is full, connections are not read.
+const MAX_QUEUED_INPUT_COUNT: usize = 1024;
+
+pub struct DriverParts {
+    pub config: NodeConfig,
+    /// `None` for a node that has yet to learn it from a peer.
+    pub cluster_id: Option<ClusterId>,
+    /// Addresses of other store nodes.
+    pub seeds: Vec<String>,
+    pub disks: Disks,
+    pub scheduler: Arc<dyn DiskScheduler>,
+    pub transport: Arc<dyn Transport>,
+}
+
+/// A running store node. Pass it to `Listener::serve` or `serve_connection`.
+pub struct Driver {
+    config: NodeConfig,
+    cluster_id: OnceLock<ClusterId>,
+    inputs: Vec<mpsc::Sender<Input>>,
+    disk_queues: Arc<DiskQueues>,
+    links: Links,
+    addresses: watch::Sender<std::collections::BTreeMap<NodeId, String>>,
+    statuses: Mutex<Vec<NodeStatus>>,
+}
+
+impl Driver {
+    /// Loads the node, blocking on its disks. The node runs while the returned future is polled, stops when it is
+    /// dropped, and resolves it with a fatal error.
+    pub fn open(parts: DriverParts) -> DiskResult<(Arc<Self>, BoxFuture<'static, anyhow::Error>)> {
+        let DriverParts { config, cluster_id, seeds, disks, scheduler, transport } = parts;
+        let writer = LogWriter::open(disks.clone(), config.seed)?;
+        let partitions = 0..config.partition_count;
+        let nodes: Vec<_> =
+            partitions.clone().map(|index| Node::open(config.clone(), index, &disks)).collect::<DiskResult<_>>()?;
+        let (inputs, input_receivers): (_, Vec<_>) = partitions.clone().map(|_| mpsc::channel(MAX_QUEUED_INPUT_COUNT)).unzip();
+        let (events, event_receivers): (_, Vec<_>) = partitions.map(|_| mpsc::unbounded_channel()).unzip();
+        let driver = Arc::new(Self {
+            cluster_id: cluster_id.map_or_else(OnceLock::new, OnceLock::from),
+            inputs,
+            disk_queues: Arc::new(DiskQueues::new(disks, writer, scheduler, events)),
+            links: Links::new(transport),
+            addresses: watch::Sender::default(),
+            statuses: Mutex::new(vec![NodeStatus::default(); config.partition_count]),
+            config,
+        });
+        let shared_driver = driver.clone();
+        let run = async move {
+            let driver = shared_driver;
+            let mut tasks = JoinSet::new();
+            for (index, ((node, inputs), events)) in nodes.into_iter().zip(input_receivers).zip(event_receivers).enumerate() {
+                tasks.spawn(partition::run_partition(driver.clone(), index, node, inputs, events));
+            }
+            tokio::select! {
+                biased;
+                Some(result) = tasks.join_next() => match result {
+                    Ok(Err(error)) => error.into(),
+                    Err(panic) => panic.into(),
+                },
+                never = links::maintain_links(&driver, seeds) => match never {},
+                never = driver.disk_queues.reclaim_log_space(&driver.config) => match never {},
+            }
+        };
+        Ok((driver, Box::pin(run)))
+    }
+
+    /// At most one heartbeat interval old.
+    pub fn get_status(&self) -> NodeStatus {
+        let mut total = NodeStatus { is_ready: true, ..Default::default() };
+        for status in self.statuses.lock().iter() {
+            total.is_ready &= status.is_ready;
+            total.applied_command_count += status.applied_command_count;
+            total.replicas.extend_from_slice(&status.replicas);
+        }
+        total.replicas.sort_by_key(|replica| replica.group);
+        total
+    }
+
+    /// An input for a stopped node is dropped.
+    async fn send_input(&self, partition: usize, input: Input) {
+        let _ = self.inputs[partition].send(input).await;
+    }
+}
+
+impl ConnectionHandler for Driver {
+    fn get_identity(&self) -> Identity {
+        Identity { cluster_id: self.cluster_id.get().copied(), node: Some(self.config.node) }
+    }
+
+    async fn handle_request(&self, body: RequestBody, responder: Responder) {
+        let (partition, connection) = (self.config.get_partition(get_request_group(&body)), responder.get_connection_id());
+        let responder = Box::new(|response| responder.respond(response));
+        self.send_input(partition, Input::Request { connection, body, responder }).await;
+    }
+
+    async fn handle_peer_message(&self, from: NodeId, frame: Bytes) {
+        let messages: Vec<PeerMessage> = match decode_message(&frame) {
+            Ok(messages) => messages,
+            Err(error) => return tracing::warn!(peer = from.0, %error, "ignored a peer's frame"),
+        };
+        let mut partition_messages: Vec<_> = self.inputs.iter().map(|_| Vec::new()).collect();
+        for message in messages {
+            if matches!(message, PeerMessage::Announcement { .. }) {
+                self.links.record_announcement(from);
+            }
+            partition_messages[self.config.get_partition(message.get_group())].push(message);
+        }
+        for (partition, messages) in partition_messages.into_iter().enumerate() {
+            if !messages.is_empty() {
+                self.send_input(partition, Input::Messages { from, messages }).await;
+            }
+        }
+    }
+
+    async fn handle_close(&self, connection: ConnectionId, peer: Option<NodeId>) {
+        let Some(peer) = peer else { return self.send_input(0, Input::ClientClosed(connection)).await };
+        for partition in 0..self.inputs.len() {
+            self.send_input(partition, Input::PeerClosed(peer)).await;
+        }
+    }
+}

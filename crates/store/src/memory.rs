@@ -1,0 +1,175 @@
+//! The storage traits in memory, for tests and simulation. Every completed call is durable, so a crash is modelled by
+//! dropping the node with its unexecuted jobs.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::storage::{
+    AppliedStorage, AppliedView, DiskError, DiskResult, Disks, Entry, GroupId, LogStorage, LogWrite, Witness,
+    WriteStamp,
+};
+
+/// The contents of a data directory. A clone is a backup, and the default is an empty directory.
+#[derive(Clone, Default)]
+pub struct DiskImage {
+    stamp: Option<WriteStamp>,
+    records: BTreeMap<GroupId, Bytes>,
+    /// A removed entry reads as corrupt.
+    pub entries: BTreeMap<GroupId, BTreeMap<u64, Entry>>,
+    pub maps: BTreeMap<GroupId, Arc<MemoryMap>>,
+    staged_maps: BTreeMap<GroupId, MemoryMap>,
+    /// While set, every write fails.
+    pub is_failing: bool,
+}
+
+/// One group's applied state.
+#[derive(Clone, Default)]
+pub struct MemoryMap {
+    /// A value of `None` reads as corrupt.
+    pub values: BTreeMap<Bytes, Option<Bytes>>,
+}
+
+/// One machine's data directory and witness.
+#[derive(Default)]
+pub struct MemoryDisk {
+    pub image: Mutex<DiskImage>,
+    /// Set it to `None` to model a power loss.
+    pub witness: Mutex<Option<WriteStamp>>,
+}
+
+impl MemoryDisk {
+    pub fn to_disks(self: &Arc<Self>) -> Disks {
+        Disks { log: self.clone(), applied: self.clone(), witness: self.clone() }
+    }
+
+    fn change_image(&self, change: impl FnOnce(&mut DiskImage)) -> DiskResult<()> {
+        let mut image = self.image.lock();
+        if image.is_failing {
+            return Err(DiskError::Io("injected write failure".to_owned()));
+        }
+        change(&mut image);
+        Ok(())
+    }
+}
+
+impl LogStorage for MemoryDisk {
+    fn read_stamp(&self) -> DiskResult<Option<WriteStamp>> {
+        Ok(self.image.lock().stamp)
+    }
+
+    fn read_records(&self) -> DiskResult<Vec<(GroupId, Bytes)>> {
+        Ok(self.image.lock().records.clone().into_iter().collect())
+    }
+
+    fn read_entries(&self, group: GroupId, indexes: Range<u64>, max_bytes: usize) -> DiskResult<Vec<Entry>> {
+        let image = self.image.lock();
+        let (mut entries, mut size_bytes) = (Vec::new(), 0);
+        for index in indexes {
+            let entry = image.entries.get(&group).and_then(|entries| entries.get(&index));
+            let entry = entry.ok_or_else(|| DiskError::Corrupt(format!("entry {index} of {group} is missing")))?;
+            size_bytes += entry.data.len();
+            entries.push(entry.clone());
+            if size_bytes >= max_bytes {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
+    fn write(&self, stamp: WriteStamp, writes: &[LogWrite]) -> DiskResult<()> {
+        self.change_image(|image| {
+            for write in writes {
+                let entries = image.entries.entry(write.group).or_default();
+                if write.clear {
+                    entries.clear();
+                }
+                if let Some(first) = write.entries.first() {
+                    entries.split_off(&first.index);
+                }
+                entries.extend(write.entries.iter().map(|entry| (entry.index, entry.clone())));
+                if let Some(index) = write.truncate_before {
+                    *entries = entries.split_off(&index);
+                }
+                image.records.insert(write.group, write.record.clone());
+            }
+            image.stamp = Some(stamp);
+        })
+    }
+
+    fn reclaim_space(&self) -> DiskResult<Vec<GroupId>> {
+        Ok(Vec::new())
+    }
+}
+
+impl AppliedStorage for MemoryDisk {
+    fn open_view(&self, group: GroupId) -> Arc<dyn AppliedView> {
+        self.image.lock().maps.get(&group).cloned().unwrap_or_default()
+    }
+
+    fn write(&self, group: GroupId, changes: &[(Bytes, Option<Bytes>)]) -> DiskResult<()> {
+        self.change_image(|image| {
+            let values = &mut Arc::make_mut(image.maps.entry(group).or_default()).values;
+            for (key, value) in changes {
+                match value {
+                    Some(_) => values.insert(key.clone(), value.clone()),
+                    None => values.remove(key),
+                };
+            }
+        })
+    }
+
+    fn begin_staging(&self, group: GroupId) -> DiskResult<()> {
+        self.change_image(|image| drop(image.staged_maps.remove(&group)))
+    }
+
+    fn stage(&self, group: GroupId, pairs: &[(Bytes, Bytes)]) -> DiskResult<()> {
+        let pairs = pairs.iter().map(|(key, value)| (key.clone(), Some(value.clone())));
+        self.change_image(|image| image.staged_maps.entry(group).or_default().values.extend(pairs))
+    }
+
+    fn install_staged(&self, group: GroupId) -> DiskResult<()> {
+        self.change_image(|image| {
+            let staged_map = image.staged_maps.remove(&group).unwrap_or_default();
+            image.maps.insert(group, Arc::new(staged_map));
+        })
+    }
+}
+
+fn check_value(key: &[u8], value: &Option<Bytes>) -> DiskResult<Bytes> {
+    value.clone().ok_or_else(|| DiskError::Corrupt(format!("value of key {key:02x?} is damaged")))
+}
+
+impl AppliedView for MemoryMap {
+    fn get(&self, key: &[u8]) -> DiskResult<Option<Bytes>> {
+        self.values.get(key).map(|value| check_value(key, value)).transpose()
+    }
+
+    fn scan(&self, prefix: &[u8], after: Option<&[u8]>, max_bytes: usize) -> DiskResult<Vec<(Bytes, Bytes)>> {
+        let start = after.filter(|&after| after >= prefix).map_or(Bound::Included(prefix), Bound::Excluded);
+        let (mut pairs, mut size_bytes) = (Vec::new(), 0);
+        for (key, value) in self.values.range::<[u8], _>((start, Bound::Unbounded)) {
+            if !key.starts_with(prefix) || size_bytes >= max_bytes.max(1) {
+                break;
+            }
+            let value = check_value(key, value)?;
+            size_bytes += key.len() + value.len();
+            pairs.push((key.clone(), value));
+        }
+        Ok(pairs)
+    }
+}
+
+impl Witness for MemoryDisk {
+    fn read(&self) -> Option<WriteStamp> {
+        *self.witness.lock()
+    }
+
+    fn write(&self, stamp: WriteStamp) -> DiskResult<()> {
+        *self.witness.lock() = Some(stamp);
+        Ok(())
+    }
+}

@@ -1,0 +1,70 @@
+//! The settings of a store node's core. Durations are counted in ticks of [`TICK_MS`].
+
+use quirelog_protocol::control::{NodeId, StoreInfo};
+use quirelog_state::SupervisorConfig;
+
+use crate::storage::GroupId;
+
+/// The interval of [`Input::Tick`](super::Input::Tick). A driver that falls behind skips ticks, so that a stalled
+/// process does not time out its peers before it has read their messages.
+pub const TICK_MS: u64 = 20;
+
+pub(super) const fn to_ticks(duration_ms: u64) -> u64 {
+    duration_ms / TICK_MS
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    pub node: NodeId,
+    pub info: StoreInfo,
+    /// The source of all randomness. It must differ on every start, because it also identifies status requests.
+    pub seed: u64,
+    /// The groups are divided among this many [`Node`](super::Node)s, which can run in parallel.
+    pub partition_count: usize,
+    pub heartbeat_ticks: u64,
+    /// A follower campaigns after 1 to 1.25 times this much silence.
+    pub election_ticks: u64,
+    /// Per group: the size of unanswered commands above which new ones are refused.
+    pub max_proposal_bytes: usize,
+    /// Per group: the number of unanswered requests above which new ones are refused.
+    pub max_request_count: usize,
+    /// The size of one append message, or of one snapshot chunk.
+    pub max_message_bytes: usize,
+    /// Per group: applied entries kept in memory for a lagging follower.
+    pub entry_cache_bytes: usize,
+    /// Per group: the applied state is flushed after this many bytes of entries, or after `flush_ticks`.
+    pub flush_bytes: usize,
+    pub flush_ticks: u64,
+    /// Per group: flushed entries stay in the log, so that a restarted node needs no snapshot, until there are this
+    /// many bytes of newer ones or `retention_ticks` have passed.
+    pub retention_bytes: usize,
+    pub retention_ticks: u64,
+    pub supervisor: SupervisorConfig,
+}
+
+impl NodeConfig {
+    pub fn new(node: NodeId, info: StoreInfo, seed: u64) -> Self {
+        Self {
+            node,
+            info,
+            seed,
+            partition_count: 1,
+            heartbeat_ticks: to_ticks(100),
+            election_ticks: to_ticks(800),
+            max_proposal_bytes: 64 << 20,
+            max_request_count: 65_536,
+            max_message_bytes: 1 << 20,
+            entry_cache_bytes: 4 << 20,
+            flush_bytes: 16 << 20,
+            flush_ticks: to_ticks(10_000),
+            retention_bytes: 128 << 20,
+            retention_ticks: to_ticks(300_000),
+            supervisor: SupervisorConfig::default(),
+        }
+    }
+
+    /// The partition that runs `group`. Partition 0 runs the control group.
+    pub fn get_partition(&self, group: GroupId) -> usize {
+        group.0 as usize % self.partition_count
+    }
+}

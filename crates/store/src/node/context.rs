@@ -1,0 +1,126 @@
+//! What the replicas of one partition share: the clock, the cluster map and the outputs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quirelog_protocol::control::{ClusterMap, NodeId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::config::{NodeConfig, TICK_MS};
+use super::job::Job;
+use super::message::{GroupMessage, PeerMessage};
+use crate::storage::{AppliedStorage, GroupId, LogWrite};
+
+/// What a driver must do next.
+#[derive(Default)]
+pub struct Outputs {
+    /// To be sent now, as one frame per node.
+    pub messages: BTreeMap<NodeId, Vec<PeerMessage>>,
+    /// To be passed to [`LogWriter::write`](super::LogWriter::write) in order, and then reported as
+    /// [`Input::Persisted`](super::Input::Persisted) with `log_sequence`.
+    pub log_writes: Vec<LogWrite>,
+    pub log_sequence: u64,
+    pub jobs: Vec<Job>,
+    /// A newer cluster map, for the other partitions.
+    pub map: Option<Arc<ClusterMap>>,
+    /// The address of every other store node, if that set has changed.
+    pub addresses: Option<BTreeMap<NodeId, String>>,
+}
+
+pub struct Context {
+    pub config: NodeConfig,
+    /// Only for `open_view`, which does not block.
+    pub applied: Arc<dyn AppliedStorage>,
+    pub tick: u64,
+    pub map: Option<Arc<ClusterMap>>,
+    pub outputs: Outputs,
+    pub applied_command_count: u64,
+    pub persisted_sequence: u64,
+    last_sequence: u64,
+    /// Messages by the log sequence number that they wait for.
+    held_messages: BTreeMap<u64, Vec<(NodeId, PeerMessage)>>,
+    random: ChaCha8Rng,
+}
+
+impl Context {
+    pub fn new(config: NodeConfig, partition: usize, applied: Arc<dyn AppliedStorage>) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(config.seed);
+        random.set_stream(partition as u64);
+        Self {
+            config,
+            applied,
+            tick: 0,
+            map: None,
+            outputs: Outputs::default(),
+            applied_command_count: 0,
+            persisted_sequence: 0,
+            last_sequence: 0,
+            held_messages: BTreeMap::new(),
+            random,
+        }
+    }
+
+    pub fn get_now_ms(&self) -> u64 {
+        self.tick * TICK_MS
+    }
+
+    pub fn generate_random(&mut self) -> u64 {
+        self.random.random()
+    }
+
+    /// All groups share these ticks, so their heartbeats travel in one frame.
+    pub fn is_heartbeat_tick(&self) -> bool {
+        self.tick.is_multiple_of(self.config.heartbeat_ticks)
+    }
+
+    /// The intended replicas of `group`, the preferred leader first. Empty while no map is known.
+    pub fn get_placement(&self, group: GroupId) -> &[NodeId] {
+        let placement = self.map.as_ref().and_then(|map| match group.to_shard() {
+            Some(shard) => map.shard_replicas.get(usize::from(shard.0)),
+            None => Some(&map.control_replicas),
+        });
+        placement.map_or(&[], Vec::as_slice)
+    }
+
+    /// Adopts `map` if it is newer.
+    pub fn update_map(&mut self, map: Arc<ClusterMap>) {
+        if self.map.as_ref().is_none_or(|known_map| known_map.version < map.version) {
+            self.outputs.map = Some(map.clone());
+            self.map = Some(map);
+        }
+    }
+
+    pub fn send_to_node(&mut self, to: NodeId, message: PeerMessage) {
+        self.outputs.messages.entry(to).or_default().push(message);
+    }
+
+    pub fn send(&mut self, to: NodeId, group: GroupId, message: GroupMessage) {
+        self.send_to_node(to, PeerMessage::Group(group, message));
+    }
+
+    /// Sends `message` once the log write numbered `sequence` is durable.
+    pub fn send_after(&mut self, sequence: u64, to: NodeId, group: GroupId, message: GroupMessage) {
+        if sequence <= self.persisted_sequence {
+            self.send(to, group, message);
+        } else {
+            self.held_messages.entry(sequence).or_default().push((to, PeerMessage::Group(group, message)));
+        }
+    }
+
+    /// Queues `write` and returns its sequence number.
+    pub fn write_log(&mut self, write: LogWrite) -> u64 {
+        self.last_sequence += 1;
+        self.outputs.log_writes.push(write);
+        self.outputs.log_sequence = self.last_sequence;
+        self.last_sequence
+    }
+
+    pub fn release_messages(&mut self, persisted_sequence: u64) {
+        self.persisted_sequence = self.persisted_sequence.max(persisted_sequence);
+        let still_held = self.held_messages.split_off(&(self.persisted_sequence + 1));
+        for (to, message) in std::mem::replace(&mut self.held_messages, still_held).into_values().flatten() {
+            self.send_to_node(to, message);
+        }
+    }
+}

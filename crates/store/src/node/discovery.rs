@@ -1,0 +1,64 @@
+//! How store nodes find each other and spread the cluster map, also to nodes without a control replica.
+
+use std::collections::BTreeMap;
+
+use quirelog_protocol::control::NodeId;
+
+use super::config::to_ticks;
+use super::context::Context;
+use super::message::PeerMessage;
+
+/// An address that the map does not list is forgotten after this much silence.
+const ADDRESS_TIMEOUT_TICKS: u64 = to_ticks(10_000);
+
+pub struct Discovery {
+    /// Whether this node asks to be added. A node that has been a member does not, so that a removal lasts.
+    is_joining: bool,
+    /// Addresses that nodes gave themselves, with the tick at which they did. They override the map.
+    announced_addresses: BTreeMap<NodeId, (String, u64)>,
+    addresses: BTreeMap<NodeId, String>,
+    /// The last map version sent to each node, and the tick at which it was.
+    sent_maps: BTreeMap<NodeId, (u64, u64)>,
+}
+
+impl Discovery {
+    pub fn new(is_joining: bool) -> Self {
+        Self { is_joining, announced_addresses: BTreeMap::new(), addresses: BTreeMap::new(), sent_maps: BTreeMap::new() }
+    }
+
+    pub fn record_address(&mut self, context: &Context, node: NodeId, address: String) {
+        self.announced_addresses.insert(node, (address, context.tick));
+    }
+
+    /// Sends the map to `node` if its `map_version` is older.
+    pub fn share_map(&mut self, context: &mut Context, node: NodeId, map_version: Option<u64>) {
+        let Some(map) = context.map.clone().filter(|map| map_version < Some(map.version)) else { return };
+        let is_in_transit = self.sent_maps.get(&node).is_some_and(|&(version, tick)| {
+            version == map.version && context.tick - tick < 3 * context.config.heartbeat_ticks
+        });
+        if !is_in_transit {
+            self.sent_maps.insert(node, (map.version, context.tick));
+            context.send_to_node(node, PeerMessage::Map(map));
+        }
+    }
+
+    pub fn announce_node(&mut self, context: &mut Context) {
+        let node = context.config.node;
+        self.announced_addresses.retain(|_, (_, tick)| context.tick - *tick < ADDRESS_TIMEOUT_TICKS);
+        let stores = context.map.iter().flat_map(|map| &map.stores);
+        let mut addresses: BTreeMap<_, _> = stores.map(|(&peer, info)| (peer, info.address.clone())).collect();
+        self.is_joining &= !addresses.contains_key(&node);
+        addresses.extend(self.announced_addresses.iter().map(|(&peer, (address, _))| (peer, address.clone())));
+        addresses.remove(&node);
+        if addresses != self.addresses {
+            self.sent_maps.retain(|peer, _| addresses.contains_key(peer));
+            self.addresses = addresses;
+            context.outputs.addresses = Some(self.addresses.clone());
+        }
+        let map_version = context.map.as_ref().map(|map| map.version);
+        for &peer in self.addresses.keys() {
+            let info = context.config.info.clone();
+            context.send_to_node(peer, PeerMessage::Announcement { info, map_version, is_joining: self.is_joining });
+        }
+    }
+}

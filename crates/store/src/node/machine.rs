@@ -1,0 +1,75 @@
+//! The state machine of either kind of group, and its creation and loading.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quirelog_format::ShardId;
+use quirelog_protocol::control::{ClusterSettings, NodeId, StoreInfo};
+use quirelog_state::{ControlMachine, ShardMachine, StateChanges};
+
+use super::record::{APPLIED_RECORD_KEY, AppliedRecord, LogPosition, LogRecord, Membership, decode_record};
+use super::state_view::{StateView, create_flush_batch};
+use crate::storage::{AppliedView, DiskError, DiskResult, Disks, GroupId, WriteStamp};
+
+pub enum Machine {
+    Shard(Box<ShardMachine>),
+    Control(Box<ControlMachine>),
+}
+
+impl Machine {
+    pub fn flush(&mut self) -> StateChanges {
+        match self {
+            Self::Shard(machine) => machine.flush(),
+            Self::Control(machine) => machine.flush(),
+        }
+    }
+}
+
+/// The default is the state of an empty replica.
+#[derive(Default)]
+pub struct LoadedState {
+    pub applied: AppliedRecord,
+    pub contents: Option<(Machine, Arc<dyn AppliedView>)>,
+}
+
+impl LoadedState {
+    /// Blocks on `disks`.
+    pub fn load(disks: &Disks, group: GroupId) -> DiskResult<Self> {
+        let view = StateView::new(disks.applied.open_view(group));
+        let Some(record) = view.flushed.get(&APPLIED_RECORD_KEY)? else { return Ok(Self::default()) };
+        let machine = match group.to_shard() {
+            Some(_) => ShardMachine::load(&view)?.map(|machine| Machine::Shard(machine.into())),
+            None => ControlMachine::load(&view)?.map(|machine| Machine::Control(machine.into())),
+        };
+        let machine = machine.ok_or_else(|| DiskError::Corrupt(format!("the state of {group} is missing")))?;
+        Ok(Self { applied: decode_record(&record)?, contents: Some((machine, view.flushed)) })
+    }
+}
+
+/// Writes the initial replicas of `node`, one of the founding `stores`, to empty `disks`.
+///
+/// Every group starts at index 1 with an empty log, so a replica without data can only ever join by snapshot.
+pub fn format_disks(
+    disks: &Disks,
+    node: NodeId,
+    settings: ClusterSettings,
+    stores: BTreeMap<NodeId, StoreInfo>,
+) -> DiskResult<()> {
+    let control = ControlMachine::create(settings, stores);
+    let map = control.get_map().clone();
+    let shards = (0..).map(ShardId).zip(&map.shard_replicas).map(|(shard, replicas)| {
+        (GroupId::from(shard), replicas, Machine::Shard(ShardMachine::create(shard, settings).into()))
+    });
+    let groups = [(GroupId::CONTROL, &map.control_replicas, Machine::Control(control.into()))].into_iter().chain(shards);
+    let position = LogPosition { term: 1, index: 1 };
+    let mut writes = Vec::new();
+    for (group, replicas, mut machine) in groups.filter(|(_, replicas, _)| replicas.contains(&node)) {
+        let mut membership = Membership { index: position.index, voters: replicas.clone(), learners: Vec::new() };
+        membership.voters.sort();
+        disks.applied.write(group, &create_flush_batch(machine.flush(), &AppliedRecord { position, membership }))?;
+        let mut record = LogRecord { term: position.term, ..Default::default() };
+        record.reset_log(position);
+        writes.push(record.to_write(group));
+    }
+    disks.log.write(WriteStamp { lineage: 0, sequence: 0 }, &writes)
+}

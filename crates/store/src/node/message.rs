@@ -1,0 +1,106 @@
+//! What store nodes send to each other. Any message may be lost, duplicated or reordered.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use protobuf::ProtobufEnum;
+use quirelog_protocol::control::{ClusterMap, NodeId, StoreInfo};
+use raft::eraftpb::{EntryType, Message, MessageType};
+use serde::{Deserialize, Serialize};
+
+use super::verification::ReplicaReport;
+use crate::storage::{Entry, GroupId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Sent periodically to every known node. A node with a newer map answers with `Map`.
+    Announcement { info: StoreInfo, map_version: Option<u64>, is_joining: bool },
+    Map(Arc<ClusterMap>),
+    Group(GroupId, GroupMessage),
+}
+
+impl PeerMessage {
+    /// The group whose partition handles this message.
+    pub fn get_group(&self) -> GroupId {
+        match self {
+            Self::Group(group, _) => *group,
+            Self::Announcement { .. } | Self::Map(_) => GroupId::CONTROL,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum GroupMessage {
+    Raft(RaftMessage),
+    /// The leader of `term` credits the sender with entries that the sender may no longer have.
+    ResetProgress { term: u64 },
+    ReportRequest { generation: u64 },
+    Report { generation: u64, report: ReplicaReport },
+    SnapshotOffer(SnapshotId),
+    ChunkRequest { snapshot: SnapshotId, after: Option<Bytes> },
+    /// The pairs that follow the key `after`. The last chunk is empty.
+    Chunk { snapshot: SnapshotId, after: Option<Bytes>, pairs: Vec<(Bytes, Bytes)> },
+}
+
+/// The applied state at `index`, as flushed by the leader of `term`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotId {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// The fields of a raft-rs message that this store uses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaftMessage {
+    message_type: i32,
+    term: u64,
+    log_term: u64,
+    index: u64,
+    commit: u64,
+    commit_term: u64,
+    reject: bool,
+    reject_hint: u64,
+    context: Bytes,
+    /// The type, term and data of the entries after `index`.
+    entries: Vec<(i32, u64, Bytes)>,
+}
+
+impl From<Message> for RaftMessage {
+    fn from(message: Message) -> Self {
+        let Message { msg_type, term, log_term, index, commit, commit_term, reject, reject_hint, .. } = message;
+        let Message { context, entries, .. } = message;
+        let entries = entries.into_iter().map(|entry| (entry.entry_type.value(), entry.term, entry.data)).collect();
+        let message_type = msg_type.value();
+        Self { message_type, term, log_term, index, commit, commit_term, reject, reject_hint, context, entries }
+    }
+}
+
+impl RaftMessage {
+    pub fn get_type(&self) -> Option<MessageType> {
+        MessageType::from_i32(self.message_type)
+    }
+
+    /// Returns `None` if the message or one of its entries has an unknown type.
+    pub(super) fn into_message(self, from: NodeId, to: NodeId) -> Option<Message> {
+        let msg_type = self.get_type()?;
+        let Self { term, log_term, index, commit, commit_term, reject, reject_hint, context, entries, .. } = self;
+        let entries = entries.into_iter().zip(index + 1..).map(|((entry_type, term, data), index)| {
+            Some(Entry { entry_type: EntryType::from_i32(entry_type)?, term, index, data, ..Default::default() })
+        });
+        Some(Message {
+            msg_type,
+            from: from.0,
+            to: to.0,
+            term,
+            log_term,
+            index,
+            commit,
+            commit_term,
+            reject,
+            reject_hint,
+            context,
+            entries: entries.collect::<Option<Vec<_>>>()?.into(),
+            ..Default::default()
+        })
+    }
+}

@@ -1,0 +1,206 @@
+//! The core of a store node. After `open` it does no I/O and reads no clock: [`Input`]s go in, [`Outputs`] come out,
+//! and the same inputs give the same outputs.
+
+mod config;
+mod context;
+mod discovery;
+mod job;
+mod log;
+mod machine;
+mod message;
+mod record;
+mod replica;
+mod state_view;
+mod verification;
+mod writer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use quirelog_protocol::control::{ClusterMap, NodeId};
+use quirelog_protocol::envelope::{self, RequestBody, ResponseBody};
+use quirelog_protocol::net::ConnectionId;
+use serde::Serialize;
+
+pub use self::config::{NodeConfig, TICK_MS};
+use self::context::Context;
+pub use self::context::Outputs;
+use self::discovery::Discovery;
+pub use self::job::{Completion, Job, JobKind};
+pub use self::machine::format_disks;
+pub use self::message::{GroupMessage, PeerMessage};
+use self::replica::Replica;
+pub use self::replica::ReplicaStatus;
+pub use self::writer::LogWriter;
+use crate::storage::{DiskResult, Disks, GroupId};
+
+/// Answers one request. Dropping it must tell the client to resend.
+pub type Responder = Box<dyn FnOnce(ResponseBody) + Send>;
+
+pub enum Input {
+    Request { connection: ConnectionId, body: RequestBody, responder: Responder },
+    ClientClosed(ConnectionId),
+    Messages { from: NodeId, messages: Vec<PeerMessage> },
+    /// A seed address turned out to be this node's.
+    PeerFound { node: NodeId, address: String },
+    PeerClosed(NodeId),
+    Tick,
+    /// The log writes up to this sequence number are durable.
+    Persisted(u64),
+    Completed(Completion),
+    /// Another partition's [`Outputs::map`].
+    Map(Arc<ClusterMap>),
+    /// A result of [`LogStorage::reclaim_space`](crate::storage::LogStorage::reclaim_space).
+    Truncate(GroupId),
+}
+
+/// The group that `request` is for.
+pub fn get_request_group(request: &RequestBody) -> GroupId {
+    match request {
+        RequestBody::Commands { shard, .. }
+        | RequestBody::Queries { shard, .. }
+        | RequestBody::ProbeLeader(envelope::GroupId::Shard(shard)) => GroupId::from(*shard),
+        _ => GroupId::CONTROL,
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct NodeStatus {
+    /// Whether every replica that the map places here is a caught-up voter with a leader.
+    pub is_ready: bool,
+    pub applied_command_count: u64,
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+/// One partition of a store node: the replicas of the groups that [`NodeConfig::get_partition`] assigns to it.
+pub struct Node {
+    partition: usize,
+    context: Context,
+    replicas: BTreeMap<GroupId, Replica>,
+    /// The replicas that had an input since the last `take_outputs`.
+    changed_groups: BTreeSet<GroupId>,
+    discovery: Discovery,
+}
+
+impl Node {
+    /// Loads the partition's replicas, after [`LogWriter::open`]. Blocks on `disks`.
+    pub fn open(config: NodeConfig, partition: usize, disks: &Disks) -> DiskResult<Self> {
+        let records = writer::read_log_records(disks)?;
+        let discovery = Discovery::new(records.is_empty());
+        let mut context = Context::new(config, partition, disks.applied.clone());
+        let mut replicas = BTreeMap::new();
+        for (group, record) in records {
+            if context.config.get_partition(group) == partition {
+                replicas.insert(group, Replica::open(&mut context, disks, group, record)?);
+            }
+        }
+        Ok(Self { partition, context, changed_groups: replicas.keys().copied().collect(), replicas, discovery })
+    }
+
+    /// After an error the node must stop.
+    pub fn handle_input(&mut self, input: Input) -> DiskResult<()> {
+        let context = &mut self.context;
+        match input {
+            Input::Request { connection, body, responder } => self.handle_request(connection, body, responder),
+            Input::ClientClosed(connection) => {
+                self.update_replica(GroupId::CONTROL, |replica, context| replica.handle_client_closed(context, connection));
+            }
+            Input::Messages { from, messages } => messages.into_iter().for_each(|message| self.handle_message(from, message)),
+            Input::PeerFound { node, address } => self.discovery.record_address(context, node, address),
+            Input::PeerClosed(peer) => self.update_replicas(|replica, context| replica.handle_peer_closed(context, peer)),
+            Input::Tick => self.handle_tick(),
+            Input::Persisted(sequence) => {
+                context.release_messages(sequence);
+                self.update_replicas(|replica, context| replica.handle_persisted(context));
+            }
+            Input::Completed(completion) => {
+                let group = completion.group;
+                self.update_replica(group, |replica, context| replica.handle_completion(context, completion)).transpose()?;
+            }
+            Input::Map(map) => context.update_map(map),
+            Input::Truncate(group) => drop(self.update_replica(group, |replica, _| replica.request_truncation())),
+        }
+        Ok(())
+    }
+
+    /// Call it after each batch of inputs. After an error the node must stop.
+    pub fn take_outputs(&mut self) -> DiskResult<Outputs> {
+        while let Some(group) = self.changed_groups.pop_first() {
+            self.replicas.get_mut(&group).expect("replicas are never removed").advance(&mut self.context)?;
+        }
+        Ok(std::mem::take(&mut self.context.outputs))
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        let Context { config, map, applied_command_count, .. } = &self.context;
+        let is_replica_ready = |status: ReplicaStatus| {
+            status.is_caught_up && status.leader.is_some() && status.membership.voters.contains(&config.node)
+        };
+        let is_ready = map.as_ref().is_some_and(|map| {
+            let mut groups = (0..=u32::from(map.settings.shard_count)).map(GroupId).filter(|&group| {
+                config.get_partition(group) == self.partition && self.context.get_placement(group).contains(&config.node)
+            });
+            map.stores.contains_key(&config.node)
+                && groups.all(|group| self.replicas.get(&group).map(Replica::get_status).is_some_and(is_replica_ready))
+        });
+        let replicas = self.replicas.values().map(Replica::get_status).filter(|status| status.applied_index > 0);
+        NodeStatus { is_ready, applied_command_count: *applied_command_count, replicas: replicas.collect() }
+    }
+
+    fn update_replica<T>(&mut self, group: GroupId, update: impl FnOnce(&mut Replica, &mut Context) -> T) -> Option<T> {
+        let replica = self.replicas.get_mut(&group)?;
+        self.changed_groups.insert(group);
+        Some(update(replica, &mut self.context))
+    }
+
+    fn update_replicas(&mut self, update: impl Fn(&mut Replica, &mut Context)) {
+        self.replicas.values_mut().for_each(|replica| update(replica, &mut self.context));
+        self.changed_groups.extend(self.replicas.keys());
+    }
+
+    fn handle_request(&mut self, connection: ConnectionId, body: RequestBody, responder: Responder) {
+        if body == RequestBody::GetMap {
+            let failure = || ResponseBody::Failed("the store node has not received the cluster map yet".to_owned());
+            return responder(self.context.map.clone().map_or_else(failure, ResponseBody::Map));
+        }
+        self.update_replica(get_request_group(&body), |replica, context| {
+            let Some(responder) = replica.admit_request(context, responder) else { return };
+            match body {
+                RequestBody::Commands { batch, .. } => replica.propose_entry(context, batch.0, responder),
+                RequestBody::Queries { queries, .. } => replica.handle_queries(context, queries, responder),
+                RequestBody::Control(request) => replica.handle_control_request(context, connection, request, responder),
+                RequestBody::ProbeLeader(_) | RequestBody::GetMap | RequestBody::Ping => responder(ResponseBody::Done),
+            }
+        });
+    }
+
+    fn handle_message(&mut self, from: NodeId, message: PeerMessage) {
+        let context = &mut self.context;
+        match message {
+            PeerMessage::Announcement { info, map_version, is_joining } => {
+                self.discovery.record_address(context, from, info.address.clone());
+                self.discovery.share_map(context, from, map_version);
+                self.update_replica(GroupId::CONTROL, |replica, context| {
+                    replica.handle_announcement(context, from, info, is_joining);
+                });
+            }
+            PeerMessage::Map(map) => context.update_map(map),
+            PeerMessage::Group(group, message) => {
+                self.replicas.entry(group).or_insert_with(|| Replica::create_empty(context, group));
+                self.update_replica(group, |replica, context| replica.handle_message(context, from, message));
+            }
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        // Before the clock advances, so that the first tick already announces the node.
+        if self.partition == 0 && self.context.is_heartbeat_tick() {
+            self.discovery.announce_node(&mut self.context);
+            self.update_replica(GroupId::CONTROL, |replica, context| {
+                replica.handle_announcement(context, context.config.node, context.config.info.clone(), false);
+            });
+        }
+        self.context.tick += 1;
+        self.update_replicas(Replica::handle_tick);
+    }
+}

@@ -1,0 +1,133 @@
+//! What the control group's leader does beyond replication: it feeds the supervisor and answers map watches.
+
+use std::collections::BTreeMap;
+
+use quirelog_protocol::codec::encode_message;
+use quirelog_protocol::control::{ControlCommand, ControlReply, ControlRequest, NodeId, ServerId, StoreInfo};
+use quirelog_protocol::envelope::ResponseBody;
+use quirelog_protocol::net::ConnectionId;
+use quirelog_state::{ControlMachine, ControlSupervisor, SupervisorConfig};
+
+use super::Replica;
+use crate::node::Responder;
+use crate::node::config::to_ticks;
+use crate::node::context::Context;
+use crate::node::machine::Machine;
+
+const WATCH_TIMEOUT_TICKS: u64 = to_ticks(1_000);
+
+pub struct ControlLeadership {
+    supervisor: ControlSupervisor,
+    /// The connection that carried each server's last heartbeat.
+    connections: BTreeMap<ServerId, ConnectionId>,
+    watches: Vec<Watch>,
+}
+
+struct Watch {
+    known_version: u64,
+    deadline_tick: u64,
+    responder: Responder,
+}
+
+impl ControlLeadership {
+    pub fn new(config: SupervisorConfig) -> Self {
+        Self { supervisor: ControlSupervisor::new(config), connections: BTreeMap::new(), watches: Vec::new() }
+    }
+}
+
+impl Replica {
+    fn get_control(&mut self) -> Option<(&mut ControlLeadership, &ControlMachine)> {
+        let Some((Machine::Control(machine), _)) = &self.state else { return None };
+        Some((self.leadership.as_mut()?.control.as_mut()?, machine))
+    }
+
+    pub fn handle_control_request(
+        &mut self,
+        context: &Context,
+        connection: ConnectionId,
+        request: ControlRequest,
+        responder: Responder,
+    ) {
+        let Some((control, machine)) = self.get_control() else { return };
+        match request {
+            ControlRequest::WatchMap { known_version } if machine.get_map().version > known_version => {
+                responder(ResponseBody::Control(Ok(ControlReply::Map(machine.get_map().clone()))));
+            }
+            ControlRequest::WatchMap { known_version } if control.watches.len() < context.config.max_request_count => {
+                control.watches.push(Watch { known_version, deadline_tick: context.tick + WATCH_TIMEOUT_TICKS, responder });
+            }
+            ControlRequest::WatchMap { .. } => {}
+            ControlRequest::Heartbeat { server, info, load } => {
+                control.supervisor.record_heartbeat(context.get_now_ms(), server, info, &load);
+                control.connections.insert(server, connection);
+                responder(ResponseBody::Control(Ok(ControlReply::Done)));
+            }
+            ControlRequest::Change(command) => self.propose_entry(context, encode_message(&command).into(), responder),
+        }
+    }
+
+    pub fn handle_client_closed(&mut self, context: &Context, connection: ConnectionId) {
+        let Some((control, _)) = self.get_control() else { return };
+        let mut has_lost_server = false;
+        for (server, _) in control.connections.extract_if(.., |_, last_connection| *last_connection == connection) {
+            control.supervisor.record_disconnect(server);
+            has_lost_server = true;
+        }
+        if has_lost_server {
+            self.supervise_cluster(context);
+        }
+    }
+
+    /// Counts as a sign of life of `node`, and keeps its entry in the map up to date.
+    pub fn handle_announcement(&mut self, context: &Context, node: NodeId, mut info: StoreInfo, is_joining: bool) {
+        let is_current = self.raft.raft.apply_to_current_term();
+        let Some((control, machine)) = self.get_control() else { return };
+        control.supervisor.record_store_contact(context.get_now_ms(), node);
+        let needs_update = machine.get_map().stores.get(&node).map_or(is_joining, |listed_info| {
+            info.is_draining = listed_info.is_draining;
+            if info.zone.is_empty() {
+                info.zone.clone_from(&listed_info.zone);
+            }
+            info != *listed_info
+        });
+        // The map that this decision rests on must not be about to change, or it could undo a drain or a removal.
+        if needs_update && is_current && self.leadership.as_ref().is_some_and(|leadership| leadership.is_idle()) {
+            self.queue_control_commands(vec![ControlCommand::AddStore { node, info }]);
+        }
+    }
+
+    pub(super) fn supervise_cluster(&mut self, context: &Context) {
+        self.answer_watches(context);
+        if self.raft.raft.apply_to_current_term()
+            && let Some((control, machine)) = self.get_control()
+        {
+            let commands = control.supervisor.tick(context.get_now_ms(), machine);
+            self.queue_control_commands(commands);
+        }
+    }
+
+    fn queue_control_commands(&mut self, commands: Vec<ControlCommand>) {
+        let Some(leadership) = &mut self.leadership else { return };
+        for command in commands {
+            leadership.queue_entry(encode_message(&command).into(), None);
+        }
+    }
+
+    /// Shares the applied map with the rest of the node and with watchers.
+    pub(super) fn publish_map(&mut self, context: &mut Context) {
+        if let Some((Machine::Control(machine), _)) = &self.state {
+            context.update_map(machine.get_map().clone());
+            self.answer_watches(context);
+        }
+    }
+
+    fn answer_watches(&mut self, context: &Context) {
+        let Some((control, machine)) = self.get_control() else { return };
+        let map = machine.get_map();
+        let is_due = |watch: &mut Watch| map.version > watch.known_version || context.tick >= watch.deadline_tick;
+        for watch in control.watches.extract_if(.., is_due) {
+            let reply = if map.version > watch.known_version { ControlReply::Map(map.clone()) } else { ControlReply::Done };
+            (watch.responder)(ResponseBody::Control(Ok(reply)));
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! When a replica may vote and when it campaigns.
+//!
+//! raft-rs draws election timeouts from the operating system, so only a leader is ticked, and this module times the
+//! other roles from the node's seed.
+
+use std::collections::BTreeSet;
+
+use quirelog_faults::{Defect, has_defect};
+use quirelog_protocol::control::NodeId;
+use raft::StateRole;
+use raft::eraftpb::EntryType;
+
+use super::Replica;
+use crate::node::config::to_ticks;
+use crate::node::context::Context;
+use crate::node::message::GroupMessage;
+use crate::node::record::{LogPosition, Membership};
+use crate::node::verification::{ReplicaReport, verify_replica};
+
+/// The delay between the campaigns of successive voters once the leader is known to be gone.
+const CAMPAIGN_STAGGER_TICKS: u64 = to_ticks(60);
+/// A pre-vote changes nothing, so it can be repeated sooner than an election.
+const PRE_VOTE_RETRY_TICKS: u64 = to_ticks(100);
+
+impl Replica {
+    /// `None` while the replica is unverified and must stay out of Raft.
+    pub(super) fn get_vote_floor(&self) -> Option<LogPosition> {
+        let vote_floor = self.raft.store().record.vote_floor;
+        vote_floor.or_else(|| has_defect(Defect::VoteFromOldDisk).then(LogPosition::default))
+    }
+
+    fn get_last_position(&self) -> LogPosition {
+        let log = &self.raft.raft.raft_log;
+        LogPosition { term: log.last_term(), index: log.last_index() }
+    }
+
+    pub(super) fn is_caught_up(&self) -> bool {
+        self.state.is_some() && self.get_vote_floor().is_some_and(|floor| self.get_last_position() >= floor)
+    }
+
+    pub(super) fn tick_election(&mut self, context: &mut Context) {
+        self.raft.raft.election_elapsed += 1;
+        let timeout_ticks = match self.raft.raft.state {
+            StateRole::PreCandidate => PRE_VOTE_RETRY_TICKS + self.election_timeout_ticks % PRE_VOTE_RETRY_TICKS,
+            _ => self.election_timeout_ticks,
+        };
+        if self.raft.raft.election_elapsed as u64 >= timeout_ticks {
+            self.raft.raft.leader_id = raft::INVALID_ID;
+            self.campaign(context);
+        }
+    }
+
+    fn campaign(&mut self, context: &mut Context) {
+        // A sole voter becomes leader at once, and raft-rs requires that a new leader's log be durable.
+        let is_waiting_for_disk = self.raft.raft.prs().is_singleton() && !self.unpersisted_readies.is_empty();
+        if !self.is_caught_up() || !self.raft.raft.promotable() || self.is_installing() || is_waiting_for_disk {
+            return;
+        }
+        let election_ticks = context.config.election_ticks;
+        self.election_timeout_ticks = election_ticks + context.generate_random() % (election_ticks / 4 + 1);
+        self.raft.raft.election_elapsed = 0;
+        self.raft.campaign().expect("a campaign request is never refused");
+    }
+
+    /// Shortens the election timeout of a replica that knows no leader: the earlier in the placement, the more.
+    pub(super) fn schedule_campaign(&mut self, context: &Context) {
+        let rank = self.get_campaign_rank(context, None);
+        self.set_campaign_delay(1 + rank * CAMPAIGN_STAGGER_TICKS);
+    }
+
+    fn get_campaign_rank(&self, context: &Context, absent_node: Option<NodeId>) -> u64 {
+        let placement = context.get_placement(self.group);
+        let order = if placement.is_empty() { &self.raft.store().membership.voters } else { placement };
+        order.iter().filter(|&&node| Some(node) != absent_node).take_while(|&&node| node != self.get_node()).count() as u64
+    }
+
+    fn set_campaign_delay(&mut self, delay_ticks: u64) {
+        self.raft.raft.election_elapsed = self.election_timeout_ticks.saturating_sub(delay_ticks) as usize;
+    }
+
+    /// If `peer` is in fact alive, the other voters still hear it and refuse the pre-vote.
+    pub fn handle_peer_closed(&mut self, context: &mut Context, peer: NodeId) {
+        self.last_contact_ticks.remove(&peer);
+        if self.is_leader() {
+            self.raft.report_unreachable(peer.0);
+        } else if self.get_leader() == Some(peer) {
+            self.raft.raft.leader_id = raft::INVALID_ID;
+            let rank = self.get_campaign_rank(context, Some(peer));
+            self.set_campaign_delay(rank * CAMPAIGN_STAGGER_TICKS);
+            if rank == 0 {
+                self.campaign(context);
+            }
+        }
+    }
+
+    fn get_newest_membership(&self) -> &Membership {
+        let log = self.raft.store();
+        std::cmp::max_by_key(&log.record.discarded_membership, &log.membership, |membership| membership.index)
+    }
+
+    pub(super) fn create_report(&self) -> ReplicaReport {
+        let log = self.raft.store();
+        let unstable_entries = self.raft.raft.raft_log.unstable_entries();
+        let mut unapplied_entries = log.list_entries_after(self.applied.index).chain(unstable_entries);
+        ReplicaReport {
+            term: self.raft.raft.term,
+            last_position: self.get_last_position().max(log.record.discarded_position),
+            membership: self.get_newest_membership().clone(),
+            has_unapplied_change: unapplied_entries.any(|entry| entry.entry_type != EntryType::EntryNormal),
+            is_caught_up: self.is_caught_up(),
+        }
+    }
+
+    /// A replica without a leader asks for reports: to be verified, to lower a vote floor that no log reaches any
+    /// more, or to learn that it was removed.
+    pub(super) fn request_reports(&mut self, context: &mut Context) {
+        if self.get_leader().is_some() {
+            self.reports.clear();
+            return;
+        }
+        self.last_contact_ticks.retain(|_, tick| context.tick - *tick <= context.config.election_ticks);
+        if self.state.is_none() && self.last_contact_ticks.is_empty() {
+            return;
+        }
+        let memberships = self.reports.values().map(|report| &report.membership).chain([self.get_newest_membership()]);
+        let mut nodes: BTreeSet<_> = memberships.flat_map(Membership::list_nodes).collect();
+        nodes.extend(self.last_contact_ticks.keys().chain(context.get_placement(self.group)));
+        nodes.remove(&self.get_node());
+        for node in nodes {
+            context.send(node, self.group, GroupMessage::ReportRequest { generation: self.generation });
+        }
+        self.update_vote_floor(context);
+    }
+
+    pub(super) fn handle_report(&mut self, context: &mut Context, from: NodeId, report: ReplicaReport) {
+        let node = self.get_node();
+        let placement = context.get_placement(self.group);
+        let is_removed = report.membership.index >= self.get_newest_membership().index
+            && !report.membership.contains(node)
+            && !placement.is_empty()
+            && !placement.contains(&node);
+        if is_removed && self.state.is_some() {
+            self.remove_data(context, report.membership);
+        } else {
+            self.reports.insert(from, report);
+            self.update_vote_floor(context);
+        }
+    }
+
+    fn update_vote_floor(&mut self, context: &mut Context) {
+        if self.is_caught_up() || self.get_leader().is_some() {
+            return;
+        }
+        let node = self.get_node();
+        self.reports.insert(node, self.create_report());
+        let Some(verification) = verify_replica(node, &self.reports) else { return };
+        let previous_floor = self.raft.mut_store().record.vote_floor.replace(verification.vote_floor);
+        if previous_floor == Some(verification.vote_floor) {
+            return;
+        }
+        if previous_floor.is_none() {
+            tracing::debug!(group = %self.group, ?verification, "verified the replica");
+            self.raft.raft.become_follower(verification.term, raft::INVALID_ID);
+            if self.raft.raft.vote == raft::INVALID_ID {
+                self.raft.raft.vote = node.0;
+            }
+        }
+        let (term, vote) = (self.raft.raft.term, self.raft.raft.vote);
+        let record = &mut self.raft.mut_store().record;
+        (record.term, record.vote) = (term, vote);
+        self.write_sequence = context.write_log(record.to_write(self.group));
+        self.schedule_campaign(context);
+    }
+}

@@ -1,0 +1,138 @@
+//! Write-back of the applied state, and log truncation.
+//!
+//! The log is the durable copy. An entry leaves it only after a completed flush covers the entry.
+
+use std::collections::VecDeque;
+
+use super::Replica;
+use crate::node::context::Context;
+use crate::node::job::{JobKind, Outcome};
+use crate::node::log::get_entry_bytes;
+use crate::node::record::AppliedRecord;
+use crate::node::state_view::create_flush_batch;
+use crate::storage::Entry;
+
+/// A replica stops accepting entries once this many times `flush_bytes` wait for a flush.
+const FLUSH_BACKLOG_FACTOR: usize = 4;
+/// A leader keeps up to this many times `retention_bytes` for a follower that is catching up.
+const CATCH_UP_RETENTION_FACTOR: usize = 8;
+
+pub struct FlushState {
+    unflushed_bytes: usize,
+    /// The tick at which the unflushed entries began to accumulate.
+    clean_tick: u64,
+    is_running: bool,
+    /// The entries of each flush, oldest first. The last one is incomplete while `is_running`.
+    segments: VecDeque<Segment>,
+    /// The log is to be truncated up to this index regardless of retention.
+    reclaimed_index: u64,
+}
+
+struct Segment {
+    last_index: u64,
+    size_bytes: usize,
+    tick: u64,
+}
+
+impl FlushState {
+    pub fn new(tick: u64, flushed_index: u64) -> Self {
+        let segments = [Segment { last_index: flushed_index, size_bytes: 0, tick }].into();
+        Self { unflushed_bytes: 0, clean_tick: tick, is_running: false, segments, reclaimed_index: 0 }
+    }
+
+    pub fn count_entry(&mut self, entry: &Entry) {
+        self.unflushed_bytes += get_entry_bytes(entry);
+    }
+}
+
+impl Replica {
+    pub(super) fn is_flush_overdue(&self, context: &Context) -> bool {
+        self.flush.is_running && self.flush.unflushed_bytes > FLUSH_BACKLOG_FACTOR * context.config.flush_bytes
+    }
+
+    /// Flushes and truncates soon, because this group's oldest entries keep a shared log file alive.
+    pub fn request_truncation(&mut self) {
+        self.flush.reclaimed_index = self.applied.index;
+    }
+
+    pub(super) fn start_flush_if_due(&mut self, context: &mut Context) {
+        if self.flush.unflushed_bytes == 0 {
+            self.flush.clean_tick = context.tick;
+        }
+        if self.flush.unflushed_bytes == 0 || self.flush.is_running || self.is_installing() {
+            return;
+        }
+        let log = self.raft.store();
+        let is_due = self.flush.unflushed_bytes >= context.config.flush_bytes
+            || context.tick - self.flush.clean_tick >= context.config.flush_ticks
+            || self.flush.reclaimed_index > log.flushed.position.index
+            || log.is_flush_requested.take();
+        let Some((machine, view)) = self.state.as_mut().filter(|_| is_due) else { return };
+        let applied = AppliedRecord { position: self.applied, membership: log.membership.clone() };
+        let changes = create_flush_batch(machine.flush(), &applied);
+        view.running_flush = Some(changes.clone());
+        let size_bytes = std::mem::take(&mut self.flush.unflushed_bytes);
+        self.flush.segments.push_back(Segment { last_index: self.applied.index, size_bytes, tick: context.tick });
+        self.flush.is_running = true;
+        self.flush.clean_tick = context.tick;
+        let group = self.group;
+        self.spawn_job(context, JobKind::Write, move |disks| {
+            disks.applied.write(group, &changes).map(|()| Outcome::Flushed(applied))
+        });
+    }
+
+    pub(super) fn finish_flush(&mut self, context: &mut Context, applied: AppliedRecord) {
+        // The install that follows this flush may already have replaced the map.
+        let is_installing = self.is_installing();
+        let Some((_, view)) = self.state.as_mut().filter(|_| !is_installing) else { return };
+        view.flushed = context.applied.open_view(self.group);
+        let flushed_changes = view.running_flush.take();
+        // Freeing tens of thousands of values would stall every group of the partition.
+        self.spawn_job(context, JobKind::Read, move |_| {
+            drop(flushed_changes);
+            Ok(Outcome::Done)
+        });
+        self.raft.mut_store().flushed = applied;
+        self.flush.is_running = false;
+    }
+
+    pub(super) fn maintain_storage(&mut self, context: &mut Context) {
+        if let Some((_, view)) = self.state.as_mut().filter(|_| !self.flush.is_running) {
+            // An old view would keep the storage engine from dropping the overwritten values of other groups.
+            view.flushed = context.applied.open_view(self.group);
+        }
+        let flushed_index = self.raft.store().flushed.position.index;
+        let needed_index = self.find_catch_up_index(context);
+        let retention_bytes = context.config.retention_bytes;
+        let mut retained_bytes: usize = self.flush.segments.iter().map(|segment| segment.size_bytes).sum();
+        let mut truncation_index = 0;
+        while let Some(segment) = self.flush.segments.front().filter(|segment| segment.last_index <= flushed_index) {
+            retained_bytes -= segment.size_bytes;
+            let is_expired = if segment.last_index > needed_index {
+                retained_bytes > CATCH_UP_RETENTION_FACTOR * retention_bytes
+            } else {
+                retained_bytes >= retention_bytes
+                    || context.tick - segment.tick >= context.config.retention_ticks
+                    || segment.last_index <= self.flush.reclaimed_index
+            };
+            if !is_expired {
+                break;
+            }
+            truncation_index = segment.last_index;
+            self.flush.segments.pop_front();
+        }
+        if truncation_index > self.raft.store().record.get_base().index {
+            let record = &mut self.raft.mut_store().record;
+            record.commit_index = record.commit_index.max(truncation_index);
+            context.write_log(self.raft.mut_store().truncate(truncation_index));
+        }
+    }
+
+    /// The lowest index after which a live follower needs entries.
+    fn find_catch_up_index(&self, context: &Context) -> u64 {
+        let followers = self.raft.raft.prs().iter().filter(|(id, _)| self.is_leader() && self.is_follower_live(context, **id));
+        let base_index = self.raft.store().record.get_base().index;
+        let indexes = followers.map(|(_, progress)| progress.matched.max(progress.pending_snapshot).max(progress.next_idx - 1));
+        indexes.filter(|&index| index >= base_index).min().unwrap_or(u64::MAX)
+    }
+}

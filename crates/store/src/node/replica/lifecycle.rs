@@ -1,0 +1,178 @@
+//! Building a replica from its stored parts, and discarding its data.
+//!
+//! The log and the applied state are written independently, so after a crash either may be ahead of the other.
+
+use metrics::counter;
+use raft::RawNode;
+
+use super::Replica;
+use super::flush::FlushState;
+use crate::node::context::Context;
+use crate::node::job::{JobKind, Outcome};
+use crate::node::log::GroupLog;
+use crate::node::machine::LoadedState;
+use crate::node::record::{LogPosition, LogRecord, Membership};
+use crate::node::state_view::StateView;
+use crate::storage::{DiskError, DiskResult, Disks, Entry, GroupId, LogWrite};
+
+/// Unacknowledged append messages per follower. Beyond this, entries are batched into fewer messages.
+const MAX_INFLIGHT_MESSAGE_COUNT: usize = 64;
+const MAX_APPLY_BYTES_PER_READY: u64 = 4 << 20;
+
+impl Replica {
+    /// Loads a replica at start. Blocks on `disks`.
+    pub fn open(context: &mut Context, disks: &Disks, group: GroupId, record: LogRecord) -> DiskResult<Self> {
+        let mut replica = Self::create(context, group, record.clone(), LoadedState::default(), Vec::new(), false);
+        if record.is_discarded {
+            return Ok(replica);
+        }
+        let result = LoadedState::load(disks, group).and_then(|state| {
+            replica.raft.mut_store().membership = state.applied.membership.clone();
+            let entries = read_unapplied_entries(disks, group, &record, state.applied.position)?;
+            Ok(Self::create(context, group, record.clone(), state, entries, true))
+        });
+        match result {
+            Ok(opened_replica) => return Ok(opened_replica),
+            Err(error) => {
+                let commit_term = record.find_term(record.commit_index).unwrap_or_default();
+                let discarded_position = &mut replica.raft.mut_store().record.discarded_position;
+                *discarded_position = LogPosition { term: commit_term, index: record.commit_index }.max(*discarded_position);
+                replica.handle_disk_error(context, error)?;
+            }
+        }
+        Ok(replica)
+    }
+
+    pub fn create_empty(context: &mut Context, group: GroupId) -> Self {
+        Self::create(context, group, LogRecord::default(), LoadedState::default(), Vec::new(), false)
+    }
+
+    /// `unapplied_entries` are the entries of `record` after `state`, if the log contains that position. Otherwise the
+    /// log restarts there. `is_stored` is whether the result is to be written to the log.
+    pub(super) fn create(
+        context: &mut Context,
+        group: GroupId,
+        mut record: LogRecord,
+        state: LoadedState,
+        unapplied_entries: Vec<Entry>,
+        is_stored: bool,
+    ) -> Self {
+        let applied = state.applied.position;
+        let clear = !is_stored || record.find_term(applied.index) != Some(applied.term);
+        if clear {
+            record.reset_log(applied);
+        }
+        record.commit_index = record.commit_index.max(applied.index);
+        if record.term < applied.term {
+            (record.term, record.vote) = (applied.term, context.config.node.0);
+        }
+        let write_sequence = if is_stored { context.write_log(LogWrite { clear, ..record.to_write(group) }) } else { 0 };
+        let config = raft::Config {
+            id: context.config.node.0,
+            applied: applied.index,
+            election_tick: context.config.election_ticks as usize,
+            // Heartbeats are sent by `ping`, on ticks that all groups share.
+            heartbeat_tick: context.config.election_ticks as usize - 1,
+            max_size_per_msg: context.config.max_message_bytes as u64,
+            max_inflight_msgs: MAX_INFLIGHT_MESSAGE_COUNT,
+            max_committed_size_per_ready: MAX_APPLY_BYTES_PER_READY,
+            check_quorum: true,
+            pre_vote: true,
+            // Followers answer no requests, so they can learn the commit index from the next append or heartbeat.
+            skip_bcast_commit: true,
+            ..Default::default()
+        };
+        let log = GroupLog::new(group, record, state.applied, unapplied_entries);
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let mut replica = Self {
+            group,
+            generation: context.generate_random(),
+            raft: RawNode::new(&config, log, &logger).expect("the Raft configuration is valid"),
+            state: state.contents.map(|(machine, view)| (machine, StateView::new(view))),
+            applied,
+            write_sequence,
+            term_write_sequence: write_sequence,
+            unpersisted_readies: Default::default(),
+            acknowledged: LogPosition::default(),
+            log_reads: Default::default(),
+            reply_read_count: 0,
+            reports: Default::default(),
+            last_contact_ticks: Default::default(),
+            election_timeout_ticks: context.config.election_ticks,
+            flush: FlushState::new(context.tick, applied.index),
+            download: None,
+            leadership: None,
+        };
+        replica.publish_map(context);
+        replica.schedule_campaign(context);
+        replica
+    }
+
+    /// Rebuilds a corrupt replica from its peers. Any other error, or corruption of the only copy, stops the node.
+    pub(super) fn handle_disk_error(&mut self, context: &mut Context, error: DiskError) -> DiskResult<()> {
+        let membership = self.raft.store().membership.clone();
+        let is_only_copy = membership.voters == [self.get_node()];
+        if is_only_copy || !matches!(error, DiskError::Corrupt(_)) {
+            return Err(error);
+        }
+        tracing::error!(group = %self.group, %error, "rebuilding the replica from its peers");
+        counter!("quirelog_store_corrupt_replicas_total").increment(1);
+        // The damaged state stays on disk until a snapshot replaces it, in case every replica is damaged.
+        self.discard_data(context, membership);
+        Ok(())
+    }
+
+    /// Deletes a replica that `membership` no longer lists.
+    pub(super) fn remove_data(&mut self, context: &mut Context, membership: Membership) {
+        tracing::info!(group = %self.group, "deleting the replica, which has moved to another node");
+        self.discard_data(context, membership);
+        let group = self.group;
+        self.spawn_job(context, JobKind::Write, move |disks| {
+            disks.applied.begin_staging(group)?;
+            disks.applied.install_staged(group).map(|()| Outcome::Done)
+        });
+    }
+
+    fn discard_data(&mut self, context: &mut Context, membership: Membership) {
+        let (index, term) = self.raft.raft.raft_log.commit_info();
+        let mut record = self.raft.store().record.clone();
+        record.vote_floor = None;
+        record.is_discarded = true;
+        record.discarded_position = record.discarded_position.max(LogPosition { term, index });
+        if membership.index > record.discarded_membership.index {
+            record.discarded_membership = membership;
+        }
+        record.reset_log(LogPosition::default());
+        context.write_log(LogWrite { clear: true, ..record.to_write(self.group) });
+        *self = Self::create(context, self.group, record, LoadedState::default(), Vec::new(), false);
+    }
+}
+
+fn read_unapplied_entries(
+    disks: &Disks,
+    group: GroupId,
+    record: &LogRecord,
+    applied: LogPosition,
+) -> DiskResult<Vec<Entry>> {
+    let base_index = record.get_base().index;
+    if applied.index < base_index {
+        let message = format!("the log starts after index {base_index}, but the applied index is {}", applied.index);
+        return Err(DiskError::Corrupt(message));
+    }
+    let mut entries: Vec<Entry> = Vec::new();
+    if record.find_term(applied.index) != Some(applied.term) {
+        return Ok(entries);
+    }
+    let mut next_index = applied.index + 1;
+    while next_index <= record.last_index {
+        for entry in disks.log.read_entries(group, next_index..record.last_index + 1, usize::MAX)? {
+            if entry.index != next_index || record.find_term(next_index) != Some(entry.term) {
+                let found = LogPosition { term: entry.term, index: entry.index };
+                return Err(DiskError::Corrupt(format!("the log holds {found:?} at index {next_index}")));
+            }
+            entries.push(entry);
+            next_index += 1;
+        }
+    }
+    Ok(entries)
+}

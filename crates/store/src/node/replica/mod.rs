@@ -1,0 +1,190 @@
+//! One node's replica of one group: a raft-rs state machine, its log, and the applied state.
+//!
+//! A message that promises something about the log is sent only after that log write is durable. A leader's appends
+//! promise nothing, so they travel in parallel with its own fsync.
+
+mod control;
+mod election;
+mod flush;
+mod lifecycle;
+mod placement;
+mod replication;
+mod requests;
+mod snapshot;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use quirelog_protocol::control::NodeId;
+use quirelog_protocol::shard::ShardUsage;
+use raft::{RawNode, StateRole};
+use serde::Serialize;
+
+use self::flush::FlushState;
+use self::requests::Leadership;
+use self::snapshot::Download;
+use super::context::Context;
+use super::job::{Completion, Job, JobKind, Outcome};
+use super::log::GroupLog;
+use super::machine::Machine;
+use super::message::GroupMessage;
+use super::record::{LogPosition, Membership};
+use super::state_view::StateView;
+use super::verification::ReplicaReport;
+use crate::storage::{DiskError, DiskResult, Disks, GroupId};
+
+pub struct Replica {
+    group: GroupId,
+    /// Random, and replaced with the replica's data. Job results and reports for another generation are ignored.
+    generation: u64,
+    raft: RawNode<GroupLog>,
+    /// `None` until a snapshot arrives.
+    state: Option<(Machine, StateView)>,
+    applied: LogPosition,
+    /// The sequence number of the last log write, and of the last one that changed the term or vote.
+    write_sequence: u64,
+    term_write_sequence: u64,
+    /// The log sequence number that each unpersisted `Ready` waits for, and its own number.
+    unpersisted_readies: VecDeque<(u64, u64)>,
+    /// The highest index that this generation has acknowledged, and the term in which it did.
+    acknowledged: LogPosition,
+    /// First indexes of the log reads in progress.
+    log_reads: BTreeSet<u64>,
+    /// The number of replies that wait for disk reads.
+    reply_read_count: usize,
+    reports: BTreeMap<NodeId, ReplicaReport>,
+    /// The tick of the last Raft message from each node.
+    last_contact_ticks: BTreeMap<NodeId, u64>,
+    election_timeout_ticks: u64,
+    flush: FlushState,
+    download: Option<Download>,
+    leadership: Option<Box<Leadership>>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ReplicaStatus {
+    pub group: GroupId,
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    pub membership: Membership,
+    /// Whether the replica may vote without restriction; see `verification`.
+    pub is_caught_up: bool,
+    pub first_index: u64,
+    pub last_index: u64,
+    pub commit_index: u64,
+    pub applied_index: u64,
+    pub flushed_index: u64,
+    /// `None` for the control group.
+    pub usage: Option<ShardUsage>,
+}
+
+impl Replica {
+    pub fn get_status(&self) -> ReplicaStatus {
+        let log = self.raft.store();
+        ReplicaStatus {
+            group: self.group,
+            term: self.raft.raft.term,
+            leader: self.get_leader(),
+            membership: log.membership.clone(),
+            is_caught_up: self.is_caught_up(),
+            first_index: log.record.get_base().index + 1,
+            last_index: log.record.last_index,
+            commit_index: self.raft.raft.raft_log.committed,
+            applied_index: self.applied.index,
+            flushed_index: log.flushed.position.index,
+            usage: self.get_usage(),
+        }
+    }
+
+    pub fn get_leader(&self) -> Option<NodeId> {
+        Some(NodeId(self.raft.raft.leader_id)).filter(|leader| leader.0 != raft::INVALID_ID)
+    }
+
+    fn get_node(&self) -> NodeId {
+        NodeId(self.raft.raft.id)
+    }
+
+    fn is_leader(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, from: NodeId, message: GroupMessage) {
+        match message {
+            GroupMessage::Raft(message) => self.handle_raft_message(context, from, message),
+            GroupMessage::ResetProgress { term } => self.reset_progress(from, term),
+            GroupMessage::ReportRequest { generation } => {
+                let report = GroupMessage::Report { generation, report: self.create_report() };
+                context.send(from, self.group, report);
+            }
+            GroupMessage::Report { generation, report } if generation == self.generation => {
+                self.handle_report(context, from, report);
+            }
+            GroupMessage::Report { .. } => {}
+            GroupMessage::SnapshotOffer(snapshot) => self.handle_snapshot_offer(context, from, snapshot),
+            GroupMessage::ChunkRequest { snapshot, after } => self.read_chunk(context, from, snapshot, after),
+            GroupMessage::Chunk { snapshot, after, pairs } => self.stage_chunk(context, snapshot, after, pairs),
+        }
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.tick_download(context);
+        if self.is_installing() {
+            return;
+        }
+        if self.is_leader() {
+            self.raft.tick();
+        } else {
+            self.tick_election(context);
+        }
+        self.update_leadership(context);
+        self.supervise_cluster(context);
+        if context.is_heartbeat_tick() {
+            self.raft.ping();
+            self.supervise_shard(context);
+            self.expire_uploads(context);
+            self.reconcile_placement(context);
+            self.request_reports(context);
+            self.maintain_storage(context);
+        }
+    }
+
+    /// An error is fatal to the node.
+    pub fn handle_completion(&mut self, context: &mut Context, completion: Completion) -> DiskResult<()> {
+        if completion.generation != self.generation {
+            return match completion.result {
+                Err(error @ DiskError::Io(_)) => Err(error),
+                _ => Ok(()),
+            };
+        }
+        let result = completion.result.and_then(|outcome| self.handle_outcome(context, outcome));
+        result.or_else(|error| self.handle_disk_error(context, error))
+    }
+
+    fn handle_outcome(&mut self, context: &mut Context, outcome: Outcome) -> DiskResult<()> {
+        match outcome {
+            Outcome::Done => {}
+            Outcome::Responded => self.reply_read_count -= 1,
+            Outcome::Flushed(applied) => self.finish_flush(context, applied),
+            Outcome::EntriesRead { first_index, continuation, entries } => {
+                self.finish_log_read(first_index, continuation, entries)?;
+            }
+            Outcome::ChunkRead { to, chunk } => context.send(to, self.group, chunk),
+            Outcome::ChunkStaged => self.request_next_chunk(context),
+            Outcome::Installed(state) => self.finish_install(context, *state),
+        }
+        Ok(())
+    }
+
+    /// Turns everything that the inputs since the last call have caused into outputs. An error is fatal to the node.
+    pub fn advance(&mut self, context: &mut Context) -> DiskResult<()> {
+        self.process_readies(context).or_else(|error| self.handle_disk_error(context, error))
+    }
+
+    fn spawn_job(
+        &self,
+        context: &mut Context,
+        kind: JobKind,
+        work: impl FnOnce(&Disks) -> DiskResult<Outcome> + Send + 'static,
+    ) {
+        context.outputs.jobs.push(Job { group: self.group, kind, generation: self.generation, work: Box::new(work) });
+    }
+}

@@ -1,0 +1,99 @@
+//! A leader moves its group toward the placement in the cluster map, one change at a time: add a learner, promote it
+//! once it has caught up, remove the surplus voter, and hand leadership to the preferred replica.
+
+use quirelog_protocol::control::NodeId;
+use raft::ProgressState;
+use raft::eraftpb::{ConfChange, ConfChangeType};
+
+use super::Replica;
+use crate::node::config::to_ticks;
+use crate::node::context::Context;
+
+/// A follower must keep up for this long before it is promoted or made leader.
+const STABLE_TICKS: u64 = to_ticks(500);
+/// A transfer blocks proposals until it ends, so a failed one is not repeated at once.
+const TRANSFER_RETRY_TICKS: u64 = to_ticks(5_000);
+
+/// A leader's view of which replicas, itself included, keep up with the commit index.
+#[derive(Default)]
+pub struct ProgressMonitor {
+    /// The commit index at the previous heartbeat.
+    previous_commit_index: u64,
+    /// For each replica, whether it keeps up, and the tick since which that has been so.
+    states: std::collections::BTreeMap<NodeId, (bool, u64)>,
+    next_transfer_tick: u64,
+}
+
+impl ProgressMonitor {
+    fn has_stable_state(&self, node: NodeId, is_keeping_up: bool, tick: u64) -> bool {
+        self.states.get(&node).is_some_and(|&(state, since_tick)| state == is_keeping_up && tick - since_tick >= STABLE_TICKS)
+    }
+}
+
+impl Replica {
+    pub(super) fn is_follower_live(&self, context: &Context, id: u64) -> bool {
+        self.last_contact_ticks.get(&NodeId(id)).is_some_and(|tick| context.tick - tick <= context.config.election_ticks)
+    }
+
+    fn update_monitor(&mut self, context: &Context) {
+        let (raft, Some(leadership)) = (&self.raft.raft, &mut self.leadership) else { return };
+        let monitor = &mut leadership.monitor;
+        monitor.states.retain(|node, _| raft.prs().get(node.0).is_some());
+        for (&id, progress) in raft.prs().iter() {
+            let silent_ticks = self.last_contact_ticks.get(&NodeId(id)).map_or(u64::MAX, |tick| context.tick - tick);
+            let is_keeping_up = progress.state == ProgressState::Replicate
+                && progress.matched >= monitor.previous_commit_index
+                && (id == raft.id || silent_ticks <= 2 * context.config.heartbeat_ticks);
+            let state = monitor.states.entry(NodeId(id)).or_insert((is_keeping_up, context.tick));
+            if state.0 != is_keeping_up {
+                *state = (is_keeping_up, context.tick);
+            }
+        }
+        monitor.previous_commit_index = raft.raft_log.committed;
+    }
+
+    pub(super) fn reconcile_placement(&mut self, context: &Context) {
+        self.update_monitor(context);
+        let (raft, Some(leadership)) = (&self.raft.raft, &self.leadership) else { return };
+        let placement = context.get_placement(self.group);
+        if placement.is_empty() || raft.has_pending_conf() || raft.lead_transferee.is_some() {
+            return;
+        }
+        let (node, membership, monitor) = (self.get_node(), &self.raft.store().membership, &leadership.monitor);
+        let is_stable = |candidate: &NodeId| monitor.has_stable_state(*candidate, true, context.tick);
+        let is_surplus = |member: &&NodeId| !placement.contains(member);
+        let is_placed = placement.iter().all(|member| membership.voters.contains(member));
+        let has_stable_majority = placement.iter().filter(|member| is_stable(member)).count() > placement.len() / 2;
+
+        let change = if let Some(learner) = membership.learners.iter().find(is_surplus) {
+            Some((ConfChangeType::RemoveNode, *learner))
+        } else if let Some(absent) = placement.iter().find(|member| !membership.contains(**member)) {
+            Some((ConfChangeType::AddLearnerNode, *absent))
+        } else if let Some(learner) = membership.learners.iter().find(|learner| is_stable(learner)) {
+            Some((ConfChangeType::AddNode, *learner))
+        } else {
+            let surplus_voter = membership.voters.iter().filter(is_surplus).find(|voter| **voter != node);
+            surplus_voter.filter(|_| is_placed && has_stable_majority).map(|voter| (ConfChangeType::RemoveNode, *voter))
+        };
+        if let Some((change_type, member)) = change {
+            // A membership change is safe only after an entry of this term has committed.
+            if raft.commit_to_current_term() {
+                tracing::info!(group = %self.group, ?change_type, node = member.0, "changing the membership");
+                let change = ConfChange { change_type, node_id: member.0, ..Default::default() };
+                self.raft.propose_conf_change(Vec::new(), change).expect("a leader accepts proposals");
+            }
+            return;
+        }
+
+        // A leader applies only what its own disk holds, so a slow disk would slow the whole group.
+        let has_slow_disk = monitor.has_stable_state(node, false, context.tick);
+        let mut candidates = placement.iter().take_while(|member| **member != node || has_slow_disk);
+        let successor = candidates.find(|member| membership.voters.contains(member) && is_stable(member)).copied();
+        if let Some(successor) = successor.filter(|_| context.tick >= monitor.next_transfer_tick)
+            && let Some(leadership) = &mut self.leadership
+        {
+            leadership.monitor.next_transfer_tick = context.tick + TRANSFER_RETRY_TICKS;
+            self.raft.transfer_leader(successor.0);
+        }
+    }
+}

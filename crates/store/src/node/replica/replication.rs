@@ -1,0 +1,199 @@
+//! The exchange with raft-rs: messages in; log writes, messages and committed entries out.
+
+use protobuf::Message as _;
+use quirelog_faults::{Defect, has_defect};
+use quirelog_protocol::control::NodeId;
+use raft::eraftpb::{ConfChange, EntryType, Message, MessageType};
+use raft::{GetEntriesContext, ProgressState};
+
+use super::Replica;
+use crate::node::context::Context;
+use crate::node::job::{JobKind, Outcome};
+use crate::node::message::{GroupMessage, RaftMessage};
+use crate::node::record::{LogPosition, Membership};
+use crate::storage::{DiskError, DiskResult, Entry};
+
+/// A follower that is fed from disk has at most this many unacknowledged messages, so that it cannot fill the link.
+const MAX_CATCH_UP_MESSAGE_COUNT: usize = 2;
+
+impl Replica {
+    pub(super) fn handle_raft_message(&mut self, context: &mut Context, from: NodeId, message: RaftMessage) {
+        let Some(mut message) = message.into_message(from, self.get_node()) else { return };
+        self.last_contact_ticks.insert(from, context.tick);
+        let Some(vote_floor) = self.get_vote_floor().filter(|_| !self.is_installing()) else { return };
+        let is_accepted = match message.msg_type {
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
+                LogPosition { term: message.log_term, index: message.index } >= vote_floor
+            }
+            MessageType::MsgTimeoutNow => self.is_caught_up(),
+            // The leader sends the entries again after the next heartbeat.
+            MessageType::MsgAppend => !self.is_flush_overdue(context),
+            MessageType::MsgHeartbeat => {
+                self.check_heartbeat_commit(context, &mut message);
+                true
+            }
+            MessageType::MsgAppendResponse
+            | MessageType::MsgHeartbeatResponse
+            | MessageType::MsgRequestVoteResponse
+            | MessageType::MsgRequestPreVoteResponse => true,
+            _ => false,
+        };
+        if is_accepted {
+            self.step_raft(context, message);
+        }
+    }
+
+    pub(super) fn step_raft(&mut self, context: &mut Context, message: Message) {
+        if let Err(error) = self.raft.step(message) {
+            tracing::debug!(group = %self.group, %error, "ignored a Raft message");
+        }
+        self.update_leadership(context);
+    }
+
+    /// A heartbeat commits whatever the leader believes this replica has acknowledged. If an earlier generation did,
+    /// the entries may be gone, or may be different ones from an old disk.
+    fn check_heartbeat_commit(&mut self, context: &mut Context, heartbeat: &mut Message) {
+        let is_acknowledged = self.acknowledged.term == heartbeat.term && self.acknowledged.index >= heartbeat.commit;
+        if !is_acknowledged && heartbeat.commit > self.raft.raft.raft_log.committed {
+            heartbeat.commit = 0;
+            context.send(NodeId(heartbeat.from), self.group, GroupMessage::ResetProgress { term: heartbeat.term });
+        }
+    }
+
+    pub(super) fn reset_progress(&mut self, follower: NodeId, term: u64) {
+        if self.is_leader()
+            && self.raft.raft.term == term
+            && let Some(progress) = self.raft.raft.mut_prs().get_mut(follower.0)
+            && progress.matched > 0
+        {
+            if progress.state != ProgressState::Snapshot {
+                progress.become_probe();
+            }
+            progress.matched = 0;
+        }
+    }
+
+    /// Tells raft-rs which of its `Ready`s are durable.
+    pub fn handle_persisted(&mut self, context: &Context) {
+        let is_persisted = |(sequence, _): &mut (u64, u64)| *sequence <= context.persisted_sequence;
+        if let Some((_, number)) = std::iter::from_fn(|| self.unpersisted_readies.pop_front_if(is_persisted)).last() {
+            self.raft.on_persist_ready(number);
+        }
+    }
+
+    pub(super) fn process_readies(&mut self, context: &mut Context) -> DiskResult<()> {
+        loop {
+            self.update_leadership(context);
+            self.submit_requests(context);
+            if !self.raft.has_ready() {
+                break;
+            }
+            self.process_ready(context)?;
+        }
+        self.start_log_reads(context);
+        self.start_flush_if_due(context);
+        let followers = self.raft.raft.prs().iter().filter(|_| self.is_leader());
+        let replicated_index = followers.map(|(_, progress)| progress.matched).min().unwrap_or(u64::MAX);
+        self.raft.mut_store().evict_entries(replicated_index, self.applied.index, context.config.entry_cache_bytes);
+        Ok(())
+    }
+
+    fn process_ready(&mut self, context: &mut Context) -> DiskResult<()> {
+        let mut ready = self.raft.ready();
+        // A change of the commit index alone is not worth a write: the leader repeats it.
+        if ready.must_sync() {
+            let hard_state = self.raft.raft.hard_state();
+            let log = self.raft.mut_store();
+            let has_new_vote = (log.record.term, log.record.vote) != (hard_state.term, hard_state.vote);
+            (log.record.term, log.record.vote) = (hard_state.term, hard_state.vote);
+            log.record.commit_index = hard_state.commit;
+            self.write_sequence = context.write_log(log.append(ready.take_entries()));
+            if has_new_vote {
+                self.term_write_sequence = self.write_sequence;
+            }
+        }
+        for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {
+            self.send_raft_message(context, message);
+        }
+        let (committed_entries, read_states) = (ready.take_committed_entries(), ready.take_read_states());
+        self.unpersisted_readies.push_back((self.write_sequence, ready.number()));
+        self.raft.advance_append_async(ready);
+        if has_defect(Defect::AcknowledgeBeforeFsync) {
+            context.release_messages(self.write_sequence);
+        }
+        self.handle_persisted(context);
+        if !committed_entries.is_empty() {
+            for entry in &committed_entries {
+                self.apply_entry(context, entry)?;
+            }
+            self.raft.advance_apply_to(self.applied.index);
+            self.publish_map(context);
+        }
+        self.answer_reads(context, read_states);
+        Ok(())
+    }
+
+    fn send_raft_message(&mut self, context: &mut Context, message: Message) {
+        let to = NodeId(message.to);
+        let sequence = match message.msg_type {
+            MessageType::MsgSnapshot => return self.offer_snapshot(context, &message),
+            // These claim nothing about the sender's log, so a slow disk does not delay them.
+            MessageType::MsgHeartbeatResponse => 0,
+            MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgTimeoutNow => self.term_write_sequence,
+            _ => self.write_sequence,
+        };
+        if message.msg_type == MessageType::MsgAppendResponse && !message.reject {
+            self.acknowledged = self.acknowledged.max(LogPosition { term: message.term, index: message.index });
+        }
+        context.send_after(sequence, to, self.group, GroupMessage::Raft(message.into()));
+    }
+
+    fn apply_entry(&mut self, context: &mut Context, entry: &Entry) -> DiskResult<()> {
+        assert_eq!(entry.index, self.applied.index + 1, "{} applies entries in order", self.group);
+        if entry.entry_type == EntryType::EntryConfChange {
+            let change = ConfChange::parse_from_bytes(&entry.data)
+                .map_err(|error| DiskError::Corrupt(format!("membership change at index {}: {error}", entry.index)))?;
+            let state = self.raft.apply_conf_change(&change).expect("a leader never removes the last voter");
+            let membership = Membership::new(entry.index, &state);
+            tracing::debug!(group = %self.group, ?membership, "membership changed");
+            self.raft.mut_store().membership = membership;
+        } else if !entry.data.is_empty() {
+            self.apply_commands(context, entry);
+        }
+        self.applied = LogPosition { term: entry.term, index: entry.index };
+        self.flush.count_entry(entry);
+        Ok(())
+    }
+
+    fn start_log_reads(&mut self, context: &mut Context) {
+        for (first_index, continuation) in self.raft.store().requested_reads.take() {
+            let has_room = self.raft.raft.prs().iter().any(|(_, progress)| {
+                progress.next_idx == first_index && progress.ins.count() < MAX_CATCH_UP_MESSAGE_COUNT
+            });
+            if !has_room || !self.log_reads.insert(first_index) {
+                continue;
+            }
+            let indexes = first_index..self.raft.store().get_first_cached_index();
+            let (group, max_bytes) = (self.group, context.config.max_message_bytes);
+            self.spawn_job(context, JobKind::Read, move |disks| {
+                let entries = disks.log.read_entries(group, indexes, max_bytes);
+                Ok(Outcome::EntriesRead { first_index, continuation, entries })
+            });
+        }
+    }
+
+    pub(super) fn finish_log_read(
+        &mut self,
+        first_index: u64,
+        continuation: GetEntriesContext,
+        entries: DiskResult<Vec<Entry>>,
+    ) -> DiskResult<()> {
+        self.log_reads.remove(&first_index);
+        if first_index > self.raft.store().record.get_base().index {
+            self.raft.mut_store().fetched_entries = entries?;
+            self.raft.on_entries_fetched(continuation);
+            self.raft.mut_store().fetched_entries = Vec::new();
+        }
+        Ok(())
+    }
+}

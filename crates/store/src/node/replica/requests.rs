@@ -1,0 +1,264 @@
+//! A leader's commands and queries, from arrival to reply.
+//!
+//! Dropping a [`Leadership`] drops its responders, which tells their clients to resend.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use quirelog_protocol::codec::decode_message;
+use quirelog_protocol::control::NodeId;
+use quirelog_protocol::envelope::{CommandBatch, ResponseBody};
+use quirelog_protocol::shard::{Query, Rejection, ShardUsage};
+use quirelog_state::{Answer, ShardSupervisor};
+use raft::ReadState;
+use raft::eraftpb::{Message, MessageType};
+
+use super::Replica;
+use super::control::ControlLeadership;
+use super::placement::ProgressMonitor;
+use super::snapshot::Upload;
+use crate::node::Responder;
+use crate::node::context::Context;
+use crate::node::job::{JobKind, Outcome};
+use crate::node::machine::Machine;
+use crate::node::state_view::StateView;
+use crate::storage::{DiskResult, Entry, GroupId};
+
+/// Leaves room for several entries in one peer frame.
+const MAX_ENTRY_BYTES: usize = 32 << 20;
+
+/// What a replica holds only while it leads, in `term`.
+pub struct Leadership {
+    pub(super) term: u64,
+    pub(super) uploads: BTreeMap<NodeId, Upload>,
+    pub(super) monitor: ProgressMonitor,
+    pub(super) control: Option<ControlLeadership>,
+    shard_supervisor: ShardSupervisor,
+    /// Not yet in the log.
+    queued_entries: Vec<(Bytes, Option<Responder>)>,
+    /// In the log but not yet applied, by index.
+    proposed_entries: VecDeque<(u64, Option<Responder>)>,
+    /// The data of both.
+    proposal_bytes: usize,
+    /// Queries that wait for a read index to be requested.
+    queued_reads: Vec<Read>,
+    read_batches: VecDeque<ReadBatch>,
+    read_count: usize,
+    last_batch_id: u64,
+}
+
+type Read = (Vec<Query>, Responder);
+
+struct ReadBatch {
+    id: u64,
+    /// The commit index at arrival, once a quorum has confirmed the leadership.
+    confirmed_index: Option<u64>,
+    reads: Vec<Read>,
+}
+
+impl Leadership {
+    pub(super) fn queue_entry(&mut self, data: Bytes, responder: Option<Responder>) {
+        self.proposal_bytes += data.len();
+        self.queued_entries.push((data, responder));
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.count_requests() == 0
+    }
+
+    fn count_requests(&self) -> usize {
+        self.queued_entries.len() + self.proposed_entries.len() + self.read_count
+    }
+}
+
+impl Replica {
+    /// Creates or drops the leader's state after raft-rs has changed role.
+    pub(super) fn update_leadership(&mut self, context: &Context) {
+        let term = Some(self.raft.raft.term).filter(|_| self.is_leader());
+        if self.leadership.as_ref().map(|leadership| leadership.term) == term {
+            return;
+        }
+        self.leadership = term.map(|term| {
+            tracing::debug!(group = %self.group, term, "became leader");
+            metrics::counter!("quirelog_store_elections_won_total").increment(1);
+            Box::new(Leadership {
+                term,
+                uploads: BTreeMap::new(),
+                monitor: ProgressMonitor::default(),
+                control: (self.group == GroupId::CONTROL).then(|| ControlLeadership::new(context.config.supervisor)),
+                shard_supervisor: ShardSupervisor::default(),
+                queued_entries: Vec::new(),
+                proposed_entries: VecDeque::new(),
+                proposal_bytes: 0,
+                queued_reads: Vec::new(),
+                read_batches: VecDeque::new(),
+                read_count: 0,
+                last_batch_id: 0,
+            })
+        });
+    }
+
+    /// Returns `responder` if this replica leads and has room for a request. Otherwise makes the client resend.
+    pub fn admit_request(&self, context: &Context, responder: Responder) -> Option<Responder> {
+        let has_room = self.leadership.as_ref().is_some_and(|leadership| {
+            leadership.count_requests() + self.reply_read_count < context.config.max_request_count
+        });
+        if has_room {
+            return Some(responder);
+        }
+        responder(ResponseBody::NotLeader { leader: self.get_leader() });
+        None
+    }
+
+    /// `data` becomes one log entry unchanged. An empty entry is never applied, so it is answered here.
+    pub fn propose_entry(&mut self, context: &Context, data: Bytes, responder: Responder) {
+        let leader = self.get_leader();
+        let Some(leadership) = &mut self.leadership else { return };
+        if data.is_empty() {
+            responder(ResponseBody::Replies(Vec::new()));
+        } else if data.len() > MAX_ENTRY_BYTES {
+            responder(ResponseBody::Failed(format!("batch has {} bytes, but the limit is {MAX_ENTRY_BYTES}", data.len())));
+        } else if leadership.proposal_bytes >= context.config.max_proposal_bytes {
+            responder(ResponseBody::NotLeader { leader });
+        } else {
+            leadership.queue_entry(data, Some(responder));
+        }
+    }
+
+    pub fn handle_queries(&mut self, context: &mut Context, queries: Vec<Query>, responder: Responder) {
+        let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else { return };
+        // A blob never changes, so one that is present needs no proof of leadership.
+        if queries.iter().all(|query| matches!(query, Query::ReadBlob { .. }) && machine.query(query).is_ok()) {
+            self.answer_queries(context, &queries, responder);
+        } else {
+            leadership.read_count += 1;
+            leadership.queued_reads.push((queries, responder));
+        }
+    }
+
+    /// Hands raft-rs all queued entries as one proposal, and all queued queries as one read index request.
+    pub(super) fn submit_requests(&mut self, context: &Context) {
+        let is_blocked = self.raft.raft.lead_transferee.is_some() || self.is_flush_overdue(context);
+        let Some(leadership) = &mut self.leadership else { return };
+        if !leadership.queued_entries.is_empty() && !is_blocked {
+            let indexes = self.raft.raft.raft_log.last_index() + 1..;
+            let entries = leadership.queued_entries.drain(..).zip(indexes).map(|((data, responder), index)| {
+                leadership.proposed_entries.push_back((index, responder));
+                Entry { data, ..Default::default() }
+            });
+            let proposal = Message { msg_type: MessageType::MsgPropose, entries: entries.collect(), ..Default::default() };
+            self.raft.step(proposal).expect("a leader accepts proposals");
+        }
+        // Until then raft-rs would drop the request.
+        if !leadership.queued_reads.is_empty() && self.raft.raft.commit_to_current_term() {
+            leadership.last_batch_id += 1;
+            let (id, reads) = (leadership.last_batch_id, std::mem::take(&mut leadership.queued_reads));
+            leadership.read_batches.push_back(ReadBatch { id, confirmed_index: None, reads });
+            self.raft.read_index([leadership.term, id].map(u64::to_le_bytes).concat());
+        }
+    }
+
+    pub(super) fn apply_commands(&mut self, context: &mut Context, entry: &Entry) {
+        let responder = self.leadership.as_mut().and_then(|leadership| {
+            let (_, responder) = leadership.proposed_entries.pop_front_if(|(index, _)| *index == entry.index)?;
+            leadership.proposal_bytes -= entry.data.len();
+            responder
+        });
+        // A malformed entry has no effect, on every replica alike.
+        let (machine, _) = self.state.as_mut().expect("a replica with entries has a state machine");
+        let response = match machine {
+            Machine::Shard(machine) => match CommandBatch(entry.data.clone()).decode() {
+                Ok(commands) => {
+                    context.applied_command_count += commands.len() as u64;
+                    let answers = commands.into_iter().map(|command| machine.apply(command));
+                    match responder {
+                        Some(responder) => {
+                            let answers = answers.collect();
+                            return self.send_answers(context, answers, responder);
+                        }
+                        None => return answers.for_each(drop),
+                    }
+                }
+                Err(error) => ResponseBody::Failed(error.to_string()),
+            },
+            Machine::Control(machine) => match decode_message(&entry.data) {
+                Ok(command) => ResponseBody::Control(machine.apply(command)),
+                Err(error) => ResponseBody::Failed(error.to_string()),
+            },
+        };
+        if let Some(responder) = responder {
+            responder(response);
+        }
+    }
+
+    pub(super) fn answer_reads(&mut self, context: &mut Context, read_states: Vec<ReadState>) {
+        let Some(leadership) = &mut self.leadership else { return };
+        for state in read_states {
+            let ([term, id], _) = state.request_ctx.as_chunks() else { continue };
+            if u64::from_le_bytes(*term) == leadership.term
+                && let Ok(position) = leadership.read_batches.binary_search_by_key(&u64::from_le_bytes(*id), |batch| batch.id)
+            {
+                leadership.read_batches[position].confirmed_index = Some(state.index);
+            }
+        }
+        let is_ready = |batch: &mut ReadBatch| batch.confirmed_index.is_some_and(|index| index <= self.applied.index);
+        let reads: Vec<_> =
+            std::iter::from_fn(|| leadership.read_batches.pop_front_if(is_ready)).flat_map(|batch| batch.reads).collect();
+        leadership.read_count -= reads.len();
+        for (queries, responder) in reads {
+            self.answer_queries(context, &queries, responder);
+        }
+    }
+
+    fn answer_queries(&mut self, context: &mut Context, queries: &[Query], responder: Responder) {
+        let Some((Machine::Shard(machine), _)) = &self.state else { return };
+        let answers = queries.iter().map(|query| machine.query(query)).collect();
+        self.send_answers(context, answers, responder);
+    }
+
+    fn send_answers(&mut self, context: &mut Context, answers: Vec<Result<Answer, Rejection>>, responder: Responder) {
+        let Some((_, view)) = &self.state else { return };
+        if !answers.iter().any(|answer| matches!(answer, Ok(Answer::Pending(_)))) {
+            return resolve_answers(answers, view, responder).expect("ready answers read nothing");
+        }
+        let view = view.clone();
+        self.reply_read_count += 1;
+        self.spawn_job(context, JobKind::Read, move |_| {
+            resolve_answers(answers, &view, responder).map(|()| Outcome::Responded)
+        });
+    }
+
+    pub(super) fn supervise_shard(&mut self, context: &Context) {
+        let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else { return };
+        if !self.raft.raft.apply_to_current_term() {
+            return;
+        }
+        let commands = leadership.shard_supervisor.tick(context.get_now_ms(), machine, context.map.as_deref());
+        if !commands.is_empty() {
+            leadership.queue_entry(CommandBatch::encode(&commands).0, None);
+        }
+    }
+
+    pub(super) fn get_usage(&self) -> Option<ShardUsage> {
+        let Some((Machine::Shard(machine), _)) = &self.state else { return None };
+        Some(machine.get_usage())
+    }
+}
+
+/// After a failed read nothing is sent, so the client resends to another replica.
+fn resolve_answers(
+    answers: Vec<Result<Answer, Rejection>>,
+    view: &StateView,
+    responder: Responder,
+) -> DiskResult<()> {
+    let mut replies = Vec::with_capacity(answers.len());
+    for answer in answers {
+        replies.push(match answer {
+            Ok(Answer::Ready(reply)) => Ok(reply),
+            Ok(Answer::Pending(read)) => Ok(read.resolve(view)?),
+            Err(rejection) => Err(rejection),
+        });
+    }
+    responder(ResponseBody::Replies(replies));
+    Ok(())
+}

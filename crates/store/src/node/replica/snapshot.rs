@@ -1,0 +1,181 @@
+//! Streams a leader's flushed state to a replica that its log cannot reach.
+//!
+//! The receiver pulls one chunk at a time into a staged map, and installs it atomically. It then rebuilds its Raft
+//! state exactly as it would after a crash at that point.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use metrics::counter;
+use quirelog_protocol::control::NodeId;
+use raft::eraftpb::{Message, MessageType};
+use raft::{ProgressState, SnapshotStatus};
+
+use super::Replica;
+use crate::node::config::to_ticks;
+use crate::node::context::Context;
+use crate::node::job::{JobKind, Outcome};
+use crate::node::machine::LoadedState;
+use crate::node::message::{GroupMessage, SnapshotId};
+use crate::storage::AppliedView;
+
+const RETRY_TICKS: u64 = to_ticks(1_000);
+const TRANSFER_TIMEOUT_TICKS: u64 = to_ticks(10_000);
+
+pub struct Upload {
+    snapshot: SnapshotId,
+    view: Arc<dyn AppliedView>,
+    last_request_tick: u64,
+}
+
+pub struct Download {
+    leader: NodeId,
+    snapshot: SnapshotId,
+    last_key: Option<Bytes>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Requesting { since_tick: u64 },
+    Staging,
+    Installing,
+}
+
+impl Replica {
+    /// While this holds, the replica neither applies entries nor takes part in Raft.
+    pub(super) fn is_installing(&self) -> bool {
+        self.download.as_ref().is_some_and(|download| download.stage == Stage::Installing)
+    }
+
+    pub(super) fn offer_snapshot(&mut self, context: &mut Context, message: &Message) {
+        let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.term == message.term) else {
+            return;
+        };
+        // A flush may have completed since raft-rs chose the index. Its newer state serves equally well.
+        let snapshot = SnapshotId { term: message.term, index: self.raft.store().flushed.position.index };
+        let (_, view) = self.state.as_ref().expect("a leader has a state machine");
+        let upload = Upload { snapshot, view: view.flushed.clone(), last_request_tick: context.tick };
+        leadership.uploads.insert(NodeId(message.to), upload);
+        context.send(NodeId(message.to), self.group, GroupMessage::SnapshotOffer(snapshot));
+    }
+
+    pub(super) fn expire_uploads(&mut self, context: &mut Context) {
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.uploads.retain(|&to, upload| {
+            let is_needed = self.raft.raft.prs().get(to.0).is_some_and(|peer| peer.state == ProgressState::Snapshot);
+            let idle_ticks = context.tick - upload.last_request_tick;
+            if is_needed && idle_ticks >= TRANSFER_TIMEOUT_TICKS {
+                self.raft.report_snapshot(to.0, SnapshotStatus::Failure);
+                return false;
+            }
+            if is_needed && idle_ticks >= RETRY_TICKS {
+                context.send(to, self.group, GroupMessage::SnapshotOffer(upload.snapshot));
+            }
+            is_needed
+        });
+    }
+
+    pub(super) fn read_chunk(&mut self, context: &mut Context, to: NodeId, snapshot: SnapshotId, after: Option<Bytes>) {
+        let upload = self.leadership.as_mut().and_then(|leadership| leadership.uploads.get_mut(&to));
+        let Some(upload) = upload.filter(|upload| upload.snapshot == snapshot) else { return };
+        upload.last_request_tick = context.tick;
+        let (view, max_bytes) = (upload.view.clone(), context.config.max_message_bytes);
+        self.spawn_job(context, JobKind::Read, move |_| {
+            let pairs = view.scan(&[], after.as_deref(), max_bytes)?;
+            Ok(Outcome::ChunkRead { to, chunk: GroupMessage::Chunk { snapshot, after, pairs } })
+        });
+    }
+
+    pub(super) fn handle_snapshot_offer(&mut self, context: &mut Context, leader: NodeId, snapshot: SnapshotId) {
+        let is_busy = self.download.as_ref().is_some_and(|download| {
+            download.snapshot == snapshot || !matches!(download.stage, Stage::Requesting { .. })
+        });
+        if is_busy || self.get_vote_floor().is_none() || snapshot.term < self.raft.raft.term {
+            return;
+        }
+        if snapshot.index <= self.raft.raft.raft_log.committed {
+            return self.report_commit_index(context, leader, snapshot.term);
+        }
+        tracing::info!(group = %self.group, leader = leader.0, index = snapshot.index, "receiving a snapshot");
+        self.download = Some(Download { leader, snapshot, last_key: None, stage: Stage::Staging });
+        let group = self.group;
+        self.spawn_job(context, JobKind::Write, move |disks| {
+            disks.applied.begin_staging(group).map(|()| Outcome::ChunkStaged)
+        });
+    }
+
+    /// raft-rs answers an append below the commit index by acknowledging the commit index.
+    fn report_commit_index(&mut self, context: &mut Context, leader: NodeId, term: u64) {
+        let (from, to) = (leader.0, self.get_node().0);
+        self.step_raft(context, Message { msg_type: MessageType::MsgAppend, from, to, term, ..Default::default() });
+    }
+
+    pub(super) fn request_next_chunk(&mut self, context: &mut Context) {
+        let Some(download) = &mut self.download else { return };
+        download.stage = Stage::Requesting { since_tick: context.tick };
+        self.send_chunk_request(context);
+    }
+
+    fn send_chunk_request(&self, context: &mut Context) {
+        let Some(Download { leader, snapshot, last_key, .. }) = &self.download else { return };
+        context.send(*leader, self.group, GroupMessage::ChunkRequest { snapshot: *snapshot, after: last_key.clone() });
+    }
+
+    pub(super) fn tick_download(&mut self, context: &mut Context) {
+        let Some(Download { stage: Stage::Requesting { since_tick }, .. }) = self.download else { return };
+        let idle_ticks = context.tick - since_tick;
+        if idle_ticks > TRANSFER_TIMEOUT_TICKS {
+            self.download = None;
+            let group = self.group;
+            self.spawn_job(context, JobKind::Write, move |disks| {
+                disks.applied.begin_staging(group).map(|()| Outcome::Done)
+            });
+        } else if idle_ticks.is_multiple_of(RETRY_TICKS) {
+            self.send_chunk_request(context);
+        }
+    }
+
+    pub(super) fn stage_chunk(
+        &mut self,
+        context: &mut Context,
+        snapshot: SnapshotId,
+        after: Option<Bytes>,
+        pairs: Vec<(Bytes, Bytes)>,
+    ) {
+        let (group, is_leader) = (self.group, self.is_leader());
+        let Some(download) = self.download.as_mut().filter(|download| {
+            download.snapshot == snapshot && download.last_key == after && matches!(download.stage, Stage::Requesting { .. })
+        }) else {
+            return;
+        };
+        if let Some((last_key, _)) = pairs.last() {
+            (download.last_key, download.stage) = (Some(last_key.clone()), Stage::Staging);
+            self.spawn_job(context, JobKind::Write, move |disks| {
+                disks.applied.stage(group, &pairs).map(|()| Outcome::ChunkStaged)
+            });
+        } else if snapshot.index > self.raft.raft.raft_log.committed && !is_leader {
+            download.stage = Stage::Installing;
+            self.spawn_job(context, JobKind::Write, move |disks| {
+                disks.applied.install_staged(group)?;
+                Ok(Outcome::Installed(Box::new(LoadedState::load(disks, group)?)))
+            });
+        }
+    }
+
+    pub(super) fn finish_install(&mut self, context: &mut Context, state: LoadedState) {
+        let Download { leader, snapshot, .. } = self.download.take().expect("an install ends a download");
+        let (log, position) = (self.raft.store(), state.applied.position);
+        assert_eq!(position.index, snapshot.index, "the snapshot of {} has the offered index", self.group);
+        let unapplied_entries = if log.record.find_term(position.index) == Some(position.term) {
+            log.list_entries_after(position.index).cloned().collect()
+        } else {
+            Vec::new()
+        };
+        let mut record = log.record.clone();
+        record.is_discarded = false;
+        *self = Self::create(context, self.group, record, state, unapplied_entries, true);
+        counter!("quirelog_store_snapshots_installed_total").increment(1);
+        self.report_commit_index(context, leader, snapshot.term);
+    }
+}

@@ -1,0 +1,50 @@
+//! How a replica whose disk may be old or empty regains the right to acknowledge and vote.
+//!
+//! Such a replica may have forgotten a vote or an acknowledged entry, but another voter still holds each: a candidate
+//! stores its term before it asks for votes, and a committed entry is on a majority. So the replica asks all other
+//! voters for their status, and takes no part in Raft until they have answered. It then adopts the highest term, with
+//! its vote spent, and treats the most advanced log as a *vote floor*: it votes only for logs that reach the floor,
+//! and campaigns only when its own does.
+
+use std::collections::BTreeMap;
+
+use quirelog_protocol::control::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::record::{LogPosition, Membership};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub term: u64,
+    pub last_position: LogPosition,
+    pub membership: Membership,
+    /// Whether the log holds a membership change that `membership` does not reflect.
+    pub has_unapplied_change: bool,
+    /// Whether the replica is verified and its log reaches its vote floor.
+    pub is_caught_up: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Verification {
+    pub term: u64,
+    pub vote_floor: LogPosition,
+}
+
+/// Returns `None` until enough replicas have answered. `reports` holds the report of `node` itself, and answers to
+/// requests that it sent after it last lost its memory or its data.
+pub fn verify_replica(node: NodeId, reports: &BTreeMap<NodeId, ReplicaReport>) -> Option<Verification> {
+    let membership = reports.values().map(|report| &report.membership).max_by_key(|membership| membership.index)?;
+    let is_changing =
+        reports.values().any(|report| report.has_unapplied_change && report.membership.index == membership.index);
+    // A learner may already have been promoted by a change that these replicas have yet to apply.
+    let possible_voters: Vec<_> = if is_changing { membership.list_nodes().collect() } else { membership.voters.clone() };
+    let have_all_answered = possible_voters.iter().all(|voter| reports.contains_key(voter));
+    // No quorum depends on a node that is not a voter, so a majority suffices, and a dead voter can be replaced.
+    let intact_count =
+        membership.voters.iter().filter(|voter| reports.get(voter).is_some_and(|report| report.is_caught_up)).count();
+    let has_majority_without_node = !possible_voters.contains(&node) && intact_count > membership.voters.len() / 2;
+    (membership.index > 0 && (have_all_answered || has_majority_without_node)).then(|| Verification {
+        term: reports.values().map(|report| report.term).max().unwrap_or_default(),
+        vote_floor: reports.values().map(|report| report.last_position).max().unwrap_or_default(),
+    })
+}

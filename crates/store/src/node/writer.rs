@@ -1,0 +1,50 @@
+//! Writes the log of all groups, and keeps the witness that proves after a restart that the log lost nothing.
+
+use std::collections::BTreeMap;
+
+use super::record::{LogRecord, decode_record};
+use crate::storage::{DiskResult, Disks, GroupId, LogWrite, WriteStamp};
+
+/// The only writer of a node's log.
+pub struct LogWriter {
+    disks: Disks,
+    stamp: WriteStamp,
+}
+
+impl LogWriter {
+    /// Compares the log with the witness. Unless they agree, marks every replica as unverified and starts the lineage
+    /// `new_lineage`, which must be random. Call it once per start, before [`Node::open`](super::Node::open).
+    pub fn open(disks: Disks, new_lineage: u64) -> DiskResult<Self> {
+        let witnessed_stamp = disks.witness.read();
+        let intact_stamp = disks.log.read_stamp()?.filter(|stamp| {
+            witnessed_stamp.is_some_and(|witnessed| witnessed.lineage == stamp.lineage && witnessed.sequence <= stamp.sequence)
+        });
+        let mut writes = Vec::new();
+        if intact_stamp.is_none() {
+            tracing::info!("no witness vouches for the log: each replica waits for the other voters of its group");
+            for (group, record) in read_log_records(&disks)? {
+                writes.push(LogRecord { vote_floor: None, ..record }.to_write(group));
+            }
+        }
+        // A copy of this disk may hold one more, unacknowledged write. Skipping its number keeps that copy stale.
+        let stamp = match intact_stamp {
+            Some(stamp) => WriteStamp { sequence: stamp.sequence + 1, ..stamp },
+            None => WriteStamp { lineage: new_lineage, sequence: 0 },
+        };
+        let mut writer = Self { disks, stamp };
+        // Also makes durable whatever a killed process wrote but did not fsync.
+        writer.write(&writes)?;
+        Ok(writer)
+    }
+
+    /// Makes `writes` durable with one fsync. After an error the node must stop.
+    pub fn write(&mut self, writes: &[LogWrite]) -> DiskResult<()> {
+        self.stamp.sequence += 1;
+        self.disks.log.write(self.stamp, writes)?;
+        self.disks.witness.write(self.stamp)
+    }
+}
+
+pub(super) fn read_log_records(disks: &Disks) -> DiskResult<BTreeMap<GroupId, LogRecord>> {
+    disks.log.read_records()?.into_iter().map(|(group, bytes)| Ok((group, decode_record(&bytes)?))).collect()
+}

@@ -1,0 +1,114 @@
+//! A store node as a process: real disks, threads and sockets around the driver.
+
+mod http;
+mod identity;
+mod threads;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use quirelog_format::ClusterId;
+use quirelog_protocol::control::{ClusterSettings, NodeId, StoreInfo};
+use quirelog_protocol::net::{ConnectionHandler, Listener, TcpTransport};
+use tokio::net::TcpListener;
+use tokio::task::spawn_blocking;
+
+use self::threads::DiskThreads;
+use crate::disk::open_disks;
+use crate::driver::{Driver, DriverParts};
+use crate::node::{NodeConfig, TICK_MS, format_disks};
+use crate::options::{InitOptions, StoreOptions};
+
+fn get_default_name(node: NodeId) -> String {
+    format!("store-{}", node.0)
+}
+
+/// Formats the data directory of a founding member of a new cluster.
+pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
+    let InitOptions { data_dir, node_id, cluster_id, members, shard_count, hot_budget_bytes, promotion_threshold_bytes } = options;
+    let mut stores = BTreeMap::new();
+    for member in members {
+        let name = get_default_name(member.node);
+        let info = StoreInfo { name, address: member.address, zone: member.zone, is_draining: false };
+        ensure!(stores.insert(member.node, info).is_none(), "--members lists node {} twice", member.node.0);
+    }
+    let (node, cluster_id) = (NodeId(node_id), ClusterId(cluster_id));
+    ensure!(stores.contains_key(&node), "--members does not list --node-id {node_id}");
+    let describe_directory = || format!("cannot format {}", data_dir.display());
+    std::fs::create_dir_all(&data_dir).with_context(describe_directory)?;
+    let mut files = std::fs::read_dir(&data_dir).with_context(describe_directory)?.flatten();
+    // The root of a fresh ext4 volume is not quite empty.
+    ensure!(files.all(|file| file.file_name() == "lost+found"), "cannot format {}: it is not empty", data_dir.display());
+    // No witness is left behind, so the first start waits for the other founding members.
+    let runtime_directory = tempfile::tempdir().context("cannot create a temporary directory")?;
+    let disks = open_disks(&data_dir, runtime_directory.path()).with_context(describe_directory)?;
+    identity::write_identity(&data_dir, cluster_id, node)?;
+    let settings = ClusterSettings { cluster_id, shard_count, hot_budget_bytes, promotion_threshold_bytes };
+    format_disks(&disks, node, settings, stores).with_context(describe_directory)
+}
+
+/// Runs a store node until SIGINT, SIGTERM or a fatal error.
+pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
+    let shutdown = quirelog_process::wait_for_shutdown_signal();
+    quirelog_process::install_metrics();
+    let listener = Listener::bind(options.listen, &options.tls).await?;
+    let http_listener =
+        TcpListener::bind(options.http_listen).await.with_context(|| format!("cannot listen on {}", options.http_listen))?;
+    let listen_address = listener.get_local_address()?;
+    let is_reachable = options.advertise.is_some() || !listen_address.ip().is_unspecified();
+    ensure!(is_reachable, "--listen is {listen_address}, so --advertise is required");
+    let node = NodeId(options.node_id);
+    let info = StoreInfo {
+        name: options.name.clone().unwrap_or_else(|| get_default_name(node)),
+        address: options.advertise.clone().unwrap_or_else(|| listen_address.to_string()),
+        zone: options.zone.clone(),
+        is_draining: false,
+    };
+    let mut config = NodeConfig::new(node, info, rand::random());
+    config.partition_count = options.raft_threads as usize;
+    config.retention_bytes = options.log_retention_bytes as usize;
+    config.flush_bytes = options.flush_bytes as usize;
+
+    let (data_directory, threads) = (options.data_dir.clone(), Arc::new(DiskThreads::start()?));
+    let stored_cluster_id = identity::read_cluster_id(&data_directory, node)?;
+    let scheduler = threads.clone();
+    let (driver, run) = spawn_blocking(move || {
+        let StoreOptions { data_dir, runtime_dir, peers, tls, .. } = options;
+        let is_separate = !std::path::absolute(&runtime_dir)?.starts_with(std::path::absolute(&data_dir)?);
+        ensure!(is_separate, "--runtime-dir must be outside --data-dir, or a restored copy would vouch for itself");
+        let transport = Arc::new(TcpTransport::new(&tls)?);
+        let disks = open_disks(&data_dir, &runtime_dir)?;
+        Ok(Driver::open(DriverParts { config, cluster_id: stored_cluster_id, seeds: peers, disks, scheduler, transport })?)
+    })
+    .await?
+    .with_context(|| format!("cannot open {}", data_directory.display()))?;
+
+    tracing::info!(node = node.0, address = %listen_address, "store node started");
+    let store_identity = async {
+        if stored_cluster_id.is_none() {
+            tracing::info!("the data directory is empty: waiting for a member of an existing cluster");
+            identity::write_identity(&data_directory, wait_for_cluster_id(&driver).await, node)?;
+        }
+        std::future::pending().await
+    };
+    let result = tokio::select! {
+        error = run => Err(error.context("store node stopped")),
+        result = store_identity => result,
+        () = listener.serve(driver.clone()) => Ok(()),
+        result = axum::serve(http_listener, http::create_router(driver.clone())) => result.context("HTTP server stopped"),
+        () = shutdown => Ok(()),
+    };
+    spawn_blocking(move || threads.stop()).await?;
+    result
+}
+
+async fn wait_for_cluster_id(driver: &Driver) -> ClusterId {
+    loop {
+        match driver.get_identity().cluster_id {
+            Some(cluster_id) => return cluster_id,
+            None => tokio::time::sleep(Duration::from_millis(TICK_MS)).await,
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! The threads that block on the disks: one for the log, a few for flushes and snapshots, and a pool for reads.
+
+use std::io;
+use std::sync::mpsc;
+use std::thread::{Builder, JoinHandle};
+
+use parking_lot::RwLock;
+
+use crate::driver::{DiskQueue, DiskScheduler, DiskTask};
+
+const WRITE_THREAD_COUNT: usize = 4;
+const MAX_READ_THREAD_COUNT: usize = 32;
+
+pub struct DiskThreads(RwLock<Option<Threads>>);
+
+struct Threads {
+    /// The log thread, then the write threads.
+    queues: Vec<(mpsc::Sender<DiskTask>, JoinHandle<()>)>,
+    read_pool: tokio::runtime::Runtime,
+}
+
+impl DiskThreads {
+    pub fn start() -> io::Result<Self> {
+        let names = ["store-log"].into_iter().chain(["store-write"; WRITE_THREAD_COUNT]);
+        let queues = names.map(|name| {
+            let (sender, receiver) = mpsc::channel::<DiskTask>();
+            Ok((sender, Builder::new().name(name.to_owned()).spawn(|| receiver.into_iter().for_each(|task| task()))?))
+        });
+        let queues = queues.collect::<io::Result<_>>()?;
+        let mut pool_builder = tokio::runtime::Builder::new_current_thread();
+        let read_pool = pool_builder.max_blocking_threads(MAX_READ_THREAD_COUNT).thread_name("store-read").build()?;
+        Ok(Self(RwLock::new(Some(Threads { queues, read_pool }))))
+    }
+
+    /// Blocks until the scheduled tasks have ended. Later ones are dropped.
+    pub fn stop(&self) {
+        let Some(Threads { queues, read_pool }) = self.0.write().take() else { return };
+        for (sender, thread) in queues {
+            drop(sender);
+            thread.join().expect("disk tasks catch their panics");
+        }
+        drop(read_pool);
+    }
+}
+
+impl Drop for DiskThreads {
+    fn drop(&mut self) {
+        if let Some(threads) = self.0.get_mut().take() {
+            threads.read_pool.shutdown_background();
+        }
+    }
+}
+
+impl DiskScheduler for DiskThreads {
+    fn schedule(&self, queue: DiskQueue, task: DiskTask) {
+        let Some(threads) = &*self.0.read() else { return };
+        let thread_index = match queue {
+            DiskQueue::Log => 0,
+            DiskQueue::Write(group) => 1 + group.0 as usize % WRITE_THREAD_COUNT,
+            DiskQueue::Read => return drop(threads.read_pool.spawn_blocking(task)),
+        };
+        threads.queues[thread_index].0.send(task).expect("a disk thread runs until its queue is dropped");
+    }
+}
