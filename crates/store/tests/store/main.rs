@@ -1,0 +1,5 @@
+//! Tests of the store node.
+
+mod ledger;
+mod process;
+mod scenarios;

@@ -1,0 +1,342 @@
+//! A cluster of cores with one shard. Messages and disk work complete within the tick that causes them, unless a script
+//! blocks them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::{DefaultHasher, Hasher};
+use std::sync::{Arc, mpsc};
+
+use quirelog_format::{ClusterId, ShardId};
+use quirelog_protocol::codec::encode_message;
+use quirelog_protocol::control::{ClusterMap, ClusterSettings, ControlCommand, ControlRequest, NodeId, StoreInfo};
+use quirelog_protocol::envelope::{CommandBatch, RequestBody, ResponseBody};
+use quirelog_protocol::net::ConnectionId;
+use quirelog_protocol::shard::{Command, Reply};
+use quirelog_store::memory::{DiskImage, MemoryDisk};
+use quirelog_store::node::{GroupMessage, Input, Job, LogWriter, Node, NodeConfig, PeerMessage, ReplicaStatus, format_disks, get_request_group};
+use quirelog_store::storage::{DiskError, DiskResult, GroupId, LogWrite};
+
+use crate::ledger::Ledger;
+
+pub const SHARD: GroupId = GroupId(1);
+pub const CONNECTION: ConnectionId = ConnectionId(1);
+/// Five election timeouts.
+pub const LONG_WAIT_TICKS: u64 = 200;
+const TIMEOUT_TICKS: u64 = 3_000;
+
+struct Process {
+    node: Node,
+    writer: LogWriter,
+    log_writes: Vec<LogWrite>,
+    log_sequence: u64,
+    jobs: VecDeque<Job>,
+}
+
+#[derive(Default)]
+pub struct Cluster {
+    disks: BTreeMap<u64, Arc<MemoryDisk>>,
+    processes: BTreeMap<u64, Process>,
+    network: VecDeque<(u64, u64, Vec<PeerMessage>)>,
+    next_seed: u64,
+    ledger: Option<Ledger>,
+    pub tick: u64,
+    /// Nodes whose messages are lost, in both directions.
+    pub isolated_nodes: BTreeSet<u64>,
+    /// Nodes whose log writes do not complete.
+    pub stalled_logs: BTreeSet<u64>,
+    /// Nodes whose jobs do not run.
+    pub stalled_jobs: BTreeSet<u64>,
+    pub fatal_errors: BTreeMap<u64, DiskError>,
+    pub snapshot_chunk_count: usize,
+    pub message_hash: DefaultHasher,
+}
+
+pub struct PendingResponse(mpsc::Receiver<ResponseBody>);
+
+impl PendingResponse {
+    pub fn poll_response(&self) -> Option<ResponseBody> {
+        match self.0.try_recv() {
+            Ok(response) => Some(response),
+            Err(mpsc::TryRecvError::Disconnected) => Some(ResponseBody::NotLeader { leader: None }),
+            Err(mpsc::TryRecvError::Empty) => None,
+        }
+    }
+}
+
+fn create_store_info(node: u64) -> StoreInfo {
+    StoreInfo { name: format!("store-{node}"), address: format!("{node}:1"), zone: String::new(), is_draining: false }
+}
+
+fn wrap_command(command: &Command) -> RequestBody {
+    RequestBody::Commands { shard: ShardId(0), batch: CommandBatch::encode([command]) }
+}
+
+#[track_caller]
+fn unwrap_reply(response: ResponseBody) -> Reply {
+    let ResponseBody::Replies(mut replies) = response else { panic!("expected Replies, got {response:?}") };
+    replies.pop().unwrap().unwrap()
+}
+
+impl Cluster {
+    /// Starts nodes `1..=node_count` and opens the ledger.
+    pub fn create(node_count: u64) -> Self {
+        let mut cluster = Self::default();
+        let settings =
+            ClusterSettings { cluster_id: ClusterId(7), shard_count: 1, hot_budget_bytes: 1 << 30, promotion_threshold_bytes: 8 << 20 };
+        let stores: BTreeMap<_, _> = (1..=node_count).map(|node| (NodeId(node), create_store_info(node))).collect();
+        for node in 1..=node_count {
+            format_disks(&cluster.get_disk(node).to_disks(), NodeId(node), settings, stores.clone()).unwrap();
+            cluster.start_node(node);
+        }
+        let response = cluster.call_leader(wrap_command(&Ledger::create_open_command(ShardId(0), 1)));
+        cluster.ledger = Some(Ledger::new(ShardId(0), unwrap_reply(response)));
+        cluster.wait_until_settled();
+        cluster
+    }
+
+    pub fn get_disk(&mut self, node: u64) -> Arc<MemoryDisk> {
+        self.disks.entry(node).or_default().clone()
+    }
+
+    pub fn copy_disk(&mut self, node: u64) -> DiskImage {
+        self.get_disk(node).image.lock().clone()
+    }
+
+    pub fn start_node(&mut self, id: u64) {
+        self.next_seed += 1;
+        let mut config = NodeConfig::new(NodeId(id), create_store_info(id), self.next_seed);
+        (config.max_message_bytes, config.entry_cache_bytes, config.max_proposal_bytes) = (1 << 10, 1 << 10, 8 << 10);
+        (config.flush_bytes, config.retention_bytes, config.retention_ticks) = (4 << 10, 16 << 10, 1_000);
+        let disks = self.get_disk(id).to_disks();
+        let writer = LogWriter::open(disks.clone(), config.seed).unwrap();
+        let node = match Node::open(config, 0, &disks) {
+            Ok(node) => node,
+            Err(error) => return drop(self.fatal_errors.insert(id, error)),
+        };
+        self.processes.insert(id, Process { node, writer, log_writes: Vec::new(), log_sequence: 0, jobs: VecDeque::new() });
+        for peer in self.disks.keys().copied().filter(|&peer| peer != id).collect::<Vec<_>>() {
+            self.send_input(id, Input::PeerFound { node: NodeId(peer), address: create_store_info(peer).address });
+        }
+    }
+
+    /// Ends the process, with its unfinished writes, and closes its connections.
+    pub fn kill_node(&mut self, node: u64) {
+        self.processes.remove(&node);
+        self.stalled_logs.remove(&node);
+        self.stalled_jobs.remove(&node);
+        for peer in self.list_running_nodes() {
+            self.send_input(peer, Input::PeerClosed(NodeId(node)));
+        }
+    }
+
+    /// Restarts `node` on `image`. The witness stays.
+    pub fn restore_node(&mut self, node: u64, image: DiskImage) {
+        self.kill_node(node);
+        *self.get_disk(node).image.lock() = image;
+        self.start_node(node);
+    }
+
+    pub fn cut_power(&mut self, node: u64) {
+        self.kill_node(node);
+        *self.get_disk(node).witness.lock() = None;
+    }
+
+    pub fn list_running_nodes(&self) -> Vec<u64> {
+        self.processes.keys().copied().collect()
+    }
+
+    pub fn send_input(&mut self, node: u64, input: Input) {
+        if let Some(Err(error)) = self.processes.get_mut(&node).map(|process| process.node.handle_input(input)) {
+            self.fatal_errors.insert(node, error);
+            self.kill_node(node);
+        }
+    }
+
+    /// Returns whether any disk work ran.
+    fn process_outputs(&mut self, id: u64) -> DiskResult<bool> {
+        let disks = self.get_disk(id).to_disks();
+        let Some(process) = self.processes.get_mut(&id) else { return Ok(false) };
+        let outputs = process.node.take_outputs()?;
+        self.network.extend(outputs.messages.into_iter().map(|(to, messages)| (id, to.0, messages)));
+        process.log_writes.extend(outputs.log_writes);
+        process.log_sequence = process.log_sequence.max(outputs.log_sequence);
+        process.jobs.extend(outputs.jobs);
+        if !process.log_writes.is_empty() && !self.stalled_logs.contains(&id) {
+            process.writer.write(&std::mem::take(&mut process.log_writes))?;
+            process.node.handle_input(Input::Persisted(process.log_sequence))?;
+        } else if let Some(job) = process.jobs.pop_front_if(|_| !self.stalled_jobs.contains(&id)) {
+            process.node.handle_input(Input::Completed(job.execute(&disks)))?;
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    /// Runs one round of disk work and message delivery, and returns whether there was any.
+    pub fn run_round(&mut self) -> bool {
+        let mut is_active = false;
+        for node in self.list_running_nodes() {
+            is_active |= self.process_outputs(node).unwrap_or_else(|error| {
+                self.fatal_errors.insert(node, error);
+                self.kill_node(node);
+                true
+            });
+        }
+        for (from, to, messages) in std::mem::take(&mut self.network) {
+            is_active = true;
+            self.message_hash.write(&encode_message(&(from, to, &messages)));
+            if !self.isolated_nodes.contains(&from) && !self.isolated_nodes.contains(&to) {
+                let is_chunk = |message: &&PeerMessage| {
+                    matches!(message, PeerMessage::Group(SHARD, GroupMessage::Chunk { .. }))
+                };
+                self.snapshot_chunk_count += messages.iter().filter(is_chunk).count();
+                self.send_input(to, Input::Messages { from: NodeId(from), messages });
+            }
+        }
+        is_active
+    }
+
+    pub fn advance_clock(&mut self) {
+        self.tick += 1;
+        self.list_running_nodes().into_iter().for_each(|node| self.send_input(node, Input::Tick));
+    }
+
+    pub fn run_ticks(&mut self, tick_count: u64) {
+        for _ in 0..tick_count {
+            self.advance_clock();
+            assert!((0..100_000).any(|_| !self.run_round()), "messages never stop");
+        }
+    }
+
+    #[track_caller]
+    pub fn wait_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
+        let deadline_tick = self.tick + TIMEOUT_TICKS;
+        while !condition(self) {
+            let statuses = self.processes.iter().map(|(id, process)| (id, process.node.get_status()));
+            assert!(self.tick < deadline_tick, "timed out: {:?}", statuses.collect::<Vec<_>>());
+            self.run_ticks(1);
+        }
+    }
+
+    /// Waits until every running node is ready and the shard has its preferred leader.
+    #[track_caller]
+    pub fn wait_until_settled(&mut self) {
+        self.wait_until(|cluster| {
+            cluster.processes.values().all(|process| process.node.get_status().is_ready)
+                && cluster.find_leader(SHARD).is_some_and(|leader| leader == cluster.get_map(leader).shard_replicas[0][0].0)
+        });
+    }
+
+    pub fn get_replica(&self, node: u64, group: GroupId) -> Option<ReplicaStatus> {
+        self.processes.get(&node)?.node.get_status().replicas.into_iter().find(|replica| replica.group == group)
+    }
+
+    pub fn get_map(&mut self, node: u64) -> Arc<ClusterMap> {
+        match self.send_request(node, RequestBody::GetMap).poll_response() {
+            Some(ResponseBody::Map(map)) => map,
+            response => panic!("expected Map, got {response:?}"),
+        }
+    }
+
+    /// The leader with the highest term.
+    pub fn find_leader(&self, group: GroupId) -> Option<u64> {
+        let replicas = self.processes.keys().filter_map(|&node| Some((node, self.get_replica(node, group)?)));
+        let leaders = replicas.filter(|(node, replica)| replica.leader == Some(NodeId(*node)));
+        leaders.max_by_key(|(_, replica)| replica.term).map(|(node, _)| node)
+    }
+
+    /// The shard's leader, then its followers in the order of the placement.
+    pub fn get_roles(&mut self) -> [u64; 3] {
+        let leader = self.find_leader(SHARD).unwrap();
+        let followers = self.get_map(leader).shard_replicas[0].clone().into_iter().map(|node| node.0).filter(|&node| node != leader);
+        [leader].into_iter().chain(followers).collect::<Vec<_>>().try_into().unwrap()
+    }
+
+    pub fn send_request(&mut self, node: u64, body: RequestBody) -> PendingResponse {
+        let (sender, receiver) = mpsc::channel();
+        let responder = Box::new(move |response| drop(sender.send(response)));
+        self.send_input(node, Input::Request { connection: CONNECTION, body, responder });
+        PendingResponse(receiver)
+    }
+
+    /// Resends `body` until a leader answers it.
+    #[track_caller]
+    pub fn call_leader(&mut self, body: RequestBody) -> ResponseBody {
+        let (mut pending, mut answer) = (None::<PendingResponse>, None);
+        self.wait_until(|cluster| {
+            match pending.as_ref().map(PendingResponse::poll_response) {
+                Some(None) => {}
+                None | Some(Some(ResponseBody::NotLeader { .. })) => {
+                    let leader = cluster.find_leader(get_request_group(&body));
+                    pending = leader.map(|leader| cluster.send_request(leader, body.clone()));
+                }
+                Some(response) => answer = response,
+            }
+            answer.is_some()
+        });
+        answer.unwrap()
+    }
+
+    #[track_caller]
+    pub fn change_cluster(&mut self, command: ControlCommand) {
+        let response = self.call_leader(RequestBody::Control(ControlRequest::Change(command)));
+        assert!(matches!(response, ResponseBody::Control(Ok(_))), "{response:?}");
+    }
+
+    pub fn create_commit_request(&self) -> RequestBody {
+        wrap_command(&self.ledger.as_ref().unwrap().create_next_commit())
+    }
+
+    pub fn create_load_request(&self) -> RequestBody {
+        RequestBody::Queries { shard: ShardId(0), queries: vec![self.ledger.as_ref().unwrap().create_load_query()] }
+    }
+
+    #[track_caller]
+    pub fn record_acknowledgement(&mut self, response: ResponseBody) {
+        assert_eq!(unwrap_reply(response), Reply::Done);
+        self.ledger.as_mut().unwrap().acknowledged_count += 1;
+    }
+
+    #[track_caller]
+    pub fn commit_records(&mut self, record_count: usize) {
+        for _ in 0..record_count {
+            let response = self.call_leader(self.create_commit_request());
+            self.record_acknowledgement(response);
+        }
+    }
+
+    /// Commits one more record, and asserts that the leader then serves every acknowledged one.
+    #[track_caller]
+    pub fn assert_nothing_lost(&mut self) {
+        self.commit_records(1);
+        let response = self.call_leader(self.create_load_request());
+        self.assert_complete(response);
+    }
+
+    #[track_caller]
+    pub fn assert_complete(&self, load_response: ResponseBody) {
+        self.ledger.as_ref().unwrap().assert_complete(unwrap_reply(load_response));
+    }
+
+    /// Asserts that `node` itself holds every acknowledged record, by reading them while it leads.
+    #[track_caller]
+    pub fn assert_replica_complete(&mut self, node: u64) {
+        self.wait_until_settled();
+        let others: Vec<_> = self.get_roles().into_iter().filter(|&other| other != node).collect();
+        // Once only `node` and one other replica hold the last record, and that one is gone, only `node` can lead.
+        self.kill_node(others[0]);
+        self.commit_records(1);
+        self.kill_node(others[1]);
+        self.start_node(others[0]);
+        self.wait_until(|cluster| cluster.find_leader(SHARD) == Some(node));
+        self.assert_nothing_lost();
+        self.start_node(others[1]);
+    }
+
+    #[track_caller]
+    pub fn assert_no_leader(&mut self) {
+        for _ in 0..LONG_WAIT_TICKS {
+            self.run_ticks(1);
+            assert_eq!(self.find_leader(SHARD), None);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Adding, draining, removing and replacing store nodes while records are committed.
+
+use quirelog_protocol::control::{ControlCommand, NodeId};
+use quirelog_store::storage::GroupId;
+
+use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD};
+
+#[track_caller]
+fn commit_until_voters_are(cluster: &mut Cluster, expected_voters: &[u64]) {
+    let is_placed = |cluster: &Cluster, group| {
+        let leader = cluster.find_leader(group).and_then(|leader| cluster.get_replica(leader, group));
+        leader.is_some_and(|leader| leader.membership.voters.iter().map(|voter| &voter.0).eq(expected_voters))
+    };
+    cluster.wait_until(|cluster| {
+        cluster.commit_records(1);
+        is_placed(cluster, SHARD) && is_placed(cluster, GroupId::CONTROL)
+    });
+}
+
+fn add_node(cluster: &mut Cluster, node: u64) {
+    cluster.start_node(node);
+    cluster.wait_until(|cluster| {
+        cluster.find_leader(GroupId::CONTROL).is_some_and(|leader| cluster.get_map(leader).stores.contains_key(&NodeId(node)))
+    });
+}
+
+#[test]
+fn single_store_grows_to_three() {
+    let mut cluster = Cluster::create(1);
+    cluster.commit_records(30);
+    add_node(&mut cluster, 2);
+    add_node(&mut cluster, 3);
+    commit_until_voters_are(&mut cluster, &[1, 2, 3]);
+    cluster.kill_node(1);
+    cluster.assert_nothing_lost();
+}
+
+#[test]
+fn drained_leader_hands_over_and_deletes_its_replicas() {
+    let mut cluster = Cluster::create(3);
+    let [leader, ..] = cluster.get_roles();
+    add_node(&mut cluster, 4);
+    cluster.change_cluster(ControlCommand::DrainStore(NodeId(leader)));
+    commit_until_voters_are(&mut cluster, &(1..=4).filter(|&node| node != leader).collect::<Vec<_>>());
+    cluster.wait_until(|cluster| cluster.copy_disk(leader).maps.values().all(|map| map.values.is_empty()));
+    cluster.change_cluster(ControlCommand::RemoveStore(NodeId(leader)));
+    cluster.kill_node(leader);
+    cluster.start_node(leader);
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    assert!(!cluster.get_map(4).stores.contains_key(&NodeId(leader)));
+    cluster.kill_node(leader);
+    cluster.assert_replica_complete(4);
+}
+
+#[test]
+fn dead_store_is_replaced_by_a_new_one() {
+    let mut cluster = Cluster::create(3);
+    cluster.commit_records(30);
+    cluster.kill_node(1);
+    add_node(&mut cluster, 4);
+    cluster.change_cluster(ControlCommand::RemoveStore(NodeId(1)));
+    commit_until_voters_are(&mut cluster, &[2, 3, 4]);
+    cluster.assert_replica_complete(4);
+}
+
+#[test]
+fn old_disk_does_not_revive_a_former_membership() {
+    let mut cluster = Cluster::create(3);
+    let backup = cluster.copy_disk(1);
+    for node in 1..=3 {
+        add_node(&mut cluster, node + 3);
+        cluster.change_cluster(ControlCommand::DrainStore(NodeId(node)));
+    }
+    commit_until_voters_are(&mut cluster, &[4, 5, 6]);
+    cluster.wait_until(|cluster| (1..=3).all(|node| cluster.get_replica(node, SHARD).is_none()));
+    (4..=6).for_each(|node| cluster.kill_node(node));
+    cluster.restore_node(1, backup);
+    cluster.assert_no_leader();
+    (4..=6).for_each(|node| cluster.start_node(node));
+    cluster.assert_nothing_lost();
+}

@@ -1,0 +1,170 @@
+//! Nodes that return with an old disk, an empty disk, or no witness.
+
+use quirelog_faults::{Defect, set_thread_defect};
+use quirelog_store::memory::DiskImage;
+
+use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD};
+
+/// Leaves the last records only on the stopped leader, which is returned. The follower that also acknowledged them
+/// runs on an earlier copy of its disk, beside a follower that never had them.
+fn roll_back_one_of_two_copies(cluster: &mut Cluster, is_witness_kept: bool) -> u64 {
+    let [leader, restored, lagging] = cluster.get_roles();
+    let backup = cluster.copy_disk(restored);
+    cluster.kill_node(lagging);
+    cluster.commit_records(5);
+    cluster.kill_node(leader);
+    if !is_witness_kept {
+        cluster.cut_power(restored);
+    }
+    cluster.restore_node(restored, backup);
+    cluster.start_node(lagging);
+    leader
+}
+
+#[test]
+fn old_disk_does_not_elect_a_lagging_replica() {
+    for is_witness_kept in [true, false] {
+        let mut cluster = Cluster::create(3);
+        let leader = roll_back_one_of_two_copies(&mut cluster, is_witness_kept);
+        cluster.assert_no_leader();
+        cluster.start_node(leader);
+        cluster.assert_nothing_lost();
+    }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "OutOfOrder")]
+fn voting_from_an_old_disk_is_detected() {
+    let mut cluster = Cluster::create(3);
+    set_thread_defect(Some(Defect::VoteFromOldDisk));
+    roll_back_one_of_two_copies(&mut cluster, true);
+    cluster.assert_nothing_lost();
+}
+
+#[test]
+fn second_restart_does_not_make_an_old_disk_look_intact() {
+    let mut cluster = Cluster::create(3);
+    let [_, restored, _] = cluster.get_roles();
+    roll_back_one_of_two_copies(&mut cluster, true);
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    cluster.kill_node(restored);
+    cluster.start_node(restored);
+    cluster.assert_no_leader();
+}
+
+#[test]
+fn verified_replica_that_has_not_caught_up_does_not_elect_a_lagging_replica() {
+    let mut cluster = Cluster::create(3);
+    let [leader, wiped, lagging] = cluster.get_roles();
+    cluster.kill_node(lagging);
+    cluster.commit_records(5);
+    cluster.kill_node(leader);
+    cluster.restore_node(wiped, DiskImage::default());
+    cluster.stalled_jobs.insert(wiped);
+    cluster.start_node(lagging);
+    cluster.start_node(leader);
+    // The leader cannot store its vote, so it answers the status request but replicates nothing.
+    cluster.stalled_logs.insert(leader);
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    cluster.kill_node(leader);
+    cluster.assert_no_leader();
+    cluster.stalled_jobs.clear();
+    cluster.start_node(leader);
+    cluster.assert_replica_complete(wiped);
+}
+
+#[test]
+fn old_disk_does_not_count_toward_a_commit_while_a_voter_is_unreachable() {
+    let mut cluster = Cluster::create(3);
+    let [leader, restored, absent] = cluster.get_roles();
+    let backup = cluster.copy_disk(restored);
+    cluster.commit_records(1);
+    cluster.kill_node(absent);
+    cluster.restore_node(restored, backup);
+    let commit_index = cluster.get_replica(leader, SHARD).unwrap().commit_index;
+    cluster.send_request(leader, cluster.create_commit_request());
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    assert_eq!(cluster.get_replica(leader, SHARD).unwrap().commit_index, commit_index);
+}
+
+#[test]
+fn follower_with_a_shorter_log_catches_up_under_the_same_idle_leader() {
+    for is_wiped in [false, true] {
+        let mut cluster = Cluster::create(3);
+        let [leader, follower, _] = cluster.get_roles();
+        let backup = if is_wiped { DiskImage::default() } else { cluster.copy_disk(follower) };
+        cluster.commit_records(10);
+        let before = cluster.get_replica(leader, SHARD).unwrap();
+        cluster.restore_node(follower, backup);
+        cluster.wait_until_settled();
+        assert!(cluster.get_replica(follower, SHARD).unwrap().last_index >= before.last_index);
+        assert_eq!(cluster.get_replica(leader, SHARD).unwrap().term, before.term);
+        cluster.assert_replica_complete(follower);
+    }
+}
+
+#[test]
+fn heartbeat_does_not_commit_the_superseded_entries_of_an_old_disk() {
+    let mut cluster = Cluster::create(3);
+    let [deposed, ..] = cluster.get_roles();
+    cluster.isolated_nodes.insert(deposed);
+    for _ in 0..20 {
+        cluster.send_request(deposed, cluster.create_commit_request());
+    }
+    cluster.run_ticks(1);
+    let backup = cluster.copy_disk(deposed);
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    cluster.commit_records(5);
+    cluster.isolated_nodes.clear();
+    cluster.run_ticks(10);
+    cluster.restore_node(deposed, backup);
+    cluster.assert_replica_complete(deposed);
+}
+
+#[test]
+fn intact_node_resumes_service_while_another_stays_down() {
+    let mut cluster = Cluster::create(3);
+    let [leader, follower, _] = cluster.get_roles();
+    cluster.commit_records(30);
+    cluster.kill_node(leader);
+    cluster.kill_node(follower);
+    cluster.assert_no_leader();
+    cluster.start_node(follower);
+    cluster.assert_nothing_lost();
+}
+
+#[test]
+fn power_loss_of_all_nodes_resumes_once_all_are_back() {
+    for is_last_wiped in [false, true] {
+        let mut cluster = Cluster::create(3);
+        let [leader, follower, lagging] = cluster.get_roles();
+        cluster.cut_power(lagging);
+        cluster.commit_records(30);
+        cluster.cut_power(leader);
+        cluster.cut_power(follower);
+        cluster.start_node(follower);
+        cluster.start_node(lagging);
+        cluster.assert_no_leader();
+        let image = if is_last_wiped { DiskImage::default() } else { cluster.copy_disk(leader) };
+        cluster.restore_node(leader, image);
+        cluster.assert_replica_complete(leader);
+    }
+}
+
+#[test]
+fn one_intact_disk_restores_two_empty_ones() {
+    let mut cluster = Cluster::create(3);
+    let [leader, follower, _] = cluster.get_roles();
+    cluster.commit_records(30);
+    cluster.restore_node(leader, DiskImage::default());
+    cluster.restore_node(follower, DiskImage::default());
+    cluster.assert_replica_complete(follower);
+}
+
+#[test]
+fn empty_disks_never_form_a_cluster() {
+    let mut cluster = Cluster::create(3);
+    (1..=3).for_each(|node| cluster.restore_node(node, DiskImage::default()));
+    cluster.assert_no_leader();
+}

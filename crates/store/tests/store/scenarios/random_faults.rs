@@ -1,0 +1,71 @@
+//! Seeded mixtures of faults, injected between single rounds of messages and disk work.
+
+use std::collections::BTreeSet;
+use std::hash::Hasher;
+
+use quirelog_protocol::envelope::ResponseBody;
+use quirelog_store::memory::DiskImage;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::cluster::{Cluster, PendingResponse, SHARD};
+
+fn toggle_node(nodes: &mut BTreeSet<u64>, node: u64) {
+    if !nodes.remove(&node) {
+        nodes.clear();
+        nodes.insert(node);
+    }
+}
+
+/// Only one node ever loses data, since two lost disks can hold the only copies of a record. Returns a hash of all
+/// messages.
+fn run_random_faults(seed: u64) -> u64 {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut cluster = Cluster::create(3);
+    let unreliable_node = random.random_range(1..=3);
+    let mut backups = vec![DiskImage::default()];
+    let mut pending: Option<PendingResponse> = None;
+    for _ in 0..6_000 {
+        let node = random.random_range(1..=3);
+        let is_running = cluster.list_running_nodes().contains(&node);
+        match random.random_range(0..1_000) {
+            0..3 => cluster.kill_node(node),
+            3 => cluster.cut_power(node),
+            4..6 => toggle_node(&mut cluster.isolated_nodes, node),
+            6..8 => toggle_node(&mut cluster.stalled_logs, node),
+            8..10 => toggle_node(&mut cluster.stalled_jobs, node),
+            10..14 => backups.push(cluster.copy_disk(unreliable_node)),
+            14..16 => cluster.restore_node(unreliable_node, backups[random.random_range(0..backups.len())].clone()),
+            16..60 if !is_running => cluster.start_node(node),
+            60..400 => cluster.advance_clock(),
+            _ => {}
+        }
+        cluster.run_round();
+        match pending.as_ref().map(PendingResponse::poll_response) {
+            Some(None) => continue,
+            None | Some(Some(ResponseBody::NotLeader { .. })) => {}
+            Some(Some(response)) => cluster.record_acknowledgement(response),
+        }
+        pending = cluster.find_leader(SHARD).map(|leader| cluster.send_request(leader, cluster.create_commit_request()));
+    }
+    (cluster.isolated_nodes, cluster.stalled_logs, cluster.stalled_jobs) = Default::default();
+    let running_nodes = cluster.list_running_nodes();
+    (1..=3).filter(|node| !running_nodes.contains(node)).for_each(|node| cluster.start_node(node));
+    (1..=3).for_each(|node| cluster.assert_replica_complete(node));
+    assert!(cluster.fatal_errors.is_empty(), "{:?}", cluster.fatal_errors);
+    cluster.message_hash.finish()
+}
+
+/// `QUIRELOG_SEED_COUNT` lengthens the search.
+#[test]
+fn random_faults_lose_no_acknowledged_record() {
+    let seed_count = std::env::var("QUIRELOG_SEED_COUNT").map_or(30, |count| count.parse().unwrap());
+    let failed_seeds: Vec<_> = (0..seed_count).filter(|&seed| std::panic::catch_unwind(|| run_random_faults(seed)).is_err()).collect();
+    assert_eq!(failed_seeds, [0u64; 0]);
+}
+
+#[test]
+fn equal_seeds_give_equal_messages() {
+    assert_eq!(run_random_faults(1), run_random_faults(1));
+    assert_ne!(run_random_faults(1), run_random_faults(2));
+}
