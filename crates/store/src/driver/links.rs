@@ -42,10 +42,17 @@ impl Links {
     }
 
     /// Retries until `address` accepts, and answers as `expected_node` if one is given.
-    async fn connect(&self, address: &str, expected_node: Option<NodeId>, get_identity: impl Fn() -> Identity) -> Connection {
+    async fn connect(
+        &self,
+        address: &str,
+        expected_node: Option<NodeId>,
+        get_identity: impl Fn() -> Identity,
+    ) -> Connection {
         loop {
             let refusal = match Connection::open(&*self.transport, address, get_identity()).await {
-                Ok(connection) if expected_node.is_none_or(|node| connection.remote.node == Some(node)) => return connection,
+                Ok(connection) if expected_node.is_none_or(|node| connection.remote.node == Some(node)) => {
+                    return connection;
+                }
                 Ok(connection) => format!("remote node is {:?}, expected {expected_node:?}", connection.remote.node),
                 Err(error) if error.kind() == std::io::ErrorKind::InvalidData => error.to_string(),
                 Err(_) => {
@@ -113,7 +120,9 @@ pub async fn maintain_links(driver: &Arc<Driver>, seeds: Vec<String>) -> Infalli
             task.abort();
         }
         for (peer, address) in addresses {
-            link_tasks.entry(peer).or_insert_with(|| (address.clone(), tasks.spawn(run_link(driver.clone(), peer, address))));
+            link_tasks
+                .entry(peer)
+                .or_insert_with(|| (address.clone(), tasks.spawn(run_link(driver.clone(), peer, address))));
         }
         while tasks.try_join_next().is_some() {}
         address_changes.changed().await.expect("the driver holds the sender");

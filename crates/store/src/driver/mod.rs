@@ -60,7 +60,8 @@ impl Driver {
         let partitions = 0..config.partition_count;
         let nodes: Vec<_> =
             partitions.clone().map(|index| Node::open(config.clone(), index, &disks)).collect::<DiskResult<_>>()?;
-        let (inputs, input_receivers): (_, Vec<_>) = partitions.clone().map(|_| mpsc::channel(MAX_QUEUED_INPUT_COUNT)).unzip();
+        let (inputs, input_receivers): (_, Vec<_>) =
+            partitions.clone().map(|_| mpsc::channel(MAX_QUEUED_INPUT_COUNT)).unzip();
         let (events, event_receivers): (_, Vec<_>) = partitions.map(|_| mpsc::unbounded_channel()).unzip();
         let driver = Arc::new(Self {
             cluster_id: cluster_id.map_or_else(OnceLock::new, OnceLock::from),
@@ -75,7 +76,9 @@ impl Driver {
         let run = async move {
             let driver = shared_driver;
             let mut tasks = JoinSet::new();
-            for (index, ((node, inputs), events)) in nodes.into_iter().zip(input_receivers).zip(event_receivers).enumerate() {
+            for (index, ((node, inputs), events)) in
+                nodes.into_iter().zip(input_receivers).zip(event_receivers).enumerate()
+            {
                 tasks.spawn(partition::run_partition(driver.clone(), index, node, inputs, events));
             }
             tokio::select! {
@@ -115,7 +118,8 @@ impl ConnectionHandler for Driver {
     }
 
     async fn handle_request(&self, body: RequestBody, responder: Responder) {
-        let (partition, connection) = (self.config.get_partition(get_request_group(&body)), responder.get_connection_id());
+        let (partition, connection) =
+            (self.config.get_partition(get_request_group(&body)), responder.get_connection_id());
         let responder = Box::new(|response| responder.respond(response));
         self.send_input(partition, Input::Request { connection, body, responder }).await;
     }

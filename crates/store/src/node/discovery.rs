@@ -23,7 +23,12 @@ pub struct Discovery {
 
 impl Discovery {
     pub fn new(is_joining: bool) -> Self {
-        Self { is_joining, announced_addresses: BTreeMap::new(), addresses: BTreeMap::new(), sent_maps: BTreeMap::new() }
+        Self {
+            is_joining,
+            announced_addresses: BTreeMap::new(),
+            addresses: BTreeMap::new(),
+            sent_maps: BTreeMap::new(),
+        }
     }
 
     pub fn record_address(&mut self, context: &Context, node: NodeId, address: String) {

@@ -37,8 +37,15 @@ pub(super) enum Outcome {
     Responded,
     Flushed(AppliedRecord),
     /// The read may fail because the log was truncated meanwhile, which only the replica can tell.
-    EntriesRead { first_index: u64, continuation: GetEntriesContext, entries: DiskResult<Vec<Entry>> },
-    ChunkRead { to: NodeId, chunk: GroupMessage },
+    EntriesRead {
+        first_index: u64,
+        continuation: GetEntriesContext,
+        entries: DiskResult<Vec<Entry>>,
+    },
+    ChunkRead {
+        to: NodeId,
+        chunk: GroupMessage,
+    },
     ChunkStaged,
     Installed(Box<LoadedState>),
 }

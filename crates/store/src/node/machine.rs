@@ -60,7 +60,8 @@ pub fn format_disks(
     let shards = (0..).map(ShardId).zip(&map.shard_replicas).map(|(shard, replicas)| {
         (GroupId::from(shard), replicas, Machine::Shard(ShardMachine::create(shard, settings).into()))
     });
-    let groups = [(GroupId::CONTROL, &map.control_replicas, Machine::Control(control.into()))].into_iter().chain(shards);
+    let groups =
+        [(GroupId::CONTROL, &map.control_replicas, Machine::Control(control.into()))].into_iter().chain(shards);
     let position = LogPosition { term: 1, index: 1 };
     let mut writes = Vec::new();
     for (group, replicas, mut machine) in groups.filter(|(_, replicas, _)| replicas.contains(&node)) {

@@ -14,7 +14,11 @@ use crate::storage::{Entry, GroupId};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {
     /// Sent periodically to every known node. A node with a newer map answers with `Map`.
-    Announcement { info: StoreInfo, map_version: Option<u64>, is_joining: bool },
+    Announcement {
+        info: StoreInfo,
+        map_version: Option<u64>,
+        is_joining: bool,
+    },
     Map(Arc<ClusterMap>),
     Group(GroupId, GroupMessage),
 }
@@ -33,13 +37,27 @@ impl PeerMessage {
 pub enum GroupMessage {
     Raft(RaftMessage),
     /// The leader of `term` credits the sender with entries that the sender may no longer have.
-    ResetProgress { term: u64 },
-    ReportRequest { generation: u64 },
-    Report { generation: u64, report: ReplicaReport },
+    ResetProgress {
+        term: u64,
+    },
+    ReportRequest {
+        generation: u64,
+    },
+    Report {
+        generation: u64,
+        report: ReplicaReport,
+    },
     SnapshotOffer(SnapshotId),
-    ChunkRequest { snapshot: SnapshotId, after: Option<Bytes> },
+    ChunkRequest {
+        snapshot: SnapshotId,
+        after: Option<Bytes>,
+    },
     /// The pairs that follow the key `after`. The last chunk is empty.
-    Chunk { snapshot: SnapshotId, after: Option<Bytes>, pairs: Vec<(Bytes, Bytes)> },
+    Chunk {
+        snapshot: SnapshotId,
+        after: Option<Bytes>,
+        pairs: Vec<(Bytes, Bytes)>,
+    },
 }
 
 /// The applied state at `index`, as flushed by the leader of `term`.

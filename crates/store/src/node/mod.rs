@@ -38,11 +38,21 @@ use crate::storage::{DiskResult, Disks, GroupId};
 pub type Responder = Box<dyn FnOnce(ResponseBody) + Send>;
 
 pub enum Input {
-    Request { connection: ConnectionId, body: RequestBody, responder: Responder },
+    Request {
+        connection: ConnectionId,
+        body: RequestBody,
+        responder: Responder,
+    },
     ClientClosed(ConnectionId),
-    Messages { from: NodeId, messages: Vec<PeerMessage> },
+    Messages {
+        from: NodeId,
+        messages: Vec<PeerMessage>,
+    },
     /// A seed address turned out to be this node's.
-    PeerFound { node: NodeId, address: String },
+    PeerFound {
+        node: NodeId,
+        address: String,
+    },
     PeerClosed(NodeId),
     Tick,
     /// The log writes up to this sequence number are durable.
@@ -103,11 +113,17 @@ impl Node {
         match input {
             Input::Request { connection, body, responder } => self.handle_request(connection, body, responder),
             Input::ClientClosed(connection) => {
-                self.update_replica(GroupId::CONTROL, |replica, context| replica.handle_client_closed(context, connection));
+                self.update_replica(GroupId::CONTROL, |replica, context| {
+                    replica.handle_client_closed(context, connection)
+                });
             }
-            Input::Messages { from, messages } => messages.into_iter().for_each(|message| self.handle_message(from, message)),
+            Input::Messages { from, messages } => {
+                messages.into_iter().for_each(|message| self.handle_message(from, message))
+            }
             Input::PeerFound { node, address } => self.discovery.record_address(context, node, address),
-            Input::PeerClosed(peer) => self.update_replicas(|replica, context| replica.handle_peer_closed(context, peer)),
+            Input::PeerClosed(peer) => {
+                self.update_replicas(|replica, context| replica.handle_peer_closed(context, peer))
+            }
             Input::Tick => self.handle_tick(),
             Input::Persisted(sequence) => {
                 context.release_messages(sequence);
@@ -115,7 +131,8 @@ impl Node {
             }
             Input::Completed(completion) => {
                 let group = completion.group;
-                self.update_replica(group, |replica, context| replica.handle_completion(context, completion)).transpose()?;
+                self.update_replica(group, |replica, context| replica.handle_completion(context, completion))
+                    .transpose()?;
             }
             Input::Map(map) => context.update_map(map),
             Input::Truncate(group) => drop(self.update_replica(group, |replica, _| replica.request_truncation())),
@@ -138,7 +155,8 @@ impl Node {
         };
         let is_ready = map.as_ref().is_some_and(|map| {
             let mut groups = (0..=u32::from(map.settings.shard_count)).map(GroupId).filter(|&group| {
-                config.get_partition(group) == self.partition && self.context.get_placement(group).contains(&config.node)
+                config.get_partition(group) == self.partition
+                    && self.context.get_placement(group).contains(&config.node)
             });
             map.stores.contains_key(&config.node)
                 && groups.all(|group| self.replicas.get(&group).map(Replica::get_status).is_some_and(is_replica_ready))
@@ -168,7 +186,9 @@ impl Node {
             match body {
                 RequestBody::Commands { batch, .. } => replica.propose_entry(context, batch.0, responder),
                 RequestBody::Queries { queries, .. } => replica.handle_queries(context, queries, responder),
-                RequestBody::Control(request) => replica.handle_control_request(context, connection, request, responder),
+                RequestBody::Control(request) => {
+                    replica.handle_control_request(context, connection, request, responder)
+                }
                 RequestBody::ProbeLeader(_) | RequestBody::GetMap | RequestBody::Ping => responder(ResponseBody::Done),
             }
         });

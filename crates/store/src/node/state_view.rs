@@ -51,7 +51,8 @@ impl StateStorage for StateView {
     }
 
     fn scan_prefix(&self, prefix: &[u8], visit: &mut ScanVisitor<'_>) -> Result<(), StorageError> {
-        let mut changes = self.list_changes_from(prefix).iter().take_while(|(key, _)| key.starts_with(prefix)).peekable();
+        let mut changes =
+            self.list_changes_from(prefix).iter().take_while(|(key, _)| key.starts_with(prefix)).peekable();
         let mut visit_change = |key: &Bytes, value: Option<Bytes>| value.map_or(Ok(()), |value| visit(key, value));
         let mut last_key: Option<Bytes> = None;
         loop {

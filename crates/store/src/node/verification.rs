@@ -37,7 +37,8 @@ pub fn verify_replica(node: NodeId, reports: &BTreeMap<NodeId, ReplicaReport>) -
     let is_changing =
         reports.values().any(|report| report.has_unapplied_change && report.membership.index == membership.index);
     // A learner may already have been promoted by a change that these replicas have yet to apply.
-    let possible_voters: Vec<_> = if is_changing { membership.list_nodes().collect() } else { membership.voters.clone() };
+    let possible_voters: Vec<_> =
+        if is_changing { membership.list_nodes().collect() } else { membership.voters.clone() };
     let have_all_answered = possible_voters.iter().all(|voter| reports.contains_key(voter));
     // No quorum depends on a node that is not a voter, so a majority suffices, and a dead voter can be replaced.
     let intact_count =

@@ -17,7 +17,8 @@ impl LogWriter {
     pub fn open(disks: Disks, new_lineage: u64) -> DiskResult<Self> {
         let witnessed_stamp = disks.witness.read();
         let intact_stamp = disks.log.read_stamp()?.filter(|stamp| {
-            witnessed_stamp.is_some_and(|witnessed| witnessed.lineage == stamp.lineage && witnessed.sequence <= stamp.sequence)
+            witnessed_stamp
+                .is_some_and(|witnessed| witnessed.lineage == stamp.lineage && witnessed.sequence <= stamp.sequence)
         });
         let mut writes = Vec::new();
         if intact_stamp.is_none() {

@@ -36,9 +36,18 @@ async fn render_metrics(State(driver): State<Arc<Driver>>) -> String {
     for (name, value) in [
         ("quirelog_store_replicas", replicas.len() as u64),
         ("quirelog_store_leaders", replicas.iter().filter(|replica| replica.leader == node).count() as u64),
-        ("quirelog_store_leaderless_replicas", replicas.iter().filter(|replica| replica.leader.is_none()).count() as u64),
-        ("quirelog_store_log_entries", replicas.iter().map(|replica| replica.last_index + 1 - replica.first_index).sum()),
-        ("quirelog_store_unapplied_entries", replicas.iter().map(|replica| replica.last_index - replica.applied_index).sum()),
+        (
+            "quirelog_store_leaderless_replicas",
+            replicas.iter().filter(|replica| replica.leader.is_none()).count() as u64,
+        ),
+        (
+            "quirelog_store_log_entries",
+            replicas.iter().map(|replica| replica.last_index + 1 - replica.first_index).sum(),
+        ),
+        (
+            "quirelog_store_unapplied_entries",
+            replicas.iter().map(|replica| replica.last_index - replica.applied_index).sum(),
+        ),
         ("quirelog_store_hot_bytes", replicas.iter().filter_map(|replica| Some(replica.usage?.hot_bytes)).sum()),
     ] {
         gauge!(name).set(value as f64);

@@ -27,7 +27,15 @@ fn get_default_name(node: NodeId) -> String {
 
 /// Formats the data directory of a founding member of a new cluster.
 pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
-    let InitOptions { data_dir, node_id, cluster_id, members, shard_count, hot_budget_bytes, promotion_threshold_bytes } = options;
+    let InitOptions {
+        data_dir,
+        node_id,
+        cluster_id,
+        members,
+        shard_count,
+        hot_budget_bytes,
+        promotion_threshold_bytes,
+    } = options;
     let mut stores = BTreeMap::new();
     for member in members {
         let name = get_default_name(member.node);
@@ -40,7 +48,11 @@ pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
     std::fs::create_dir_all(&data_dir).with_context(describe_directory)?;
     let mut files = std::fs::read_dir(&data_dir).with_context(describe_directory)?.flatten();
     // The root of a fresh ext4 volume is not quite empty.
-    ensure!(files.all(|file| file.file_name() == "lost+found"), "cannot format {}: it is not empty", data_dir.display());
+    ensure!(
+        files.all(|file| file.file_name() == "lost+found"),
+        "cannot format {}: it is not empty",
+        data_dir.display()
+    );
     // No witness is left behind, so the first start waits for the other founding members.
     let runtime_directory = tempfile::tempdir().context("cannot create a temporary directory")?;
     let disks = open_disks(&data_dir, runtime_directory.path()).with_context(describe_directory)?;
@@ -54,8 +66,9 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     let shutdown = quirelog_process::wait_for_shutdown_signal();
     quirelog_process::install_metrics();
     let listener = Listener::bind(options.listen, &options.tls).await?;
-    let http_listener =
-        TcpListener::bind(options.http_listen).await.with_context(|| format!("cannot listen on {}", options.http_listen))?;
+    let http_listener = TcpListener::bind(options.http_listen)
+        .await
+        .with_context(|| format!("cannot listen on {}", options.http_listen))?;
     let listen_address = listener.get_local_address()?;
     let is_reachable = options.advertise.is_some() || !listen_address.ip().is_unspecified();
     ensure!(is_reachable, "--listen is {listen_address}, so --advertise is required");
@@ -80,7 +93,14 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
         ensure!(is_separate, "--runtime-dir must be outside --data-dir, or a restored copy would vouch for itself");
         let transport = Arc::new(TcpTransport::new(&tls)?);
         let disks = open_disks(&data_dir, &runtime_dir)?;
-        Ok(Driver::open(DriverParts { config, cluster_id: stored_cluster_id, seeds: peers, disks, scheduler, transport })?)
+        Ok(Driver::open(DriverParts {
+            config,
+            cluster_id: stored_cluster_id,
+            seeds: peers,
+            disks,
+            scheduler,
+            transport,
+        })?)
     })
     .await?
     .with_context(|| format!("cannot open {}", data_directory.display()))?;

@@ -15,7 +15,13 @@ impl Ledger {
     pub fn create_open_command(shard: ShardId, shard_count: u16) -> Command {
         let mut sessions = (0..).map(|index| SessionId::new(&format!("ledger-{index}")).unwrap());
         let session = sessions.find(|session| session.slot().shard(shard_count) == shard).unwrap();
-        Command::Open(OpenRequest { session, server: ServerId(1), assignment_version: 1, create: true, preload_bytes: 0 })
+        Command::Open(OpenRequest {
+            session,
+            server: ServerId(1),
+            assignment_version: 1,
+            create: true,
+            preload_bytes: 0,
+        })
     }
 
     pub fn new(shard: ShardId, reply: Reply) -> Self {

@@ -54,7 +54,11 @@ impl Replica {
                 responder(ResponseBody::Control(Ok(ControlReply::Map(machine.get_map().clone()))));
             }
             ControlRequest::WatchMap { known_version } if control.watches.len() < context.config.max_request_count => {
-                control.watches.push(Watch { known_version, deadline_tick: context.tick + WATCH_TIMEOUT_TICKS, responder });
+                control.watches.push(Watch {
+                    known_version,
+                    deadline_tick: context.tick + WATCH_TIMEOUT_TICKS,
+                    responder,
+                });
             }
             ControlRequest::WatchMap { .. } => {}
             ControlRequest::Heartbeat { server, info, load } => {
@@ -126,7 +130,8 @@ impl Replica {
         let map = machine.get_map();
         let is_due = |watch: &mut Watch| map.version > watch.known_version || context.tick >= watch.deadline_tick;
         for watch in control.watches.extract_if(.., is_due) {
-            let reply = if map.version > watch.known_version { ControlReply::Map(map.clone()) } else { ControlReply::Done };
+            let reply =
+                if map.version > watch.known_version { ControlReply::Map(map.clone()) } else { ControlReply::Done };
             (watch.responder)(ResponseBody::Control(Ok(reply)));
         }
     }

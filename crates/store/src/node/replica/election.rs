@@ -40,9 +40,13 @@ impl Replica {
 
     pub(super) fn tick_election(&mut self, context: &mut Context) {
         self.raft.raft.election_elapsed += 1;
-        let timeout_ticks = match self.raft.raft.state {
-            StateRole::PreCandidate => PRE_VOTE_RETRY_TICKS + self.election_timeout_ticks % PRE_VOTE_RETRY_TICKS,
-            _ => self.election_timeout_ticks,
+        let timeout_ticks = match (self.raft.raft.state, self.get_leader()) {
+            (StateRole::PreCandidate, _) => PRE_VOTE_RETRY_TICKS + self.election_timeout_ticks % PRE_VOTE_RETRY_TICKS,
+            // All followers lose a leader at the same moment, so their campaigns are ordered to avoid a split vote.
+            (_, Some(leader)) => {
+                context.config.election_ticks + self.get_campaign_rank(context, Some(leader)) * CAMPAIGN_STAGGER_TICKS
+            }
+            (_, None) => self.election_timeout_ticks,
         };
         if self.raft.raft.election_elapsed as u64 >= timeout_ticks {
             self.raft.raft.leader_id = raft::INVALID_ID;
@@ -68,10 +72,18 @@ impl Replica {
         self.set_campaign_delay(1 + rank * CAMPAIGN_STAGGER_TICKS);
     }
 
+    /// Two candidates of one term have split the vote, and with the third voter down neither can win.
+    pub(super) fn handle_rival_candidate(&mut self, context: &Context, term: u64) {
+        if self.raft.raft.state == StateRole::Candidate && self.raft.raft.term == term {
+            self.set_campaign_delay((1 + self.get_campaign_rank(context, None)) * CAMPAIGN_STAGGER_TICKS);
+        }
+    }
+
     fn get_campaign_rank(&self, context: &Context, absent_node: Option<NodeId>) -> u64 {
         let placement = context.get_placement(self.group);
         let order = if placement.is_empty() { &self.raft.store().membership.voters } else { placement };
-        order.iter().filter(|&&node| Some(node) != absent_node).take_while(|&&node| node != self.get_node()).count() as u64
+        order.iter().filter(|&&node| Some(node) != absent_node).take_while(|&&node| node != self.get_node()).count()
+            as u64
     }
 
     fn set_campaign_delay(&mut self, delay_ticks: u64) {

@@ -130,9 +130,11 @@ impl Replica {
 
     /// The lowest index after which a live follower needs entries.
     fn find_catch_up_index(&self, context: &Context) -> u64 {
-        let followers = self.raft.raft.prs().iter().filter(|(id, _)| self.is_leader() && self.is_follower_live(context, **id));
+        let followers =
+            self.raft.raft.prs().iter().filter(|(id, _)| self.is_leader() && self.is_follower_live(context, **id));
         let base_index = self.raft.store().record.get_base().index;
-        let indexes = followers.map(|(_, progress)| progress.matched.max(progress.pending_snapshot).max(progress.next_idx - 1));
+        let indexes =
+            followers.map(|(_, progress)| progress.matched.max(progress.pending_snapshot).max(progress.next_idx - 1));
         indexes.filter(|&index| index >= base_index).min().unwrap_or(u64::MAX)
     }
 }

@@ -36,7 +36,8 @@ impl Replica {
             Err(error) => {
                 let commit_term = record.find_term(record.commit_index).unwrap_or_default();
                 let discarded_position = &mut replica.raft.mut_store().record.discarded_position;
-                *discarded_position = LogPosition { term: commit_term, index: record.commit_index }.max(*discarded_position);
+                *discarded_position =
+                    LogPosition { term: commit_term, index: record.commit_index }.max(*discarded_position);
                 replica.handle_disk_error(context, error)?;
             }
         }
@@ -66,7 +67,8 @@ impl Replica {
         if record.term < applied.term {
             (record.term, record.vote) = (applied.term, context.config.node.0);
         }
-        let write_sequence = if is_stored { context.write_log(LogWrite { clear, ..record.to_write(group) }) } else { 0 };
+        let write_sequence =
+            if is_stored { context.write_log(LogWrite { clear, ..record.to_write(group) }) } else { 0 };
         let config = raft::Config {
             id: context.config.node.0,
             applied: applied.index,

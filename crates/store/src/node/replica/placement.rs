@@ -1,6 +1,8 @@
 //! A leader moves its group toward the placement in the cluster map, one change at a time: add a learner, promote it
 //! once it has caught up, remove the surplus voter, and hand leadership to the preferred replica.
 
+use std::collections::BTreeMap;
+
 use quirelog_protocol::control::NodeId;
 use raft::ProgressState;
 use raft::eraftpb::{ConfChange, ConfChangeType};
@@ -20,19 +22,23 @@ pub struct ProgressMonitor {
     /// The commit index at the previous heartbeat.
     previous_commit_index: u64,
     /// For each replica, whether it keeps up, and the tick since which that has been so.
-    states: std::collections::BTreeMap<NodeId, (bool, u64)>,
+    states: BTreeMap<NodeId, (bool, u64)>,
     next_transfer_tick: u64,
 }
 
 impl ProgressMonitor {
     fn has_stable_state(&self, node: NodeId, is_keeping_up: bool, tick: u64) -> bool {
-        self.states.get(&node).is_some_and(|&(state, since_tick)| state == is_keeping_up && tick - since_tick >= STABLE_TICKS)
+        self.states
+            .get(&node)
+            .is_some_and(|&(state, since_tick)| state == is_keeping_up && tick - since_tick >= STABLE_TICKS)
     }
 }
 
 impl Replica {
     pub(super) fn is_follower_live(&self, context: &Context, id: u64) -> bool {
-        self.last_contact_ticks.get(&NodeId(id)).is_some_and(|tick| context.tick - tick <= context.config.election_ticks)
+        self.last_contact_ticks
+            .get(&NodeId(id))
+            .is_some_and(|tick| context.tick - tick <= context.config.election_ticks)
     }
 
     fn update_monitor(&mut self, context: &Context) {
@@ -41,7 +47,7 @@ impl Replica {
         monitor.states.retain(|node, _| raft.prs().get(node.0).is_some());
         for (&id, progress) in raft.prs().iter() {
             let silent_ticks = self.last_contact_ticks.get(&NodeId(id)).map_or(u64::MAX, |tick| context.tick - tick);
-            let is_keeping_up = progress.state == ProgressState::Replicate
+            let is_keeping_up = progress.state != ProgressState::Snapshot
                 && progress.matched >= monitor.previous_commit_index
                 && (id == raft.id || silent_ticks <= 2 * context.config.heartbeat_ticks);
             let state = monitor.states.entry(NodeId(id)).or_insert((is_keeping_up, context.tick));

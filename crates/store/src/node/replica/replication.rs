@@ -21,6 +21,9 @@ impl Replica {
         let Some(mut message) = message.into_message(from, self.get_node()) else { return };
         self.last_contact_ticks.insert(from, context.tick);
         let Some(vote_floor) = self.get_vote_floor().filter(|_| !self.is_installing()) else { return };
+        if message.msg_type == MessageType::MsgRequestVote {
+            self.handle_rival_candidate(context, message.term);
+        }
         let is_accepted = match message.msg_type {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
                 LogPosition { term: message.log_term, index: message.index } >= vote_floor

@@ -117,7 +117,10 @@ impl Replica {
         if data.is_empty() {
             responder(ResponseBody::Replies(Vec::new()));
         } else if data.len() > MAX_ENTRY_BYTES {
-            responder(ResponseBody::Failed(format!("batch has {} bytes, but the limit is {MAX_ENTRY_BYTES}", data.len())));
+            responder(ResponseBody::Failed(format!(
+                "batch has {} bytes, but the limit is {MAX_ENTRY_BYTES}",
+                data.len()
+            )));
         } else if leadership.proposal_bytes >= context.config.max_proposal_bytes {
             responder(ResponseBody::NotLeader { leader });
         } else {
@@ -126,7 +129,9 @@ impl Replica {
     }
 
     pub fn handle_queries(&mut self, context: &mut Context, queries: Vec<Query>, responder: Responder) {
-        let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else { return };
+        let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else {
+            return;
+        };
         // A blob never changes, so one that is present needs no proof of leadership.
         if queries.iter().all(|query| matches!(query, Query::ReadBlob { .. }) && machine.query(query).is_ok()) {
             self.answer_queries(context, &queries, responder);
@@ -146,7 +151,8 @@ impl Replica {
                 leadership.proposed_entries.push_back((index, responder));
                 Entry { data, ..Default::default() }
             });
-            let proposal = Message { msg_type: MessageType::MsgPropose, entries: entries.collect(), ..Default::default() };
+            let proposal =
+                Message { msg_type: MessageType::MsgPropose, entries: entries.collect(), ..Default::default() };
             self.raft.step(proposal).expect("a leader accepts proposals");
         }
         // Until then raft-rs would drop the request.
@@ -196,14 +202,16 @@ impl Replica {
         for state in read_states {
             let ([term, id], _) = state.request_ctx.as_chunks() else { continue };
             if u64::from_le_bytes(*term) == leadership.term
-                && let Ok(position) = leadership.read_batches.binary_search_by_key(&u64::from_le_bytes(*id), |batch| batch.id)
+                && let Ok(position) =
+                    leadership.read_batches.binary_search_by_key(&u64::from_le_bytes(*id), |batch| batch.id)
             {
                 leadership.read_batches[position].confirmed_index = Some(state.index);
             }
         }
         let is_ready = |batch: &mut ReadBatch| batch.confirmed_index.is_some_and(|index| index <= self.applied.index);
-        let reads: Vec<_> =
-            std::iter::from_fn(|| leadership.read_batches.pop_front_if(is_ready)).flat_map(|batch| batch.reads).collect();
+        let reads: Vec<_> = std::iter::from_fn(|| leadership.read_batches.pop_front_if(is_ready))
+            .flat_map(|batch| batch.reads)
+            .collect();
         leadership.read_count -= reads.len();
         for (queries, responder) in reads {
             self.answer_queries(context, &queries, responder);
@@ -229,7 +237,9 @@ impl Replica {
     }
 
     pub(super) fn supervise_shard(&mut self, context: &Context) {
-        let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else { return };
+        let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else {
+            return;
+        };
         if !self.raft.raft.apply_to_current_term() {
             return;
         }
@@ -246,16 +256,11 @@ impl Replica {
 }
 
 /// After a failed read nothing is sent, so the client resends to another replica.
-fn resolve_answers(
-    answers: Vec<Result<Answer, Rejection>>,
-    view: &StateView,
-    responder: Responder,
-) -> DiskResult<()> {
+fn resolve_answers(answers: Vec<Result<Answer, Rejection>>, view: &StateView, responder: Responder) -> DiskResult<()> {
     let mut replies = Vec::with_capacity(answers.len());
     for answer in answers {
         replies.push(match answer {
-            Ok(Answer::Ready(reply)) => Ok(reply),
-            Ok(Answer::Pending(read)) => Ok(read.resolve(view)?),
+            Ok(answer) => Ok(answer.resolve(view)?),
             Err(rejection) => Err(rejection),
         });
     }

@@ -145,7 +145,9 @@ impl Replica {
     ) {
         let (group, is_leader) = (self.group, self.is_leader());
         let Some(download) = self.download.as_mut().filter(|download| {
-            download.snapshot == snapshot && download.last_key == after && matches!(download.stage, Stage::Requesting { .. })
+            download.snapshot == snapshot
+                && download.last_key == after
+                && matches!(download.stage, Stage::Requesting { .. })
         }) else {
             return;
         };

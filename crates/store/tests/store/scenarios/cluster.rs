@@ -12,7 +12,9 @@ use quirelog_protocol::envelope::{CommandBatch, RequestBody, ResponseBody};
 use quirelog_protocol::net::ConnectionId;
 use quirelog_protocol::shard::{Command, Reply};
 use quirelog_store::memory::{DiskImage, MemoryDisk};
-use quirelog_store::node::{GroupMessage, Input, Job, LogWriter, Node, NodeConfig, PeerMessage, ReplicaStatus, format_disks, get_request_group};
+use quirelog_store::node::{
+    GroupMessage, Input, Job, LogWriter, Node, NodeConfig, PeerMessage, ReplicaStatus, format_disks, get_request_group,
+};
 use quirelog_store::storage::{DiskError, DiskResult, GroupId, LogWrite};
 
 use crate::ledger::Ledger;
@@ -80,8 +82,12 @@ impl Cluster {
     /// Starts nodes `1..=node_count` and opens the ledger.
     pub fn create(node_count: u64) -> Self {
         let mut cluster = Self::default();
-        let settings =
-            ClusterSettings { cluster_id: ClusterId(7), shard_count: 1, hot_budget_bytes: 1 << 30, promotion_threshold_bytes: 8 << 20 };
+        let settings = ClusterSettings {
+            cluster_id: ClusterId(7),
+            shard_count: 1,
+            hot_budget_bytes: 1 << 30,
+            promotion_threshold_bytes: 8 << 20,
+        };
         let stores: BTreeMap<_, _> = (1..=node_count).map(|node| (NodeId(node), create_store_info(node))).collect();
         for node in 1..=node_count {
             format_disks(&cluster.get_disk(node).to_disks(), NodeId(node), settings, stores.clone()).unwrap();
@@ -112,7 +118,8 @@ impl Cluster {
             Ok(node) => node,
             Err(error) => return drop(self.fatal_errors.insert(id, error)),
         };
-        self.processes.insert(id, Process { node, writer, log_writes: Vec::new(), log_sequence: 0, jobs: VecDeque::new() });
+        self.processes
+            .insert(id, Process { node, writer, log_writes: Vec::new(), log_sequence: 0, jobs: VecDeque::new() });
         for peer in self.disks.keys().copied().filter(|&peer| peer != id).collect::<Vec<_>>() {
             self.send_input(id, Input::PeerFound { node: NodeId(peer), address: create_store_info(peer).address });
         }
@@ -185,9 +192,8 @@ impl Cluster {
             is_active = true;
             self.message_hash.write(&encode_message(&(from, to, &messages)));
             if !self.isolated_nodes.contains(&from) && !self.isolated_nodes.contains(&to) {
-                let is_chunk = |message: &&PeerMessage| {
-                    matches!(message, PeerMessage::Group(SHARD, GroupMessage::Chunk { .. }))
-                };
+                let is_chunk =
+                    |message: &&PeerMessage| matches!(message, PeerMessage::Group(SHARD, GroupMessage::Chunk { .. }));
                 self.snapshot_chunk_count += messages.iter().filter(is_chunk).count();
                 self.send_input(to, Input::Messages { from: NodeId(from), messages });
             }
@@ -222,7 +228,9 @@ impl Cluster {
     pub fn wait_until_settled(&mut self) {
         self.wait_until(|cluster| {
             cluster.processes.values().all(|process| process.node.get_status().is_ready)
-                && cluster.find_leader(SHARD).is_some_and(|leader| leader == cluster.get_map(leader).shard_replicas[0][0].0)
+                && cluster
+                    .find_leader(SHARD)
+                    .is_some_and(|leader| leader == cluster.get_map(leader).shard_replicas[0][0].0)
         });
     }
 
@@ -247,7 +255,11 @@ impl Cluster {
     /// The shard's leader, then its followers in the order of the placement.
     pub fn get_roles(&mut self) -> [u64; 3] {
         let leader = self.find_leader(SHARD).unwrap();
-        let followers = self.get_map(leader).shard_replicas[0].clone().into_iter().map(|node| node.0).filter(|&node| node != leader);
+        let followers = self.get_map(leader).shard_replicas[0]
+            .clone()
+            .into_iter()
+            .map(|node| node.0)
+            .filter(|&node| node != leader);
         [leader].into_iter().chain(followers).collect::<Vec<_>>().try_into().unwrap()
     }
 

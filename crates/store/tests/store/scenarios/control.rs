@@ -10,7 +10,11 @@ use super::cluster::{CONNECTION, Cluster};
 /// Returns the control group's leader.
 fn register_server(cluster: &mut Cluster) -> u64 {
     let info = ServerInfo { name: "server".to_owned(), url: "http://server".to_owned(), is_draining: false };
-    cluster.call_leader(RequestBody::Control(ControlRequest::Heartbeat { server: ServerId(9), info, load: Vec::new() }));
+    cluster.call_leader(RequestBody::Control(ControlRequest::Heartbeat {
+        server: ServerId(9),
+        info,
+        load: Vec::new(),
+    }));
     let leader = cluster.find_leader(GroupId::CONTROL).unwrap();
     cluster.wait_until(|cluster| cluster.get_map(leader).servers.contains_key(&ServerId(9)));
     leader

@@ -12,7 +12,8 @@ fn corrupt_flushed_records(cluster: &mut Cluster, node: u64) {
     let disk = cluster.get_disk(node);
     let mut image = disk.image.lock();
     let values = Arc::make_mut(image.maps.get_mut(&SHARD).unwrap()).values.values_mut();
-    let holds_record = |value: &[u8]| (1..10u64).any(|lsn| value.windows(256).any(|bytes| bytes == lsn.to_le_bytes().repeat(32)));
+    let holds_record =
+        |value: &[u8]| (1..10u64).any(|lsn| value.windows(256).any(|bytes| bytes == lsn.to_le_bytes().repeat(32)));
     let damaged_count = values.filter_map(|value| value.take_if(|value| holds_record(value))).count();
     assert!(damaged_count > 0);
 }

@@ -20,7 +20,9 @@ fn commit_until_voters_are(cluster: &mut Cluster, expected_voters: &[u64]) {
 fn add_node(cluster: &mut Cluster, node: u64) {
     cluster.start_node(node);
     cluster.wait_until(|cluster| {
-        cluster.find_leader(GroupId::CONTROL).is_some_and(|leader| cluster.get_map(leader).stores.contains_key(&NodeId(node)))
+        cluster
+            .find_leader(GroupId::CONTROL)
+            .is_some_and(|leader| cluster.get_map(leader).stores.contains_key(&NodeId(node)))
     });
 }
 

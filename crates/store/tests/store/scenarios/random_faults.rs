@@ -46,7 +46,8 @@ fn run_random_faults(seed: u64) -> u64 {
             None | Some(Some(ResponseBody::NotLeader { .. })) => {}
             Some(Some(response)) => cluster.record_acknowledgement(response),
         }
-        pending = cluster.find_leader(SHARD).map(|leader| cluster.send_request(leader, cluster.create_commit_request()));
+        pending =
+            cluster.find_leader(SHARD).map(|leader| cluster.send_request(leader, cluster.create_commit_request()));
     }
     (cluster.isolated_nodes, cluster.stalled_logs, cluster.stalled_jobs) = Default::default();
     let running_nodes = cluster.list_running_nodes();
@@ -60,7 +61,8 @@ fn run_random_faults(seed: u64) -> u64 {
 #[test]
 fn random_faults_lose_no_acknowledged_record() {
     let seed_count = std::env::var("QUIRELOG_SEED_COUNT").map_or(30, |count| count.parse().unwrap());
-    let failed_seeds: Vec<_> = (0..seed_count).filter(|&seed| std::panic::catch_unwind(|| run_random_faults(seed)).is_err()).collect();
+    let failed_seeds: Vec<_> =
+        (0..seed_count).filter(|&seed| std::panic::catch_unwind(|| run_random_faults(seed)).is_err()).collect();
     assert_eq!(failed_seeds, [0u64; 0]);
 }
 

@@ -147,7 +147,9 @@ fn crash_at_any_point_of_a_snapshot_loses_nothing() {
                 assert!(cluster.tick < 1_000, "no snapshot was sent");
             }
         }
-        (0..round_count).for_each(|_| drop(cluster.run_round()));
+        for _ in 0..round_count {
+            cluster.run_round();
+        }
         cluster.kill_node(follower);
         cluster.start_node(follower);
         cluster.wait_until(|cluster| cluster.get_replica(follower, SHARD).unwrap().applied_index > 90);
