@@ -4,6 +4,8 @@
 
 use std::collections::VecDeque;
 
+use raft::ProgressState;
+
 use super::Replica;
 use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
@@ -133,8 +135,11 @@ impl Replica {
         let followers =
             self.raft.raft.prs().iter().filter(|(id, _)| self.is_leader() && self.is_follower_live(context, **id));
         let base_index = self.raft.store().record.get_base().index;
-        let indexes =
-            followers.map(|(_, progress)| progress.matched.max(progress.pending_snapshot).max(progress.next_idx - 1));
+        let indexes = followers.map(|(_, progress)| match progress.state {
+            ProgressState::Replicate => progress.matched,
+            ProgressState::Probe => progress.next_idx - 1,
+            ProgressState::Snapshot => progress.pending_snapshot,
+        });
         indexes.filter(|&index| index >= base_index).min().unwrap_or(u64::MAX)
     }
 }

@@ -97,6 +97,7 @@ impl Replica {
             unpersisted_readies: Default::default(),
             acknowledged: LogPosition::default(),
             log_reads: Default::default(),
+            last_log_read_tick: 0,
             reply_read_count: 0,
             reports: Default::default(),
             last_contact_ticks: Default::default(),

@@ -49,6 +49,7 @@ pub struct Replica {
     acknowledged: LogPosition,
     /// First indexes of the log reads in progress.
     log_reads: BTreeSet<u64>,
+    last_log_read_tick: u64,
     /// The number of replies that wait for disk reads.
     reply_read_count: usize,
     reports: BTreeMap<NodeId, ReplicaReport>,

@@ -173,9 +173,12 @@ impl Replica {
             let has_room = self.raft.raft.prs().iter().any(|(_, progress)| {
                 progress.next_idx == first_index && progress.ins.count() < MAX_CATCH_UP_MESSAGE_COUNT
             });
-            if !has_room || !self.log_reads.insert(first_index) {
+            // Lost messages are never acknowledged, and only a further append makes the follower report the gap.
+            let is_stalled = context.tick - self.last_log_read_tick >= context.config.heartbeat_ticks;
+            if !(has_room || is_stalled) || !self.log_reads.insert(first_index) {
                 continue;
             }
+            self.last_log_read_tick = context.tick;
             let indexes = first_index..self.raft.store().get_first_cached_index();
             let (group, max_bytes) = (self.group, context.config.max_message_bytes);
             self.spawn_job(context, JobKind::Read, move |disks| {

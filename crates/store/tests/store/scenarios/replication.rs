@@ -134,6 +134,17 @@ fn briefly_absent_follower_catches_up_from_the_log_on_disk() {
 }
 
 #[test]
+fn follower_catches_up_after_a_full_window_of_lost_appends() {
+    let mut cluster = Cluster::create(3);
+    let [_, follower, _] = cluster.get_roles();
+    cluster.commit_records(1);
+    cluster.isolated_nodes.insert(follower);
+    cluster.commit_records(70);
+    cluster.isolated_nodes.clear();
+    cluster.assert_replica_complete(follower);
+}
+
+#[test]
 fn crash_at_any_point_of_a_snapshot_loses_nothing() {
     for round_count in (0..200).step_by(3) {
         let mut cluster = Cluster::create(3);

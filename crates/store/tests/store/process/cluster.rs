@@ -1,0 +1,162 @@
+//! Store nodes as child processes on loopback, with real disks. Each child is this test binary, running `run_child`.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clap::Parser;
+use quirelog_protocol::control::NodeId;
+use quirelog_protocol::net::{TcpTransport, TlsOptions};
+use quirelog_protocol::{StoreClient, StoreClientConfig};
+use quirelog_store::{FoundingMember, InitOptions, StoreOptions, initialize_store, run_store_node};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::process::{Child, Command};
+
+pub const SHARD_COUNT: u16 = 4;
+const ARGUMENTS_VARIABLE: &str = "STORE_TEST_CHILD_ARGUMENTS";
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    options: StoreOptions,
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "the entry point of the child processes"]
+async fn run_child() {
+    let Ok(arguments) = std::env::var(ARGUMENTS_VARIABLE) else { return };
+    quirelog_process::init_logging();
+    run_store_node(Arguments::parse_from(arguments.lines()).options).await.unwrap();
+}
+
+pub struct ProcessCluster {
+    children: BTreeMap<u64, Child>,
+    /// The store address and the HTTP address of each node.
+    addresses: BTreeMap<u64, [SocketAddr; 2]>,
+    directory: TempDir,
+}
+
+impl ProcessCluster {
+    /// Formats nodes `1..=node_count` and starts none.
+    pub fn format(node_count: u64) -> Self {
+        let mut cluster =
+            Self { children: BTreeMap::new(), addresses: BTreeMap::new(), directory: TempDir::new().unwrap() };
+        (1..=node_count).for_each(|node| cluster.allocate_addresses(node));
+        (1..=node_count).for_each(|node| initialize_store(cluster.create_init_options(node)).unwrap());
+        cluster
+    }
+
+    pub async fn start(node_count: u64) -> Self {
+        let mut cluster = Self::format(node_count);
+        (1..=node_count).for_each(|node| cluster.start_node(node));
+        cluster.wait_until_ready().await;
+        cluster
+    }
+
+    /// Each node has a random loopback address, so that no other test can take its port while it is down.
+    fn allocate_addresses(&mut self, node: u64) {
+        let host = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
+        let bind_listeners = || [(); 2].map(|()| TcpListener::bind(SocketAddr::from((host, 0))).unwrap());
+        self.addresses.entry(node).or_insert_with(|| bind_listeners().map(|listener| listener.local_addr().unwrap()));
+    }
+
+    pub fn create_init_options(&self, node_id: u64) -> InitOptions {
+        let members = self.addresses.iter().map(|(&node, [address, _])| FoundingMember {
+            node: NodeId(node),
+            address: address.to_string(),
+            zone: String::new(),
+        });
+        InitOptions {
+            data_dir: self.get_data_directory(node_id),
+            node_id,
+            cluster_id: self.addresses[&1][0].port().into(),
+            members: members.collect(),
+            shard_count: SHARD_COUNT,
+            hot_budget_bytes: 1 << 30,
+            promotion_threshold_bytes: 8 << 20,
+        }
+    }
+
+    pub fn get_data_directory(&self, node: u64) -> PathBuf {
+        self.directory.path().join(format!("data-{node}"))
+    }
+
+    pub fn get_runtime_directory(&self, node: u64) -> PathBuf {
+        self.directory.path().join(format!("runtime-{node}"))
+    }
+
+    fn list_store_addresses(&self) -> Vec<String> {
+        self.addresses.values().map(|[address, _]| address.to_string()).collect()
+    }
+
+    fn create_arguments(&self, node: u64) -> String {
+        let [address, http_address] = self.addresses[&node];
+        format!(
+            "store\n--node-id={node}\n--data-dir={}\n--runtime-dir={}\n--listen={address}\n--http-listen={http_address}\n\
+             --peers={}\n--raft-threads={node}\n--flush-size=16KiB\n--log-retention=32KiB",
+            self.get_data_directory(node).display(),
+            self.get_runtime_directory(node).display(),
+            self.list_store_addresses().join(","),
+        )
+    }
+
+    pub fn create_options(&self, node: u64) -> StoreOptions {
+        Arguments::parse_from(self.create_arguments(node).lines()).options
+    }
+
+    pub fn start_node(&mut self, node: u64) {
+        self.allocate_addresses(node);
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["--exact", "process::cluster::run_child", "--ignored", "--nocapture"]);
+        command.env(ARGUMENTS_VARIABLE, self.create_arguments(node)).stdout(Stdio::null()).kill_on_drop(true);
+        command.env("QUIRELOG_LOG", std::env::var("QUIRELOG_LOG").unwrap_or_else(|_| "error".to_owned()));
+        self.children.insert(node, command.spawn().unwrap());
+    }
+
+    /// Sends SIGKILL. The node must not have stopped by itself.
+    pub async fn kill_node(&mut self, node: u64) {
+        let mut child = self.children.remove(&node).unwrap();
+        assert_eq!(child.try_wait().unwrap(), None, "node {node} had stopped");
+        child.kill().await.unwrap();
+    }
+
+    pub async fn connect_client(&self) -> StoreClient {
+        let transport = Arc::new(TcpTransport::new(&TlsOptions::default()).unwrap());
+        let config =
+            StoreClientConfig { request_timeout: TIMEOUT, ..StoreClientConfig::new(self.list_store_addresses()) };
+        StoreClient::connect(transport, config).await.unwrap()
+    }
+
+    /// The whole HTTP response, or an empty string if the node is not listening.
+    pub async fn fetch_page(&self, node: u64, path: &str) -> String {
+        let mut response = String::new();
+        if let Ok(mut stream) = TcpStream::connect(self.addresses[&node][1]).await {
+            stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+            let _ = stream.read_to_string(&mut response).await;
+        }
+        response
+    }
+
+    pub async fn wait_for_page(&self, node: u64, path: &str, expected_text: &str) {
+        let poll_page = async {
+            while !self.fetch_page(node, path).await.contains(expected_text) {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        if tokio::time::timeout(TIMEOUT, poll_page).await.is_err() {
+            panic!("{path} of node {node} lacks {expected_text:?}: {}", self.fetch_page(node, "/status").await);
+        }
+    }
+
+    pub async fn wait_until_ready(&self) {
+        for &node in self.children.keys() {
+            self.wait_for_page(node, "/readyz", "200 OK").await;
+        }
+    }
+}
