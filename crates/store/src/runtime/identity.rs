@@ -1,13 +1,15 @@
 //! `identity.json`, which binds a data directory to one node of one cluster.
 
-use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use quirelog_format::ClusterId;
 use quirelog_protocol::control::NodeId;
 use serde::{Deserialize, Serialize};
+
+use crate::disk::replace_file;
 
 const FILE_NAME: &str = "identity.json";
 const FORMAT_VERSION: u32 = 1;
@@ -34,14 +36,7 @@ pub fn read_cluster_id(data_directory: &Path, node: NodeId) -> anyhow::Result<Op
 }
 
 pub fn write_identity(data_directory: &Path, cluster_id: ClusterId, node_id: NodeId) -> anyhow::Result<()> {
+    let contents = serde_json::to_vec(&IdentityFile { version: FORMAT_VERSION, cluster_id, node_id })?;
     let path = data_directory.join(FILE_NAME);
-    let write_file = || -> std::io::Result<()> {
-        let temporary_path = path.with_extension("tmp");
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(&serde_json::to_vec(&IdentityFile { version: FORMAT_VERSION, cluster_id, node_id })?)?;
-        file.sync_all()?;
-        fs::rename(temporary_path, &path)?;
-        File::open(data_directory)?.sync_all()
-    };
-    write_file().with_context(|| format!("cannot write {}", path.display()))
+    replace_file(&path, &contents).with_context(|| format!("cannot write {}", path.display()))
 }

@@ -89,11 +89,9 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     let scheduler = threads.clone();
     let (driver, run) = spawn_blocking(move || {
         let StoreOptions { data_dir, runtime_dir, peers, tls, .. } = options;
-        let is_separate = !std::path::absolute(&runtime_dir)?.starts_with(std::path::absolute(&data_dir)?);
-        ensure!(is_separate, "--runtime-dir must be outside --data-dir, or a restored copy would vouch for itself");
         let transport = Arc::new(TcpTransport::new(&tls)?);
         let disks = open_disks(&data_dir, &runtime_dir)?;
-        Ok(Driver::open(DriverParts {
+        anyhow::Ok(Driver::open(DriverParts {
             config,
             cluster_id: stored_cluster_id,
             seeds: peers,

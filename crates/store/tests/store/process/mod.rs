@@ -139,5 +139,5 @@ async fn data_directory_is_neither_reformatted_nor_used_by_another_node() {
     let mut options = cluster.create_options(2);
     options.runtime_dir = options.data_dir.join("runtime");
     let error = run_store_node(options).await.unwrap_err();
-    assert!(format!("{error:#}").contains("must be outside"), "{error:#}");
+    assert!(format!("{error:#}").contains("inside the data directory"), "{error:#}");
 }
