@@ -1,5 +1,6 @@
 //! Framed connections between nodes, over TCP, TLS or any other byte stream.
 
+mod certificates;
 mod connection;
 mod frame;
 mod listener;
@@ -7,6 +8,7 @@ mod sender;
 mod tls;
 mod transport;
 
+pub use certificates::{create_certificate_authority, issue_node_certificate};
 pub use connection::{Connection, Identity};
 pub use frame::{FrameReader, MAX_FRAME_BYTES, PROTOCOL_VERSION, encode_frame_header};
 pub use listener::{ConnectionHandler, ConnectionId, Listener, Responder, serve_connection};

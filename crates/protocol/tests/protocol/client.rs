@@ -1,0 +1,200 @@
+//! `StoreClient` under a paused clock, so every duration here is simulated time.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use quirelog_format::{ClusterId, Epoch, PackId, SessionUid, ShardId};
+use quirelog_protocol::control::NodeId;
+use quirelog_protocol::shard::{Command, Ownership, Query, Rejection, Reply};
+use quirelog_protocol::{Store, StoreClient, StoreClientConfig, StoreError, StoreFuture};
+use tokio::time::{Instant, sleep};
+
+use crate::mock_cluster::{MockCluster, create_command, create_config, wait_until};
+
+const SHARD: ShardId = ShardId(0);
+const OWNERSHIP: Ownership = Ownership { uid: SessionUid(1), epoch: Epoch(1) };
+
+/// Returns a cluster led by node 1, and a client that has committed sequence 0 there.
+async fn start_cluster(config: StoreClientConfig) -> (MockCluster, StoreClient) {
+    let cluster = MockCluster::create();
+    let client = cluster.connect_client(config).await;
+    expect_success(submit_commands(&client, 0..1)).await;
+    (cluster, client)
+}
+
+fn submit_commands(client: &StoreClient, sequences: Range<u64>) -> Vec<StoreFuture<Reply>> {
+    sequences.map(|sequence| client.submit(SHARD, create_command(sequence))).collect()
+}
+
+async fn expect_success(replies: Vec<StoreFuture<Reply>>) {
+    join_all(replies).await.into_iter().for_each(|reply| assert_eq!(reply, Ok(Reply::Done)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_made_while_the_window_is_full_form_one_batch() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    cluster.lock().response_delay = Duration::from_millis(100);
+    let mut replies = Vec::new();
+    for sequence in 1..41 {
+        replies.extend(submit_commands(&client, sequence..sequence + 1));
+        sleep(Duration::from_millis(1)).await;
+    }
+    expect_success(replies).await;
+    assert_eq!(cluster.lock().batch_sizes, [1, 1, 1, 38]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_respect_the_byte_limit() {
+    let (cluster, client) = start_cluster(StoreClientConfig { max_batch_bytes: 1100, ..create_config() }).await;
+    expect_success(submit_commands(&client, 1..101)).await;
+    assert_eq!(cluster.lock().batch_sizes.iter().max(), Some(&4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_is_sent_without_polling_its_future() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    drop(submit_commands(&client, 1..3));
+    wait_until(|| cluster.lock().accepted_count == 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rejection_caused_by_a_dropped_batch_is_not_reported() {
+    let (cluster, client) = start_cluster(StoreClientConfig { max_batch_bytes: 1, ..create_config() }).await;
+    cluster.lock().dropped_batch_count = 1;
+    expect_success(submit_commands(&client, 1..10)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_real_rejection_reaches_only_its_caller() {
+    let (_cluster, client) = start_cluster(create_config()).await;
+    let replies = join_all([1, 9, 2].map(|sequence| client.submit(SHARD, create_command(sequence)))).await;
+    assert!(matches!(replies[..], [Ok(_), Err(StoreError::Rejected(Rejection::Invalid(_))), Ok(_)]), "{replies:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn order_survives_leader_changes_and_closed_connections() {
+    let (cluster, client) = start_cluster(StoreClientConfig { max_batch_bytes: 1100, ..create_config() }).await;
+    cluster.lock().response_delay = Duration::from_millis(3);
+    let mut replies = Vec::new();
+    for round in 0..300 {
+        replies.extend(submit_commands(&client, 1 + round * 5..6 + round * 5));
+        sleep(Duration::from_millis(round % 17)).await;
+        let node = NodeId(1 + round % 3);
+        match round % 7 {
+            0 => cluster.lock().leader = None,
+            1 | 5 => cluster.lock().leader = Some(node),
+            3 => cluster.close_connections(node),
+            4 => cluster.lock().dropped_batch_count = 1,
+            _ => {}
+        }
+    }
+    expect_success(replies).await;
+    assert_eq!(cluster.lock().accepted_count, 1501);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_or_silent_leader_is_replaced_before_its_connection_times_out() {
+    for is_killed in [true, false] {
+        let (cluster, client) = start_cluster(create_config()).await;
+        cluster.lock().paused_nodes.insert(NodeId(1));
+        cluster.lock().leader = Some(NodeId(3));
+        if is_killed {
+            cluster.lock().killed_nodes.insert(NodeId(1));
+            cluster.close_connections(NodeId(1));
+        }
+        let start = Instant::now();
+        expect_success(submit_commands(&client, 1..10)).await;
+        let limit = Duration::from_millis(if is_killed { 100 } else { 300 });
+        assert!(start.elapsed() <= limit, "failover took {:?}", start.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_leader_receives_no_resends() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    cluster.lock().response_delay = Duration::from_secs(5);
+    expect_success(submit_commands(&client, 1..2)).await;
+    assert_eq!(cluster.lock().batch_sizes, [1, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_time_out_without_a_leader_and_later_calls_succeed() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    cluster.lock().leader = None;
+    let start = Instant::now();
+    let error = client.submit(SHARD, create_command(1)).await.unwrap_err();
+    assert_eq!(error, StoreError::Unavailable("no leader of shard 0 answered within 10s".into()));
+    assert_eq!(start.elapsed().as_secs(), 10);
+    cluster.lock().leader = Some(NodeId(2));
+    expect_success(submit_commands(&client, 1..5)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_queue_refuses_calls_until_it_drains() {
+    let (_cluster, client) = start_cluster(StoreClientConfig { max_queued_bytes: 1000, ..create_config() }).await;
+    let replies = join_all(submit_commands(&client, 1..11)).await;
+    assert!(replies[..4].iter().all(Result::is_ok));
+    assert!(replies[4..].iter().all(|reply| matches!(reply, Err(StoreError::Unavailable(_)))));
+    expect_success(submit_commands(&client, 5..9)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocked_staging_delays_neither_commits_nor_epoch_checks() {
+    let (_cluster, client) = start_cluster(create_config()).await;
+    let stage = Command::Stage { ownership: OWNERSHIP, pack: PackId(1), blob: vec![0; 1 << 20].into() };
+    let _staging = [client.submit(SHARD, stage.clone()), client.submit(SHARD, stage)];
+    sleep(Duration::from_millis(50)).await;
+    let start = Instant::now();
+    expect_success(submit_commands(&client, 1..5)).await;
+    expect_success(vec![client.query(SHARD, Query::CheckEpoch(OWNERSHIP))]).await;
+    assert!(start.elapsed() < Duration::from_millis(10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_map_follows_a_new_control_leader_when_the_old_one_is_silent() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    cluster.lock().paused_nodes.insert(NodeId(1));
+    sleep(Duration::from_millis(1100)).await;
+    cluster.lock().leader = Some(NodeId(2));
+    cluster.lock().map_version = 5;
+    let start = Instant::now();
+    client.watch_map().wait_for(|map| map.version == 5).await.unwrap();
+    assert!(start.elapsed() <= Duration::from_millis(300));
+}
+
+#[tokio::test(start_paused = true)]
+async fn connect_needs_only_one_live_seed() {
+    let cluster = MockCluster::create();
+    cluster.lock().killed_nodes.insert(NodeId(1));
+    cluster.lock().paused_nodes.insert(NodeId(2));
+    cluster.lock().leader = Some(NodeId(3));
+    expect_success(submit_commands(&cluster.connect_client(create_config()).await, 0..3)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn connect_names_a_cluster_id_mismatch() {
+    let config = StoreClientConfig { cluster_id: Some(ClusterId(8)), ..create_config() };
+    let error = StoreClient::connect(Arc::new(MockCluster::create()), config).await.err().unwrap();
+    assert!(error.to_string().contains("remote cluster id is 7, expected 8"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unknown_shard_is_rejected() {
+    let (_cluster, client) = start_cluster(create_config()).await;
+    let expected = Rejection::Invalid("shard 9 does not exist".into());
+    assert_eq!(client.query(ShardId(9), Query::GetUsage).await, Err(expected.into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropping_the_client_fails_its_calls_and_closes_its_connections() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    cluster.lock().response_delay = Duration::from_secs(5);
+    let reply = client.submit(SHARD, create_command(1));
+    sleep(Duration::from_millis(10)).await;
+    let previous_count = cluster.lock().closed_connection_count;
+    drop(client);
+    assert_eq!(reply.await, Err(StoreError::Unavailable("client is closed".into())));
+    wait_until(|| cluster.lock().closed_connection_count >= previous_count + 2).await;
+}

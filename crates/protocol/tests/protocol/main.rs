@@ -1,0 +1,5 @@
+mod client;
+mod decoding;
+mod handshake;
+mod mock_cluster;
+mod tls;

@@ -1,0 +1,187 @@
+//! Three scripted store nodes behind the production listener code, over in-memory streams.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use quirelog_format::{ClusterId, PinId};
+use quirelog_protocol::control::{ClusterMap, ClusterSettings, ControlReply, ControlRequest, NodeId, StoreInfo};
+use quirelog_protocol::envelope::{RequestBody, ResponseBody};
+use quirelog_protocol::net::{
+    ConnectionHandler, ConnectionId, Identity, Responder, Stream, Transport, serve_connection,
+};
+use quirelog_protocol::shard::{Command, Rejection, Reply};
+use quirelog_protocol::{StoreClient, StoreClientConfig};
+use tokio::task::JoinSet;
+
+pub const CLUSTER_ID: ClusterId = ClusterId(7);
+
+#[derive(Default)]
+pub struct ClusterState {
+    /// Of every group.
+    pub leader: Option<NodeId>,
+    pub map_version: u64,
+    /// These stop reading requests.
+    pub paused_nodes: BTreeSet<NodeId>,
+    pub killed_nodes: BTreeSet<NodeId>,
+    /// The leader answers this many batches with `NotLeader`, after the batches that follow them.
+    pub dropped_batch_count: usize,
+    /// Commands are accepted only in sequence, like commit records.
+    pub accepted_count: u64,
+    pub batch_sizes: Vec<usize>,
+    pub response_delay: Duration,
+    pub closed_connection_count: usize,
+    connections: BTreeMap<NodeId, JoinSet<io::Result<()>>>,
+}
+
+#[derive(Clone)]
+pub struct MockCluster(Arc<Mutex<ClusterState>>);
+
+pub struct MockNode(pub NodeId, pub MockCluster);
+
+pub fn create_command(sequence: u64) -> Command {
+    Command::RenewPin(PinId(sequence))
+}
+
+pub fn create_map(version: u64) -> Arc<ClusterMap> {
+    let nodes = [1, 2, 3].map(NodeId);
+    let describe_store = |node: NodeId| StoreInfo {
+        name: format!("store-{}", node.0),
+        address: node.0.to_string(),
+        zone: String::new(),
+        is_draining: false,
+    };
+    Arc::new(ClusterMap {
+        version,
+        settings: ClusterSettings {
+            cluster_id: CLUSTER_ID,
+            shard_count: 1,
+            hot_budget_bytes: 1,
+            promotion_threshold_bytes: 1,
+        },
+        stores: nodes.map(|node| (node, describe_store(node))).into(),
+        control_replicas: nodes.into(),
+        shard_replicas: vec![nodes.into()],
+        servers: BTreeMap::new(),
+        slots: Vec::new(),
+    })
+}
+
+pub fn create_config() -> StoreClientConfig {
+    StoreClientConfig::new(["1", "2", "3"].map(String::from).into())
+}
+
+pub async fn wait_until(condition: impl Fn() -> bool) {
+    let poll = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(600), poll).await.expect("condition became true");
+}
+
+impl MockCluster {
+    pub fn create() -> Self {
+        Self(Arc::new(Mutex::new(ClusterState { leader: Some(NodeId(1)), ..ClusterState::default() })))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, ClusterState> {
+        self.0.lock().unwrap()
+    }
+
+    pub async fn connect_client(&self, config: StoreClientConfig) -> StoreClient {
+        StoreClient::connect(Arc::new(self.clone()), config).await.unwrap()
+    }
+
+    pub fn close_connections(&self, node: NodeId) {
+        self.lock().connections.remove(&node);
+    }
+}
+
+impl Transport for MockCluster {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        Box::pin(async move {
+            let node = MockNode(NodeId(address.parse().unwrap()), self.clone());
+            let mut state = self.lock();
+            if state.killed_nodes.contains(&node.0) {
+                return Err(io::ErrorKind::ConnectionRefused.into());
+            }
+            let (client_end, node_end) = tokio::io::duplex(4096);
+            let tasks = state.connections.entry(node.0).or_default();
+            tasks.spawn(async move { serve_connection(Box::new(node_end), ConnectionId(0), &node).await });
+            Ok(Box::new(client_end) as Stream)
+        })
+    }
+}
+
+impl ClusterState {
+    fn apply_command(&mut self, command: Command) -> Result<Reply, Rejection> {
+        match command {
+            Command::RenewPin(PinId(sequence)) if sequence > self.accepted_count => {
+                return Err(Rejection::Invalid(format!("sequence {sequence} is out of order")));
+            }
+            Command::RenewPin(PinId(sequence)) => self.accepted_count = self.accepted_count.max(sequence + 1),
+            _ => {}
+        }
+        Ok(Reply::Done)
+    }
+
+    fn answer_request(&mut self, node: NodeId, request: RequestBody) -> (ResponseBody, Duration) {
+        let not_leader = ResponseBody::NotLeader { leader: self.leader };
+        let body = match request {
+            RequestBody::GetMap => ResponseBody::Map(create_map(self.map_version)),
+            _ if self.leader != Some(node) => not_leader,
+            RequestBody::Commands { .. } if self.dropped_batch_count > 0 => {
+                self.dropped_batch_count -= 1;
+                return (not_leader, self.response_delay + Duration::from_millis(10));
+            }
+            RequestBody::Commands { batch, .. } => {
+                let commands = batch.decode().unwrap();
+                self.batch_sizes.push(commands.len());
+                ResponseBody::Replies(commands.into_iter().map(|command| self.apply_command(command)).collect())
+            }
+            RequestBody::Queries { queries, .. } => ResponseBody::Replies(vec![Ok(Reply::Done); queries.len()]),
+            RequestBody::Control(ControlRequest::WatchMap { known_version }) => {
+                if known_version >= self.map_version {
+                    return (ResponseBody::Control(Ok(ControlReply::Done)), Duration::from_secs(1));
+                }
+                ResponseBody::Control(Ok(ControlReply::Map(create_map(self.map_version))))
+            }
+            RequestBody::Control(_) => ResponseBody::Control(Ok(ControlReply::Done)),
+            RequestBody::ProbeLeader(_) | RequestBody::Ping => ResponseBody::Done,
+        };
+        (body, self.response_delay)
+    }
+}
+
+impl ConnectionHandler for MockNode {
+    fn get_identity(&self) -> Identity {
+        Identity { cluster_id: Some(CLUSTER_ID), node: Some(self.0) }
+    }
+
+    async fn handle_request(&self, request: RequestBody, responder: Responder) {
+        // Staging never completes, and blocks its connection.
+        if let RequestBody::Commands { batch, .. } = &request
+            && matches!(batch.decode().unwrap()[0], Command::Stage { .. })
+        {
+            std::future::pending::<()>().await;
+        }
+        wait_until(|| !self.1.lock().paused_nodes.contains(&self.0)).await;
+        let (body, delay) = self.1.lock().answer_request(self.0, request);
+        tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            responder.respond(body);
+        });
+    }
+
+    async fn handle_peer_message(&self, _peer: NodeId, _message: Bytes) {
+        self.1.lock().accepted_count += 1;
+    }
+
+    async fn handle_close(&self, _connection: ConnectionId, _peer: Option<NodeId>) {
+        self.1.lock().closed_connection_count += 1;
+    }
+}
