@@ -1,0 +1,8 @@
+//! Tests of pack reads, the bulk scheduler, the caches and garbage collection, below the level of sessions.
+
+mod disk_cache;
+mod fixture;
+mod garbage;
+mod mock_bulk;
+mod pack_set;
+mod scheduler;

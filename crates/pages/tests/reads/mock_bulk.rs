@@ -1,0 +1,153 @@
+//! Bulk storage in memory, with scripted faults, a latency distribution and a shared link, on tokio's clock.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::stream::{self, BoxStream, StreamExt};
+use object_store::memory::InMemory;
+use object_store::multipart::{MultipartStore, PartId};
+use object_store::path::Path;
+use object_store::*;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::{Instant, sleep, sleep_until};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    None,
+    Error,
+    /// The request is applied, and no response follows.
+    LostResponse,
+    FlippedBit,
+}
+
+#[derive(Debug, Default)]
+pub struct MockState {
+    /// One entry for each of the next requests.
+    pub faults: VecDeque<Fault>,
+    pub median_latency: Duration,
+    /// Standard deviation of the latency's logarithm.
+    pub latency_sigma: f64,
+    pub bytes_per_s: Option<f64>,
+    /// The operation and key of every request, in order of arrival.
+    pub requests: Vec<(&'static str, Path)>,
+    pub transferred_bytes: u64,
+    pub link_free_at: Option<Instant>,
+}
+
+#[derive(Debug, Default)]
+pub struct MockBulk {
+    pub objects: InMemory,
+    pub state: Mutex<MockState>,
+}
+
+impl MockBulk {
+    async fn handle<T>(
+        &self,
+        operation: &'static str,
+        path: &Path,
+        size_bytes: u64,
+        apply: impl Future<Output = Result<T>>,
+    ) -> Result<(T, Fault)> {
+        let (fault, latency) = {
+            let mut state = self.state.lock();
+            state.requests.push((operation, path.clone()));
+            state.transferred_bytes += size_bytes;
+            let normal: f64 = ChaCha8Rng::seed_from_u64(state.requests.len() as u64).sample(rand_distr::StandardNormal);
+            let latency = state.median_latency.mul_f64((normal * state.latency_sigma).exp());
+            (state.faults.pop_front().unwrap_or(Fault::None), latency)
+        };
+        sleep(latency).await;
+        if fault == Fault::Error {
+            return Err(Error::Generic { store: "mock", source: "503 SlowDown".into() });
+        }
+        sleep_until(self.reserve_link(size_bytes)).await;
+        let result = apply.await;
+        if fault == Fault::LostResponse {
+            std::future::pending::<()>().await;
+        }
+        Ok((result?, fault))
+    }
+
+    fn reserve_link(&self, size_bytes: u64) -> Instant {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let duration = Duration::from_secs_f64(state.bytes_per_s.map_or(0.0, |rate| size_bytes as f64 / rate));
+        let end = state.link_free_at.map_or(now, |free_at| free_at.max(now)) + duration;
+        *state.link_free_at.insert(end)
+    }
+}
+
+impl fmt::Display for MockBulk {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("MockBulk")
+    }
+}
+
+#[async_trait]
+impl ObjectStore for MockBulk {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        let size_bytes = payload.content_length() as u64;
+        Ok(self.handle("put", path, size_bytes, self.objects.put_opts(path, payload, options)).await?.0)
+    }
+
+    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        unreachable!("uploads use MultipartStore")
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let Some(GetRange::Bounded(range)) = options.range.clone() else {
+            assert!(options.head, "every GET has a range");
+            return self.objects.get_opts(path, options).await;
+        };
+        let (mut result, fault) =
+            self.handle("get", path, range.end - range.start, self.objects.get_opts(path, options)).await?;
+        if fault == Fault::FlippedBit {
+            let mut bytes = self.objects.get_range(path, range).await?.to_vec();
+            bytes[0] ^= 1;
+            result.payload = GetResultPayload::Stream(stream::iter([Ok(bytes.into())]).boxed());
+        }
+        Ok(result)
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        if self.state.lock().faults.pop_front() == Some(Fault::Error) {
+            return stream::iter([Err(Error::Generic { store: "mock", source: "503 SlowDown".into() })]).boxed();
+        }
+        self.objects.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.objects.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.objects.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        Ok(self.handle("copy", to, 0, self.objects.copy_opts(from, to, options)).await?.0)
+    }
+}
+
+#[async_trait]
+impl MultipartStore for MockBulk {
+    async fn create_multipart(&self, path: &Path) -> Result<MultipartId> {
+        Ok(self.handle("create", path, 0, self.objects.create_multipart(path)).await?.0)
+    }
+
+    async fn put_part(&self, path: &Path, id: &MultipartId, index: usize, data: PutPayload) -> Result<PartId> {
+        let size_bytes = data.content_length() as u64;
+        Ok(self.handle("part", path, size_bytes, self.objects.put_part(path, id, index, data)).await?.0)
+    }
+
+    async fn complete_multipart(&self, path: &Path, id: &MultipartId, parts: Vec<PartId>) -> Result<PutResult> {
+        Ok(self.handle("complete", path, 0, self.objects.complete_multipart(path, id, parts)).await?.0)
+    }
+
+    async fn abort_multipart(&self, path: &Path, id: &MultipartId) -> Result<()> {
+        Ok(self.handle("abort", path, 0, self.objects.abort_multipart(path, id)).await?.0)
+    }
+}

@@ -1,0 +1,113 @@
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{FutureExt, TryStreamExt, join};
+use quirelog_format::{Manifest, PackId, PageNumber, SessionUid, Tier};
+use quirelog_pages::bulk::{BulkConfig, Priority};
+use quirelog_pages::read::{PackError, PackSet, ReadConfig};
+use tokio::time::sleep;
+
+use crate::fixture::*;
+use crate::mock_bulk::Fault;
+
+/// One page per block, so that each page costs a request of 30 ms.
+fn build_fixture(bulk: BulkConfig) -> Fixture {
+    let fixture = Fixture::new(ReadConfig { bulk, bulk_block_bytes: PAGE_SIZE, ..build_config() });
+    fixture.bulk.state.lock().median_latency = Duration::from_millis(30);
+    fixture
+}
+
+#[tokio::test(start_paused = true)]
+async fn transient_faults_are_retried() {
+    let fixture = build_fixture(BulkConfig { hedges_reads: false, ..BulkConfig::default() });
+    let set = fixture.open_bulk_pack(4).await;
+    fixture.bulk.state.lock().faults.extend([Fault::Error, Fault::FlippedBit, Fault::LostResponse]);
+    assert_eq!(fetch_page(&set, 1).await, Ok(build_page(1, 1)));
+    assert_eq!(fixture.count_requests("get"), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lasting_faults_are_classified_and_not_cached() {
+    let fixture = build_fixture(BulkConfig::default());
+    let set = fixture.open_bulk_pack(4).await;
+    for fault in [Fault::Error, Fault::LostResponse, Fault::FlippedBit] {
+        fixture.bulk.state.lock().faults = [fault; 100].into();
+        match (fault, fetch_page(&set, 1).await) {
+            (Fault::FlippedBit, Err(PackError::Corrupt(_))) => {}
+            (Fault::Error | Fault::LostResponse, Err(PackError::BulkUnavailable(_))) => {}
+            unexpected => panic!("{unexpected:?}"),
+        }
+    }
+    fixture.bulk.state.lock().faults.clear();
+    assert_eq!(fetch_page(&set, 1).await, Ok(build_page(1, 1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_read_is_hedged() {
+    let fixture = build_fixture(BulkConfig { max_attempts: 1, ..BulkConfig::default() });
+    let set = fixture.open_bulk_pack(4).await;
+    fixture.bulk.state.lock().faults.push_back(Fault::LostResponse);
+    assert_eq!(fetch_page(&set, 1).await, Ok(build_page(1, 1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn duplicate_reads_share_a_request_that_survives_cancellation() {
+    let fixture = build_fixture(BulkConfig::default());
+    let set = fixture.open_bulk_pack(4).await;
+    let cancelled = tokio::time::timeout(Duration::from_millis(5), fetch_page(&set, 1));
+    let (cancelled, pages) = join!(cancelled, join_all((0..10).map(|_| fetch_page(&set, 1))));
+    assert!(cancelled.is_err());
+    assert_eq!(pages, vec![Ok(build_page(1, 1)); 10]);
+    assert_eq!(fixture.count_requests("get"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_of_one_session_delays_neither_another_session_nor_an_upload() {
+    for backlog_priority in [Priority::Demand, Priority::Scan] {
+        let fixture = build_fixture(BulkConfig { max_requests: 1, ..BulkConfig::default() });
+        let mut info = fixture.write_pack(2, Tier::Bulk, [1]).await;
+        let blobs = [(PackId(3), fixture.store.read_hot_blob(&info).await.unwrap())];
+        fixture.store.copy_bulk_pack((UID, info.id), (SessionUid(2), PackId(3))).await.unwrap();
+        info.id = PackId(3);
+        let manifest = Manifest { packs: vec![info], ..Manifest::default() };
+        let other_session = PackSet::new(&fixture.store, SessionUid(2), manifest, &blobs);
+        let set = fixture.open_bulk_pack(50).await;
+
+        let numbers: Vec<_> = (1..=50).map(PageNumber).collect();
+        let others = async {
+            sleep(Duration::from_millis(1)).await;
+            join!(fetch_page(&other_session, 1).map(Result::unwrap), fixture.write_pack(4, Tier::Bulk, [1]));
+            fixture.count_requests("get")
+        };
+        let (backlog, get_count) = join!(set.fetch_pages(&numbers, backlog_priority), others);
+        assert_eq!(backlog.unwrap().len(), 50);
+        assert!(get_count <= if backlog_priority == Priority::Demand { 4 } else { 3 }, "{get_count} reads started");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_survives_a_fault_at_each_request() {
+    for (fault, index) in
+        [Fault::Error, Fault::LostResponse].into_iter().flat_map(|fault| (0..7).map(move |index| (fault, index)))
+    {
+        let fixture = build_fixture(BulkConfig { part_size_bytes: 20_000, ..BulkConfig::default() });
+        fixture.bulk.state.lock().faults.extend(vec![Fault::None; index].into_iter().chain([fault]));
+        let info = fixture.write_pack(1, Tier::Bulk, 1..=40).await;
+        assert_eq!(fixture.bulk.state.lock().requests.len(), 8, "create, five parts, complete and one retry");
+        let pages: Vec<_> = fixture.open_packs(vec![info]).stream_pages(select_all(true)).try_collect().await.unwrap();
+        assert!(pages.into_iter().eq((1..=40).map(|number| build_page(1, number))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropped_upload_is_aborted() {
+    let fixture = build_fixture(BulkConfig { part_size_bytes: 20_000, ..BulkConfig::default() });
+    let mut writer = fixture.store.create_bulk_pack(UID, PackId(1), PAGE_SIZE);
+    for number in 1..=200 {
+        writer.add_page(build_page(1, number)).await.unwrap();
+    }
+    drop(writer);
+    // On a paused clock, this returns once every other task is idle.
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!((fixture.count_requests("abort"), fixture.count_requests("complete")), (1, 0));
+}

@@ -1,0 +1,40 @@
+# Commit encoding
+
+## Problem
+
+Every step's record is sent to three replicas and fsynced, so its size sets network, disk and hot tier use. An earlier
+probe measured 37.8 KB a step for whole pages, 23.1 KB with lz4 (74 us), 3.2 KB for byte ranges, and 2.6 KB for byte
+ranges with lz4. The goal was a mean of at most 1.5 KiB, encoded in under 8 us.
+
+## Options
+
+`cargo run --release -p quirelog-format --example measure_encodings` posts invoices in stock SQLite with 4 KiB pages: an
+invoice, three postings, three balances, and a journal row under a random 32-character key, which changes 9 to 10 pages.
+It measures 2,000 steps on a new ledger (small) and 2,000 after 30,000 more (7.7 MiB). The variants were edits to
+`delta/diff.rs`. Times are the range of the means of three runs on a shared machine with a load average near 12.
+
+| Variant | Small: bytes, p50 / mean | Encode, us | 7.7 MiB: bytes, p50 / mean | Encode, us |
+| --- | --- | --- | --- | --- |
+| Byte ranges and zero runs | 2,080 / 2,556 | 6.6-9.7 | 2,386 / 3,701 | 16.8-18.1 |
+| Plus copies shifted by one cell pointer | 460 / 1,229 | 7.7-8.1 | 457 / 2,069 | 15.5-16.6 |
+| **Plus a hash table of the base, built after 128 literal bytes** | 440 / 815 | 7.3-10.1 | 457 / 1,530 | 18.3-19.4 |
+| The table at every offset instead of every fourth | 440 / 813 | 9.4-9.9 | 457 / 1,525 | 18.4-20.1 |
+| The table built after 16 literal bytes | 427 / 792 | 13.4-13.7 | 444 / 1,512 | 25.0-26.1 |
+
+- Shifted cell-pointer arrays were three quarters of the median record, and two fixed probes remove them at no cost.
+- The table removes another quarter to a third of the mean. A denser or earlier table gains under 3%.
+- The mean is two to three times the median because of a long tail (p99 10 to 13 KB), presumably B-tree rebalancing.
+- **The time goal is missed** on the larger ledger, and met on the small one only in the best runs (6.3 us at best).
+  Applying the deltas, which is little more than copying and hashing ten pages, also rises from 5-9 us to 16-19 us
+  there. So part of the figure is probably the harness, which copies the whole database between steps and leaves the
+  CPU's caches cold. That has not been confirmed with a profile.
+
+## Choice
+
+Copies stay within one page. Copies between pages would shorten rebalancing records, but a delta would then need old
+versions of its sibling pages. After a failover the tail is applied lazily, one page at a time, and those siblings
+would be extra reads from bulk storage. That variant was not built or measured; it is the next thing to try if record
+size becomes the limit.
+
+Deltas are applied in place, and a chain is hashed only at its end, so a long tail costs what it changed rather than a
+page copy and a hash for each record.
