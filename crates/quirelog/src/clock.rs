@@ -11,6 +11,11 @@ pub trait Clock: Send + Sync + 'static {
     /// Unix time in milliseconds.
     fn now_ms(&self) -> u64;
 
+    /// `now_ms` rounded up instead of down. A duration measured from it cannot end early.
+    fn now_ceiling_ms(&self) -> u64 {
+        self.now_ms() + 1
+    }
+
     /// Resolves once `now_ms` is at least `time_ms`.
     fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()>;
 }

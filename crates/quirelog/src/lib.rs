@@ -12,8 +12,10 @@ pub mod server;
 mod session;
 mod sql;
 mod task;
-mod workflow;
+pub mod testing;
+pub mod workflow;
 
 pub use app::App;
 pub use options::ServeOptions;
-pub use rusqlite;
+pub use workflow::{Context, Error, Result};
+pub use {jiff, rusqlite};

@@ -1,26 +1,41 @@
-//! Durable workflows.
+#![doc = include_str!("../../../../docs/workflows.md")]
 
-use std::sync::Arc;
+mod concurrency;
+mod context;
+mod entry;
+mod error;
+mod instance;
+mod message;
+mod operations;
+mod registry;
+mod routes;
+mod run;
+mod runtime;
+mod schedule;
+mod sql_script;
+mod status;
+mod step;
+mod tables;
 
-use crate::engine::Engine;
-use crate::error::{Error, Result};
-use crate::http::{Response, SessionRequest};
-use crate::session::Session;
+pub use concurrency::{Winner, join, join_all, race};
+pub use context::Context;
+pub(crate) use context::{convert_to_ms, convert_to_timestamp};
+pub use entry::EntryKind;
+pub use error::{Error, Result};
+pub(crate) use registry::Registry;
+pub(crate) use routes::handle_request;
+pub use run::{Attempt, RetryPolicy};
+pub(crate) use runtime::{SessionState, wake_session};
+pub use schedule::Schedule;
+pub use status::{JournalEntry, Status, WorkflowInfo};
+pub(crate) use status::{JournalPage, WorkflowPage};
 
-/// The workflow functions of an application.
-#[derive(Default)]
-pub struct Registry {}
+const MAX_NAME_BYTES: usize = 256;
 
-/// The workflow runtime's state for one open session.
-#[derive(Default)]
-pub struct SessionState {}
-
-/// Runs the session's due work. The engine calls it whenever the session's wake time has passed: on open, and at
-/// each poll of the shard until a commit moves the wake time. It must not block, and a repeated call is harmless.
-pub fn wake_session(engine: &Arc<Engine>, session: &Arc<Session>) {}
-
-/// Serves a session route that the engine does not know, on the session's owner. After an error with
-/// `is_ownership_lost` the request is routed and served again, so every route must be idempotent.
-pub async fn handle_request(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
-    Err(Error::not_found(format!("no route matches {}", request.uri.path())))
+fn check_name(description: &str, name: &str) -> crate::error::Result<()> {
+    if (1..=MAX_NAME_BYTES).contains(&name.len()) {
+        return Ok(());
+    }
+    let detail = format!("{description} must be 1 to {MAX_NAME_BYTES} bytes, but has {} bytes", name.len());
+    Err(crate::error::Error::invalid_request(detail))
 }

@@ -1,0 +1,39 @@
+//! A clock that moves only when the test moves it.
+
+use futures::future::BoxFuture;
+use tokio::sync::watch;
+
+use crate::clock::Clock;
+
+pub struct ManualClock {
+    now_ms: watch::Sender<u64>,
+}
+
+impl ManualClock {
+    pub fn new(now_ms: u64) -> Self {
+        Self { now_ms: watch::Sender::new(now_ms) }
+    }
+
+    pub fn set_time(&self, now_ms: u64) {
+        self.now_ms.send_replace(now_ms);
+    }
+}
+
+impl Clock for ManualClock {
+    fn now_ms(&self) -> u64 {
+        *self.now_ms.borrow()
+    }
+
+    fn now_ceiling_ms(&self) -> u64 {
+        self.now_ms()
+    }
+
+    fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()> {
+        let mut receiver = self.now_ms.subscribe();
+        Box::pin(async move {
+            if receiver.wait_for(|&now_ms| now_ms >= time_ms).await.is_err() {
+                std::future::pending().await
+            }
+        })
+    }
+}

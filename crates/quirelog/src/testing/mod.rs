@@ -1,0 +1,194 @@
+//! Runs an application's workflows inside a test, with a clock that the test advances and crashes that it chooses.
+//!
+//! The engine is the production one. Only the store and bulk storage are in memory.
+//!
+//! ```
+//! use std::time::Duration;
+//!
+//! use quirelog::testing::{CrashPlan, TestEngine};
+//! use quirelog::{App, Context};
+//!
+//! async fn remind(context: Context, customer: String) -> quirelog::Result<String> {
+//!     context.sleep("grace_period", Duration::from_secs(30 * 86_400)).await?;
+//!     Ok(format!("reminded {customer}"))
+//! }
+//!
+//! # #[tokio::main]
+//! # async fn main() -> anyhow::Result<()> {
+//! let mut engine = TestEngine::start(App::new().workflow("remind", remind)).await?;
+//! engine.set_crash_plan(CrashPlan::AtEveryCommit);
+//! engine.start_workflow("ledger-1", "reminder-1", "remind", &"Ada").await?;
+//! engine.advance_clock(Duration::from_secs(30 * 86_400)).await?;
+//! assert_eq!(engine.get_output::<String>("ledger-1", "reminder-1").await?, "reminded Ada");
+//! # Ok(())
+//! # }
+//! ```
+
+mod clock;
+mod crash;
+mod requests;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, bail};
+use clock::ManualClock;
+pub use crash::CrashPlan;
+use crash::{DurableStore, StoreConnection};
+use jiff::Timestamp;
+use object_store::memory::InMemory;
+use quirelog_format::{ShardId, WorkflowSummary};
+use quirelog_protocol::Store;
+use quirelog_protocol::control::ClusterSettings;
+use quirelog_protocol::shard::{Query, Reply, SessionFilter};
+use quirelog_state::MemoryStore;
+
+use crate::App;
+use crate::clock::Clock;
+use crate::engine::{Engine, EngineConfig};
+pub use crate::error::{Error as RequestError, ErrorCode};
+use crate::workflow::{Registry, convert_to_ms, convert_to_timestamp};
+pub use requests::TestRequest;
+
+/// 2030-01-01T00:00:00Z.
+const START_TIME_MS: u64 = 1_893_456_000_000;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A cluster of one serving process. Its clock starts at 2030-01-01T00:00:00Z.
+///
+/// Workflows run in the background. Requests are retried across crashes with the same idempotency key.
+pub struct TestEngine {
+    durable: Arc<DurableStore>,
+    bulk: Arc<InMemory>,
+    clock: Arc<ManualClock>,
+    registry: Arc<Registry>,
+    process: Option<Process>,
+}
+
+struct Process {
+    engine: Arc<Engine>,
+    connection: Arc<StoreConnection>,
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.engine.abort();
+    }
+}
+
+impl TestEngine {
+    /// Starts an empty cluster that runs `app`.
+    pub async fn start(app: App) -> Result<Self> {
+        // With one shard, one query sees all sessions at the same instant.
+        let store = MemoryStore::new(ClusterSettings { shard_count: 1, ..MemoryStore::DEFAULT_SETTINGS });
+        let mut test_engine = Self {
+            durable: DurableStore::new(store),
+            bulk: Arc::default(),
+            clock: Arc::new(ManualClock::new(START_TIME_MS)),
+            registry: Arc::new(app.registry),
+            process: None,
+        };
+        test_engine.ensure_process().await?;
+        Ok(test_engine)
+    }
+
+    /// The time on the test's clock.
+    pub fn now(&self) -> Timestamp {
+        convert_to_timestamp(self.clock.now_ms())
+    }
+
+    /// Chooses when the process crashes from now on.
+    pub fn set_crash_plan(&mut self, plan: CrashPlan) {
+        self.durable.set_crash_plan(plan);
+    }
+
+    /// The number of crashes and deployments so far.
+    pub fn get_crash_count(&self) -> u32 {
+        self.durable.get_crash_count()
+    }
+
+    /// Crashes the process now. The next call that needs it restarts it.
+    pub fn crash(&mut self) {
+        self.durable.cut_connection();
+        self.process = None;
+    }
+
+    /// Replaces the process with one that runs `app`.
+    pub fn deploy(&mut self, app: App) {
+        self.crash();
+        self.registry = Arc::new(app.registry);
+    }
+
+    /// Returns once no workflow can progress without a signal or a later time, and all messages are delivered. An
+    /// external call in progress is waited for: its timeout runs on real time.
+    pub async fn run_until_idle(&mut self) -> Result<()> {
+        let durable = self.durable.clone();
+        let run = async {
+            while self.find_next_wake_ms().await?.is_some_and(|wake_ms| wake_ms <= self.clock.now_ms()) {
+                let progress = durable.progress.notified();
+                self.call_process(async |engine| engine.wake_due_sessions().await).await??;
+                let _ = tokio::time::timeout(POLL_INTERVAL, progress).await;
+            }
+            Ok(())
+        };
+        let result = tokio::time::timeout(IDLE_TIMEOUT, run).await;
+        result.with_context(|| format!("workflows are still running after {IDLE_TIMEOUT:?}"))?
+    }
+
+    /// Moves the clock forward by `duration`, stopping at each deadline on the way until the workflows are idle.
+    pub async fn advance_clock(&mut self, duration: Duration) -> Result<()> {
+        let target_ms = self.clock.now_ms() + convert_to_ms(duration);
+        self.run_until_idle().await?;
+        while self.clock.now_ms() < target_ms {
+            let next_ms = self.find_next_wake_ms().await?.unwrap_or(target_ms);
+            self.clock.set_time(next_ms.clamp(self.clock.now_ms(), target_ms));
+            self.run_until_idle().await?;
+        }
+        Ok(())
+    }
+
+    /// Crashes the process and moves the clock forward by `duration` while it is down.
+    pub fn simulate_outage(&mut self, duration: Duration) {
+        self.crash();
+        self.clock.set_time(self.clock.now_ms() + convert_to_ms(duration));
+    }
+
+    /// What the store indexes about the workflows of each session, by session id.
+    pub async fn list_summaries(&self) -> Result<Vec<(String, WorkflowSummary)>> {
+        let query =
+            Query::ListSessions { prefix: String::new(), after: None, filter: SessionFilter::All, limit: u32::MAX };
+        let Reply::Sessions(sessions) = self.durable.store.query(ShardId(0), query).await? else {
+            bail!("the store did not answer with a list of sessions");
+        };
+        Ok(sessions.into_iter().map(|status| (status.session.to_string(), status.summary)).collect())
+    }
+
+    async fn find_next_wake_ms(&self) -> Result<Option<u64>> {
+        Ok(self.list_summaries().await?.into_iter().filter_map(|(_, summary)| summary.wake_at_ms).min())
+    }
+
+    /// Runs `call` on the process, and again on its successor after each crash.
+    async fn call_process<T>(&mut self, call: impl AsyncFn(&Arc<Engine>) -> T) -> Result<T> {
+        loop {
+            let process = self.ensure_process().await?;
+            tokio::select! {
+                biased;
+                () = process.connection.wait_until_cut() => {}
+                value = call(&process.engine) => return Ok(value),
+            }
+        }
+    }
+
+    async fn ensure_process(&mut self) -> Result<&Process> {
+        loop {
+            if let Some(process) = self.process.take().filter(|process| !process.connection.is_cut()) {
+                return Ok(self.process.insert(process));
+            }
+            let connection = self.durable.connect();
+            let (bulk, clock, registry) = (self.bulk.clone(), self.clock.clone(), self.registry.clone());
+            let engine = Engine::start(connection.clone(), bulk, clock, registry, EngineConfig::default()).await?;
+            self.process = Some(Process { engine, connection });
+        }
+    }
+}

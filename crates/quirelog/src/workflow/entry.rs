@@ -1,0 +1,115 @@
+//! Journal entries and the JSON encoding of their values.
+//!
+//! Workflow code receives every step result by decoding the journal's text, on the first run too, so a live run and
+//! a replay cannot see different values.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Error;
+
+/// The limit on the JSON text of a step's result and of a workflow's input or output.
+pub const MAX_VALUE_BYTES: usize = 16 << 20;
+
+/// What a journal entry records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EntryKind {
+    /// The result of a SQL transaction.
+    Transact,
+    /// The idempotency key of a `run` step, recorded before its first attempt.
+    RunKey,
+    /// The result of one attempt of a `run` step.
+    Run,
+    /// The deadline of a timer.
+    Timer,
+    /// The expiry of a timer.
+    Sleep,
+    /// A consumed signal.
+    Signal,
+    /// The id of a workflow started by `send`.
+    Send,
+    /// The id of a workflow started by `call`.
+    Call,
+    /// The result of a called workflow.
+    Reply,
+    /// A reading of the clock.
+    Time,
+    /// A random value.
+    Random,
+    /// A version marker.
+    Version,
+    /// The delivery of a cancellation.
+    Cancel,
+}
+
+impl fmt::Display for EntryKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// What replay matches on. `occurrence` counts the earlier steps of the same kind and name.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct StepId {
+    pub kind: EntryKind,
+    pub name: Arc<str>,
+    pub occurrence: u32,
+}
+
+impl fmt::Display for StepId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} {:?}", self.kind, self.name)?;
+        if self.occurrence > 0 { write!(formatter, " (occurrence {})", self.occurrence + 1) } else { Ok(()) }
+    }
+}
+
+/// JSON text, or the application's error.
+pub type Outcome = Result<String, Error>;
+
+#[derive(Clone, Debug)]
+pub struct Entry {
+    pub step: StepId,
+    pub outcome: Outcome,
+}
+
+impl Entry {
+    pub fn build_cancellation() -> Self {
+        let step = StepId { kind: EntryKind::Cancel, name: "cancel".into(), occurrence: 0 };
+        Self { step, outcome: Ok("null".into()) }
+    }
+}
+
+/// A bug in workflow code. It pauses the workflow, so that a corrected deployment can resume it.
+#[derive(Clone, Debug)]
+pub struct Defect(pub String);
+
+impl Defect {
+    pub fn from_panic(payload: Box<dyn std::any::Any + Send>) -> Self {
+        let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
+        Self(format!("panicked: {}", message.unwrap_or("the payload is not a string")))
+    }
+}
+
+pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Result<Outcome, Defect> {
+    let json = serde_json::to_string(value).map_err(|error| Defect(format!("value is not serializable: {error}")))?;
+    Ok(match json.len() {
+        0..=MAX_VALUE_BYTES => Ok(json),
+        size_bytes => {
+            Err(Error::terminal(format!("value has {size_bytes} bytes, over the limit of {MAX_VALUE_BYTES}")))
+        }
+    })
+}
+
+/// Encodes a step's result, and rejects a value that could never be read back, such as a NaN.
+pub fn encode_result<T: Serialize + DeserializeOwned>(result: Result<T, Error>) -> Result<Outcome, Defect> {
+    let outcome = result.map_or_else(|error| Ok(Err(error)), |value| encode_value(&value))?;
+    if let Ok(json) = &outcome {
+        serde_json::from_str::<T>(json)
+            .map_err(|error| Defect(format!("result does not survive a JSON round trip: {error}")))?;
+    }
+    Ok(outcome)
+}

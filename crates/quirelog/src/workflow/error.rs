@@ -1,0 +1,79 @@
+//! The error of a step or of a whole workflow. It is plain data, so that a replay sees what the first run saw.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The result of a step or a workflow.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A failure of application code. Failures of the engine are retried and never take this form.
+///
+/// `?` converts any [`std::error::Error`] and keeps its message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Error {
+    kind: ErrorKind,
+    message: String,
+    /// Set in the journal entry of a failed attempt that is followed by another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) retry_at_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum ErrorKind {
+    Failure,
+    Terminal,
+    Cancelled,
+}
+
+/// Longer messages are truncated, since each one is stored.
+const MAX_MESSAGE_BYTES: usize = 16 << 10;
+
+impl Error {
+    /// A failure. Returned from a `run` attempt, it is retried under the step's policy.
+    pub fn new(message: impl Into<String>) -> Self {
+        Self::with_kind(ErrorKind::Failure, message.into())
+    }
+
+    /// A failure that ends a `run` step without further attempts.
+    pub fn terminal(message: impl Into<String>) -> Self {
+        Self::with_kind(ErrorKind::Terminal, message.into())
+    }
+
+    pub(super) fn cancelled() -> Self {
+        Self::with_kind(ErrorKind::Cancelled, "the workflow was cancelled".into())
+    }
+
+    fn with_kind(kind: ErrorKind, mut message: String) -> Self {
+        message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
+        Self { kind, message, retry_at_ms: None }
+    }
+
+    /// Whether the error was created by [`Error::terminal`].
+    pub fn is_terminal(&self) -> bool {
+        self.kind == ErrorKind::Terminal
+    }
+
+    /// Whether the step was interrupted because this workflow was cancelled.
+    pub fn is_cancelled(&self) -> bool {
+        self.kind == ErrorKind::Cancelled
+    }
+
+    /// The text of the error.
+    pub fn message(&self) -> &str {
+        &self.message
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.message)
+    }
+}
+
+impl<E: std::error::Error> From<E> for Error {
+    fn from(error: E) -> Self {
+        Self::new(error.to_string())
+    }
+}

@@ -1,0 +1,204 @@
+//! The steps that a workflow function is waiting for: the state shared by its `Context` and its executor.
+//!
+//! A step future only registers an operation and waits. The executor completes one operation at a time, in journal
+//! order, and polls the workflow in between. That makes every deterministic combinator replay identically, and it
+//! means that no lock or half-done write lives inside a future that workflow code may drop or stop polling.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::Waker;
+
+use rustc_hash::FxHashMap;
+
+use super::Error;
+use super::entry::{Defect, EntryKind, Outcome, StepId};
+use super::message::OutgoingMessage;
+
+pub type OperationId = u64;
+
+/// What the executor must do to complete an operation when no journal entry does.
+pub enum Request {
+    /// Record a result that is already known, and with it a message for the outbox.
+    Record(Outcome, Option<OutgoingMessage>),
+    /// Run the step's closure in a transaction.
+    Transact,
+    Sleep {
+        until_ms: u64,
+    },
+    /// Permit an attempt, once everything before it is durable.
+    StartAttempt {
+        not_before_ms: u64,
+    },
+    /// Nothing: the attempt is in progress and turns into `Record` when it ends.
+    Attempt,
+    /// Take the oldest inbox row with this name.
+    Receive {
+        inbox_name: Arc<str>,
+    },
+}
+
+/// The executor's queues, one for each kind of work.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Queue {
+    Version,
+    Record,
+    Transact,
+    Sleep,
+    StartAttempt,
+    Attempt,
+    Receive,
+}
+
+pub struct Operation {
+    pub step: StepId,
+    pub request: Request,
+    pub waker: Option<Waker>,
+}
+
+/// How the workflow function stopped.
+pub enum Exit {
+    Returned(Outcome),
+    ContinuedAsNew { input: String },
+    Paused(Defect),
+}
+
+/// The `transact` operation whose closure may run during the current poll.
+pub struct ActiveTransaction {
+    pub operation: OperationId,
+    pub result: Option<Result<Outcome, Defect>>,
+    /// Wakers of attempts that skipped the poll, because it holds the session lock.
+    pub deferred_wakers: Vec<Waker>,
+}
+
+#[derive(Default)]
+pub struct Operations {
+    next_id: OperationId,
+    occurrence_counts: FxHashMap<(EntryKind, Arc<str>), u32>,
+    pending: BTreeMap<OperationId, Operation>,
+    ids_by_step: FxHashMap<StepId, OperationId>,
+    queues: BTreeSet<(Queue, u64, OperationId)>,
+    completed: FxHashMap<OperationId, Outcome>,
+    pub transaction: Option<ActiveTransaction>,
+    /// Whether the function has become able to take an event since the executor last looked for one.
+    pub has_new_receiver: bool,
+    /// The number of `defer_cancellation` scopes in progress.
+    pub cancellation_deferral_count: u32,
+    pub exit: Option<Exit>,
+}
+
+impl Operation {
+    fn get_queue_key(&self, id: OperationId) -> (Queue, u64, OperationId) {
+        match self.request {
+            Request::Record(..) if self.step.kind == EntryKind::Version => (Queue::Version, 0, id),
+            Request::Record(..) => (Queue::Record, 0, id),
+            Request::Transact => (Queue::Transact, 0, id),
+            Request::Sleep { until_ms } => (Queue::Sleep, until_ms, id),
+            Request::StartAttempt { not_before_ms } => (Queue::StartAttempt, not_before_ms, id),
+            Request::Attempt => (Queue::Attempt, 0, id),
+            Request::Receive { .. } => (Queue::Receive, 0, id),
+        }
+    }
+
+    fn wake(&mut self) {
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+}
+
+impl Operations {
+    pub fn register(&mut self, kind: EntryKind, name: &str, request: Request) -> (OperationId, StepId) {
+        let name: Arc<str> = name.into();
+        let occurrence_count = self.occurrence_counts.entry((kind, name.clone())).or_default();
+        let step = StepId { kind, name, occurrence: *occurrence_count };
+        *occurrence_count += 1;
+        let id = self.next_id;
+        self.next_id += 1;
+        self.has_new_receiver |= matches!(request, Request::Receive { .. });
+        let operation = Operation { step: step.clone(), request, waker: None };
+        self.queues.insert(operation.get_queue_key(id));
+        self.ids_by_step.insert(step.clone(), id);
+        self.pending.insert(id, operation);
+        (id, step)
+    }
+
+    /// Returns the operation's outcome if it has one, and otherwise arranges for `waker` to be woken.
+    pub fn poll_outcome(&mut self, id: OperationId, waker: &Waker) -> Option<Outcome> {
+        let Some(operation) = self.pending.get_mut(&id) else { return self.completed.remove(&id) };
+        operation.waker = Some(waker.clone());
+        if matches!(operation.request, Request::Transact) {
+            // Undoes `suspend`.
+            self.queues.insert(operation.get_queue_key(id));
+        }
+        None
+    }
+
+    pub fn get(&self, id: OperationId) -> Option<&Operation> {
+        self.pending.get(&id)
+    }
+
+    pub fn find(&self, step: &StepId) -> Option<OperationId> {
+        self.ids_by_step.get(step).copied()
+    }
+
+    pub fn list_pending_steps(&self) -> impl Iterator<Item = &StepId> {
+        self.pending.values().map(|operation| &operation.step)
+    }
+
+    /// The queue's operations with their due times, earliest first and then in registration order.
+    pub fn list_queue(&self, queue: Queue) -> impl Iterator<Item = (u64, OperationId)> {
+        self.queues.range((queue, 0, 0)..=(queue, u64::MAX, OperationId::MAX)).map(|&(_, due_ms, id)| (due_ms, id))
+    }
+
+    /// The first operation of `queue` that is due at `now_ms`.
+    pub fn find_due(&self, queue: Queue, now_ms: u64) -> Option<OperationId> {
+        self.list_queue(queue).next().filter(|&(due_ms, _)| due_ms <= now_ms).map(|(_, id)| id)
+    }
+
+    pub fn has_queued_operations(&self) -> bool {
+        !self.queues.is_empty()
+    }
+
+    /// Replaces a pending operation's request, wakes its future, and returns the previous request.
+    pub fn replace_request(&mut self, id: OperationId, request: Request) -> Option<Request> {
+        let operation = self.pending.get_mut(&id)?;
+        self.queues.remove(&operation.get_queue_key(id));
+        let previous_request = std::mem::replace(&mut operation.request, request);
+        self.queues.insert(operation.get_queue_key(id));
+        operation.wake();
+        Some(previous_request)
+    }
+
+    pub fn wake(&mut self, id: OperationId) {
+        if let Some(operation) = self.pending.get_mut(&id) {
+            operation.wake();
+        }
+    }
+
+    /// Takes a `transact` operation out of its queue until workflow code polls its future again.
+    pub fn suspend(&mut self, id: OperationId) {
+        self.queues.remove(&(Queue::Transact, 0, id));
+    }
+
+    /// Forgets an operation, whether pending or completed.
+    pub fn remove(&mut self, id: OperationId) -> Option<Operation> {
+        self.completed.remove(&id);
+        let operation = self.pending.remove(&id)?;
+        self.queues.remove(&operation.get_queue_key(id));
+        self.ids_by_step.remove(&operation.step);
+        Some(operation)
+    }
+
+    pub fn complete(&mut self, id: OperationId, outcome: Outcome) {
+        if let Some(mut operation) = self.remove(id) {
+            self.completed.insert(id, outcome);
+            operation.wake();
+        }
+    }
+
+    pub fn cancel_pending(&mut self) {
+        while let Some((&id, _)) = self.pending.first_key_value() {
+            self.complete(id, Err(Error::cancelled()));
+        }
+    }
+}

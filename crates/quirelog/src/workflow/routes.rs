@@ -1,0 +1,291 @@
+//! The HTTP routes for workflows. The engine may serve a request again after a failover, so each one is idempotent.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::Method;
+use rusqlite::Connection;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::context::convert_to_ms;
+use super::entry::MAX_VALUE_BYTES;
+use super::message::{MAX_PAYLOAD_BYTES, format_signal_inbox_name};
+use super::runtime::{MESSAGES_SEGMENT, Task, receive_messages, wake_task};
+use super::status::WorkflowPage;
+use super::tables::lifecycle::{self, Cancellation, NewWorkflow, WorkflowRow};
+use super::tables::{self, inbox, listing};
+use super::{Status, WorkflowInfo, check_name};
+use crate::engine::Engine;
+use crate::error::{Error, ErrorCode, Outcome, Result};
+use crate::http::{Response, SessionRequest, build_json_response, reject_path};
+use crate::session::{Session, Step};
+
+const MAX_WAIT: Duration = Duration::from_secs(600);
+const MAX_BUFFERED_SIGNAL_COUNT: u32 = 10_000;
+const MAX_PAGE_ROW_COUNT: u32 = 10_000;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StartBody<'a> {
+    name: String,
+    #[serde(borrow)]
+    input: Option<&'a RawValue>,
+}
+
+#[derive(Deserialize)]
+struct Parameters {
+    #[serde(default)]
+    wait_ms: u64,
+    #[serde(default)]
+    force: bool,
+    status: Option<Status>,
+    cursor: Option<String>,
+    limit: Option<u32>,
+}
+
+struct Handler<'a> {
+    engine: &'a Arc<Engine>,
+    request: &'a SessionRequest,
+    parameters: Parameters,
+}
+
+/// Serves a session route that the engine does not know, on the session's owner.
+pub async fn handle_request(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
+    let segments = request.decode_segments()?;
+    let segments: Vec<&str> = segments.iter().map(Cow::as_ref).collect();
+    let handler = Handler { engine, request, parameters: request.parse_query()? };
+    match (&request.method, segments.as_slice()) {
+        (&Method::GET, ["workflows"]) => handler.list_workflows().await,
+        (&Method::PUT, ["workflows", id]) => handler.start_workflow(id).await,
+        (&Method::GET, ["workflows", id]) => handler.get_workflow(id).await,
+        (&Method::GET, ["workflows", id, "journal"]) => handler.get_journal(id).await,
+        (&Method::POST, ["workflows", id, "signals", name]) => handler.send_signal(id, name).await,
+        (&Method::POST, ["workflows", id, "cancel"]) => handler.cancel_workflow(id).await,
+        (&Method::POST, ["workflows", id, "resume"]) => handler.resume_workflow(id).await,
+        (&Method::POST, [MESSAGES_SEGMENT]) => {
+            receive_messages(engine, &request.session, &request.parse_body()?).await?;
+            Ok(build_json_response(&()))
+        }
+        (
+            _,
+            ["workflows"]
+            | ["workflows", _]
+            | ["workflows", _, "journal" | "cancel" | "resume"]
+            | ["workflows", _, "signals", _],
+        ) => Err(request.reject_method()),
+        _ => Err(reject_path(&request.uri)),
+    }
+}
+
+impl Handler<'_> {
+    async fn open_session(&self, create: bool) -> Result<Arc<Session>> {
+        self.engine.open_session(&self.request.session, create).await
+    }
+
+    async fn start_workflow(&self, id: &str) -> Result<Response> {
+        let StartBody { name, input } = self.request.parse_body()?;
+        let input = input.map_or("null", RawValue::get);
+        check_name("workflow id", id)?;
+        check_size("input", input, MAX_VALUE_BYTES)?;
+        let start_hash = hash_request(&[&name], input)? as i64;
+        // A repeated request succeeds even where the code is missing, so this error waits for the lookup.
+        let validation = match self.engine.registry.get_definition(&name) {
+            Some(definition) => (definition.validate_input)(input),
+            None => Err(format!(
+                "workflow {name:?} is not registered; known: {}",
+                self.engine.registry.list_names().join(", ")
+            )),
+        };
+        let session = self.open_session(true).await?;
+        let write = self.write(&session, |step, tasks| {
+            let db = step.engine();
+            tables::ensure_tables(db)?;
+            if let Some(row) = lifecycle::find_by_id(db, id)? {
+                let detail = format!("workflow {id:?} was started with a different name or input");
+                let is_repeat = row.start_hash == start_hash;
+                return if is_repeat { Ok(row.key) } else { Err(Error::new(ErrorCode::IdempotencyConflict, detail)) };
+            }
+            validation.clone().map_err(Error::invalid_request)?;
+            let workflow = NewWorkflow { id, name: &name, input, start_hash, sender: None, caller: None };
+            tasks.extend(lifecycle::insert_workflow(db, &workflow, step.now_ms())?);
+            let key = find_workflow(db, id)?.key;
+            step.append_journal("workflow_start", id)?;
+            Ok(key)
+        });
+        let workflow = write.await?;
+        let workflow = self.wait_for_workflow(&session, workflow).await;
+        Ok(build_json_response(&workflow.map_err(|error| error.with_outcome(Outcome::Unknown))?))
+    }
+
+    async fn get_workflow(&self, id: &str) -> Result<Response> {
+        let session = self.open_session(false).await?;
+        let read = session.read(|step| {
+            let key = find_workflow(step.engine(), id)?.key;
+            Ok::<_, Error>((key, listing::read_workflow(step.engine(), key)?))
+        });
+        let workflow = read.await?.wait().await??;
+        Ok(build_json_response(&self.wait_for_workflow(&session, workflow).await?))
+    }
+
+    /// Returns the workflow once it has finished or paused, or as it is after `wait_ms`.
+    async fn wait_for_workflow(&self, session: &Session, (key, workflow): (i64, WorkflowInfo)) -> Result<WorkflowInfo> {
+        if self.parameters.wait_ms == 0 || !workflow.status.is_active() {
+            return Ok(workflow);
+        }
+        let deadline = tokio::time::Instant::now() + Duration::from_millis(self.parameters.wait_ms).min(MAX_WAIT);
+        let mut watcher = session.workflows.watch(key);
+        loop {
+            let read = session
+                .read(|step| listing::read_workflow(step.engine(), find_workflow(step.engine(), &workflow.id)?.key));
+            let (result, gate) = read.await?.split();
+            if !result.as_ref().is_ok_and(|workflow| workflow.status.is_active())
+                || tokio::time::Instant::now() >= deadline
+            {
+                return gate.wait().await.and(result);
+            }
+            tokio::select! {
+                () = watcher.wait() => {}
+                () = tokio::time::sleep_until(deadline) => {}
+                () = session.wait_until_closed() => return Err(Error::ownership_lost("the session was closed")),
+            }
+        }
+    }
+
+    async fn list_workflows(&self) -> Result<Response> {
+        let (after_key, limit) = self.parse_page_parameters()?;
+        let session = self.open_session(false).await?;
+        let read = session.read(|step| match tables::has_tables(step.engine())? {
+            true => listing::list_workflows(step.engine(), self.parameters.status, after_key, limit),
+            false => Ok(WorkflowPage { workflows: Vec::new(), next_cursor: None }),
+        });
+        Ok(build_json_response(&read.await?.wait().await??))
+    }
+
+    async fn get_journal(&self, id: &str) -> Result<Response> {
+        let (first_index, limit) = self.parse_page_parameters()?;
+        let session = self.open_session(false).await?;
+        let read = session.read(|step| {
+            listing::list_journal(step.engine(), find_workflow(step.engine(), id)?.journal_key, first_index, limit)
+        });
+        Ok(build_json_response(&read.await?.wait().await??))
+    }
+
+    fn parse_page_parameters<T: std::str::FromStr + Default>(&self) -> Result<(T, u32)> {
+        let cursor = match self.parameters.cursor.as_deref() {
+            None | Some("") => T::default(),
+            Some(cursor) => cursor.parse().map_err(|_| Error::invalid_request(format!("invalid cursor {cursor:?}")))?,
+        };
+        Ok((cursor, self.parameters.limit.unwrap_or(MAX_PAGE_ROW_COUNT).clamp(1, MAX_PAGE_ROW_COUNT)))
+    }
+
+    async fn send_signal(&self, id: &str, name: &str) -> Result<Response> {
+        let payload = if self.request.body.is_empty() { "null" } else { self.request.parse_body::<&RawValue>()?.get() };
+        check_name("signal name", name)?;
+        check_size("signal payload", payload, MAX_PAYLOAD_BYTES)?;
+        let (idempotency_key, request_hash) = (&self.request.idempotency_key, hash_request(&[id, name], payload)?);
+        let session = self.open_session(false).await?;
+        let write = self.write(&session, |step, tasks| {
+            let is_repeat = step.find_keyed_step(idempotency_key, request_hash)?.is_some();
+            let db = step.engine();
+            let row = find_workflow(db, id)?;
+            // The reply shows the status, from which the client can tell that the signal came too late.
+            if is_repeat || row.status.is_finished() {
+                return Ok(row.key);
+            }
+            if inbox::count_rows(db, row.key)? >= MAX_BUFFERED_SIGNAL_COUNT {
+                let detail = format!("workflow {id:?} has {MAX_BUFFERED_SIGNAL_COUNT} unconsumed signals");
+                return Err(Error::new(ErrorCode::Overloaded, detail));
+            }
+            inbox::insert_row(db, row.key, &format_signal_inbox_name(name), &Ok(payload.into()))?;
+            tasks.extend(row.wake(db, step.now_ms())?);
+            step.append_keyed_journal("workflow_signal", idempotency_key, request_hash, &[])?;
+            Ok(row.key)
+        });
+        Ok(build_json_response(&write.await?.1))
+    }
+
+    async fn cancel_workflow(&self, id: &str) -> Result<Response> {
+        let retention_ms = convert_to_ms(self.engine.config.limits.retention);
+        let session = self.open_session(false).await?;
+        let write = self.write(&session, |step, tasks| {
+            let (db, now_ms) = (step.engine(), step.now_ms());
+            let row = find_workflow(db, id)?;
+            if row.status.is_finished() {
+                return Ok(row.key);
+            }
+            if row.cancellation == Cancellation::None {
+                row.set_cancellation(db, Cancellation::Requested)?;
+                tasks.extend(row.wake(db, now_ms)?);
+            }
+            if self.parameters.force {
+                tasks.extend(row.finish(db, &Err(super::Error::cancelled()), now_ms, retention_ms)?);
+                tasks.extend(row.release_successor(db, now_ms)?);
+                tasks.push(Task::Execute(row.key));
+            }
+            Ok(row.key)
+        });
+        let (key, workflow) = write.await?;
+        session.workflows.notify_watchers(key);
+        Ok(build_json_response(&workflow))
+    }
+
+    async fn resume_workflow(&self, id: &str) -> Result<Response> {
+        let session = self.open_session(false).await?;
+        let write = self.write(&session, |step, tasks| {
+            let row = find_workflow(step.engine(), id)?;
+            if row.status == Status::Paused || row.deferred_at_ms.is_some() {
+                row.mark_running(step.engine(), step.now_ms())?;
+                tasks.push(Task::Execute(row.key));
+            }
+            Ok(row.key)
+        });
+        Ok(build_json_response(&write.await?.1))
+    }
+
+    /// Commits `body`, which returns a workflow's key and collects tasks to wake. The tasks start before the commit
+    /// is durable, and the workflow is returned after.
+    async fn write(
+        &self,
+        session: &Arc<Session>,
+        body: impl Fn(&mut Step<'_>, &mut Vec<Task>) -> Result<i64> + Sync,
+    ) -> Result<(i64, WorkflowInfo)> {
+        let write = session.write(|step| {
+            let mut tasks = Vec::new();
+            let key = body(step, &mut tasks)?;
+            tables::update_summary(step)?;
+            Ok::<_, Error>(((key, listing::read_workflow(step.engine(), key)?), tasks))
+        });
+        let (result, gate) = write.await?.split();
+        let result = result.map(|(workflow, tasks)| {
+            tasks.into_iter().for_each(|task| wake_task(self.engine, session, task));
+            workflow
+        });
+        gate.wait().await.and(result)
+    }
+}
+
+fn find_workflow(db: &Connection, id: &str) -> Result<WorkflowRow> {
+    let row = if tables::has_tables(db)? { lifecycle::find_by_id(db, id)? } else { None };
+    row.ok_or_else(|| Error::not_found(format!("workflow {id:?} does not exist")))
+}
+
+fn check_size(description: &str, json: &str, limit_bytes: usize) -> Result<()> {
+    if json.len() > limit_bytes {
+        return Err(Error::limit_exceeded(format!(
+            "{description} has {} bytes, over the limit of {limit_bytes}",
+            json.len()
+        )));
+    }
+    Ok(())
+}
+
+/// Hashes the parsed value, so that whitespace, escapes and the order of fields make no difference.
+fn hash_request(names: &[&str], json: &str) -> Result<u64> {
+    let reject = |error| Error::invalid_request(format!("invalid JSON body: {error}"));
+    let mut value: serde_json::Value = serde_json::from_str(json).map_err(reject)?;
+    value.sort_all_objects();
+    Ok(xxh3_64(&serde_json::to_vec(&(names, value)).map_err(reject)?))
+}

@@ -1,0 +1,205 @@
+//! The background tasks of an open session: one dispatcher, one executor for each workflow in memory, and one sender
+//! for each outbox target.
+//!
+//! Tasks hold no state that the tables lack, apart from journal entries that nobody has seen yet. A task exists only
+//! while it has work and ends with the session's epoch, so a session whose workflows all sleep has none. A lost
+//! wake-up costs one poll of the shard, which lists the session for as long as any row is due.
+
+mod delivery;
+mod dispatcher;
+mod executor;
+mod loader;
+mod writer;
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+pub use delivery::{MESSAGES_SEGMENT, receive_messages};
+use futures::FutureExt;
+use parking_lot::Mutex;
+use quirelog_format::SessionId;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, Semaphore, watch};
+
+use crate::engine::Engine;
+use crate::error::{Error, Result};
+use crate::session::Session;
+
+/// The limit on a session's executors, and separately on its senders. Further work stays due until a task ends.
+const MAX_TASK_COUNT: u32 = 2_048;
+/// The tasks' share of a session's queue of transactions, so that a client's step waits for few of theirs.
+const MAX_QUEUED_TRANSACTION_COUNT: usize = 16;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Task {
+    Dispatch,
+    /// Run the workflow with this key.
+    Execute(i64),
+    /// Send the outbox's messages for this session.
+    Deliver(SessionId),
+}
+
+/// The workflow runtime's state for one open session.
+pub struct SessionState {
+    transaction_permits: Semaphore,
+    /// The running tasks by kind. A stored permit means that the task must read the tables again before it ends.
+    tasks: Mutex<[FxHashMap<Task, Arc<Notify>>; 3]>,
+    /// Whether a task was refused for lack of room.
+    has_backlog: AtomicBool,
+    watchers: Mutex<FxHashMap<i64, watch::Sender<()>>>,
+}
+
+/// Waits for a workflow to finish or pause.
+pub struct Watcher<'a> {
+    state: &'a SessionState,
+    key: i64,
+    receiver: watch::Receiver<()>,
+}
+
+impl Task {
+    fn get_kind_index(&self) -> usize {
+        match self {
+            Self::Dispatch => 0,
+            Self::Execute(_) => 1,
+            Self::Deliver(_) => 2,
+        }
+    }
+}
+
+impl Default for SessionState {
+    fn default() -> Self {
+        Self {
+            transaction_permits: Semaphore::new(MAX_QUEUED_TRANSACTION_COUNT),
+            tasks: Mutex::default(),
+            has_backlog: AtomicBool::new(false),
+            watchers: Mutex::default(),
+        }
+    }
+}
+
+impl SessionState {
+    async fn run_transaction<T>(&self, transaction: impl Future<Output = T>) -> T {
+        let _permit = self.transaction_permits.acquire().await;
+        transaction.await
+    }
+
+    pub(super) fn watch(&self, key: i64) -> Watcher<'_> {
+        let receiver = self.watchers.lock().entry(key).or_insert_with(|| watch::Sender::new(())).subscribe();
+        Watcher { state: self, key, receiver }
+    }
+
+    pub(super) fn notify_watchers(&self, key: i64) {
+        if let Some(sender) = self.watchers.lock().get(&key) {
+            sender.send_replace(());
+        }
+    }
+
+    fn is_running(&self, task: &Task) -> bool {
+        self.tasks.lock()[task.get_kind_index()].contains_key(task)
+    }
+}
+
+impl Watcher<'_> {
+    pub async fn wait(&mut self) {
+        // The sender stays in the map for as long as a receiver exists, so this cannot fail.
+        let _ = self.receiver.changed().await;
+    }
+}
+
+impl Drop for Watcher<'_> {
+    fn drop(&mut self) {
+        let mut watchers = self.state.watchers.lock();
+        // Replaced under the lock, so that two watchers that end together do not each count the other.
+        self.receiver = watch::channel(()).1;
+        if watchers.get(&self.key).is_some_and(watch::Sender::is_closed) {
+            watchers.remove(&self.key);
+        }
+    }
+}
+
+/// Runs the session's due work. The engine calls it whenever the session's wake time has passed. It does not block,
+/// and a repeated call is harmless.
+pub fn wake_session(engine: &Arc<Engine>, session: &Arc<Session>) {
+    wake_task(engine, session, Task::Dispatch);
+}
+
+/// Starts `task`, or makes it read the tables again if it is running. Call it after the write that gave it work.
+pub fn wake_task(engine: &Arc<Engine>, session: &Arc<Session>, task: Task) {
+    let mut tasks = session.workflows.tasks.lock();
+    let tasks = &mut tasks[task.get_kind_index()];
+    if let Some(notify) = tasks.get(&task) {
+        notify.notify_one();
+    } else if tasks.len() >= MAX_TASK_COUNT as usize {
+        session.workflows.has_backlog.store(true, Ordering::Relaxed);
+    } else if !session.is_closed() {
+        let notify = Arc::new(Notify::new());
+        tasks.insert(task.clone(), notify.clone());
+        tokio::spawn(supervise_task(engine.clone(), session.clone(), task, notify));
+    }
+}
+
+async fn supervise_task(engine: Arc<Engine>, session: Arc<Session>, task: Task, notify: Arc<Notify>) {
+    let resident_gauge = metrics::gauge!("quirelog_workflow_tasks");
+    resident_gauge.increment(1);
+    let repeat_task = async {
+        let mut backoff = Backoff::default();
+        loop {
+            // Application code can panic outside of a poll, in a destructor.
+            let result = AssertUnwindSafe(run_task(&engine, &session, &task, &notify)).catch_unwind().await;
+            if let Err(error) = result.unwrap_or_else(|_| Err(Error::unavailable("the task panicked"))) {
+                backoff.wait(&session, &error).await;
+                continue;
+            }
+            let mut tasks = session.workflows.tasks.lock();
+            if !take_notification(&notify) {
+                tasks[task.get_kind_index()].remove(&task);
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = session.wait_until_closed() => {}
+        () = repeat_task => {}
+    }
+    resident_gauge.decrement(1);
+    if task != Task::Dispatch && session.workflows.has_backlog.load(Ordering::Relaxed) {
+        wake_session(&engine, &session);
+    }
+}
+
+async fn run_task(engine: &Arc<Engine>, session: &Arc<Session>, task: &Task, notify: &Notify) -> Result<()> {
+    match task {
+        Task::Dispatch => dispatcher::dispatch_due_work(engine, session).await,
+        Task::Execute(key) => executor::execute_workflow(engine, session, *key, notify).await,
+        Task::Deliver(target) => delivery::deliver_messages(engine, session, target).await,
+    }
+}
+
+fn take_notification(notify: &Notify) -> bool {
+    std::pin::pin!(notify.notified()).enable()
+}
+
+/// The delay after an infrastructure error. Retries end only with the session's epoch.
+#[derive(Default)]
+struct Backoff {
+    previous_delay: Duration,
+}
+
+impl Backoff {
+    async fn wait(&mut self, session: &Session, error: &Error) {
+        let delay = (self.previous_delay * 2).clamp(INITIAL_BACKOFF, MAX_BACKOFF);
+        self.previous_delay = delay;
+        metrics::counter!("quirelog_workflow_retries_total").increment(1);
+        if error.is_retryable() && delay < MAX_BACKOFF {
+            tracing::debug!(session = %session.id(), %error, "retrying a workflow task");
+        } else {
+            tracing::warn!(session = %session.id(), %error, "retrying a workflow task");
+        }
+        tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..=1.0))).await;
+    }
+}

@@ -1,0 +1,151 @@
+//! Writes one workflow's transactions.
+//!
+//! An entry that needs nothing from the database (a recorded value, an expired timer, the result of an attempt) is
+//! delivered at once and buffered here until the workflow's next transaction. That is safe because every effect of a
+//! workflow passes through a transaction or its gate: a crash loses only entries that nobody could have observed.
+
+use std::sync::Arc;
+
+use rusqlite::Connection;
+
+use super::{Backoff, Task, wake_task};
+use crate::engine::Engine;
+use crate::error::{Error, Result};
+use crate::session::{Gated, Session, Step};
+use crate::workflow::entry::Entry;
+use crate::workflow::message::OutgoingMessage;
+use crate::workflow::tables::lifecycle::{self, Cancellation, WorkflowRow};
+use crate::workflow::tables::{self, journal, outbox};
+
+const MAX_BUFFERED_ENTRY_COUNT: usize = 256;
+const MAX_BUFFERED_BYTES: usize = 1 << 20;
+
+pub struct Writer<'a> {
+    engine: &'a Arc<Engine>,
+    session: &'a Arc<Session>,
+    key: i64,
+    stored_entry_count: u32,
+    buffer: Vec<(Entry, Option<OutgoingMessage>)>,
+    buffered_bytes: usize,
+}
+
+/// One run of a transaction on an active workflow, with the buffered entries already written.
+pub struct Transaction<'a, 'step> {
+    pub step: &'a mut Step<'step>,
+    pub row: WorkflowRow,
+    /// Tasks to wake after the commit.
+    pub tasks: Vec<Task>,
+    pub is_summary_stale: bool,
+    entry_count: u32,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(engine: &'a Arc<Engine>, session: &'a Arc<Session>, key: i64, stored_entry_count: u32) -> Self {
+        Self { engine, session, key, stored_entry_count, buffer: Vec::new(), buffered_bytes: 0 }
+    }
+
+    pub fn count_entries(&self) -> u32 {
+        self.stored_entry_count + self.buffer.len() as u32
+    }
+
+    pub fn buffer_entry(&mut self, entry: Entry, outgoing: Option<OutgoingMessage>) {
+        self.buffered_bytes += entry.outcome.as_ref().map_or_else(|error| error.message().len(), String::len);
+        self.buffered_bytes += outgoing.as_ref().map_or(0, |outgoing| outgoing.message.get_payload_size_bytes());
+        self.buffer.push((entry, outgoing));
+    }
+
+    pub fn is_buffer_full(&self) -> bool {
+        self.buffer.len() >= MAX_BUFFERED_ENTRY_COUNT || self.buffered_bytes >= MAX_BUFFERED_BYTES
+    }
+
+    /// Writes the buffer and `body`'s changes in one transaction, without waiting for durability. It retries
+    /// infrastructure errors, so that the result of an external call is not lost to them. The value is `None` if a
+    /// client has ended the workflow by force.
+    pub async fn write<T: Send, E: From<Error> + Send>(
+        &mut self,
+        mut body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E> + Send,
+    ) -> (Result<Option<T>, E>, Gated<()>) {
+        let mut backoff = Backoff::default();
+        let (result, gate) = loop {
+            let write = self.session.write(|step| self.run_body(step, &mut body));
+            match self.session.workflows.run_transaction(write).await {
+                Ok(gated) => break gated.split(),
+                Err(error) => backoff.wait(self.session, &error).await,
+            }
+        };
+        let value = result.map(|written| {
+            let (value, entry_count, tasks) = written?;
+            self.stored_entry_count = entry_count;
+            self.buffered_bytes = 0;
+            let targets = self.buffer.drain(..).filter_map(|(_, outgoing)| Some(Task::Deliver(outgoing?.target)));
+            targets.chain(tasks).for_each(|task| wake_task(self.engine, self.session, task));
+            Some(value)
+        });
+        (value, gate)
+    }
+
+    fn run_body<T, E: From<Error>>(
+        &self,
+        step: &mut Step<'_>,
+        body: &mut impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E>,
+    ) -> Result<Option<(T, u32, Vec<Task>)>, E> {
+        let row = lifecycle::find_by_key(step.engine(), self.key)?;
+        let Some(row) = row.filter(|row| row.status.is_active()) else { return Ok(None) };
+        let entry_count = self.stored_entry_count;
+        let mut transaction = Transaction { step, row, tasks: Vec::new(), is_summary_stale: false, entry_count };
+        for (entry, outgoing) in &self.buffer {
+            transaction.append_entry(entry)?;
+            if let Some(outgoing) = outgoing {
+                outbox::enqueue_message(transaction.get_connection(), outgoing, transaction.step.now_ms())?;
+                transaction.is_summary_stale = true;
+            }
+        }
+        let value = body(&mut transaction)?;
+        if transaction.is_summary_stale {
+            tables::update_summary(transaction.step)?;
+        }
+        Ok(Some((value, transaction.entry_count, transaction.tasks)))
+    }
+}
+
+impl Transaction<'_, '_> {
+    pub fn get_connection(&self) -> &Connection {
+        self.step.engine()
+    }
+
+    pub fn append_entry(&mut self, entry: &Entry) -> Result<()> {
+        journal::append_entry(
+            self.get_connection(),
+            self.row.journal_key,
+            self.entry_count,
+            entry,
+            self.step.now_ms(),
+        )?;
+        self.entry_count += 1;
+        Ok(())
+    }
+
+    pub fn mark_running(&mut self) -> Result<()> {
+        self.is_summary_stale |= self.row.mark_running(self.get_connection(), self.step.now_ms())?;
+        Ok(())
+    }
+
+    pub fn release_successor(&mut self) -> Result<()> {
+        let task = self.row.release_successor(self.get_connection(), self.step.now_ms())?;
+        self.is_summary_stale |= task.is_some();
+        self.tasks.extend(task);
+        Ok(())
+    }
+
+    /// Journals a requested cancellation if the workflow `is_cancellable`, and returns its entry.
+    pub fn take_cancellation(&mut self, is_cancellable: bool) -> Result<Option<Entry>> {
+        if !is_cancellable || self.row.cancellation != Cancellation::Requested {
+            return Ok(None);
+        }
+        let entry = Entry::build_cancellation();
+        self.append_entry(&entry)?;
+        self.row.set_cancellation(self.get_connection(), Cancellation::Delivered)?;
+        self.mark_running()?;
+        Ok(Some(entry))
+    }
+}

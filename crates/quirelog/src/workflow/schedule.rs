@@ -1,0 +1,64 @@
+//! Recurring schedules.
+
+use std::time::Duration;
+
+use croner::Cron;
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use serde::{Deserialize, Serialize};
+
+use super::context::convert_to_ms;
+use super::{Error, Result};
+
+/// A cron expression in a time zone, for [`Context::sleep_until_next`](super::Context::sleep_until_next).
+///
+/// A fixed time that a daylight saving change skips occurs right after the change; one that it repeats occurs once.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    cron: Cron,
+    time_zone: TimeZone,
+    jitter: Duration,
+}
+
+/// The recorded value of a scheduled timer.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ScheduledTimer {
+    pub occurrence: Timestamp,
+    pub deadline: Timestamp,
+}
+
+impl Schedule {
+    /// Parses `expression` (`minute hour day month weekday`, optionally preceded by seconds; `L` is the last day of
+    /// the month) and the IANA name `time_zone`.
+    pub fn new(expression: &str, time_zone: &str) -> Result<Self> {
+        let cron = expression
+            .parse()
+            .map_err(|error| Error::terminal(format!("invalid cron expression {expression:?}: {error}")))?;
+        let time_zone = TimeZone::get(time_zone)
+            .map_err(|error| Error::terminal(format!("invalid time zone {time_zone:?}: {error}")))?;
+        Ok(Self { cron, time_zone, jitter: Duration::ZERO })
+    }
+
+    /// Delays each wake-up by a random time of at most `jitter`, so that many sessions do not wake at once.
+    pub fn with_jitter(self, jitter: Duration) -> Self {
+        Self { jitter, ..self }
+    }
+
+    /// The first occurrence that is later than `after`.
+    pub fn find_next_occurrence(&self, after: Timestamp) -> Result<Timestamp> {
+        let after_second = Timestamp::from_second(after.as_second())?.to_zoned_datetime(self.time_zone.clone());
+        let occurrence = self.cron.find_next_occurrence(&after_second, false).map_err(|error| {
+            Error::terminal(format!(
+                "cron expression {:?} has no occurrence after {after}: {error}",
+                self.cron.as_str()
+            ))
+        })?;
+        Ok(occurrence.timestamp())
+    }
+
+    pub(super) fn create_timer(&self, after: Timestamp) -> Result<ScheduledTimer> {
+        let occurrence = self.find_next_occurrence(after)?;
+        let delay = Duration::from_millis(rand::random_range(0..=convert_to_ms(self.jitter)));
+        Ok(ScheduledTimer { occurrence, deadline: occurrence.checked_add(delay)? })
+    }
+}

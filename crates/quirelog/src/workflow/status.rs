@@ -1,0 +1,95 @@
+//! Workflows and their journals as the HTTP API and the test helper show them.
+
+use std::fmt;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use super::EntryKind;
+
+/// The stage of a workflow's life cycle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    /// It has a step to take or an external call in progress.
+    Running,
+    /// It waits for a timer, a signal, a reply, a retry, or a process that has its code.
+    Waiting,
+    /// It panicked or its code does not match its journal. It stays so until it is resumed.
+    Paused,
+    /// It returned an output.
+    Completed,
+    /// It returned an error.
+    Failed,
+    /// It returned the error of a cancelled step, or was cancelled by force.
+    Cancelled,
+}
+
+impl Status {
+    /// Whether the status is final.
+    pub fn is_finished(self) -> bool {
+        matches!(self, Self::Completed | Self::Failed | Self::Cancelled)
+    }
+
+    /// Whether the workflow makes progress without an operator.
+    pub fn is_active(self) -> bool {
+        matches!(self, Self::Running | Self::Waiting)
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The state of one workflow.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkflowInfo {
+    /// Unique in the session.
+    pub id: String,
+    /// The name that its function is registered under.
+    pub name: String,
+    /// The stage of its life cycle.
+    pub status: Status,
+    /// The JSON output of a completed workflow. Lists leave it out.
+    pub output: Option<Box<RawValue>>,
+    /// Why it failed, paused, or cannot run.
+    pub error: Option<String>,
+    /// Whether a client has asked to cancel it.
+    pub is_cancel_requested: bool,
+    /// When it was started.
+    pub created_at: Timestamp,
+    /// The next deadline of a waiting workflow.
+    pub wake_at: Option<Timestamp>,
+}
+
+/// One entry of a workflow's journal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JournalEntry {
+    /// The position in the journal, from 0.
+    pub index: u32,
+    /// The step's name.
+    pub name: String,
+    /// What the entry records.
+    pub kind: EntryKind,
+    /// The step's JSON result, if it succeeded.
+    pub output: Option<Box<RawValue>>,
+    /// The step's error, if it failed.
+    pub error: Option<String>,
+    /// The time of the transaction that wrote the entry.
+    pub committed_at: Timestamp,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct WorkflowPage {
+    pub workflows: Vec<WorkflowInfo>,
+    pub next_cursor: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct JournalPage {
+    pub entries: Vec<JournalEntry>,
+    pub next_cursor: Option<String>,
+}

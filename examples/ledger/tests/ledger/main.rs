@@ -1,0 +1,3 @@
+//! Tests of the ledger application.
+
+mod workflows;
