@@ -128,7 +128,7 @@ impl ObjectStore for MockBulk {
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
-        Ok(self.handle("copy", to, 0, self.objects.copy_opts(from, to, options)).await?.0)
+        self.handle("copy", to, 0, self.objects.copy_opts(from, to, options)).await.map(drop)
     }
 }
 
@@ -148,6 +148,6 @@ impl MultipartStore for MockBulk {
     }
 
     async fn abort_multipart(&self, path: &Path, id: &MultipartId) -> Result<()> {
-        Ok(self.handle("abort", path, 0, self.objects.abort_multipart(path, id)).await?.0)
+        self.handle("abort", path, 0, self.objects.abort_multipart(path, id)).await.map(drop)
     }
 }
