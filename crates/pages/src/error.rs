@@ -1,7 +1,10 @@
 //! Errors of this crate, and what is known about a commit that failed.
 
+use quirelog_format::FormatError;
 use quirelog_protocol::StoreError;
 use quirelog_protocol::shard::Rejection;
+
+use crate::read::PackError;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -69,3 +72,31 @@ impl From<StoreError> for Error {
         }
     }
 }
+
+/// `Missing` means corruption only while the reader's epoch or pin lasts: `View::check_read` checks that first.
+impl From<PackError> for Error {
+    fn from(error: PackError) -> Self {
+        match error {
+            PackError::BulkUnavailable(detail) => Self::BulkUnavailable(detail),
+            PackError::StoreUnavailable(detail) => Self::StoreUnavailable(detail),
+            PackError::Missing(_) => Self::Corrupt(error.to_string()),
+            PackError::Corrupt(detail) => Self::Corrupt(detail),
+        }
+    }
+}
+
+impl From<FormatError> for Error {
+    fn from(error: FormatError) -> Self {
+        Self::Corrupt(error.to_string())
+    }
+}
+
+/// Destructures a shard's reply, or returns `Corrupt` if it is another variant.
+macro_rules! expect_reply {
+    ($pattern:pat = $reply:expr) => {
+        let $pattern = $reply else {
+            return Err($crate::Error::Corrupt(format!("shard did not reply with {}", stringify!($pattern))).into());
+        };
+    };
+}
+pub(crate) use expect_reply;

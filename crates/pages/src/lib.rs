@@ -1,14 +1,26 @@
-//! Page reads, commit pipeline, checkpoint, promotion, compaction and cleanup.
-#![allow(dead_code)]
+//! Everything below SQL in a serving process: page reads, the commit pipeline, checkpoint, promotion, compaction and
+//! cleanup.
+//!
+//! [`Pages`] opens a session as an [`OwnedSession`], which hands out immutable [`View`]s and turns write sets into
+//! commits. A [`Gate`] tells when the output of a step may leave the process.
 
-mod api;
 pub mod bulk;
 mod cache;
 mod config;
+mod credit;
 mod error;
 mod garbage;
+mod holds;
+mod maintenance;
+mod memory;
+mod pages;
+mod pin;
 pub mod read;
+mod session;
+mod view;
 
-pub use api::{BlockingSource, Gate, OwnedSession, Pages, Verification, View};
 pub use config::PagesConfig;
 pub use error::{CommitError, Error, Outcome, Result};
+pub use pages::Pages;
+pub use session::{Gate, OwnedSession, Verification};
+pub use view::{BlockingSource, View};

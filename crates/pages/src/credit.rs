@@ -1,0 +1,226 @@
+//! The serving process's side of the hot tier budget.
+//!
+//! A record's charge is debited before the record is sent, so the shard never has to refuse one. Credit is requested
+//! in the background before it runs out or expires. Each shard and class has its own account and lock.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quirelog_format::ShardId;
+use quirelog_protocol::Store;
+use quirelog_protocol::control::{ClusterSettings, ServerId};
+use quirelog_protocol::shard::{CREDIT_VALIDITY_MS, Command, CreditClass, Reply, ShardUsage};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::{Error, Result};
+
+const VALIDITY: Duration = Duration::from_millis(CREDIT_VALIDITY_MS);
+const MIN_TARGET_BYTES: u64 = 64 << 10;
+const MAX_TARGET_BYTES: u64 = 16 << 20;
+/// The target doubles if credit runs low sooner than this after a request, and halves if that takes ten times longer.
+const TARGET_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+/// Delay after a request that the shard could not satisfy.
+const DENIAL_DELAY: Duration = Duration::from_millis(20);
+/// Throttling grows from nothing to its full strength between these fractions of the budget.
+const THROTTLE_START: f64 = 0.66;
+const THROTTLE_END: f64 = 0.78;
+/// Delay of a step at full strength, for each promotion threshold's worth of unpromoted bytes.
+const THROTTLE_DELAY: Duration = Duration::from_millis(50);
+
+pub(crate) struct Credit {
+    /// By shard, then by class.
+    accounts: Vec<[Arc<Account>; 2]>,
+}
+
+pub(crate) struct Account {
+    store: Arc<dyn Store>,
+    server: ServerId,
+    shard: ShardId,
+    class: CreditClass,
+    balance: Mutex<Balance>,
+    /// Debited for records that are not submitted yet, which a request that is sent now would overtake.
+    unsent_bytes: AtomicU64,
+    replied: Notify,
+}
+
+struct Balance {
+    available_bytes: u64,
+    /// When the request that granted `available_bytes` was sent.
+    granted_at: Instant,
+    /// The charges that the reply to the last request does not reflect.
+    unreported_bytes: u64,
+    /// The largest charge that a waiting step needs.
+    minimum_bytes: u64,
+    target_bytes: u64,
+    /// Falling below this triggers the next request.
+    low_water_bytes: u64,
+    is_requesting: bool,
+    /// Why the last request did not yield enough.
+    denial: Option<Error>,
+    usage: ShardUsage,
+}
+
+/// Credit taken for one record. Drop it after submitting the record.
+pub(crate) struct Debit<'a> {
+    account: &'a Account,
+    size_bytes: u64,
+}
+
+impl Drop for Debit<'_> {
+    fn drop(&mut self) {
+        self.account.unsent_bytes.fetch_sub(self.size_bytes, Ordering::Release);
+    }
+}
+
+impl Credit {
+    pub fn new(store: &Arc<dyn Store>, server: ServerId, settings: &ClusterSettings) -> Self {
+        let create_account = |shard, class| {
+            let balance = Mutex::new(Balance {
+                available_bytes: 0,
+                granted_at: Instant::now(),
+                unreported_bytes: 0,
+                minimum_bytes: 0,
+                target_bytes: MIN_TARGET_BYTES,
+                low_water_bytes: 1,
+                is_requesting: false,
+                denial: None,
+                usage: ShardUsage {
+                    promotion_threshold_bytes: settings.promotion_threshold_bytes,
+                    ..ShardUsage::default()
+                },
+            });
+            let (store, unsent_bytes, replied) = (store.clone(), AtomicU64::new(0), Notify::new());
+            Arc::new(Account { store, server, shard, class, balance, unsent_bytes, replied })
+        };
+        let classes = [CreditClass::Small, CreditClass::Large];
+        let shards = (0..settings.shard_count).map(ShardId);
+        Self { accounts: shards.map(|shard| classes.map(|class| create_account(shard, class))).collect() }
+    }
+
+    pub fn get_account(&self, shard: ShardId, class: CreditClass) -> &Arc<Account> {
+        &self.accounts[usize::from(shard.0)][class as usize]
+    }
+
+    /// Overlaps the first request for credit with the open of a session.
+    pub fn prefetch(&self, shard: ShardId) {
+        for account in &self.accounts[usize::from(shard.0)] {
+            account.check_balance(&mut account.balance.lock(), 0);
+        }
+    }
+}
+
+impl Account {
+    /// The shard's threshold as of the last reply.
+    pub fn get_promotion_threshold_bytes(&self) -> u64 {
+        self.balance.lock().usage.promotion_threshold_bytes
+    }
+
+    /// Delays a step of a large session in proportion to its unpromoted bytes and to the shard's use, then waits for
+    /// credit.
+    pub async fn admit_step(self: &Arc<Self>, unpromoted_bytes: u64, timeout: Duration) -> Result<()> {
+        let (has_credit, usage) = {
+            let mut balance = self.balance.lock();
+            (self.check_balance(&mut balance, 1), balance.usage)
+        };
+        let fraction = usage.hot_bytes as f64 / usage.hot_budget_bytes.max(1) as f64;
+        if self.class == CreditClass::Large && fraction > THROTTLE_START {
+            let strength = ((fraction - THROTTLE_START) / (THROTTLE_END - THROTTLE_START)).min(1.0);
+            let backlog = unpromoted_bytes as f64 / usage.promotion_threshold_bytes.max(1) as f64;
+            metrics::counter!("quirelog_throttled_steps_total").increment(1);
+            tokio::time::sleep(THROTTLE_DELAY.mul_f64(strength * backlog).min(timeout)).await;
+        }
+        if !has_credit {
+            drop(Box::pin(self.wait_for_debit(1, timeout)).await?);
+        }
+        Ok(())
+    }
+
+    pub async fn debit(self: &Arc<Self>, size_bytes: u64, timeout: Duration) -> Result<Debit<'_>> {
+        match self.try_debit(size_bytes) {
+            Some(debit) => Ok(debit),
+            None => Box::pin(self.wait_for_debit(size_bytes, timeout)).await,
+        }
+    }
+
+    async fn wait_for_debit(self: &Arc<Self>, size_bytes: u64, timeout: Duration) -> Result<Debit<'_>> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let replied = self.replied.notified();
+            if let Some(debit) = self.try_debit(size_bytes) {
+                return Ok(debit);
+            }
+            if tokio::time::timeout_at(deadline, replied).await.is_err() {
+                metrics::counter!("quirelog_credit_timeouts_total").increment(1);
+                let denial = self.balance.lock().denial.clone();
+                return Err(denial.unwrap_or(Error::StoreUnavailable(format!("no credit within {timeout:?}"))));
+            }
+        }
+    }
+
+    fn try_debit(self: &Arc<Self>, size_bytes: u64) -> Option<Debit<'_>> {
+        let mut balance = self.balance.lock();
+        if !self.check_balance(&mut balance, size_bytes) {
+            return None;
+        }
+        balance.available_bytes -= size_bytes;
+        balance.unreported_bytes += size_bytes;
+        self.unsent_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        Some(Debit { account: self, size_bytes })
+    }
+
+    /// Returns whether `size_bytes` can be spent, and starts a request if credit is low or half expired.
+    fn check_balance(self: &Arc<Self>, balance: &mut Balance, size_bytes: u64) -> bool {
+        let age = balance.granted_at.elapsed();
+        let is_enough = age < VALIDITY && balance.available_bytes >= size_bytes;
+        if !is_enough {
+            balance.minimum_bytes = balance.minimum_bytes.max(size_bytes);
+        }
+        let is_low = balance.available_bytes < balance.low_water_bytes + size_bytes;
+        if !balance.is_requesting && (is_low || age > VALIDITY / 2) {
+            if age < TARGET_REQUEST_INTERVAL {
+                balance.target_bytes = (balance.target_bytes * 2).min(MAX_TARGET_BYTES);
+            } else if age > 10 * TARGET_REQUEST_INTERVAL {
+                balance.target_bytes = (balance.target_bytes / 2).max(MIN_TARGET_BYTES);
+            }
+            balance.is_requesting = true;
+            tokio::spawn(self.clone().request_credit());
+        }
+        is_enough
+    }
+
+    async fn request_credit(self: Arc<Self>) {
+        let (minimum_bytes, target_bytes) = {
+            let mut balance = self.balance.lock();
+            balance.unreported_bytes = self.unsent_bytes.load(Ordering::Acquire);
+            (std::mem::take(&mut balance.minimum_bytes).max(1) + balance.unreported_bytes, balance.target_bytes)
+        };
+        let sent_at = Instant::now();
+        let command = Command::RequestCredit { server: self.server, class: self.class, minimum_bytes, target_bytes };
+        let reply = self.store.submit(self.shard, command).await;
+        let is_denied = {
+            let mut balance = self.balance.lock();
+            balance.denial = match reply {
+                Ok(Reply::Credit(grant)) => {
+                    balance.available_bytes = grant.granted_bytes.saturating_sub(balance.unreported_bytes);
+                    balance.low_water_bytes = (grant.granted_bytes / 2).max(1);
+                    balance.granted_at = sent_at;
+                    balance.usage = grant.usage;
+                    (grant.granted_bytes < minimum_bytes).then_some(Error::HotTierFull)
+                }
+                Ok(_) => Some(Error::Corrupt("shard did not reply with Reply::Credit".into())),
+                Err(error) => Some(error.into()),
+            };
+            balance.denial.is_some()
+        };
+        if is_denied {
+            // A step that needs less than the minimum may be able to run.
+            self.replied.notify_waiters();
+            tokio::time::sleep(DENIAL_DELAY).await;
+        }
+        self.balance.lock().is_requesting = false;
+        self.replied.notify_waiters();
+    }
+}

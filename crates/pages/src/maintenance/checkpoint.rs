@@ -1,0 +1,74 @@
+//! Checkpoint: the pages that the tail changed become packs, and one edit swaps the tail for them.
+
+use std::sync::Arc;
+
+use quirelog_format::Tier;
+use quirelog_protocol::shard::EditKind;
+
+use super::{BuiltPack, PackBuilder};
+use crate::bulk::Priority;
+use crate::session::Session;
+use crate::{Error, Result, View};
+
+/// Pages whose deltas are applied, and whose bases are fetched, at a time.
+const BATCH_PAGE_COUNT: usize = 128;
+
+impl Session {
+    /// The caller holds the lock of `Job::Hot`, which also keeps the session in memory.
+    pub(super) async fn write_checkpoint(self: &Arc<Self>) -> Result<()> {
+        {
+            let mut state = self.state.lock();
+            state.check_not_lost()?;
+            if state.current.lsn == state.manifest.state.lsn {
+                state.maintenance.is_checkpoint_requested = false;
+                return Ok(());
+            }
+        }
+        self.get_view().await?;
+        let (view, tail_bytes) = {
+            let state = self.state.lock();
+            (View(state.snapshot.clone().ok_or(Error::Fenced)?), state.tail_bytes)
+        };
+        let tail_pages = view.0.tail.iterate_pages().map(|(number, page)| (number, page.write_count));
+        self.record_page_usage(&view.0.state, tail_pages);
+        match self.publish_checkpoint(&view, Tier::Hot).await {
+            // Pages can take more room than the records that they replace, but a bulk pack takes almost none.
+            Err(Error::HotTierFull)
+                if view.0.state.size_bytes() > self.get_account(&view.0.state).get_promotion_threshold_bytes() =>
+            {
+                self.publish_checkpoint(&view, Tier::Bulk).await?;
+            }
+            result => result?,
+        }
+        let mut state = self.state.lock();
+        state.tail_bytes -= tail_bytes;
+        state.maintenance.is_checkpoint_requested = false;
+        state.maintenance.checkpoint_error = None;
+        state.maintenance.last_checkpoint_at = Some(tokio::time::Instant::now());
+        drop(state);
+        self.changed.notify_waiters();
+        metrics::counter!("quirelog_checkpoints_total").increment(1);
+        Ok(())
+    }
+
+    async fn publish_checkpoint(self: &Arc<Self>, view: &View, tier: Tier) -> Result<()> {
+        let mut packs = self.pack_tail(view, tier).await?;
+        self.wait_until_durable(view.0.state.lsn).await.map_err(|error| error.cause)?;
+        quirelog_faults::reach("checkpoint.packed");
+        self.publish_edit(EditKind::Checkpoint(view.0.state), &[], &mut packs).await.map_err(|error| error.cause)?;
+        quirelog_faults::reach("checkpoint.published");
+        Ok(())
+    }
+
+    /// Writes the pages of `view`'s tail as packs of this session.
+    pub async fn pack_tail(&self, view: &View, tier: Tier) -> Result<Vec<BuiltPack>> {
+        let numbers: Vec<_> = view.0.tail.iterate_pages().map(|(number, _)| number).collect();
+        let mut builder = PackBuilder::new(self, tier, view.0.state.page_size);
+        for batch in numbers.chunks(BATCH_PAGE_COUNT) {
+            for page in view.load_pages(batch, Priority::Maintenance).await? {
+                builder.add_page(page, true).await?;
+            }
+        }
+        builder.finish().await
+    }
+}

@@ -1,0 +1,104 @@
+//! Maintenance on request: by an operator, or because the shard lists the session as due.
+//!
+//! Each request runs in its own task. A caller that goes away would otherwise abandon an edit in flight, which costs
+//! the epoch.
+
+use std::sync::Arc;
+
+use quirelog_format::Tier;
+use quirelog_protocol::shard::{Query, Reply};
+
+use super::Job;
+use super::policy::MergeGoal;
+use crate::error::expect_reply;
+use crate::session::Session;
+use crate::{Error, Result};
+
+async fn run_detached(job: impl Future<Output = Result<()>> + Send + 'static) -> Result<()> {
+    tokio::spawn(job).await.map_err(|error| Error::StoreUnavailable(format!("maintenance task ended: {error}")))?
+}
+
+impl Session {
+    pub async fn force_checkpoint(self: &Arc<Self>) -> Result<()> {
+        let session = self.clone();
+        run_detached(async move {
+            let _guards = session.begin_job(Job::Hot).await;
+            session.write_checkpoint().await
+        })
+        .await
+    }
+
+    pub async fn force_promotion(self: &Arc<Self>) -> Result<()> {
+        self.force_checkpoint().await?;
+        self.promote_now().await
+    }
+
+    pub async fn force_compaction(self: &Arc<Self>) -> Result<()> {
+        self.merge_until(Tier::Bulk, MergeGoal::Complete).await
+    }
+
+    async fn promote_now(self: &Arc<Self>) -> Result<()> {
+        let session = self.clone();
+        run_detached(async move {
+            let _guards = session.begin_job(Job::Promotion).await;
+            session.promote_packs().await
+        })
+        .await
+    }
+
+    async fn merge_until(self: &Arc<Self>, tier: Tier, goal: MergeGoal) -> Result<()> {
+        let session = self.clone();
+        run_detached(async move {
+            let _guards = session.begin_job(if tier == Tier::Hot { Job::Hot } else { Job::Compaction }).await;
+            // Each merge removes a pack or all garbage of one. The bound ends the loop under continuous writes.
+            let pack_count = session.state.lock().manifest.packs.len();
+            for _ in 0..2 * pack_count {
+                if !session.merge_packs(tier, goal).await? {
+                    break;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Ends every condition for which a shard lists a session: afterwards it has no tail, its hot packs are promoted
+    /// or free of garbage, and its bulk packs hold less than twice its pages.
+    pub async fn run_listed_maintenance(self: &Arc<Self>) -> Result<()> {
+        if std::mem::replace(&mut self.state.lock().maintenance.is_listed_maintenance_running, true) {
+            return Ok(());
+        }
+        let session = self.clone();
+        run_detached(async move {
+            let result = session.reduce_stored_bytes().await;
+            session.state.lock().maintenance.is_listed_maintenance_running = false;
+            result
+        })
+        .await
+    }
+
+    async fn reduce_stored_bytes(self: &Arc<Self>) -> Result<()> {
+        expect_reply!(Reply::Usage(usage) = self.send_query(Query::GetUsage).await?);
+        let threshold_bytes = usage.promotion_threshold_bytes;
+        let (size_bytes, unpromoted_bytes) = {
+            let state = self.state.lock();
+            (state.current.size_bytes(), state.tail_bytes + state.get_hot_pack_bytes())
+        };
+        // Background jobs may have done the work since the shard made its list.
+        if unpromoted_bytes > threshold_bytes.min(size_bytes) {
+            // Promoting or merging the packs that exist frees the room that a refused checkpoint needs.
+            let checkpoint_result = self.force_checkpoint().await;
+            if size_bytes > threshold_bytes {
+                self.promote_now().await?;
+            } else {
+                self.merge_until(Tier::Hot, MergeGoal::Complete).await?;
+            }
+            checkpoint_result?;
+        }
+        // The manifest's page count decides what is garbage, so a shrink must be checkpointed first.
+        if self.state.lock().manifest.state.size_bytes() > size_bytes {
+            self.force_checkpoint().await?;
+        }
+        self.merge_until(Tier::Bulk, MergeGoal::Amortized).await
+    }
+}

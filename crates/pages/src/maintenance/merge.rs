@@ -1,0 +1,145 @@
+//! Merges within one tier: hot merges and bulk compaction.
+//!
+//! A merge writes only live pages, those that no newer pack holds. Its output may therefore take the position of its
+//! newest input even if other packs lie between the inputs, and merges of disjoint inputs can run at the same time.
+//! The warm set does not count as a newer pack: it holds copies, and may be dropped at any time.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::BoxStream;
+use quirelog_format::{PackId, PackInfo, Page, Tier};
+use quirelog_protocol::shard::EditKind;
+use roaring::RoaringBitmap;
+
+use super::PackBuilder;
+use super::policy::{MergeGoal, MergeLimits, PackSize, select_packs};
+use crate::bulk::Priority;
+use crate::read::{PackError, PageSelection};
+use crate::session::Session;
+use crate::{Error, Result, View};
+
+pub(super) struct LivePack {
+    pub info: PackInfo,
+    pub live_pages: RoaringBitmap,
+}
+
+/// Returns the packs of `view` that match `is_selected`, oldest first, each with its live pages.
+pub(super) async fn find_live_pages(view: &View, is_selected: impl Fn(&PackInfo) -> bool) -> Result<Vec<LivePack>> {
+    let manifest = view.0.packs.manifest();
+    let Some(first_index) = manifest.packs.iter().position(&is_selected) else { return Ok(Vec::new()) };
+    let packs = &manifest.packs[first_index..];
+    let indexes = try_join_all(packs.iter().map(|info| view.0.packs.load_index(info.id))).await;
+    let indexes = view.check_read(indexes).await?;
+    let mut unseen_pages = RoaringBitmap::new();
+    unseen_pages.insert_range(1..=manifest.state.page_count);
+    let mut live_packs = Vec::new();
+    for (info, index) in packs.iter().zip(indexes).rev() {
+        let live_pages = index.pages() & &unseen_pages;
+        if !info.is_warm_set {
+            unseen_pages -= &live_pages;
+        }
+        if is_selected(info) {
+            live_packs.push(LivePack { info: info.clone(), live_pages });
+        }
+        tokio::task::coop::consume_budget().await;
+    }
+    live_packs.reverse();
+    Ok(live_packs)
+}
+
+/// Reads the live pages of some packs in order, and fails unless it gets every one of them.
+pub(super) struct MergeInput<'a> {
+    view: &'a View,
+    pages: BoxStream<'static, Result<Page, PackError>>,
+    expected_numbers: roaring::bitmap::IntoIter,
+}
+
+impl<'a> MergeInput<'a> {
+    pub fn new(view: &'a View, packs: &[LivePack], bypass_caches: bool) -> Self {
+        let numbers = packs.iter().fold(RoaringBitmap::new(), |numbers, pack| numbers | &pack.live_pages);
+        let selection = PageSelection {
+            packs: Some(list_pack_ids(packs)),
+            pages: 1..=view.0.packs.manifest().state.page_count,
+            priority: Priority::Maintenance,
+            bypass_caches,
+        };
+        let pages = view.0.packs.stream_filtered_pages(selection, numbers.clone());
+        Self { view, pages, expected_numbers: numbers.into_iter() }
+    }
+
+    pub async fn read_next_page(&mut self) -> Result<Option<Page>> {
+        let Some(number) = self.expected_numbers.next() else { return Ok(None) };
+        let page = self.pages.next().await.transpose();
+        match self.view.check_read(page).await? {
+            Some(page) if page.number().0 == number => Ok(Some(page)),
+            _ => Err(Error::Corrupt(format!("input packs of a merge lack page {number}"))),
+        }
+    }
+}
+
+pub(super) fn list_pack_ids(packs: &[LivePack]) -> Vec<PackId> {
+    packs.iter().map(|pack| pack.info.id).collect()
+}
+
+impl Session {
+    /// Runs the next merge of `tier` toward `goal`, and returns whether there was one. The caller holds the lock of
+    /// that tier's job.
+    pub(super) async fn merge_packs(self: &Arc<Self>, tier: Tier, goal: MergeGoal) -> Result<bool> {
+        // Read before the view, so that it covers any promoted pack that the view still has.
+        let promoting_packs = self.state.lock().maintenance.promoting_packs.clone();
+        let view = self.get_packs_view().await?;
+        let is_candidate =
+            |info: &PackInfo| info.tier == tier && !info.is_warm_set && !promoting_packs.contains(&info.id);
+        let candidates = find_live_pages(&view, is_candidate).await?;
+        let sizes: Vec<_> = (candidates.iter())
+            .map(|pack| PackSize { stored_page_count: pack.info.page_count.into(), live_page_count: pack.live_pages.len() })
+            .collect();
+        let page_size = view.0.state.page_size;
+        let selected = select_packs(&sizes, &self.get_merge_limits(tier, page_size), goal);
+        if selected.is_empty() {
+            return Ok(false);
+        }
+        let inputs: Vec<_> =
+            candidates.into_iter().enumerate().filter(|(index, _)| selected.contains(index)).map(|(_, pack)| pack).collect();
+
+        let mut input = MergeInput::new(&view, &inputs, false);
+        let mut builder = PackBuilder::new(self, tier, page_size);
+        while let Some(page) = input.read_next_page().await? {
+            // The cache is keyed by pack, so the pages in use must move with the merge.
+            let should_cache = view.0.packs.try_read_page(page.number()).is_some();
+            builder.add_page(page, should_cache).await?;
+        }
+        let mut packs = builder.finish().await?;
+        quirelog_faults::reach(if tier == Tier::Hot { "merge.packed" } else { "compaction.uploaded" });
+        self.publish_edit(EditKind::Merge, &list_pack_ids(&inputs), &mut packs).await.map_err(|error| error.cause)?;
+        quirelog_faults::reach(if tier == Tier::Hot { "merge.published" } else { "compaction.published" });
+        let counter_name = if tier == Tier::Hot { "quirelog_hot_merges_total" } else { "quirelog_compactions_total" };
+        metrics::counter!(counter_name).increment(1);
+        Ok(true)
+    }
+
+    /// A view of the manifest alone, so that a long job does not keep a tail in memory.
+    pub(super) async fn get_packs_view(self: &Arc<Self>) -> Result<View> {
+        let mut snapshot = Arc::unwrap_or_clone(self.get_view().await?.0);
+        snapshot.state = snapshot.packs.manifest().state;
+        snapshot.tail = Default::default();
+        Ok(View(Arc::new(snapshot)))
+    }
+
+    fn get_merge_limits(&self, tier: Tier, page_size: u32) -> MergeLimits {
+        let config = &self.services.config;
+        // The output of a hot merge stays in memory until it is published, like that of a checkpoint.
+        let (max_pack_bytes, max_input_bytes) = match tier {
+            Tier::Hot => (config.max_blob_bytes as u64, config.max_checkpoint_page_bytes),
+            Tier::Bulk => (config.max_bulk_pack_bytes, config.max_bulk_pack_bytes),
+        };
+        let page_size = u64::from(page_size.max(1));
+        MergeLimits {
+            fan_in: config.merge_fan_in,
+            small_page_count: max_pack_bytes / 4 / page_size,
+            max_input_page_count: max_input_bytes / page_size,
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Writes ascending pages as packs of one tier, starting a new pack at that tier's size limit.
+//!
+//! The writers decode every block and index that they encode and compare it with the input, so a finished pack has
+//! been checked against the pages that went in.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quirelog_format::{PackId, PackInfo, PackOptions, PackWriter, Page, Tier};
+
+use crate::holds::PackHold;
+use crate::read::BulkPackWriter;
+use crate::session::Session;
+use crate::{Error, Result};
+
+/// Bytes compressed between two yields to the runtime, which is under 0.2 ms of CPU.
+const SLICE_BYTES: u32 = 64 << 10;
+/// Upper bounds on the index bytes of a pack, and on the index bytes and compression overhead of one page.
+const PACK_OVERHEAD_BYTES: u64 = 128;
+const PAGE_OVERHEAD_BYTES: u64 = 32;
+
+/// A pack that no manifest names yet. Dropping it gives up its reservation.
+pub(crate) struct BuiltPack {
+    pub info: PackInfo,
+    /// The hot blob.
+    pub blob: Bytes,
+    /// `None` for a hot pack that may travel in the edit.
+    pub hold: Option<Arc<PackHold>>,
+    pub is_staged: bool,
+    /// Pages to cache once the pack has its id.
+    pub cached_pages: Vec<Page>,
+}
+
+impl BuiltPack {
+    pub fn new(info: PackInfo, blob: Bytes, hold: Option<Arc<PackHold>>) -> Self {
+        Self { info, blob, hold, is_staged: false, cached_pages: Vec::new() }
+    }
+}
+
+enum Writer {
+    Hot { writer: PackWriter, cached_pages: Vec<Page> },
+    Bulk { writer: Box<BulkPackWriter>, hold: Arc<PackHold> },
+}
+
+pub(crate) struct PackBuilder<'a> {
+    session: &'a Session,
+    tier: Tier,
+    page_size: u32,
+    writer: Option<Writer>,
+    packs: Vec<BuiltPack>,
+    page_count: u32,
+}
+
+impl<'a> PackBuilder<'a> {
+    pub fn new(session: &'a Session, tier: Tier, page_size: u32) -> Self {
+        Self { session, tier, page_size, writer: None, packs: Vec::new(), page_count: 0 }
+    }
+
+    pub async fn add_page(&mut self, page: Page, should_cache: bool) -> Result<()> {
+        let services = &self.session.services;
+        let page_size = u64::from(self.page_size);
+        let writer = match &mut self.writer {
+            Some(writer) => writer,
+            empty => empty.insert(create_writer(self.session, self.tier, self.page_size).await?),
+        };
+        let is_full = match writer {
+            Writer::Hot { writer, cached_pages } => {
+                writer.add_page(&page)?;
+                cached_pages.extend(should_cache.then_some(page));
+                let overhead_bytes = PACK_OVERHEAD_BYTES + u64::from(writer.page_count() + 1) * PAGE_OVERHEAD_BYTES;
+                writer.size_bytes() + page_size + page_size / 8 + overhead_bytes > services.config.max_blob_bytes as u64
+            }
+            Writer::Bulk { writer, hold } => {
+                services.pack_store.cache_pages(hold.id, should_cache.then(|| page.clone()));
+                writer.add_page(page).await?;
+                u64::from(writer.page_count() + 1) * page_size > services.config.max_bulk_pack_bytes
+            }
+        };
+        if is_full {
+            self.finish_pack().await?;
+        }
+        self.page_count += 1;
+        if self.page_count.is_multiple_of((SLICE_BYTES / self.page_size).max(1)) {
+            self.session.state.lock().check_not_lost()?;
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> Result<Vec<BuiltPack>> {
+        self.finish_pack().await?;
+        let packed_count: u32 = self.packs.iter().map(|pack| pack.info.page_count).sum();
+        if packed_count != self.page_count {
+            return Err(Error::Corrupt(format!("packs hold {packed_count} pages, expected {}", self.page_count)));
+        }
+        Ok(self.packs)
+    }
+
+    async fn finish_pack(&mut self) -> Result<()> {
+        let (pack, tier_label) = match self.writer.take() {
+            None => return Ok(()),
+            Some(Writer::Hot { writer, cached_pages }) => {
+                let pack = writer.finish(PackId::default(), Tier::Hot)?;
+                (BuiltPack { cached_pages, ..BuiltPack::new(pack.info, pack.bytes, None) }, "hot")
+            }
+            Some(Writer::Bulk { writer, hold }) => {
+                let (info, index) = writer.finish().await?;
+                (BuiltPack::new(info, index, Some(hold)), "bulk")
+            }
+        };
+        metrics::counter!("quirelog_pack_bytes_written_total", "tier" => tier_label).increment(pack.info.size_bytes);
+        self.packs.push(pack);
+        Ok(())
+    }
+}
+
+async fn create_writer(session: &Session, tier: Tier, page_size: u32) -> Result<Writer> {
+    Ok(match tier {
+        Tier::Hot => Writer::Hot { writer: PackWriter::new(page_size, PackOptions::HOT), cached_pages: Vec::new() },
+        Tier::Bulk => {
+            let hold = session.reserve_pack().await?;
+            quirelog_faults::reach("upload.reserved");
+            let writer = session.services.pack_store.create_bulk_pack(session.ownership.uid, hold.id, page_size);
+            Writer::Bulk { writer: Box::new(writer), hold }
+        }
+    })
+}

@@ -1,0 +1,143 @@
+//! The warm set: copies of a session's most useful pages, kept in the hot tier so that a cold open needs few bulk
+//! reads. Upper B-tree levels come first, then the pages that steps used most. journal/warm-set.md has the numbers.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use quirelog_format::{DatabaseState, Page, PageNumber, Tier};
+use rustc_hash::FxHashMap;
+
+use super::merge::{MergeInput, find_live_pages};
+use super::{BuiltPack, PackBuilder};
+use crate::session::Session;
+use crate::{Error, Result, View};
+
+/// Use counts are kept for this many times the pages that fit the warm set.
+const USAGE_CAPACITY_FACTOR: usize = 16;
+/// Interior pages are ranked together, and this many times the warm set's capacity is held for that.
+const INTERIOR_CAPACITY_FACTOR: usize = 48;
+/// Added to the score of a page of the previous warm set, which is all that a new owner knows about past use.
+const INCUMBENT_SCORE: u32 = 2;
+
+/// How often each page was written or missed. Halving the counts bounds the map and forgets old use.
+#[derive(Default)]
+pub(crate) struct PageUsage(FxHashMap<PageNumber, u32>);
+
+impl PageUsage {
+    fn halve_counts(&mut self) {
+        self.0.retain(|_, count| {
+            *count /= 2;
+            *count > 0
+        });
+    }
+}
+
+/// Returns the rightmost child if `page` looks like an interior page of a SQLite B-tree.
+fn find_rightmost_child(page: &Page) -> Option<PageNumber> {
+    const INTERIOR_PAGE_TYPES: [u8; 2] = [0x02, 0x05];
+    let header = page.bytes().first_chunk::<12>().filter(|header| INTERIOR_PAGE_TYPES.contains(&header[0]))?;
+    Some(PageNumber(u32::from_be_bytes(*header.last_chunk()?)))
+}
+
+/// Chooses a warm set from a stream of pages, in bounded memory. Each page must be offered at most once.
+pub(crate) struct WarmSetBuilder<'a> {
+    session: &'a Session,
+    page_size: u32,
+    capacity: usize,
+    use_counts: FxHashMap<PageNumber, u32>,
+    /// With their scores.
+    interior_pages: BTreeMap<PageNumber, (Page, u32)>,
+    /// Best first. Among equal scores, low page numbers win: they hold the schema and the small tables.
+    leaf_pages: BTreeMap<(Reverse<u32>, PageNumber), Page>,
+}
+
+impl<'a> WarmSetBuilder<'a> {
+    pub fn new(session: &'a Session, page_size: u32) -> Self {
+        let use_counts = session.page_usage.lock().0.clone();
+        let capacity = session.get_warm_set_capacity(page_size);
+        Self { session, page_size, capacity, use_counts, interior_pages: BTreeMap::new(), leaf_pages: BTreeMap::new() }
+    }
+
+    pub fn list_used_pages(&self) -> Vec<PageNumber> {
+        self.use_counts.keys().copied().collect()
+    }
+
+    pub fn offer_page(&mut self, page: &Page, is_incumbent: bool) {
+        let number = page.number();
+        let use_count = self.use_counts.get(&number).copied().unwrap_or(0);
+        let score = use_count.saturating_add(if is_incumbent { INCUMBENT_SCORE } else { 0 });
+        if number == PageNumber(1) {
+            self.interior_pages.insert(number, (page.clone(), u32::MAX));
+        } else if find_rightmost_child(page).is_some()
+            && self.interior_pages.len() < self.capacity * INTERIOR_CAPACITY_FACTOR
+        {
+            self.interior_pages.insert(number, (page.clone(), score));
+        } else {
+            self.leaf_pages.insert((Reverse(score), number), page.clone());
+            if self.leaf_pages.len() > self.capacity {
+                self.leaf_pages.pop_last();
+            }
+        }
+    }
+
+    pub async fn build_packs(self) -> Result<Vec<BuiltPack>> {
+        let is_upper_level = |page: &Page| {
+            page.number() == PageNumber(1)
+                || find_rightmost_child(page).is_some_and(|child| self.interior_pages.contains_key(&child))
+        };
+        let mut interior_pages: Vec<_> = self.interior_pages.values().collect();
+        interior_pages.sort_by_cached_key(|(page, score)| (Reverse(is_upper_level(page)), Reverse(*score)));
+        // A large ledger has more interior pages than fit, and every step also needs the few leaves that all steps use.
+        let leaf_count = self.leaf_pages.len().min(self.capacity / 4);
+        let interior_pages = interior_pages.into_iter().map(|(page, _)| page).take(self.capacity - leaf_count);
+        let mut pages: Vec<_> = interior_pages.chain(self.leaf_pages.values()).take(self.capacity).cloned().collect();
+        pages.sort_unstable_by_key(Page::number);
+        if !pages.is_empty() {
+            self.session.page_usage.lock().halve_counts();
+        }
+
+        let mut builder = PackBuilder::new(self.session, Tier::Hot, self.page_size);
+        for page in pages {
+            builder.add_page(page, true).await?;
+        }
+        let mut packs = builder.finish().await?;
+        packs.iter_mut().for_each(|pack| pack.info.is_warm_set = true);
+        Ok(packs)
+    }
+}
+
+impl Session {
+    fn get_warm_set_capacity(&self, page_size: u32) -> usize {
+        (self.services.config.warm_set_bytes / u64::from(page_size.max(1))) as usize
+    }
+
+    pub fn record_page_usage(&self, state: &DatabaseState, uses: impl Iterator<Item = (PageNumber, u32)>) {
+        if state.size_bytes() <= self.services.config.warm_set_bytes {
+            return;
+        }
+        let mut usage = self.page_usage.lock();
+        for (number, use_count) in uses {
+            let count = usage.0.entry(number).or_default();
+            *count = count.saturating_add(use_count);
+        }
+        while usage.0.len() > self.get_warm_set_capacity(state.page_size) * USAGE_CAPACITY_FACTOR {
+            usage.halve_counts();
+        }
+    }
+
+    /// Checks that the other packs hold the same version of every page that the warm set hides from a plain scan.
+    pub async fn verify_warm_set(&self, view: &View) -> Result<()> {
+        let (warm_packs, mut other_packs): (Vec<_>, Vec<_>) =
+            find_live_pages(view, |_| true).await?.into_iter().partition(|pack| pack.info.is_warm_set);
+        let warm_pages = warm_packs.iter().fold(roaring::RoaringBitmap::new(), |pages, pack| pages | &pack.live_pages);
+        other_packs.iter_mut().for_each(|pack| pack.live_pages &= &warm_pages);
+        let mut copies = MergeInput::new(view, &warm_packs, true);
+        let mut originals = MergeInput::new(view, &other_packs, true);
+        while let Some(copy) = copies.read_next_page().await? {
+            if originals.read_next_page().await?.as_ref() != Some(&copy) {
+                return Err(Error::Corrupt(format!("page {} differs from its copy in the warm set", copy.number())));
+            }
+        }
+        Ok(())
+    }
+}

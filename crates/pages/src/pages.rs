@@ -1,0 +1,111 @@
+//! The entry point of a serving process, and the services that all of its sessions share.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quirelog_format::{PinId, SessionId};
+use quirelog_protocol::Store;
+use quirelog_protocol::control::{ClusterSettings, ServerId};
+use quirelog_protocol::shard::{Command, OpenRequest, Reply};
+use tokio::sync::Semaphore;
+
+use crate::bulk::BulkStore;
+use crate::credit::Credit;
+use crate::error::expect_reply;
+use crate::holds::Releaser;
+use crate::maintenance::Job;
+use crate::memory::MemoryBudget;
+use crate::read::PackStore;
+use crate::session::{ReplyQueues, Session};
+use crate::{OwnedSession, PagesConfig, Result, View, pin};
+
+/// The page layer of one serving process. Clones share it.
+#[derive(Clone)]
+pub struct Pages(Arc<Services>);
+
+pub(crate) struct Services {
+    pub store: Arc<dyn Store>,
+    pub pack_store: PackStore,
+    pub settings: ClusterSettings,
+    pub server: ServerId,
+    pub config: PagesConfig,
+    pub credit: Credit,
+    pub memory: MemoryBudget,
+    pub releaser: Releaser,
+    pub reply_queues: ReplyQueues,
+    /// Indexed by `Job`.
+    pub job_permits: [Semaphore; Job::ALL.len()],
+}
+
+impl Pages {
+    /// Must be called inside a tokio runtime. Background tasks end when the last handle and session are dropped.
+    pub fn new(
+        store: Arc<dyn Store>,
+        bulk: Arc<dyn BulkStore>,
+        settings: ClusterSettings,
+        server: ServerId,
+        config: PagesConfig,
+    ) -> io::Result<Self> {
+        Ok(Self(Arc::new(Services {
+            pack_store: PackStore::new(store.clone(), bulk, settings.cluster_id, config.read.clone())?,
+            credit: Credit::new(&store, server, &settings),
+            memory: MemoryBudget::start(config.tail_memory_bytes),
+            releaser: Releaser::start(store.clone(), config.retry_delay),
+            reply_queues: ReplyQueues::start(settings.shard_count),
+            job_permits: Job::ALL.map(|job| Semaphore::new(job.get_concurrency(&config))),
+            store,
+            settings,
+            server,
+            config,
+        })))
+    }
+
+    /// Starts a new epoch. With `create`, an absent session is opened at LSN 0; without, it is `NotFound`.
+    pub async fn open_session(
+        &self,
+        session: SessionId,
+        assignment_version: u64,
+        create: bool,
+    ) -> Result<OwnedSession> {
+        let Services { store, settings, server, config, credit, .. } = &*self.0;
+        let shard = session.slot().shard(settings.shard_count);
+        let preload_bytes = config.preload_bytes;
+        let request = OpenRequest { session, server: *server, assignment_version, create, preload_bytes };
+        let reply = store.submit(shard, Command::Open(request));
+        credit.prefetch(shard);
+        expect_reply!(Reply::Opened { epoch, image } = reply.await?);
+        quirelog_faults::reach("open.accepted");
+        metrics::counter!("quirelog_session_opens_total").increment(1);
+        Ok(OwnedSession(Session::create(self.0.clone(), epoch, *image)?))
+    }
+
+    /// Pins the last accepted state of `session`, on any process.
+    pub async fn create_pin(&self, session: SessionId, ttl: Duration) -> Result<(PinId, View)> {
+        pin::create_pin(&self.0, session, ttl).await
+    }
+
+    /// Renews `pin` and returns its state, on any process. A pin is also renewed while any of its views lives.
+    /// `PinExpired` if it is gone or belongs to another session.
+    pub async fn open_pin(&self, session: &SessionId, pin: PinId) -> Result<View> {
+        pin::open_pin(&self.0, session, pin).await
+    }
+
+    /// Succeeds also if the pin is already gone.
+    pub async fn release_pin(&self, pin: PinId) -> Result<()> {
+        if pin.shard().0 < self.0.settings.shard_count {
+            self.0.store.submit(pin.shard(), Command::Unpin(pin)).await?;
+        }
+        Ok(())
+    }
+
+    /// For the garbage collector and the sweeper.
+    pub fn pack_store(&self) -> &PackStore {
+        &self.0.pack_store
+    }
+
+    /// The memory that counts against `PagesConfig::tail_memory_bytes`.
+    pub fn get_tail_memory_bytes(&self) -> u64 {
+        self.0.memory.get_used_bytes()
+    }
+}

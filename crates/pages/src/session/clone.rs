@@ -1,0 +1,54 @@
+//! Cloning: every pack of a pinned source is copied under a new id, so the two sessions share none, and the copy
+//! appears in one edit.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use quirelog_format::{DatabaseState, Lsn, PackInfo, Tier, WorkflowSummary, WriteSet};
+
+use super::Session;
+use crate::maintenance::BuiltPack;
+use crate::{CommitError, Error, Result, View};
+
+const MAX_CONCURRENT_COPIES: usize = 8;
+
+impl Session {
+    pub(super) async fn commit_clone(
+        self: &Arc<Self>,
+        source: &View,
+        write_set: Option<WriteSet>,
+        summary: WorkflowSummary,
+    ) -> Result<Lsn, CommitError> {
+        let base = DatabaseState::default();
+        if self.state.lock().current != base {
+            return Err(CommitError::not_committed(Error::AlreadyExists));
+        }
+        let mut state = DatabaseState { lsn: base.lsn.next(), ..source.0.state };
+        if let Some(write_set) = &write_set {
+            (state.page_count, state.checksum) = (write_set.page_count, write_set.checksum);
+        }
+        let packs = async {
+            let infos = source.0.packs.manifest().packs.clone();
+            let copies = stream::iter(infos).map(|info| self.copy_pack(source, info));
+            let mut packs: Vec<_> = copies.buffered(MAX_CONCURRENT_COPIES).try_collect().await?;
+            packs.extend(self.pack_tail(source, Tier::Hot).await?);
+            if let Some(write_set) = write_set {
+                packs.extend(self.write_packs(&state, write_set.pages).await?);
+            }
+            Ok(packs)
+        };
+        let packs = packs.await.map_err(CommitError::not_committed)?;
+        Ok(self.publish_commit(base, state, summary, packs).await?.lsn())
+    }
+
+    async fn copy_pack(&self, source: &View, info: PackInfo) -> Result<BuiltPack> {
+        let pack_store = &self.services.pack_store;
+        let hold = self.reserve_pack().await?;
+        let blob = source.check_read(pack_store.read_hot_blob(&info).await).await?;
+        if info.tier == Tier::Bulk {
+            let result = pack_store.copy_bulk_pack((source.0.uid, info.id), (self.ownership.uid, hold.id)).await;
+            source.check_read(result).await?;
+        }
+        Ok(BuiltPack::new(info, blob, Some(hold)))
+    }
+}

@@ -1,0 +1,129 @@
+//! The step path: admission before a step runs, and turning its write set into the next commit record.
+//!
+//! In the common case neither yields. Slow paths are boxed, which keeps the futures of the common case small.
+
+use std::sync::{Arc, LazyLock};
+
+use quirelog_format::{CommitRecord, DatabaseState, PageWrite, WorkflowSummary, WriteSet, WrittenPages, encode_deltas};
+use quirelog_protocol::shard::get_record_charge;
+
+use super::{Gate, Session};
+use crate::{CommitError, Error, Result, View};
+
+/// Steps wait when the tail reaches this multiple of a checkpoint maximum.
+const TAIL_LIMIT_FACTOR: u64 = 4;
+
+static COMMIT_COUNT: LazyLock<metrics::Counter> = LazyLock::new(|| metrics::counter!("quirelog_commits_total"));
+static COMMIT_BYTES: LazyLock<metrics::Counter> = LazyLock::new(|| metrics::counter!("quirelog_commit_bytes_total"));
+
+impl Session {
+    pub(super) async fn admit_step(self: &Arc<Self>) -> Result<()> {
+        let config = &self.services.config;
+        loop {
+            let (is_window_full, is_tail_full, durable_lsn, current, unpromoted_bytes) = {
+                let state = self.state.lock();
+                state.check_not_lost()?;
+                let is_tail_full = state.is_tail_above_maximum(config, TAIL_LIMIT_FACTOR);
+                let unpromoted_bytes = state.tail_bytes + state.get_hot_pack_bytes();
+                let pipeline = &state.pipeline;
+                (pipeline.is_full(config), is_tail_full, pipeline.durable_lsn, state.current, unpromoted_bytes)
+            };
+            if is_window_full {
+                self.wait_until_durable(durable_lsn.next()).await.map_err(|error| error.cause)?;
+            } else if is_tail_full {
+                Box::pin(self.wait_for_shorter_tail()).await?;
+            } else {
+                return self.get_account(&current).admit_step(unpromoted_bytes, config.admission_timeout).await;
+            }
+        }
+    }
+
+    async fn wait_for_shorter_tail(self: &Arc<Self>) -> Result<()> {
+        let config = &self.services.config;
+        let deadline = tokio::time::Instant::now() + config.admission_timeout;
+        metrics::counter!("quirelog_tail_stalls_total").increment(1);
+        loop {
+            let changed = self.changed.notified();
+            {
+                let mut state = self.state.lock();
+                state.check_not_lost()?;
+                if !state.is_tail_above_maximum(config, TAIL_LIMIT_FACTOR) {
+                    return Ok(());
+                }
+                self.schedule_maintenance(&mut state);
+            }
+            if tokio::time::timeout_at(deadline, changed).await.is_err() {
+                let cause = self.state.lock().maintenance.get_checkpoint_error();
+                return Err(cause.unwrap_or(Error::StoreUnavailable("checkpoints are behind the commits".into())));
+            }
+        }
+    }
+
+    pub(super) async fn commit(
+        self: &Arc<Self>,
+        view: View,
+        write_set: WriteSet,
+        summary: WorkflowSummary,
+    ) -> Result<Gate, CommitError> {
+        let base = view.0.state;
+        if view.0.uid != self.ownership.uid {
+            return Err(CommitError::not_committed(Error::StaleView));
+        }
+        // Without other references, the commit updates the snapshot in place.
+        drop(view);
+        let WriteSet { page_size, page_count, checksum, pages } = write_set;
+        let state = DatabaseState { lsn: base.lsn.next(), page_size, page_count, checksum };
+        match pages {
+            WrittenPages::Memory(writes) => {
+                let deltas = encode_deltas(&writes);
+                if deltas.len() > self.services.config.max_blob_bytes {
+                    return Box::pin(self.commit_staged(base, state, WrittenPages::Memory(writes), summary)).await;
+                }
+                let (uid, epoch) = (self.ownership.uid, self.ownership.epoch);
+                let record = CommitRecord { uid, epoch, previous_checksum: base.checksum, state, summary, deltas };
+                self.commit_record(base, record, writes).await.map_err(CommitError::not_committed)?;
+                Ok(self.wait_until_durable(state.lsn))
+            }
+            pages => Box::pin(self.commit_staged(base, state, pages, summary)).await,
+        }
+    }
+
+    async fn commit_record(
+        self: &Arc<Self>,
+        base: DatabaseState,
+        record: CommitRecord,
+        writes: Vec<PageWrite>,
+    ) -> Result<()> {
+        let charge_bytes = get_record_charge(&record);
+        let debit = self.get_account(&record.state).debit(charge_bytes, self.services.config.admission_timeout).await?;
+        quirelog_faults::reach("commit.prepared");
+        loop {
+            {
+                let state = &mut *self.state.lock();
+                state.check_not_lost()?;
+                if state.current != base || state.is_publishing_commit {
+                    return Err(Error::StaleView);
+                }
+                if let Some(snapshot) = &mut state.snapshot {
+                    let snapshot = Arc::make_mut(snapshot);
+                    snapshot.state = record.state;
+                    snapshot.tail.apply_commit(&record.state, writes.into_iter().map(|write| write.after));
+                    state.current = record.state;
+                    state.summary = record.summary;
+                    state.tail_bytes += charge_bytes;
+                    self.append_record(&mut state.pipeline, record);
+                    self.update_memory_charge(state);
+                    self.schedule_checkpoint(state);
+                    break;
+                }
+            }
+            // The session was evicted while the step ran.
+            self.get_view().await?;
+        }
+        drop(debit);
+        quirelog_faults::reach("commit.sent");
+        COMMIT_COUNT.increment(1);
+        COMMIT_BYTES.increment(charge_bytes);
+        Ok(())
+    }
+}

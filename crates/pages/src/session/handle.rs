@@ -1,0 +1,151 @@
+//! The public handle of an owned session.
+
+use std::sync::Arc;
+
+use quirelog_format::{DatabaseState, Epoch, Lsn, SessionId, SessionUid, WorkflowSummary, WriteSet};
+use quirelog_protocol::shard::Command;
+
+use super::{Gate, Session, Verification};
+use crate::{CommitError, Error, Result, View};
+
+/// One epoch of one session. Clones share it. Dropping the last clone frees its memory and sends nothing.
+#[derive(Clone)]
+pub struct OwnedSession(pub(crate) Arc<Session>);
+
+impl OwnedSession {
+    pub fn id(&self) -> &SessionId {
+        &self.0.id
+    }
+
+    pub fn uid(&self) -> SessionUid {
+        self.0.ownership.uid
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.0.ownership.epoch
+    }
+
+    /// The state after the last commit, which may not be durable yet.
+    pub fn get_state(&self) -> DatabaseState {
+        self.0.state.lock().current
+    }
+
+    pub fn get_summary(&self) -> WorkflowSummary {
+        self.0.state.lock().summary
+    }
+
+    /// Why the session was lost, if it was. A lost session fails every call: drop it and open a new epoch.
+    pub fn get_loss(&self) -> Option<Error> {
+        self.0.state.lock().check_not_lost().err()
+    }
+
+    /// Calls `listener` once, without any mutex of this crate held, when the session is lost, closed or deleted
+    /// (at once if it already is). It replaces any earlier listener, and must not block or own the session.
+    pub fn set_loss_listener(&self, listener: impl FnOnce(Error) + Send + 'static) {
+        let mut state = self.0.state.lock();
+        match state.check_not_lost() {
+            Ok(()) => state.loss_listener = Some(Box::new(listener)),
+            Err(cause) => {
+                drop(state);
+                listener(cause);
+            }
+        }
+    }
+
+    /// Returns the latest state. It waits only after an eviction, or while a staged commit is being published.
+    pub async fn get_view(&self) -> Result<View> {
+        self.0.get_view().await
+    }
+
+    /// Waits for room in the commit window and for hot tier credit. Call it before a step runs.
+    pub async fn admit_step(&self) -> Result<()> {
+        self.0.admit_step().await
+    }
+
+    /// Appends `write_set`, made on `view`, as the next LSN. The next `get_view` includes it, and the gate opens when
+    /// it is durable. The caller serializes commits. An ordinary write set completes without yielding, and is fastest
+    /// if no clone of `view` is left. A spilled or oversized one is staged, and dropping the future then may lose the
+    /// session. An import is a spilled write set on the empty view.
+    pub async fn commit(&self, view: View, write_set: WriteSet, summary: WorkflowSummary) -> Result<Gate, CommitError> {
+        self.0.commit(view, write_set, summary).await
+    }
+
+    /// For a reply that commits nothing: the gate opens once `view` is durable and the epoch has been proved current
+    /// after this call. Its failures have the outcome `Unknown`.
+    pub fn confirm_view(&self, view: &View) -> Gate {
+        self.0.confirm_lsn(view.0.state.lsn)
+    }
+
+    /// A gate that opens once `lsn` is durable, without an epoch check.
+    pub fn wait_until_durable(&self, lsn: Lsn) -> Gate {
+        self.0.wait_until_durable(lsn)
+    }
+
+    /// Makes this session, which must be at LSN 0, an independent copy of the pinned view `source` with `write_set`
+    /// (made on `source`) on top. The copy is durable on return, at LSN 1.
+    pub async fn commit_clone(
+        &self,
+        source: &View,
+        write_set: Option<WriteSet>,
+        summary: WorkflowSummary,
+    ) -> Result<Lsn, CommitError> {
+        self.0.commit_clone(source, write_set, summary).await
+    }
+
+    /// Moves the whole tail into hot packs.
+    pub async fn checkpoint(&self) -> Result<()> {
+        self.0.force_checkpoint().await
+    }
+
+    /// Checkpoints, then moves all hot packs to bulk storage, whatever their size.
+    pub async fn promote(&self) -> Result<()> {
+        self.0.force_promotion().await
+    }
+
+    /// Merges bulk packs until none holds garbage and at most one is under a quarter of the maximum size.
+    pub async fn compact(&self) -> Result<()> {
+        self.0.force_compaction().await
+    }
+
+    /// Releases the removed packs that no view uses, and deletes the shard's dead bulk objects.
+    pub async fn cleanup(&self) -> Result<()> {
+        let services = &self.0.services;
+        services.releaser.flush_releases().await;
+        self.0.check_epoch().await?;
+        quirelog_faults::reach("cleanup.released");
+        services.pack_store.collect_garbage(self.0.shard()).await?;
+        Ok(())
+    }
+
+    /// For a session that its shard lists with `needs_maintenance`. Returns at once if a call is already running.
+    pub async fn run_maintenance(&self) -> Result<()> {
+        self.0.run_listed_maintenance().await
+    }
+
+    /// Rereads every page from the durable tiers, bypassing caches, and recomputes the checksum.
+    pub async fn verify(&self) -> Result<Verification> {
+        self.0.verify().await
+    }
+
+    /// Waits for outstanding commits, then ends the epoch.
+    pub async fn close(&self) -> Result<()> {
+        let drained = self.wait_until_durable(self.get_state().lsn).await;
+        let result = self.0.submit_command(Command::Close(self.0.ownership)).await;
+        self.0.mark_lost(Error::Fenced, None);
+        drained.map_err(|error| error.cause)?;
+        match result {
+            Ok(_) | Err(Error::Fenced) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Removes the session and ends the epoch. Its pins stay readable.
+    pub async fn delete(&self) -> Result<(), CommitError> {
+        self.0.state.lock().check_not_lost().map_err(CommitError::not_committed)?;
+        let drained = self.wait_until_durable(self.get_state().lsn).await;
+        drained.map_err(|error| CommitError::not_committed(error.cause))?;
+        let result = self.0.submit_command(Command::Delete(self.0.ownership)).await;
+        self.0.mark_lost(Error::Fenced, None);
+        result.map(drop).map_err(CommitError::unknown)
+    }
+}

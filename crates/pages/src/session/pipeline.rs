@@ -1,0 +1,158 @@
+//! Commit records that await acknowledgement.
+//!
+//! One task per shard awaits the replies in the order of submission, so a commit costs no task and no timer, and
+//! progress does not depend on anyone polling a gate. An acknowledgement of one LSN covers all LSNs below it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Waker;
+
+use quirelog_format::{CommitRecord, Lsn};
+use quirelog_protocol::shard::{Command, Rejection, Reply, get_record_charge};
+use quirelog_protocol::{StoreError, StoreFuture};
+use tokio::sync::mpsc;
+
+use super::Session;
+use crate::PagesConfig;
+
+/// Resends without an acknowledgement in between, after which the owner gives up.
+const MAX_RESEND_COUNT: u32 = 16;
+/// Queue capacity that a session keeps while it has nothing in flight.
+const IDLE_CAPACITY: usize = 16;
+
+pub(crate) struct Pipeline {
+    pub durable_lsn: Lsn,
+    /// Consecutive, starting after `durable_lsn`.
+    records: VecDeque<CommitRecord>,
+    record_bytes: u64,
+    /// Rises with each resend. A failure of a copy from an earlier generation is already being dealt with.
+    generation: u32,
+    resend_count: u32,
+    /// Sorted by LSN.
+    waiters: VecDeque<(Lsn, Waker)>,
+}
+
+impl Pipeline {
+    pub fn new(durable_lsn: Lsn) -> Self {
+        let (records, waiters) = Default::default();
+        Self { durable_lsn, records, record_bytes: 0, generation: 0, resend_count: 0, waiters }
+    }
+
+    pub fn is_full(&self, config: &PagesConfig) -> bool {
+        !self.records.is_empty()
+            && (self.records.len() >= config.window_record_count || self.record_bytes >= config.window_bytes)
+    }
+
+    pub fn add_waiter(&mut self, lsn: Lsn, waker: Waker) {
+        let index = self.waiters.partition_point(|(waiter_lsn, _)| *waiter_lsn <= lsn);
+        self.waiters.insert(index, (lsn, waker));
+    }
+
+    /// Appends the waiters whose LSN is now durable to `wakers`.
+    pub fn acknowledge(&mut self, lsn: Lsn, wakers: &mut Vec<Waker>) {
+        if lsn <= self.durable_lsn {
+            return;
+        }
+        self.durable_lsn = lsn;
+        self.resend_count = 0;
+        while let Some(record) = self.records.pop_front_if(|record| record.state.lsn <= lsn) {
+            self.record_bytes -= get_record_charge(&record);
+        }
+        while let Some((_, waker)) = self.waiters.pop_front_if(|(waiter_lsn, _)| *waiter_lsn <= lsn) {
+            wakers.push(waker);
+        }
+        if self.records.is_empty() {
+            self.records.shrink_to(IDLE_CAPACITY);
+            self.waiters.shrink_to(IDLE_CAPACITY);
+        }
+    }
+
+    /// Drops the records and returns all waiters.
+    pub fn stop(&mut self, last_lsn: Option<Lsn>) -> VecDeque<(Lsn, Waker)> {
+        let durable_lsn = self.durable_lsn.max(last_lsn.unwrap_or_default());
+        std::mem::replace(self, Self::new(durable_lsn)).waiters
+    }
+}
+
+struct PendingReply {
+    session: Arc<Session>,
+    lsn: Lsn,
+    generation: u32,
+    reply: StoreFuture<Reply>,
+}
+
+/// One queue per shard, bounded by the commit windows of its sessions.
+pub(crate) struct ReplyQueues(Vec<mpsc::UnboundedSender<PendingReply>>);
+
+impl ReplyQueues {
+    pub fn start(shard_count: u16) -> Self {
+        let start_queue = |_| {
+            let (sender, mut receiver) = mpsc::unbounded_channel::<PendingReply>();
+            tokio::spawn(async move {
+                let mut wakers = Vec::new();
+                while let Some(PendingReply { session, lsn, generation, reply }) = receiver.recv().await {
+                    session.handle_reply(lsn, generation, reply.await, &mut wakers);
+                    wakers.drain(..).for_each(Waker::wake);
+                }
+            });
+            sender
+        };
+        Self((0..shard_count).map(start_queue).collect())
+    }
+}
+
+impl Session {
+    /// The caller holds the state lock, which keeps submissions in LSN order.
+    pub(super) fn append_record(self: &Arc<Self>, pipeline: &mut Pipeline, record: CommitRecord) {
+        self.send_record(&record, pipeline.generation);
+        pipeline.record_bytes += get_record_charge(&record);
+        pipeline.records.push_back(record);
+    }
+
+    fn send_record(self: &Arc<Self>, record: &CommitRecord, generation: u32) {
+        let reply = self.services.store.submit(self.shard(), Command::Commit(record.clone()));
+        let pending = PendingReply { session: self.clone(), lsn: record.state.lsn, generation, reply };
+        // The task ends before its sender only when the runtime shuts down.
+        self.services.reply_queues.0[usize::from(self.shard().0)].send(pending).ok();
+    }
+
+    fn handle_reply(
+        self: &Arc<Self>,
+        lsn: Lsn,
+        generation: u32,
+        reply: Result<Reply, StoreError>,
+        wakers: &mut Vec<Waker>,
+    ) {
+        let error = match reply {
+            Ok(_) => {
+                quirelog_faults::reach("commit.acknowledged");
+                return self.state.lock().pipeline.acknowledge(lsn, wakers);
+            }
+            Err(StoreError::Rejected(Rejection::Fenced { last_lsn })) => {
+                metrics::counter!("quirelog_fenced_commits_total").increment(1);
+                return self.mark_lost(crate::Error::Fenced, last_lsn);
+            }
+            Err(error) => error,
+        };
+        let mut state = self.state.lock();
+        let pipeline = &mut state.pipeline;
+        if lsn <= pipeline.durable_lsn || generation != pipeline.generation {
+            return;
+        }
+        let StoreError::Rejected(Rejection::OutOfOrder { .. }) = error else {
+            drop(state);
+            return self.mark_lost(error.into(), None);
+        };
+        if pipeline.resend_count == MAX_RESEND_COUNT {
+            drop(state);
+            let detail = format!("LSN {lsn} is still out of order after {MAX_RESEND_COUNT} resends");
+            return self.mark_lost(crate::Error::StoreUnavailable(detail), None);
+        }
+        metrics::counter!("quirelog_commit_resends_total").increment(1);
+        pipeline.generation = pipeline.generation.wrapping_add(1);
+        pipeline.resend_count += 1;
+        for record in &pipeline.records {
+            self.send_record(record, pipeline.generation);
+        }
+    }
+}

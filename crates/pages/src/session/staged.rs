@@ -1,0 +1,115 @@
+//! Commits that are too large for one record. The tail is checkpointed, the pages are written as packs in bounded
+//! memory, and one edit adds the packs and advances the LSN.
+
+use std::io;
+use std::sync::Arc;
+
+use quirelog_format::{DatabaseState, Page, SpilledPages, Tier, WorkflowSummary, WrittenPages};
+use quirelog_protocol::shard::EditKind;
+
+use super::{Gate, Session};
+use crate::maintenance::{BuiltPack, PackBuilder, WarmSetBuilder};
+use crate::{CommitError, Error, Result};
+
+/// Pages read from a spilled write set at a time.
+const BATCH_PAGE_COUNT: usize = 256;
+
+impl Session {
+    pub(super) async fn commit_staged(
+        self: &Arc<Self>,
+        base: DatabaseState,
+        state: DatabaseState,
+        pages: WrittenPages,
+        summary: WorkflowSummary,
+    ) -> Result<Gate, CommitError> {
+        let packs = async {
+            if self.state.lock().current != base {
+                return Err(Error::StaleView);
+            }
+            self.force_checkpoint().await?;
+            self.write_packs(&state, pages).await
+        };
+        let packs = packs.await.map_err(CommitError::not_committed)?;
+        self.publish_commit(base, state, summary, packs).await
+    }
+
+    /// Writes `pages` to the hot tier if they are under the promotion threshold, and otherwise to bulk storage.
+    pub(super) async fn write_packs(&self, state: &DatabaseState, pages: WrittenPages) -> Result<Vec<BuiltPack>> {
+        let mut source = match pages {
+            WrittenPages::Spilled(source) => source,
+            WrittenPages::Memory(writes) => {
+                Box::new(MemoryPages(writes.into_iter().map(|write| write.after).collect::<Vec<_>>().into_iter()))
+            }
+        };
+        let size_bytes = u64::from(source.page_count()) * u64::from(state.page_size);
+        let is_bulk = size_bytes > self.get_account(state).get_promotion_threshold_bytes();
+        let mut builder = PackBuilder::new(self, if is_bulk { Tier::Bulk } else { Tier::Hot }, state.page_size);
+        let mut warm_set = WarmSetBuilder::new(self, state.page_size);
+        loop {
+            let batch;
+            (source, batch) = self.read_batch(source).await.map_err(|error| Error::Input(error.to_string()))?;
+            if batch.is_empty() {
+                break;
+            }
+            for page in batch {
+                if is_bulk {
+                    warm_set.offer_page(&page, false);
+                }
+                builder.add_page(page, !is_bulk).await?;
+            }
+        }
+        let mut packs = builder.finish().await?;
+        packs.extend(warm_set.build_packs().await?);
+        Ok(packs)
+    }
+
+    async fn read_batch(&self, mut source: Box<dyn SpilledPages>) -> io::Result<(Box<dyn SpilledPages>, Vec<Page>)> {
+        let read = move || {
+            let pages = std::iter::from_fn(|| source.read_next_page().transpose());
+            let batch = pages.take(BATCH_PAGE_COUNT).collect::<io::Result<_>>()?;
+            Ok((source, batch))
+        };
+        if self.services.config.read.use_blocking_threads { tokio::task::spawn_blocking(read).await? } else { read() }
+    }
+
+    /// Returns an open gate if the commit is durable.
+    pub(super) async fn publish_commit(
+        self: &Arc<Self>,
+        base: DatabaseState,
+        state: DatabaseState,
+        summary: WorkflowSummary,
+        packs: Vec<BuiltPack>,
+    ) -> Result<Gate, CommitError> {
+        // With every blob staged the edit needs no room, so a full hot tier is a clean refusal and costs no epoch.
+        let mut staged_packs = Vec::with_capacity(packs.len());
+        for mut pack in packs {
+            match self.stage_pack(&mut pack).await {
+                Ok(()) => staged_packs.push(pack),
+                Err(Error::HotTierFull) if pack.info.is_warm_set => {}
+                Err(error) => return Err(CommitError::not_committed(error)),
+            }
+        }
+        quirelog_faults::reach("staged_commit.uploaded");
+        let result = self.publish_edit(EditKind::Commit { base, state, summary }, &[], &mut staged_packs).await;
+        quirelog_faults::reach("staged_commit.published");
+        // A failure either came before the edit was sent, or lost the session, in which case the gate has the outcome.
+        match result {
+            Err(error) if error.outcome == crate::Outcome::NotCommitted => return Err(error),
+            _ => self.wait_until_durable(state.lsn).await?,
+        }
+        metrics::counter!("quirelog_staged_commits_total").increment(1);
+        Ok(self.wait_until_durable(state.lsn))
+    }
+}
+
+struct MemoryPages(std::vec::IntoIter<Page>);
+
+impl SpilledPages for MemoryPages {
+    fn page_count(&self) -> u32 {
+        self.0.len() as u32
+    }
+
+    fn read_next_page(&mut self) -> io::Result<Option<Page>> {
+        Ok(self.0.next())
+    }
+}

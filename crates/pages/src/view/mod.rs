@@ -1,0 +1,133 @@
+//! Immutable states of a session. A page comes from the tail if a commit after the manifest wrote it, and from the
+//! manifest's packs otherwise. A view keeps those packs alive, through the owner's holds or through a pin.
+
+mod blocking;
+mod stream;
+mod tail;
+
+use std::sync::{Arc, Weak};
+
+pub use blocking::BlockingSource;
+use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, SessionUid};
+use quirelog_protocol::shard::SessionImage;
+pub(crate) use tail::Tail;
+
+use crate::bulk::Priority;
+use crate::holds::PackHold;
+use crate::pin::PinLease;
+use crate::read::{PackError, PackSet, PackStore};
+use crate::session::Session;
+use crate::{Error, Result};
+
+/// One immutable state of a session. Cloning is cheap. As a `PageSource` it never blocks: it reports `Miss`.
+#[derive(Clone)]
+pub struct View(pub(crate) Arc<Snapshot>);
+
+#[derive(Clone)]
+pub(crate) struct Snapshot {
+    pub uid: SessionUid,
+    pub state: DatabaseState,
+    pub tail: Tail,
+    pub packs: PackSet,
+    pub retention: Arc<Retention>,
+}
+
+/// What keeps the packs of a snapshot from being cleaned up.
+pub(crate) enum Retention {
+    /// One hold for each pack of the manifest.
+    Owner { session: Weak<Session>, holds: Vec<Arc<PackHold>> },
+    Pin(PinLease),
+}
+
+impl Snapshot {
+    pub fn from_image(pack_store: &PackStore, image: SessionImage, retention: Arc<Retention>) -> Result<Self> {
+        let mut state = image.manifest.state;
+        for record in &image.tail {
+            if (record.state.lsn, record.previous_checksum) != (state.lsn.next(), state.checksum) {
+                return Err(Error::Corrupt(format!("tail record {} does not follow LSN {}", record.state.lsn, state.lsn)));
+            }
+            state = record.state;
+        }
+        let tail = Tail::from_records(&image.tail)?;
+        let packs = PackSet::new(pack_store, image.uid, image.manifest, &image.blobs);
+        Ok(Self { uid: image.uid, state, tail, packs, retention })
+    }
+
+    /// Returns `None` if the page, or the base of its deltas, is not in memory.
+    fn try_read_page(&self, number: PageNumber) -> Result<Option<Page>> {
+        match self.tail.get_version(number) {
+            Some(version) => Ok(version.resolve_page(|| self.packs.try_read_page(number))?),
+            None => Ok(self.packs.try_read_page(number)),
+        }
+    }
+
+    /// Returns the current version of a page, given the manifest's version of it.
+    fn apply_tail(&self, stored: Page) -> Result<Page> {
+        let Some(version) = self.tail.get_version(stored.number()) else { return Ok(stored) };
+        Ok(version.resolve_page(|| Some(stored))?.expect("a page resolves when its base is given"))
+    }
+}
+
+impl PageSource for Snapshot {
+    fn state(&self) -> DatabaseState {
+        self.state
+    }
+
+    /// A delta that fails its check is also a miss: the fetch that follows reports the cause.
+    fn read_page(&self, number: PageNumber) -> Result<Page, PageReadError> {
+        self.try_read_page(number).ok().flatten().ok_or(PageReadError::Miss(number))
+    }
+}
+
+impl PageSource for View {
+    fn state(&self) -> DatabaseState {
+        self.0.state
+    }
+
+    fn read_page(&self, number: PageNumber) -> Result<Page, PageReadError> {
+        self.0.read_page(number)
+    }
+}
+
+impl View {
+    /// The same non-blocking source, without an allocation.
+    pub fn to_source(&self) -> Arc<dyn PageSource> {
+        self.0.clone()
+    }
+
+    /// Brings pages into memory, in parallel, for this view and later ones. The cache may evict them again.
+    pub async fn fetch_pages(&self, numbers: &[PageNumber]) -> Result<()> {
+        if let Retention::Owner { session, .. } = &*self.0.retention
+            && let Some(session) = session.upgrade()
+        {
+            session.record_misses(&self.0, numbers);
+        }
+        self.load_pages(numbers, Priority::Demand).await.map(drop)
+    }
+
+    /// Returns the pages in the order of `numbers`.
+    pub(crate) async fn load_pages(&self, numbers: &[PageNumber], priority: Priority) -> Result<Vec<Page>> {
+        let mut pages = numbers.iter().map(|&number| self.0.try_read_page(number)).collect::<Result<Vec<_>>>()?;
+        let missing: Vec<_> =
+            numbers.iter().zip(&pages).filter(|(_, page)| page.is_none()).map(|(number, _)| *number).collect();
+        if !missing.is_empty() {
+            let fetched = self.check_read(self.0.packs.fetch_pages(&missing, priority).await).await?;
+            for (slot, stored) in pages.iter_mut().filter(|page| page.is_none()).zip(fetched) {
+                *slot = Some(self.0.apply_tail(stored)?);
+            }
+        }
+        Ok(pages.into_iter().flatten().collect())
+    }
+
+    /// Converts the result of reading this view's packs. A missing pack is corruption only if the epoch or pin that
+    /// protects it has not ended.
+    pub(crate) async fn check_read<T>(&self, result: Result<T, PackError>) -> Result<T> {
+        if let Err(PackError::Missing(_)) = result {
+            match &*self.0.retention {
+                Retention::Owner { session, .. } => session.upgrade().ok_or(Error::Fenced)?.check_epoch().await?,
+                Retention::Pin(lease) => lease.renew_pin().await?,
+            }
+        }
+        Ok(result?)
+    }
+}

@@ -1,0 +1,127 @@
+//! The pages that the commits after a manifest changed, as a persistent map: a clone is a snapshot, and an update
+//! copies only the nodes that a snapshot still shares.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use imbl::OrdMap;
+use quirelog_format::{
+    CommitRecord, DatabaseState, FormatError, Lsn, Page, PageDelta, PageNumber, apply_deltas, split_deltas,
+};
+
+#[derive(Clone, Default)]
+pub(crate) struct Tail {
+    pages: OrdMap<PageNumber, TailPage>,
+    /// Memory that the deltas of lazy pages occupy.
+    delta_bytes: u64,
+}
+
+#[derive(Clone)]
+pub(crate) struct TailPage {
+    pub version: PageVersion,
+    /// The last commit that wrote the page.
+    lsn: Lsn,
+    pub write_count: u32,
+}
+
+#[derive(Clone)]
+pub(crate) enum PageVersion {
+    Ready(Page),
+    Lazy(Arc<LazyPage>),
+}
+
+/// A page of a loaded tail. Its deltas are applied on first use, since their base may be in bulk storage.
+pub(crate) struct LazyPage {
+    /// Not empty. Only the first can be independent of the version before it.
+    deltas: Vec<PageDelta>,
+    page: OnceLock<Page>,
+}
+
+impl PageVersion {
+    /// Returns the page, or `None` if that takes the manifest's version of it and `get_base` does not have that.
+    pub fn resolve_page(&self, get_base: impl FnOnce() -> Option<Page>) -> Result<Option<Page>, FormatError> {
+        let lazy = match self {
+            Self::Ready(page) => return Ok(Some(page.clone())),
+            Self::Lazy(lazy) => lazy,
+        };
+        if let Some(page) = lazy.page.get() {
+            return Ok(Some(page.clone()));
+        }
+        let needs_base = lazy.deltas[0].needs_base();
+        let base = needs_base.then(get_base).flatten();
+        if needs_base && base.is_none() {
+            return Ok(None);
+        }
+        let page = apply_deltas(base.as_ref(), &lazy.deltas)?;
+        Ok(Some(lazy.page.get_or_init(|| page).clone()))
+    }
+}
+
+impl Tail {
+    pub fn from_records(records: &[CommitRecord]) -> Result<Self, FormatError> {
+        let mut chains: BTreeMap<PageNumber, (Vec<PageDelta>, Lsn)> = BTreeMap::new();
+        let mut delta_bytes = 0;
+        for record in records {
+            let deltas = split_deltas(&record.deltas, record.state.page_size)?;
+            delta_bytes += (record.deltas.len() + size_of_val(&deltas[..])) as u64;
+            for delta in deltas {
+                let (chain, lsn) = chains.entry(delta.number()).or_default();
+                if !delta.needs_base() {
+                    chain.clear();
+                }
+                chain.push(delta);
+                *lsn = record.state.lsn;
+            }
+            while let Some(entry) = chains.last_entry().filter(|entry| entry.key().0 > record.state.page_count) {
+                entry.remove();
+            }
+        }
+        let pages = chains.into_iter().map(|(number, (deltas, lsn))| {
+            let write_count = deltas.len() as u32;
+            let version = PageVersion::Lazy(Arc::new(LazyPage { deltas, page: OnceLock::new() }));
+            (number, TailPage { version, lsn, write_count })
+        });
+        Ok(Self { pages: pages.collect(), delta_bytes })
+    }
+
+    pub fn get_version(&self, number: PageNumber) -> Option<&PageVersion> {
+        self.pages.get(&number).map(|page| &page.version)
+    }
+
+    /// In ascending page order.
+    pub fn iterate_pages(&self) -> impl Iterator<Item = (PageNumber, &TailPage)> {
+        self.pages.iter().map(|(number, page)| (*number, page))
+    }
+
+    pub fn page_count(&self) -> u64 {
+        self.pages.len() as u64
+    }
+
+    /// Counts lazy pages as if they were resolved.
+    pub fn get_memory_bytes(&self, page_size: u32) -> u64 {
+        self.page_count() * (u64::from(page_size) + 2 * size_of::<TailPage>() as u64) + self.delta_bytes
+    }
+
+    /// Records the commit that wrote `pages` and produced `state`.
+    pub fn apply_commit(&mut self, state: &DatabaseState, pages: impl Iterator<Item = Page>) {
+        for page in pages {
+            let (number, version) = (page.number(), PageVersion::Ready(page));
+            if let Some(entry) = self.pages.get_mut(&number) {
+                *entry = TailPage { version, lsn: state.lsn, write_count: entry.write_count.saturating_add(1) };
+            } else {
+                self.pages.insert(number, TailPage { version, lsn: state.lsn, write_count: 1 });
+            }
+        }
+        while let Some(&(number, _)) = self.pages.get_max().filter(|(number, _)| number.0 > state.page_count) {
+            self.pages.remove(&number);
+        }
+    }
+
+    /// Returns the tail that remains after a checkpoint at `lsn`. A checkpoint covers every record that was loaded,
+    /// so no lazy page outlives the manifest that holds its base.
+    pub fn retain_pages_after(&self, lsn: Lsn) -> Self {
+        let pages = self.pages.iter().filter(|(_, page)| page.lsn > lsn);
+        let pages = pages.map(|(number, page)| (*number, TailPage { write_count: 1, ..page.clone() }));
+        Self { pages: pages.collect(), delta_bytes: 0 }
+    }
+}
