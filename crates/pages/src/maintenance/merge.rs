@@ -94,15 +94,22 @@ impl Session {
             |info: &PackInfo| info.tier == tier && !info.is_warm_set && !promoting_packs.contains(&info.id);
         let candidates = find_live_pages(&view, is_candidate).await?;
         let sizes: Vec<_> = (candidates.iter())
-            .map(|pack| PackSize { stored_page_count: pack.info.page_count.into(), live_page_count: pack.live_pages.len() })
+            .map(|pack| PackSize {
+                stored_page_count: pack.info.page_count.into(),
+                live_page_count: pack.live_pages.len(),
+            })
             .collect();
         let page_size = view.0.state.page_size;
         let selected = select_packs(&sizes, &self.get_merge_limits(tier, page_size), goal);
         if selected.is_empty() {
             return Ok(false);
         }
-        let inputs: Vec<_> =
-            candidates.into_iter().enumerate().filter(|(index, _)| selected.contains(index)).map(|(_, pack)| pack).collect();
+        let inputs: Vec<_> = candidates
+            .into_iter()
+            .enumerate()
+            .filter(|(index, _)| selected.contains(index))
+            .map(|(_, pack)| pack)
+            .collect();
 
         let mut input = MergeInput::new(&view, &inputs, false);
         let mut builder = PackBuilder::new(self, tier, page_size);

@@ -99,9 +99,10 @@ impl Session {
             let (info, blob) = (pack.info.clone(), pack.blob.clone());
             add.push(match &pack.hold {
                 None => NewPack::Inline { info, blob },
-                Some(hold) => {
-                    NewPack::Reserved { info: PackInfo { id: hold.id, ..info }, blob: (!pack.is_staged).then_some(blob) }
-                }
+                Some(hold) => NewPack::Reserved {
+                    info: PackInfo { id: hold.id, ..info },
+                    blob: (!pack.is_staged).then_some(blob),
+                },
             });
         }
         Ok(add)

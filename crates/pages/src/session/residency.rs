@@ -110,9 +110,8 @@ impl Session {
         }
         self.record_page_usage(&snapshot.state, numbers.iter().map(|&number| (number, 1)));
         let mut state = self.state.lock();
-        let is_started = |(version, task): &(u64, tokio::task::AbortHandle)| {
-            *version >= manifest.version || !task.is_finished()
-        };
+        let is_started =
+            |(version, task): &(u64, tokio::task::AbortHandle)| *version >= manifest.version || !task.is_finished();
         if state.snapshot.is_some() && !state.prefetch.as_ref().is_some_and(is_started) {
             let packs = snapshot.packs.clone();
             let task = tokio::spawn(async move { packs.prefetch().await });

@@ -35,7 +35,10 @@ pub(crate) struct Snapshot {
 /// What keeps the packs of a snapshot from being cleaned up.
 pub(crate) enum Retention {
     /// One hold for each pack of the manifest.
-    Owner { session: Weak<Session>, holds: Vec<Arc<PackHold>> },
+    Owner {
+        session: Weak<Session>,
+        holds: Vec<Arc<PackHold>>,
+    },
     Pin(PinLease),
 }
 
@@ -44,7 +47,10 @@ impl Snapshot {
         let mut state = image.manifest.state;
         for record in &image.tail {
             if (record.state.lsn, record.previous_checksum) != (state.lsn.next(), state.checksum) {
-                return Err(Error::Corrupt(format!("tail record {} does not follow LSN {}", record.state.lsn, state.lsn)));
+                return Err(Error::Corrupt(format!(
+                    "tail record {} does not follow LSN {}",
+                    record.state.lsn, state.lsn
+                )));
             }
             state = record.state;
         }

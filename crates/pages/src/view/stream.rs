@@ -30,9 +30,10 @@ impl View {
         let stored_pages = self.0.packs.stream_pages(selection);
         let checksum = Checksum::default();
         let cursor = Cursor { view: self.clone(), stored_pages, stored_page_count, returned_count: 0, checksum };
-        stream::try_unfold(cursor, |mut cursor| async move {
-            Ok(cursor.read_next_page().await?.map(|page| (page, cursor)))
-        })
+        stream::try_unfold(
+            cursor,
+            |mut cursor| async move { Ok(cursor.read_next_page().await?.map(|page| (page, cursor))) },
+        )
         .boxed()
     }
 }
@@ -56,7 +57,8 @@ impl Cursor {
         let page = page.ok_or_else(|| Error::Corrupt(format!("page {number} is absent at LSN {}", state.lsn)))?;
         self.checksum ^= page.hash();
         if number.0 == state.page_count && self.checksum != state.checksum {
-            let message = format!("pages at LSN {} add up to {:?}, expected {:?}", state.lsn, self.checksum, state.checksum);
+            let message =
+                format!("pages at LSN {} add up to {:?}, expected {:?}", state.lsn, self.checksum, state.checksum);
             return Err(Error::Corrupt(message));
         }
         Ok(Some(page))

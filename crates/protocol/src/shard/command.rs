@@ -105,7 +105,8 @@ pub struct Edit {
 pub enum EditKind {
     /// Advances the manifest to the state of an accepted record and drops the tail up to it. Adds on top.
     Checkpoint(DatabaseState),
-    /// Keeps the manifest's state. Adds at the position of the newest removed pack.
+    /// Keeps the manifest's state. Adds at the position of the newest removed pack, so the added packs must not hold
+    /// an older version of any page than a pack that stays below that position.
     Merge,
     /// A staged transaction. `base` must be the last accepted state, and `state.lsn` the next LSN. Drops the whole
     /// tail and adds on top, so `add` starts with a checkpoint of that tail.

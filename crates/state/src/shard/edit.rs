@@ -163,24 +163,12 @@ fn validate_removed_packs(manifest: &Manifest, edit: &Edit) -> Result<(), Reject
         "removed packs {:?} are not distinct packs of the manifest",
         edit.remove
     );
-    if edit.kind != EditKind::Merge || edit.add.is_empty() {
-        return Ok(());
-    }
-    let Some(newest_index) = manifest.packs.iter().rposition(is_removed) else {
-        return Err(Rejection::Invalid("a merge that adds packs must remove at least one".into()));
-    };
-    // The output lands above the packs that lie between the inputs, so it must not carry older versions of their
-    // pages. A warm set only repeats versions that other packs hold.
-    let mut older_inputs: Vec<&PackInfo> = Vec::new();
-    for info in manifest.packs[..newest_index].iter().filter(|info| !info.is_warm_set) {
-        if is_removed(info) {
-            older_inputs.push(info);
-        } else if let Some(input) =
-            older_inputs.iter().find(|input| input.first_page <= info.last_page && info.first_page <= input.last_page)
-        {
-            return Err(Rejection::Invalid(format!("merge moves pack {} above the newer pack {}", input.id, info.id)));
-        }
-    }
+    // Other packs may lie between the inputs. The owner then leaves out the pages that those hold, which the shard
+    // cannot check from page ranges.
+    ensure_valid!(
+        edit.kind != EditKind::Merge || edit.add.is_empty() || !edit.remove.is_empty(),
+        "a merge that adds packs must remove at least one"
+    );
     Ok(())
 }
 
