@@ -2,6 +2,7 @@
 //!
 //! Log writes that arrive during an fsync, from any group and partition, share the next one.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -49,7 +50,7 @@ pub struct DiskQueues {
 struct LogBatch {
     writes: Vec<LogWrite>,
     /// The last sequence number of each partition that has writes.
-    sequences: std::collections::BTreeMap<usize, u64>,
+    sequences: BTreeMap<usize, u64>,
 }
 
 impl DiskQueues {
@@ -127,7 +128,15 @@ impl DiskQueues {
             tokio::time::sleep(RECLAIM_INTERVAL).await;
             let (sender, receiver) = oneshot::channel();
             self.schedule_task(DiskQueue::Read, move |queues| {
-                let _ = sender.send(queues.disks.log.reclaim_space()?);
+                let groups = match queues.disks.log.reclaim_space() {
+                    // An entry that cannot be moved to a newer file stops mattering once it is truncated.
+                    Err(DiskError::Corrupt(error)) => {
+                        tracing::error!(error, "truncating every group's log to drop a corrupt entry");
+                        queues.disks.log.read_records()?.into_iter().map(|(group, _)| group).collect()
+                    }
+                    result => result?,
+                };
+                let _ = sender.send(groups);
                 Ok(())
             });
             for group in receiver.await.unwrap_or_default() {

@@ -7,6 +7,7 @@ mod disk_queue;
 mod links;
 mod partition;
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -47,7 +48,7 @@ pub struct Driver {
     inputs: Vec<mpsc::Sender<Input>>,
     disk_queues: Arc<DiskQueues>,
     links: Links,
-    addresses: watch::Sender<std::collections::BTreeMap<NodeId, String>>,
+    addresses: watch::Sender<BTreeMap<NodeId, String>>,
     statuses: Mutex<Vec<NodeStatus>>,
 }
 

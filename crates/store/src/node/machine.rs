@@ -9,7 +9,8 @@ use quirelog_state::{ControlMachine, ShardMachine, StateChanges};
 
 use super::record::{APPLIED_RECORD_KEY, AppliedRecord, LogPosition, LogRecord, Membership, decode_record};
 use super::state_view::{StateView, create_flush_batch};
-use crate::storage::{AppliedView, DiskError, DiskResult, Disks, GroupId, WriteStamp};
+use super::writer::FORMATTED_STAMP;
+use crate::storage::{AppliedView, DiskError, DiskResult, Disks, GroupId};
 
 pub enum Machine {
     Shard(Box<ShardMachine>),
@@ -72,5 +73,5 @@ pub fn format_disks(
         record.reset_log(position);
         writes.push(record.to_write(group));
     }
-    disks.log.write(WriteStamp { lineage: 0, sequence: 0 }, &writes)
+    disks.log.write(FORMATTED_STAMP, &writes)
 }

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use super::record::{LogRecord, decode_record};
-use crate::storage::{DiskResult, Disks, GroupId, LogWrite, WriteStamp};
+use super::record::{APPLIED_RECORD_KEY, AppliedRecord, LogRecord, decode_record};
+use crate::storage::{DiskError, DiskResult, Disks, GroupId, LogWrite, WriteStamp};
+
+pub(super) const FORMATTED_STAMP: WriteStamp = WriteStamp { lineage: 0, sequence: 0 };
 
 /// The only writer of a node's log.
 pub struct LogWriter {
@@ -16,14 +18,24 @@ impl LogWriter {
     /// `new_lineage`, which must be random. Call it once per start, before [`Node::open`](super::Node::open).
     pub fn open(disks: Disks, new_lineage: u64) -> DiskResult<Self> {
         let witnessed_stamp = disks.witness.read();
-        let intact_stamp = disks.log.read_stamp()?.filter(|stamp| {
+        let stored_stamp = disks.log.read_stamp()?;
+        let intact_stamp = stored_stamp.filter(|stamp| {
             witnessed_stamp
                 .is_some_and(|witnessed| witnessed.lineage == stamp.lineage && witnessed.sequence <= stamp.sequence)
         });
+        // A witness left by an earlier cluster says nothing about a freshly formatted directory.
+        let is_rolled_back = witnessed_stamp.is_some() && stored_stamp != Some(FORMATTED_STAMP);
         let mut writes = Vec::new();
         if intact_stamp.is_none() {
             tracing::info!("no witness vouches for the log: each replica waits for the other voters of its group");
             for (group, record) in read_log_records(&disks)? {
+                if is_rolled_back && is_only_voter(&disks, group) {
+                    return Err(DiskError::Corrupt(format!(
+                        "the log lacks acknowledged writes, and {group} has no other voter to recover them from. If \
+                         the cluster has other store nodes, empty the data directory to rejoin it. Otherwise restore a \
+                         newer copy, or empty the runtime directory to accept the loss"
+                    )));
+                }
                 writes.push(LogRecord { vote_floor: None, ..record }.to_write(group));
             }
         }
@@ -44,6 +56,12 @@ impl LogWriter {
         self.disks.log.write(self.stamp, writes)?;
         self.disks.witness.write(self.stamp)
     }
+}
+
+/// A read error is left for the replica to handle when it opens.
+fn is_only_voter(disks: &Disks, group: GroupId) -> bool {
+    let Ok(Some(bytes)) = disks.applied.open_view(group).get(&APPLIED_RECORD_KEY) else { return false };
+    decode_record(&bytes).is_ok_and(|applied: AppliedRecord| applied.membership.voters.len() == 1)
 }
 
 pub(super) fn read_log_records(disks: &Disks) -> DiskResult<BTreeMap<GroupId, LogRecord>> {

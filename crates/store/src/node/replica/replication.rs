@@ -4,7 +4,7 @@ use protobuf::Message as _;
 use quirelog_faults::{Defect, has_defect};
 use quirelog_protocol::control::NodeId;
 use raft::eraftpb::{ConfChange, EntryType, Message, MessageType};
-use raft::{GetEntriesContext, ProgressState};
+use raft::{GetEntriesContext, ProgressState, StateRole};
 
 use super::Replica;
 use crate::node::context::Context;
@@ -160,6 +160,10 @@ impl Replica {
             let membership = Membership::new(entry.index, &state);
             tracing::debug!(group = %self.group, ?membership, "membership changed");
             self.raft.mut_store().membership = membership;
+            // A replica can be elected with its own removal in its log, and raft-rs would let it go on leading.
+            if !self.raft.raft.promotable() && self.raft.raft.state != StateRole::Follower {
+                self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+            }
         } else if !entry.data.is_empty() {
             self.apply_commands(context, entry);
         }

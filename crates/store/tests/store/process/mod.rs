@@ -111,17 +111,26 @@ async fn cluster_resumes_without_witnesses_and_with_one_wiped_disk() {
 }
 
 #[tokio::test]
-async fn single_store_is_replaced_by_a_new_node() {
+async fn single_store_survives_a_kill() {
     let mut cluster = ProcessCluster::start(1).await;
     let mut load = Load::start(&cluster).await;
     load.wait_for_commits().await;
     cluster.kill_node(1).await;
     cluster.start_node(1);
-    cluster.start_node(2);
+    load.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn new_node_joins_and_replaces_a_drained_one() {
+    let mut cluster = ProcessCluster::start(3).await;
+    let mut load = Load::start(&cluster).await;
+    load.wait_for_commits().await;
+    cluster.start_node(4);
     cluster.wait_until_ready().await;
     load.client.call_control(ControlRequest::Change(ControlCommand::DrainStore(NodeId(1)))).await.unwrap();
     cluster.wait_for_page(1, "/metrics", "quirelog_store_replicas 0\n").await;
     cluster.kill_node(1).await;
+    cluster.kill_node(2).await;
     load.assert_nothing_lost().await;
 }
 

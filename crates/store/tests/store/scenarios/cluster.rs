@@ -113,9 +113,10 @@ impl Cluster {
         (config.max_message_bytes, config.entry_cache_bytes, config.max_proposal_bytes) = (1 << 10, 1 << 10, 8 << 10);
         (config.flush_bytes, config.retention_bytes, config.retention_ticks) = (4 << 10, 16 << 10, 1_000);
         let disks = self.get_disk(id).to_disks();
-        let writer = LogWriter::open(disks.clone(), config.seed).unwrap();
-        let node = match Node::open(config, 0, &disks) {
-            Ok(node) => node,
+        let opened =
+            LogWriter::open(disks.clone(), config.seed).and_then(|writer| Ok((writer, Node::open(config, 0, &disks)?)));
+        let (writer, node) = match opened {
+            Ok(opened) => opened,
             Err(error) => return drop(self.fatal_errors.insert(id, error)),
         };
         self.processes

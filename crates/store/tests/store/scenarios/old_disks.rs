@@ -168,3 +168,15 @@ fn empty_disks_never_form_a_cluster() {
     (1..=3).for_each(|node| cluster.restore_node(node, DiskImage::default()));
     cluster.assert_no_leader();
 }
+
+#[test]
+fn single_store_refuses_a_disk_that_provably_lost_writes() {
+    let mut cluster = Cluster::create(1);
+    let backup = cluster.copy_disk(1);
+    cluster.commit_records(1);
+    let current_image = cluster.copy_disk(1);
+    cluster.restore_node(1, backup);
+    assert!(cluster.fatal_errors[&1].to_string().contains("lacks acknowledged writes"));
+    cluster.restore_node(1, current_image);
+    cluster.assert_nothing_lost();
+}

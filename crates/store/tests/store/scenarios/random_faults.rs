@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::hash::Hasher;
 
-use quirelog_protocol::envelope::ResponseBody;
+use quirelog_protocol::control::{ControlCommand, ControlRequest, NodeId};
+use quirelog_protocol::envelope::{RequestBody, ResponseBody};
 use quirelog_store::memory::DiskImage;
+use quirelog_store::storage::GroupId;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -17,16 +19,25 @@ fn toggle_node(nodes: &mut BTreeSet<u64>, node: u64) {
     }
 }
 
+/// Replicas move back once the supervisor hears from `node` again. The request is lost if there is no leader.
+fn move_replicas_away(cluster: &mut Cluster, node: u64) {
+    let Some(leader) = cluster.find_leader(GroupId::CONTROL) else { return };
+    let command = ControlCommand::SetStoreLost { node: NodeId(node), is_lost: true };
+    cluster.send_request(leader, RequestBody::Control(ControlRequest::Change(command)));
+}
+
 /// Only one node ever loses data, since two lost disks can hold the only copies of a record. Returns a hash of all
 /// messages.
 fn run_random_faults(seed: u64) -> u64 {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let mut cluster = Cluster::create(3);
-    let unreliable_node = random.random_range(1..=3);
+    // With five nodes, the replicas also move.
+    let node_count = if seed.is_multiple_of(2) { 3 } else { 5 };
+    let mut cluster = Cluster::create(node_count);
+    let unreliable_node = random.random_range(1..=node_count);
     let mut backups = vec![DiskImage::default()];
     let mut pending: Option<PendingResponse> = None;
     for _ in 0..6_000 {
-        let node = random.random_range(1..=3);
+        let node = random.random_range(1..=node_count);
         let is_running = cluster.list_running_nodes().contains(&node);
         match random.random_range(0..1_000) {
             0..3 => cluster.kill_node(node),
@@ -37,7 +48,8 @@ fn run_random_faults(seed: u64) -> u64 {
             10..14 => backups.push(cluster.copy_disk(unreliable_node)),
             14..16 => cluster.restore_node(unreliable_node, backups[random.random_range(0..backups.len())].clone()),
             16..60 if !is_running => cluster.start_node(node),
-            60..400 => cluster.advance_clock(),
+            60..64 if node_count > 3 => move_replicas_away(&mut cluster, node),
+            64..400 => cluster.advance_clock(),
             _ => {}
         }
         cluster.run_round();
@@ -51,8 +63,12 @@ fn run_random_faults(seed: u64) -> u64 {
     }
     (cluster.isolated_nodes, cluster.stalled_logs, cluster.stalled_jobs) = Default::default();
     let running_nodes = cluster.list_running_nodes();
-    (1..=3).filter(|node| !running_nodes.contains(node)).for_each(|node| cluster.start_node(node));
-    (1..=3).for_each(|node| cluster.assert_replica_complete(node));
+    (1..=node_count).filter(|node| !running_nodes.contains(node)).for_each(|node| cluster.start_node(node));
+    cluster.assert_nothing_lost();
+    if node_count == 3 {
+        (1..=3).for_each(|node| cluster.assert_replica_complete(node));
+    }
+    cluster.wait_until_settled();
     assert!(cluster.fatal_errors.is_empty(), "{:?}", cluster.fatal_errors);
     cluster.message_hash.finish()
 }
