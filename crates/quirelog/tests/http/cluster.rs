@@ -1,0 +1,46 @@
+use serde_json::json;
+
+use crate::harness::{Cluster, wait_until};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn listing_merges_the_shards_in_id_order() {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    let expected_ids: Vec<_> = (0..10).map(|index| format!("eu-{index}")).collect();
+    for id in expected_ids.iter().map(String::as_str).chain(["asia", "us"]) {
+        api.transact(id, &["SELECT 1"]).await.expect_ok();
+    }
+    let (mut listed_ids, mut cursor) = (Vec::new(), json!(""));
+    while let Some(text) = cursor.as_str() {
+        let page = api.get(&format!("/v1/sessions?prefix=eu-&limit=3&cursor={text}")).await.expect_ok();
+        listed_ids.extend(page["sessions"].as_array().unwrap().iter().map(|session| session["id"].clone()));
+        cursor = page["next_cursor"].clone();
+    }
+    assert_eq!(listed_ids, expected_ids);
+    assert_eq!(api.get("/v1/sessions?workflows=paused").await.expect_ok()["sessions"], json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_reports_usage_and_a_changed_budget() {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("a", 0).await;
+    api.send("PUT", "/v1/cluster/hot_budget", None, r#"{"hot_budget_bytes": 123456789}"#).await.expect_ok();
+    let status = api.get("/v1/cluster").await.expect_ok();
+    assert_eq!((&status["hot_budget_bytes"], &status["session_count"]), (&json!(123_456_789), &json!(1)));
+    assert!(status["hot_bytes"].as_u64().unwrap() > 0);
+    assert_eq!(status["nodes"][0]["slot_count"], 16_384);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drained_server_is_healthy_but_not_ready_and_still_forwards() {
+    let cluster = Cluster::start(2).await;
+    let api = cluster.api(1);
+    cluster.create_ledger("a", 1).await;
+    api.get("/readyz").await.expect_ok();
+    api.send("POST", "/v1/cluster/servers/server-1/drain", None, "").await.expect_ok();
+    wait_until(async || api.get_status("a").await["owner"] == "server-0").await;
+    api.get("/healthz").await.expect_ok();
+    api.get("/readyz").await.expect_error(503, "unavailable");
+    assert_eq!(api.transact("a", &["SELECT 1"]).await.expect_ok()["lsn"], 2);
+}

@@ -1,0 +1,108 @@
+//! Import, export, clone, vacuum and delete.
+
+use futures::StreamExt;
+use object_store::ObjectStore;
+use rusqlite::Connection;
+use serde_json::json;
+
+use crate::harness::{Cluster, build_bulk_insert, wait_until};
+
+const DIGEST: &str = "SELECT count(*) || ':' || sum(rowid * unicode(hex(value))) FROM items";
+
+/// Returns the bytes of a database made by plain SQLite, and its `DIGEST`.
+fn create_database_file(setup_sql: &str) -> (Vec<u8>, String) {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("source.db");
+    let connection = Connection::open(&path).unwrap();
+    connection.execute_batch(&format!("{setup_sql}; CREATE TABLE items(value); {}", build_bulk_insert(3_000))).unwrap();
+    let digest = connection.query_row(DIGEST, [], |row| row.get(0)).unwrap();
+    drop(connection);
+    (std::fs::read(path).unwrap(), digest)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn imported_file_takes_steps_and_exports_as_plain_sqlite() {
+    let cluster = Cluster::start(2).await;
+    for (index, setup_sql) in ["PRAGMA page_size = 512", "PRAGMA journal_mode = WAL"].into_iter().enumerate() {
+        // Both servers import a session of the same slot, so one of the two imports is forwarded.
+        let (api, (file, digest)) = (cluster.api(index), create_database_file(setup_sql));
+        assert_eq!(api.send("PUT", "/v1/sessions/a/database", None, file.clone()).await.expect_ok(), json!({"lsn": 1}));
+        api.send("PUT", "/v1/sessions/a/database", None, file).await.expect_error(409, "already_exists");
+        assert_eq!(api.query_value("a", DIGEST).await, digest);
+        api.transact_with_key("a", "k", &["CREATE TABLE added(a)"]).await.expect_ok();
+
+        let export = api.get("/v1/sessions/a/database").await;
+        assert_eq!(export.headers["quirelog-lsn"], "2");
+        assert_eq!(export.headers["content-length"], export.body.len().to_string());
+        let exported_file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(exported_file.path(), &export.body).unwrap();
+        let connection = Connection::open(exported_file.path()).unwrap();
+        let query_text = |sql| connection.query_row(sql, [], |row| row.get::<_, String>(0)).unwrap();
+        assert_eq!(query_text("PRAGMA integrity_check"), "ok");
+        assert_eq!(query_text(DIGEST), digest);
+        assert_eq!(query_text("SELECT name FROM _quirelog_journal"), "k");
+
+        api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+        let copy = format!("copy-{index}");
+        api.send("PUT", &format!("/v1/sessions/{copy}/database"), None, export.body).await.expect_ok();
+        assert_eq!(api.get(&format!("/v1/sessions/{copy}/journal")).await.expect_ok()["entries"], json!([]));
+        assert_eq!(api.transact_with_key(&copy, "k", &["SELECT 1"]).await.expect_ok()["lsn"], 2);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn invalid_file_leaves_nothing_behind() {
+    let cluster = Cluster::start(2).await;
+    let (file, _) = create_database_file("");
+    for node in &cluster.nodes {
+        for body in [Vec::new(), b"id,amount\n1,2\n".repeat(1_000), file[..file.len() / 2].to_vec()] {
+            node.api.send("PUT", "/v1/sessions/a/database", None, body).await.expect_error(400, "invalid_database");
+            node.api.get("/v1/sessions/a").await.expect_error(404, "not_found");
+        }
+    }
+    assert_eq!(cluster.bulk.list(None).count().await, 0);
+    cluster.api(0).send("PUT", "/v1/sessions/a/database", None, file).await.expect_ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clone_is_independent_and_delete_reclaims_bulk_storage() {
+    let cluster = Cluster::start(2).await;
+    let api = cluster.api(1);
+    cluster.create_ledger("a", 1).await;
+    api.transact_with_key("a", "k", &[&build_bulk_insert(3_000)]).await.expect_ok();
+    api.run_maintenance("a", "promote").await;
+    api.transact("a", &["INSERT INTO items VALUES (x'01')"]).await.expect_ok();
+    let digest = api.query_value("a", DIGEST).await;
+
+    let clone =
+        async |source, target| api.post(&format!("/v1/sessions/{source}/clone"), json!({"target": target})).await;
+    assert_eq!(clone("a", "b").await.expect_ok(), json!({"lsn": 1}));
+    clone("a", "b").await.expect_error(409, "already_exists");
+    clone("a", "a").await.expect_error(409, "already_exists");
+    clone("missing", "c").await.expect_error(404, "not_found");
+
+    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_error(404, "not_found");
+    assert_eq!(api.query_value("b", DIGEST).await, digest);
+    assert_eq!(api.transact_with_key("b", "k", &["SELECT 1"]).await.expect_ok()["lsn"], 2);
+    assert_eq!(api.run_maintenance("b", "verify").await["ok"], true);
+    assert!(cluster.bulk.list(None).count().await > 0);
+    api.send("DELETE", "/v1/sessions/b", None, "").await.expect_ok();
+    wait_until(async || cluster.bulk.list(None).count().await == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn vacuum_shrinks_the_database_and_keeps_rows_and_keys() {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("a", 0).await;
+    api.transact("a", &[&build_bulk_insert(3_000)]).await.expect_ok();
+    let delete = ["DELETE FROM items WHERE rowid > 10"];
+    let deletion = api.transact_with_key("a", "k", &delete).await.expect_ok();
+    let digest = api.query_value("a", DIGEST).await;
+
+    assert_eq!(api.run_maintenance("a", "vacuum").await, json!({"lsn": 4}));
+    assert!(api.get_status("a").await["size_bytes"].as_u64().unwrap() < 100_000);
+    assert_eq!(api.query_value("a", DIGEST).await, digest);
+    assert_eq!(api.transact_with_key("a", "k", &delete).await.expect_ok(), deletion);
+}

@@ -1,0 +1,264 @@
+//! An in-process cluster whose links to the store can be held up, and a client that does not retry.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use http::{HeaderMap, Request};
+use http_body_util::{BodyExt, Full};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+use object_store::memory::InMemory;
+use quirelog::App;
+use quirelog::server::{Clock, EngineConfig, Server, SystemClock};
+use quirelog_format::ShardId;
+use quirelog_protocol::control::{ControlReply, ControlRequest, ServerId};
+use quirelog_protocol::shard::{Command, Query, Reply};
+use quirelog_protocol::{Store, StoreFuture};
+use quirelog_state::MemoryStore;
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// One server's link to the store.
+pub struct StoreLink {
+    store: Arc<MemoryStore>,
+    /// While true, commands are applied but their replies wait.
+    pub are_replies_held: watch::Sender<bool>,
+    /// While true, heartbeats are lost and new maps wait.
+    pub is_control_cut: watch::Sender<bool>,
+}
+
+fn hold_reply<T: Send + 'static>(is_held: &watch::Sender<bool>, reply: StoreFuture<T>) -> StoreFuture<T> {
+    let mut is_held = is_held.subscribe();
+    Box::pin(async move {
+        let reply = reply.await;
+        let _ = is_held.wait_for(|is_held| !is_held).await;
+        reply
+    })
+}
+
+impl Store for StoreLink {
+    fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
+        let is_commit = matches!(command, Command::Commit(_));
+        let reply = self.store.submit(shard, command);
+        if is_commit { hold_reply(&self.are_replies_held, reply) } else { reply }
+    }
+
+    fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
+        self.store.query(shard, query)
+    }
+
+    fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
+        if *self.is_control_cut.borrow() && matches!(request, ControlRequest::Heartbeat { .. }) {
+            return Box::pin(std::future::pending());
+        }
+        hold_reply(&self.is_control_cut, self.store.call_control(request))
+    }
+}
+
+#[derive(Default)]
+pub struct OffsetClock {
+    pub offset_ms: AtomicU64,
+}
+
+impl Clock for OffsetClock {
+    fn now_ms(&self) -> u64 {
+        SystemClock.now_ms() + self.offset_ms.load(Ordering::Relaxed)
+    }
+
+    fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()> {
+        SystemClock.sleep_until(time_ms.saturating_sub(self.offset_ms.load(Ordering::Relaxed)))
+    }
+}
+
+pub struct Node {
+    pub api: Api,
+    pub name: String,
+    pub id: ServerId,
+    pub link: Arc<StoreLink>,
+    pub server: Server,
+}
+
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    pub store: Arc<MemoryStore>,
+    pub bulk: Arc<InMemory>,
+    pub clock: Arc<OffsetClock>,
+}
+
+impl Cluster {
+    pub async fn start(server_count: usize) -> Self {
+        Self::start_with(server_count, |_| {}).await
+    }
+
+    pub async fn start_with(server_count: usize, configure: impl Fn(&mut EngineConfig)) -> Self {
+        let mut cluster =
+            Self { nodes: Vec::new(), store: Arc::default(), bulk: Arc::default(), clock: Arc::default() };
+        for index in 0..server_count {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let (name, url) = (format!("server-{index}"), format!("http://{}", listener.local_addr().unwrap()));
+            let mut config = EngineConfig { name: name.clone(), url: url.clone(), ..EngineConfig::default() };
+            configure(&mut config);
+            let link = Arc::new(StoreLink {
+                store: cluster.store.clone(),
+                are_replies_held: watch::Sender::new(false),
+                is_control_cut: watch::Sender::new(false),
+            });
+            let mut server = Server::listen(listener, &config.limits);
+            let join =
+                server.join_cluster(App::new(), link.clone(), cluster.bulk.clone(), cluster.clock.clone(), config);
+            let id = join.await.unwrap();
+            let api = Api { url, client: Client::builder(TokioExecutor::new()).build_http() };
+            cluster.nodes.push(Node { api, name, id, link, server });
+        }
+        for node in &cluster.nodes {
+            let is_complete =
+                async || node.api.get("/v1/cluster").await.json()["nodes"][server_count - 1]["role"] == "server";
+            wait_until(is_complete).await;
+        }
+        cluster
+    }
+
+    pub fn api(&self, index: usize) -> Api {
+        self.nodes[index].api.clone()
+    }
+
+    /// Creates `session` with the table `items` at LSN 1, and makes node `owner_index` its owner.
+    pub async fn create_ledger(&self, session: &str, owner_index: usize) {
+        self.api(0).transact(session, &["CREATE TABLE items(value)"]).await.expect_ok();
+        self.move_session(session, owner_index).await;
+    }
+
+    pub async fn move_session(&self, session: &str, owner_index: usize) {
+        let (path, name) = (format!("/v1/sessions/{session}"), &self.nodes[owner_index].name);
+        self.api(0).post(&format!("{path}/move"), json!({"server": name})).await.expect_ok();
+        for node in &self.nodes {
+            wait_until(async || node.api.get(&path).await.json()["owner"] == *name).await;
+        }
+    }
+
+    /// Stops a node without a handover, and lets the control group notice.
+    pub fn crash_node(&mut self, index: usize) {
+        let node = self.nodes.remove(index);
+        node.link.is_control_cut.send_replace(true);
+        drop(node.server);
+        self.store.disconnect_server(node.id);
+    }
+}
+
+#[derive(Clone)]
+pub struct Api {
+    pub url: String,
+    pub client: Client<HttpConnector, Full<Bytes>>,
+}
+
+#[derive(Debug)]
+pub struct HttpReply {
+    pub status: u16,
+    pub headers: HeaderMap,
+    pub body: Bytes,
+}
+
+impl Api {
+    pub async fn send(&self, method: &str, path: &str, key: Option<&str>, body: impl Into<Bytes>) -> HttpReply {
+        let mut request = Request::builder().method(method).uri(format!("{}{path}", self.url));
+        if let Some(key) = key {
+            request = request.header("Idempotency-Key", key);
+        }
+        let response = self.client.request(request.body(Full::new(body.into())).unwrap());
+        let (parts, body) = tokio::time::timeout(TIMEOUT, response).await.unwrap().unwrap().into_parts();
+        HttpReply {
+            status: parts.status.as_u16(),
+            headers: parts.headers,
+            body: body.collect().await.unwrap().to_bytes(),
+        }
+    }
+
+    pub async fn get(&self, path: &str) -> HttpReply {
+        self.send("GET", path, None, "").await
+    }
+
+    pub async fn post(&self, path: &str, body: Value) -> HttpReply {
+        self.send("POST", path, None, body.to_string()).await
+    }
+
+    pub async fn transact(&self, session: &str, sql: &[&str]) -> HttpReply {
+        self.post(&format!("/v1/sessions/{session}/transactions"), build_statements(sql)).await
+    }
+
+    pub async fn transact_with_key(&self, session: &str, key: &str, sql: &[&str]) -> HttpReply {
+        let path = format!("/v1/sessions/{session}/transactions");
+        self.send("POST", &path, Some(key), build_statements(sql).to_string()).await
+    }
+
+    pub async fn query(&self, session: &str, sql: &str) -> HttpReply {
+        self.post(&format!("/v1/sessions/{session}/query"), build_statements(&[sql])).await
+    }
+
+    pub async fn query_value(&self, session: &str, sql: &str) -> Value {
+        self.query(session, sql).await.get_first_value()
+    }
+
+    pub async fn get_status(&self, session: &str) -> Value {
+        self.get(&format!("/v1/sessions/{session}")).await.expect_ok()
+    }
+
+    pub async fn run_maintenance(&self, session: &str, operation: &str) -> Value {
+        self.send("POST", &format!("/v1/sessions/{session}/{operation}"), None, "").await.expect_ok()
+    }
+}
+
+impl HttpReply {
+    pub fn json(&self) -> Value {
+        serde_json::from_slice(&self.body).unwrap()
+    }
+
+    #[track_caller]
+    pub fn expect_ok(&self) -> Value {
+        assert_eq!(self.status, 200, "{:?}", self.body);
+        self.json()
+    }
+
+    #[track_caller]
+    pub fn get_first_value(&self) -> Value {
+        self.expect_ok()["results"][0]["rows"][0][0].clone()
+    }
+
+    #[track_caller]
+    pub fn expect_error(&self, status: u16, code: &str) -> Value {
+        let problem = self.json();
+        assert_eq!((self.status, problem["code"].as_str()), (status, Some(code)), "{problem}");
+        assert_eq!(self.headers["content-type"], "application/problem+json");
+        let is_retryable = matches!(status, 429 | 503);
+        assert_eq!(problem["retryable"], is_retryable);
+        assert_eq!(self.headers.contains_key("retry-after"), is_retryable);
+        problem
+    }
+}
+
+pub fn build_statements(sql: &[&str]) -> Value {
+    json!({"statements": sql.iter().map(|sql| json!({"sql": sql})).collect::<Vec<_>>()})
+}
+
+/// Inserts `row_count` incompressible rows of 1,000 bytes into `items`.
+pub fn build_bulk_insert(row_count: u32) -> String {
+    format!(
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {row_count}) \
+         INSERT INTO items SELECT randomblob(1000) FROM n"
+    )
+}
+
+pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll).await.expect("the condition holds before the timeout");
+}

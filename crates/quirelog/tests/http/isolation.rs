@@ -1,0 +1,88 @@
+//! The output gate, and what one request may cost the others.
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::harness::{Cluster, wait_until};
+
+const INSERT: &str = "INSERT INTO items VALUES (1)";
+const COUNT: &str = "SELECT count(*) FROM items";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_leaves_before_the_state_that_it_saw_is_acknowledged() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_ledger("a", 0).await;
+    cluster.create_ledger("b", 0).await;
+    let (api, link) = (cluster.api(0), &cluster.nodes[0].link);
+    link.are_replies_held.send_replace(true);
+    let spawn_step = |key: &'static str| {
+        let api = api.clone();
+        tokio::spawn(async move { api.transact_with_key("a", key, &["INSERT INTO items(rowid) VALUES (1)"]).await })
+    };
+    let step = spawn_step("first");
+    wait_until(async || api.get_status("a").await["lsn"] == 2).await;
+    let (duplicate, constraint_error) = (spawn_step("first"), spawn_step("second"));
+    let query_api = api.clone();
+    let query = tokio::spawn(async move { query_api.query("a", COUNT).await });
+    for _ in 0..200 {
+        assert_eq!(api.query_value("b", COUNT).await, 0);
+    }
+    assert!([&step, &duplicate, &constraint_error, &query].iter().all(|request| !request.is_finished()));
+
+    link.are_replies_held.send_replace(false);
+    assert_eq!(step.await.unwrap().expect_ok(), duplicate.await.unwrap().expect_ok());
+    constraint_error.await.unwrap().expect_error(400, "sql_error");
+    assert_eq!(query.await.unwrap().get_first_value(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disconnected_client_leaves_a_whole_step() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_ledger("a", 0).await;
+    let (api, link) = (cluster.api(0), &cluster.nodes[0].link);
+    link.are_replies_held.send_replace(true);
+    tokio::select! {
+        reply = api.transact_with_key("a", "k", &[INSERT, INSERT]) => panic!("reply before acknowledgement: {reply:?}"),
+        () = wait_until(async || api.get_status("a").await["lsn"] == 2) => {}
+    }
+    link.are_replies_held.send_replace(false);
+    assert_eq!(api.transact_with_key("a", "k", &[INSERT, INSERT]).await.expect_ok()["lsn"], 2);
+    assert_eq!(api.query_value("a", COUNT).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flooded_session_is_overloaded_while_another_is_served() {
+    let cluster = Cluster::start_with(1, |config| config.limits.request_memory_bytes = 512 << 10).await;
+    cluster.create_ledger("a", 0).await;
+    cluster.create_ledger("b", 0).await;
+    let (api, link) = (cluster.api(0), &cluster.nodes[0].link);
+    link.are_replies_held.send_replace(true);
+    let mut flood: FuturesUnordered<_> = (0..100).map(|_| api.transact("a", &[INSERT])).collect();
+    for _ in 0..80 {
+        assert_eq!(flood.next().await.unwrap().expect_error(429, "overloaded")["outcome"], "not_committed");
+    }
+    assert_eq!(api.query_value("b", COUNT).await, 0);
+
+    link.are_replies_held.send_replace(false);
+    let committed_count = flood.collect::<Vec<_>>().await.iter().filter(|reply| reply.status == 200).count();
+    assert!(committed_count > 0);
+    assert_eq!(api.query_value("a", COUNT).await, committed_count);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn endless_queries_block_neither_their_own_ledger_nor_the_only_worker() {
+    let timeout = std::time::Duration::from_secs(4);
+    let cluster = Cluster::start_with(1, |config| config.limits.sqlite.execution_timeout = timeout).await;
+    cluster.create_ledger("a", 0).await;
+    let endless = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n";
+    let reports =
+        [cluster.api(0), cluster.api(0)].map(|api| tokio::spawn(async move { api.query("a", endless).await }));
+    for expected_count in 1..=20 {
+        cluster.api(0).transact("a", &[INSERT]).await.expect_ok();
+        assert_eq!(cluster.api(0).query_value("a", COUNT).await, expected_count);
+    }
+    assert!(reports.iter().all(|report| !report.is_finished()));
+    for report in reports {
+        report.await.unwrap().expect_error(422, "step_timeout");
+    }
+}

@@ -1,0 +1,10 @@
+//! The HTTP API over real sockets, with several engines that share one in-memory store.
+
+mod bad_input;
+mod cluster;
+mod databases;
+mod failover;
+mod harness;
+mod isolation;
+mod snapshots;
+mod transactions;
