@@ -6,6 +6,7 @@ use std::sync::Arc;
 use quirelog_format::Lsn;
 use serde::Deserialize;
 use serde_json::json;
+use tokio::sync::Notify;
 
 use super::{Response, SessionRequest, build_json_response, build_raw_json_response};
 use crate::engine::Engine;
@@ -21,8 +22,9 @@ pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> 
     let list = parse_statements(request)?;
     let (key, request_hash) = (&request.idempotency_key, list.compute_hash());
     let session = engine.open_session(&request.session, true).await?;
-    let gated = session.write(|step| {
-        if let Some(recorded) = step.find_keyed_step(key, request_hash)? {
+    let lookup_failed = Notify::new();
+    let write = session.write(|step| {
+        if let Some(recorded) = step.find_keyed_step(key, request_hash).inspect_err(|_| lookup_failed.notify_one())? {
             let mut reply = start_reply(recorded.lsn);
             reply.extend(restore_results(&recorded.reply));
             return Ok::<_, Error>(reply);
@@ -33,7 +35,19 @@ pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> 
         step.append_keyed_journal("transaction", key, request_hash, &shorten_results(&reply[results_offset..]))?;
         Ok(reply)
     });
-    Ok(finish_reply(gated.await?.wait().await??))
+    // If the key's index page is cold, the statements' own pages are fetched at the same time.
+    let prefetch = async {
+        lookup_failed.notified().await;
+        let run_statements = |step: &mut Step<'_>| step.execute_statements(&list.statements, &mut Vec::new());
+        let _ = Box::pin(session.prefetch_pages(run_statements)).await;
+        std::future::pending().await
+    };
+    let gated = tokio::select! {
+        biased;
+        gated = write => gated?,
+        never = prefetch => never,
+    };
+    Ok(finish_reply(gated.wait().await??))
 }
 
 pub async fn run_query(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {

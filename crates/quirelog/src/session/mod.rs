@@ -138,6 +138,18 @@ impl Session {
         Ok(Gated::new(result, gate))
     }
 
+    /// Runs `body` without the lock and discards its changes, only to bring the pages that it reads into memory.
+    pub async fn prefetch_pages(&self, mut body: impl FnMut(&mut Step<'_>) -> Result<()> + Send) -> Result<()> {
+        let view = self.get_view().await?;
+        let mut execution = Execution::new(&self.reader);
+        while !execution.is_blocking
+            && let Err(rerun) = execution.write(&view, self.summary(), &mut body)?.map(drop)
+        {
+            execution.prepare_rerun(rerun, &view).await?;
+        }
+        Ok(())
+    }
+
     /// A gate for everything written so far, with an epoch check.
     pub async fn confirm(&self) -> Result<Gated<Lsn>> {
         let view = self.get_view().await?;

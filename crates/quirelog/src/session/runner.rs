@@ -127,7 +127,7 @@ type Attempt<T, E> = Result<Result<Result<T, E>, Rerun>>;
 pub(super) struct Execution<'a> {
     reader: &'a Reader,
     miss_count: u32,
-    is_blocking: bool,
+    pub is_blocking: bool,
 }
 
 impl<'a> Execution<'a> {
