@@ -1,193 +1,157 @@
-//! The applied state on fjall: one keyspace per group and generation, and a catalog of the current generations.
+//! The applied state of all groups: one tree per group, in the directory `{group}-{generation}`.
 //!
-//! The Raft log is already the write-ahead log, so every write is an ingestion: it goes straight to sorted files and
-//! becomes visible atomically, bypassing fjall's journal and memtable. Large values live in blob files, which
-//! compaction does not rewrite. fjall verifies a checksum on every block and blob that it reads.
+//! A group's current tree is its highest generation that contains the file `installed`. Creating that file is the
+//! atomic step of a snapshot install. Every other generation is staged or replaced, and a start removes it.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
-use std::ops::Bound;
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use fjall::config::CompressionPolicy;
-use fjall::{
-    CompressionType, Database, Error, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, LsmError, Readable,
-    Snapshot,
-};
+use lsm_tree::{Cache, DescriptorTable};
 use parking_lot::Mutex;
 
 use super::DiskConfig;
-use super::directory::DataDirectory;
+use super::directory::{DataDirectory, create_directory, describe_io_error, quarantine_directory, replace_file};
+use super::tree::{GroupTree, TreeCaches};
 use crate::storage::{AppliedStorage, AppliedView, DiskError, DiskResult, GroupId};
 
-const CATALOG_NAME: &str = "catalog";
-const SEPARATION_THRESHOLD_BYTES: u32 = 512;
-/// With more, the first worker requeues compaction requests in a busy loop while the others are occupied.
-const WORKER_THREAD_COUNT: usize = 1;
+const INSTALLED_FILE_NAME: &str = "installed";
+const MAX_OPEN_FILE_COUNT: usize = 512;
 
-#[derive(Default)]
-struct GroupKeyspaces {
-    current: Option<Keyspace>,
-    staged: Option<Keyspace>,
-}
+/// The lock is never held during I/O.
+type Trees = Mutex<BTreeMap<GroupId, Arc<GroupTree>>>;
 
-pub(super) struct FjallStorage {
-    /// Never held during I/O.
-    groups: Mutex<BTreeMap<GroupId, GroupKeyspaces>>,
-    /// Maps a group to the name of its current keyspace.
-    catalog: Keyspace,
-    database: Database,
+pub(super) struct TreeStorage {
+    path: PathBuf,
+    caches: TreeCaches,
+    current: Trees,
+    staged: Trees,
+    next_generation: AtomicU64,
     _directory: Arc<DataDirectory>,
 }
 
-impl FjallStorage {
-    pub fn open(path: &Path, config: DiskConfig, directory: Arc<DataDirectory>) -> DiskResult<Self> {
-        let builder = Database::builder(path).cache_size(config.cache_bytes).worker_threads(WORKER_THREAD_COUNT);
-        let database = builder.open()?;
-        let catalog = database.keyspace(CATALOG_NAME, KeyspaceCreateOptions::default)?;
-        let mut unused_names = database.list_keyspace_names();
-        unused_names.retain(|name| &**name != CATALOG_NAME);
-        let mut groups = BTreeMap::new();
-        for pair in catalog.iter() {
-            let (key, name) = pair.into_inner()?;
-            let index = unused_names.iter().position(|unused| unused.as_bytes() == &*name);
-            let (Some(index), Ok(group)) = (index, (*key).try_into()) else {
-                return Err(DiskError::Corrupt(format!("keyspace {} is missing", String::from_utf8_lossy(&name))));
-            };
-            let current = Some(database.keyspace(&unused_names.swap_remove(index), create_keyspace_options)?);
-            groups.insert(GroupId(u32::from_be_bytes(group)), GroupKeyspaces { current, staged: None });
+impl TreeStorage {
+    pub fn open(path: PathBuf, config: DiskConfig, directory: Arc<DataDirectory>) -> DiskResult<Self> {
+        let caches = TreeCaches {
+            blocks: Arc::new(Cache::with_capacity_bytes(config.cache_bytes)),
+            descriptors: Arc::new(DescriptorTable::new(MAX_OPEN_FILE_COUNT)),
+        };
+        let generations = list_generations(&path).map_err(|error| describe_io_error(&path, error))?;
+        let next_generation = generations.last_key_value().map_or(0, |(generation, _)| generation + 1).into();
+        let mut installed_paths = BTreeMap::new();
+        for (group, tree_path) in generations.into_values() {
+            let is_installed = tree_path.join(INSTALLED_FILE_NAME).try_exists();
+            let is_installed = is_installed.map_err(|error| describe_io_error(&tree_path, error))?;
+            let unused_path = if is_installed { installed_paths.insert(group, tree_path) } else { Some(tree_path) };
+            if let Some(unused_path) = unused_path {
+                fs::remove_dir_all(&unused_path).map_err(|error| describe_io_error(&unused_path, error))?;
+            }
         }
-        for name in unused_names {
-            database.delete_keyspace(database.keyspace(&name, create_keyspace_options)?)?;
+        let mut current = BTreeMap::new();
+        for (group, tree_path) in installed_paths {
+            match GroupTree::recover(tree_path.clone(), &caches) {
+                Ok(tree) => drop(current.insert(group, Arc::new(tree))),
+                Err(DiskError::Corrupt(reason)) => {
+                    quarantine_directory(&tree_path, &path.join(format!("{}.corrupt", group.0)), &reason)?;
+                }
+                Err(error) => return Err(error),
+            }
         }
-        Ok(Self { groups: Mutex::new(groups), catalog, database, _directory: directory })
-    }
-
-    fn access_group<T>(&self, group: GroupId, access: impl FnOnce(&mut GroupKeyspaces) -> T) -> T {
-        access(self.groups.lock().entry(group).or_default())
-    }
-
-    fn get_staged(&self, group: GroupId) -> DiskResult<Keyspace> {
-        self.access_group(group, |keyspaces| keyspaces.staged.clone())
-            .ok_or_else(|| DiskError::Io(format!("{group} has no staged state")))
-    }
-
-    /// The name is unique: the database's sequence number rises with every keyspace that it creates.
-    fn create_keyspace(&self, group: GroupId) -> DiskResult<Keyspace> {
-        Ok(self.database.keyspace(&format!("{group}-{}", self.database.seqno()), create_keyspace_options)?)
-    }
-
-    fn install_keyspace(&self, group: GroupId, keyspace: Keyspace) -> DiskResult<()> {
-        ingest_changes(&self.catalog, [(&group.0.to_be_bytes()[..], Some(keyspace.name().as_bytes()))])?;
-        self.delete_keyspace(self.access_group(group, |keyspaces| keyspaces.current.replace(keyspace)))
-    }
-
-    /// Its files remain until the last view of it is dropped.
-    fn delete_keyspace(&self, keyspace: Option<Keyspace>) -> DiskResult<()> {
-        keyspace.map_or(Ok(()), |keyspace| Ok(self.database.delete_keyspace(keyspace)?))
-    }
-}
-
-impl AppliedStorage for FjallStorage {
-    fn open_view(&self, group: GroupId) -> Arc<dyn AppliedView> {
-        self.access_group(group, |keyspaces| {
-            Arc::new(FjallView { keyspace: keyspaces.current.clone(), snapshot: self.database.snapshot() })
+        Ok(Self {
+            path,
+            caches,
+            current: current.into(),
+            staged: Trees::default(),
+            next_generation,
+            _directory: directory,
         })
     }
 
-    fn write(&self, group: GroupId, changes: &[(Bytes, Option<Bytes>)]) -> DiskResult<()> {
-        let changes = changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
-        if let Some(keyspace) = self.access_group(group, |keyspaces| keyspaces.current.clone()) {
-            return ingest_changes(&keyspace, changes);
+    fn create_tree(&self, group: GroupId) -> DiskResult<Arc<GroupTree>> {
+        let generation = self.next_generation.fetch_add(1, Ordering::Relaxed);
+        let path = create_directory(&self.path.join(format!("{}-{generation}", group.0)))?;
+        GroupTree::open(path, &self.caches).map(Arc::new)
+    }
+
+    fn get_or_create_current(&self, group: GroupId) -> DiskResult<Arc<GroupTree>> {
+        if let Some(tree) = self.current.lock().get(&group) {
+            return Ok(tree.clone());
         }
-        let keyspace = self.create_keyspace(group)?;
-        ingest_changes(&keyspace, changes)?;
-        self.install_keyspace(group, keyspace)
+        let tree = self.create_tree(group)?;
+        self.install_tree(group, tree.clone())?;
+        Ok(tree)
+    }
+
+    fn install_tree(&self, group: GroupId, tree: Arc<GroupTree>) -> DiskResult<()> {
+        let path = tree.get_path().join(INSTALLED_FILE_NAME);
+        replace_file(&path, &[]).map_err(|error| describe_io_error(&path, error))?;
+        replace_tree(&self.current, group, tree);
+        Ok(())
+    }
+}
+
+impl AppliedStorage for TreeStorage {
+    fn open_view(&self, group: GroupId) -> Arc<dyn AppliedView> {
+        self.current.lock().get(&group).map_or_else(|| Arc::new(EmptyView) as _, GroupTree::open_view)
+    }
+
+    fn write(&self, group: GroupId, changes: &[(Bytes, Option<Bytes>)]) -> DiskResult<()> {
+        self.get_or_create_current(group)?
+            .write_changes(changes.iter().map(|(key, value)| (&key[..], value.as_deref())))
     }
 
     fn begin_staging(&self, group: GroupId) -> DiskResult<()> {
-        let keyspace = self.create_keyspace(group)?;
-        self.delete_keyspace(self.access_group(group, |keyspaces| keyspaces.staged.replace(keyspace)))
+        // If a later first write created the current tree, it would have a higher generation than the staged one.
+        self.get_or_create_current(group)?;
+        replace_tree(&self.staged, group, self.create_tree(group)?);
+        Ok(())
     }
 
     fn stage(&self, group: GroupId, pairs: &[(Bytes, Bytes)]) -> DiskResult<()> {
-        ingest_changes(&self.get_staged(group)?, pairs.iter().map(|(key, value)| (&key[..], Some(&value[..]))))
+        let tree = self.staged.lock().get(&group).cloned().ok_or_else(|| describe_missing_stage(group))?;
+        tree.write_changes(pairs.iter().map(|(key, value)| (&key[..], Some(&value[..]))))
     }
 
     fn install_staged(&self, group: GroupId) -> DiskResult<()> {
-        let keyspace = self.get_staged(group)?;
-        self.access_group(group, |keyspaces| keyspaces.staged = None);
-        self.install_keyspace(group, keyspace)
+        let tree = self.staged.lock().remove(&group).ok_or_else(|| describe_missing_stage(group))?;
+        self.install_tree(group, tree)
     }
 }
 
-struct FjallView {
-    keyspace: Option<Keyspace>,
-    snapshot: Snapshot,
-}
+struct EmptyView;
 
-impl AppliedView for FjallView {
-    fn get(&self, key: &[u8]) -> DiskResult<Option<Bytes>> {
-        let Some(keyspace) = &self.keyspace else { return Ok(None) };
-        Ok(self.snapshot.get(keyspace, key)?.map(Bytes::from_owner))
+impl AppliedView for EmptyView {
+    fn get(&self, _key: &[u8]) -> DiskResult<Option<Bytes>> {
+        Ok(None)
     }
 
-    fn scan(&self, prefix: &[u8], after: Option<&[u8]>, max_bytes: usize) -> DiskResult<Vec<(Bytes, Bytes)>> {
-        let Some(keyspace) = &self.keyspace else { return Ok(Vec::new()) };
-        let start = after.filter(|after| *after >= prefix).map_or(Bound::Included(prefix), Bound::Excluded);
-        let (mut pairs, mut size_bytes) = (Vec::new(), 0);
-        for pair in self.snapshot.range::<&[u8], _>(keyspace, (start, Bound::Unbounded)) {
-            let (key, Some(value)) = pair.into_inner_if(|key| key.starts_with(prefix))? else { break };
-            size_bytes += key.len() + value.len();
-            pairs.push((Bytes::from_owner(key), Bytes::from_owner(value)));
-            if size_bytes >= max_bytes {
-                break;
-            }
-        }
-        Ok(pairs)
+    fn scan(&self, _prefix: &[u8], _after: Option<&[u8]>, _max_bytes: usize) -> DiskResult<Vec<(Bytes, Bytes)>> {
+        Ok(Vec::new())
     }
 }
 
-fn create_keyspace_options() -> KeyspaceCreateOptions {
-    let separation = KvSeparationOptions::default()
-        .separation_threshold(SEPARATION_THRESHOLD_BYTES)
-        .compression(CompressionType::None);
-    KeyspaceCreateOptions::default()
-        .data_block_compression_policy(CompressionPolicy::disabled())
-        .with_kv_separation(Some(separation))
+fn replace_tree(trees: &Trees, group: GroupId, tree: Arc<GroupTree>) {
+    let replaced = trees.lock().insert(group, tree);
+    replaced.inspect(|replaced| replaced.mark_obsolete());
 }
 
-fn ingest_changes<'a>(
-    keyspace: &Keyspace,
-    changes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
-) -> DiskResult<()> {
-    let mut changes = changes.into_iter().peekable();
-    if changes.peek().is_none() {
-        return Ok(());
-    }
-    let mut ingestion = keyspace.start_ingestion()?;
-    for (key, value) in changes {
-        match value {
-            Some(value) => ingestion.write(key, value)?,
-            None => ingestion.write_tombstone(key)?,
+fn describe_missing_stage(group: GroupId) -> DiskError {
+    DiskError::Io(format!("{group} has no staged state"))
+}
+
+/// Generations are unique across groups.
+fn list_generations(path: &Path) -> std::io::Result<BTreeMap<u64, (GroupId, PathBuf)>> {
+    let mut generations = BTreeMap::new();
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        if let Some((group, generation)) = entry.file_name().to_str().and_then(|name| name.split_once('-'))
+            && let (Ok(group), Ok(generation)) = (group.parse(), generation.parse())
+        {
+            generations.insert(generation, (GroupId(group), entry.path()));
         }
     }
-    Ok(ingestion.finish()?)
-}
-
-impl From<Error> for DiskError {
-    fn from(error: Error) -> Self {
-        let is_corruption = match &error {
-            // A damaged length or a missing file surfaces as an I/O error.
-            Error::Io(error) | Error::Storage(LsmError::Io(error)) => {
-                matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::InvalidData | ErrorKind::NotFound)
-            }
-            Error::Poisoned | Error::Locked | Error::KeyspaceDeleted => false,
-            _ => true,
-        };
-        let message = format!("applied state: {error}");
-        if is_corruption { Self::Corrupt(message) } else { Self::Io(message) }
-    }
+    Ok(generations)
 }

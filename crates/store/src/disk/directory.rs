@@ -9,12 +9,11 @@ use crate::storage::{DiskError, DiskResult};
 const FORMAT_VERSION: &str = "1";
 
 pub(super) struct DataDirectory {
-    path: PathBuf,
     _lock: File,
 }
 
 impl DataDirectory {
-    pub fn open(path: PathBuf) -> DiskResult<Self> {
+    pub fn open(path: &Path) -> DiskResult<Self> {
         let lock = open_locked_file(&path.join("lock"))?;
         let version_path = path.join("format-version");
         match fs::read_to_string(&version_path) {
@@ -26,25 +25,18 @@ impl DataDirectory {
             Err(error) => Err(error),
         }
         .map_err(|error| describe_io_error(&version_path, error))?;
-        Ok(Self { path, _lock: lock })
+        Ok(Self { _lock: lock })
     }
+}
 
-    /// Opens the store in the subdirectory `name`. The last corrupt copy is kept for an operator to inspect.
-    pub fn open_store<T>(&self, name: &str, open: impl Fn(&Path) -> DiskResult<T>) -> DiskResult<T> {
-        let path = create_directory(&self.path.join(name))?;
-        let reason = match open(&path) {
-            Err(DiskError::Corrupt(reason)) => reason,
-            result => return result,
-        };
-        let corrupt_path = path.with_extension("corrupt");
-        tracing::error!(reason, moved_to = %corrupt_path.display(), "replacing a corrupt store with an empty one");
-        metrics::counter!("quirelog_store_corrupt_stores_total").increment(1);
-        if corrupt_path.exists() {
-            fs::remove_dir_all(&corrupt_path).map_err(|error| describe_io_error(&corrupt_path, error))?;
-        }
-        fs::rename(&path, &corrupt_path).map_err(|error| describe_io_error(&path, error))?;
-        open(&create_directory(&path)?)
+/// Moves the corrupt store at `path` to `quarantine_path`, where an operator can inspect the latest one.
+pub(super) fn quarantine_directory(path: &Path, quarantine_path: &Path, reason: &str) -> DiskResult<()> {
+    tracing::error!(reason, moved_to = %quarantine_path.display(), "replacing a corrupt store with an empty one");
+    metrics::counter!("quirelog_store_corrupt_stores_total").increment(1);
+    if quarantine_path.exists() {
+        fs::remove_dir_all(quarantine_path).map_err(|error| describe_io_error(quarantine_path, error))?;
     }
+    fs::rename(path, quarantine_path).and_then(|()| sync_parent(path)).map_err(|error| describe_io_error(path, error))
 }
 
 /// Atomically and durably sets the contents of the file at `path`.

@@ -52,7 +52,7 @@ impl EngineLog {
             enable_log_recycle: true,
             ..Config::default()
         };
-        let engine = catch_panic(|| Engine::open(config).map_err(classify_read_error))?;
+        let engine = catch_panic(DiskError::Io, || Engine::open(config).map_err(classify_read_error))?;
         let log = Self { engine, write_failure: OnceLock::new(), _directory: directory };
         // Recovery may have read batches that a killed process never synced. `Engine::sync` does nothing, because
         // the engine skips an empty batch, so write one key.
@@ -65,7 +65,7 @@ impl EngineLog {
             return Err(failure.clone());
         }
         let mut batch = LogBatch::default();
-        catch_panic(|| {
+        catch_panic(DiskError::Io, || {
             let result = fill_batch(&mut batch).and_then(|()| self.engine.write(&mut batch, true));
             result.map(drop).map_err(|error| DiskError::Io(format!("Raft log write: {error}")))
         })
@@ -120,7 +120,7 @@ impl LogStorage for EngineLog {
     }
 
     fn reclaim_space(&self) -> DiskResult<Vec<GroupId>> {
-        let regions = catch_panic(|| self.engine.purge_expired_files().map_err(classify_read_error))?;
+        let regions = catch_panic(DiskError::Io, || self.engine.purge_expired_files().map_err(classify_read_error))?;
         metrics::gauge!("quirelog_store_log_disk_bytes").set(self.engine.get_used_size() as f64);
         Ok(regions.into_iter().filter_map(convert_region).collect())
     }

@@ -6,14 +6,15 @@
 mod applied;
 mod directory;
 mod log;
+mod tree;
 mod witness;
 
 use std::path::Path;
 use std::sync::Arc;
 
-use self::applied::FjallStorage;
+use self::applied::TreeStorage;
 pub use self::directory::replace_file;
-use self::directory::{DataDirectory, create_directory, describe_io_error};
+use self::directory::{DataDirectory, create_directory, describe_io_error, quarantine_directory};
 use self::log::EngineLog;
 use self::witness::FileWitness;
 use crate::storage::{DiskError, DiskResult, Disks};
@@ -44,17 +45,25 @@ pub fn open_disks_with_config(data_dir: &Path, runtime_dir: &Path, config: DiskC
         let error = "runtime directory is inside the data directory, so a restored backup would roll both back";
         return Err(describe_io_error(&runtime_dir, error));
     }
-    let directory = Arc::new(DataDirectory::open(data_dir)?);
+    let directory = Arc::new(DataDirectory::open(&data_dir)?);
     let witness = FileWitness::open(&runtime_dir)?;
-    let log = directory.open_store("log", |path| EngineLog::open(path, config, directory.clone()))?;
-    let applied = directory.open_store("applied", |path| FjallStorage::open(path, config, directory.clone()))?;
+    let log_path = data_dir.join("log");
+    let open_log = || EngineLog::open(&create_directory(&log_path)?, config, directory.clone());
+    let log = match open_log() {
+        Err(DiskError::Corrupt(reason)) => {
+            quarantine_directory(&log_path, &log_path.with_extension("corrupt"), &reason)?;
+            open_log()
+        }
+        result => result,
+    }?;
+    let applied = TreeStorage::open(create_directory(&data_dir.join("applied"))?, config, directory)?;
     Ok(Disks { log: Arc::new(log), applied: Arc::new(applied), witness: Arc::new(witness) })
 }
 
-/// raft-engine panics when an fsync fails.
-fn catch_panic<T>(operation: impl FnOnce() -> DiskResult<T>) -> DiskResult<T> {
+/// The storage libraries panic on a failed fsync and on some kinds of corruption.
+fn catch_panic<T>(create_error: fn(String) -> DiskError, operation: impl FnOnce() -> DiskResult<T>) -> DiskResult<T> {
     std::panic::catch_unwind(std::panic::AssertUnwindSafe(operation)).unwrap_or_else(|payload| {
-        let message = payload.downcast_ref::<String>().map_or("no message", String::as_str);
-        Err(DiskError::Io(format!("storage engine panicked: {message}")))
+        let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
+        Err(create_error(format!("storage library panicked: {}", message.unwrap_or("no message"))))
     })
 }

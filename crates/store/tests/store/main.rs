@@ -1,5 +1,6 @@
 //! Tests of the store node.
 
+mod disk;
 mod ledger;
 mod process;
 mod scenarios;

@@ -1,0 +1,292 @@
+//! The file implementations of the storage traits, against in-memory models.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quirelog_store::disk::{DiskConfig, open_disks_with_config};
+use quirelog_store::storage::{AppliedView, DiskError, DiskResult, Disks, Entry, GroupId, LogWrite, WriteStamp};
+use rand::{Rng, RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::{TempDir, tempdir};
+
+const GROUP: GroupId = GroupId(1);
+const CONFIG: DiskConfig =
+    DiskConfig { log_file_bytes: 16 << 10, log_purge_threshold_bytes: 64 << 10, cache_bytes: 1 << 20 };
+
+type Model = BTreeMap<Bytes, Bytes>;
+
+fn open_node(root: &Path) -> DiskResult<Disks> {
+    open_disks_with_config(&root.join("data"), &root.join("runtime"), CONFIG)
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let mut files: Vec<_> = paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect();
+    files.sort();
+    files
+}
+
+fn get_total_bytes(directory: &Path) -> u64 {
+    list_files(directory).iter().map(|path| path.metadata().unwrap().len()).sum()
+}
+
+fn flip_bit(path: &Path, offset: usize) {
+    let mut contents = fs::read(path).unwrap();
+    contents[offset] ^= 1 << (offset % 8);
+    fs::write(path, contents).unwrap();
+}
+
+fn create_stamp(sequence: u64) -> WriteStamp {
+    WriteStamp { lineage: 9, sequence }
+}
+
+fn create_entry(index: u64, term: u64) -> Entry {
+    Entry { index, term, data: vec![index as u8; 1000].into(), ..Entry::default() }
+}
+
+fn create_append(group: GroupId, entries: Vec<Entry>) -> LogWrite {
+    LogWrite { group, clear: false, entries, truncate_before: None, record: Bytes::from_static(b"record") }
+}
+
+/// Entry `n` is written with stamp `n`.
+fn create_log(entry_count: u64) -> TempDir {
+    let root = tempdir().unwrap();
+    let disks = open_node(root.path()).unwrap();
+    for index in 1..=entry_count {
+        disks.log.write(create_stamp(index), &[create_append(GROUP, vec![create_entry(index, 1)])]).unwrap();
+    }
+    root
+}
+
+fn list_append_files(root: &TempDir) -> Vec<PathBuf> {
+    let mut files = list_files(&root.path().join("data/log"));
+    files.retain(|path| path.extension().is_some_and(|extension| extension == "raftlog"));
+    files
+}
+
+fn read_all_pairs(view: &dyn AppliedView, prefix: &[u8]) -> DiskResult<Model> {
+    let mut pairs = Model::new();
+    loop {
+        let page = view.scan(prefix, pairs.last_key_value().map(|(key, _)| &key[..]), 20_000)?;
+        if page.is_empty() {
+            return Ok(pairs);
+        }
+        pairs.extend(page);
+    }
+}
+
+fn write_random_changes(disks: &Disks, model: &mut Model, random: &mut ChaCha8Rng, change_count: usize) {
+    let mut changes = BTreeMap::new();
+    for _ in 0..change_count {
+        let key = Bytes::from(vec![random.random_range(0..4), random.random_range(0..50)]);
+        let mut value = vec![0; [0, 20, 600, 3000][random.random_range(0..4)]];
+        random.fill_bytes(&mut value);
+        changes.insert(key, random.random_bool(0.8).then(|| Bytes::from(value)));
+    }
+    disks.applied.write(GROUP, &Vec::from_iter(changes.clone())).unwrap();
+    for (key, value) in changes {
+        match value {
+            Some(value) => model.insert(key, value),
+            None => model.remove(&key),
+        };
+    }
+}
+
+#[test]
+fn the_log_matches_a_model_through_overwrites_purges_and_restarts() {
+    let (root, mut random) = (tempdir().unwrap(), ChaCha8Rng::seed_from_u64(1));
+    let mut disks = open_node(root.path()).unwrap();
+    assert_eq!(disks.log.read_stamp(), Ok(None));
+    let mut logs: [(u64, Vec<Entry>); 3] = std::array::from_fn(|_| (1, Vec::new()));
+    let mut records = BTreeMap::new();
+    for sequence in 1..=600 {
+        let mut writes = Vec::new();
+        for _ in 0..random.random_range(1..4) {
+            // Group 0 goes idle, so its entries must be rewritten for old files to be purged.
+            let group = GroupId(random.random_range(u32::from(sequence > 20)..3));
+            let (first_index, entries) = &mut logs[group.0 as usize];
+            let clear = random.random_bool(0.05);
+            if clear {
+                entries.clear();
+                *first_index = random.random_range(1..1000);
+            }
+            entries.truncate(entries.len().saturating_sub(random.random_range(0..2)));
+            let start = *first_index + entries.len() as u64;
+            let appended: Vec<_> =
+                (start..start + random.random_range(1..4)).map(|n| create_entry(n, sequence)).collect();
+            entries.extend(appended.clone());
+            let truncate_before = random.random_bool(0.2).then(|| {
+                *first_index += entries.drain(..random.random_range(0..=entries.len())).count() as u64;
+                *first_index
+            });
+            let record = Bytes::from(sequence.to_string());
+            records.insert(group, record.clone());
+            writes.push(LogWrite { group, clear, entries: appended, truncate_before, record });
+        }
+        disks.log.write(create_stamp(sequence), &writes).unwrap();
+        if sequence % 5 == 0 {
+            disks.log.reclaim_space().unwrap();
+        }
+        if sequence % 37 == 0 {
+            drop(disks);
+            disks = open_node(root.path()).unwrap();
+        }
+        assert_eq!(disks.log.read_stamp(), Ok(Some(create_stamp(sequence))));
+        assert_eq!(disks.log.read_records(), Ok(Vec::from_iter(records.clone())));
+        for (group, (first_index, expected)) in (0..).map(GroupId).zip(&logs) {
+            let end = first_index + expected.len() as u64;
+            assert!(matches!(disks.log.read_entries(group, end..end + 1, 1), Err(DiskError::Corrupt(_))));
+            if !expected.is_empty() {
+                assert_eq!(disks.log.read_entries(group, *first_index..end, usize::MAX).unwrap(), *expected);
+                assert_eq!(disks.log.read_entries(group, *first_index..end, 1).unwrap(), expected[..1]);
+            }
+        }
+    }
+    // About 2.5 MB of entries were written.
+    assert!(get_total_bytes(&root.path().join("data/log")) < 500_000);
+}
+
+#[test]
+fn a_torn_tail_loses_only_the_last_write_and_its_stamp() {
+    let root = create_log(5);
+    let file = fs::File::options().write(true).open(list_append_files(&root).pop().unwrap()).unwrap();
+    file.set_len(file.metadata().unwrap().len() - 500).unwrap();
+    let disks = open_node(root.path()).unwrap();
+    assert_eq!(disks.log.read_stamp(), Ok(Some(create_stamp(4))));
+    assert_eq!(disks.log.read_entries(GROUP, 1..5, usize::MAX).unwrap().len(), 4);
+}
+
+#[test]
+fn a_damaged_entry_is_reported_when_read() {
+    let root = create_log(40);
+    flip_bit(&list_append_files(&root)[0], 500);
+    let disks = open_node(root.path()).unwrap();
+    assert!(matches!(disks.log.read_entries(GROUP, 1..41, usize::MAX), Err(DiskError::Corrupt(_))));
+}
+
+#[test]
+fn a_log_that_cannot_be_recovered_is_quarantined() {
+    let root = create_log(40);
+    flip_bit(&list_append_files(&root)[0], 0);
+    let disks = open_node(root.path()).unwrap();
+    assert_eq!((disks.log.read_stamp(), disks.log.read_records()), (Ok(None), Ok(Vec::new())));
+    assert!(get_total_bytes(&root.path().join("data/log.corrupt")) > 40_000);
+}
+
+#[test]
+fn applied_state_and_its_views_match_a_model_through_compactions_and_restarts() {
+    let (root, mut random) = (tempdir().unwrap(), ChaCha8Rng::seed_from_u64(2));
+    let mut model = Model::new();
+    for _ in 0..6 {
+        let disks = open_node(root.path()).unwrap();
+        let mut views: Vec<(Arc<dyn AppliedView>, Model)> = vec![(disks.applied.open_view(GROUP), model.clone())];
+        for _ in 0..50 {
+            write_random_changes(&disks, &mut model, &mut random, 40);
+            views.push((disks.applied.open_view(GROUP), model.clone()));
+            for (view, expected) in &views {
+                assert_eq!(read_all_pairs(&**view, &[]).unwrap(), *expected);
+                assert!(
+                    read_all_pairs(&**view, &[2]).unwrap().iter().eq(expected.iter().filter(|(key, _)| key[0] == 2))
+                );
+                assert_eq!(view.get(&[1, 7]).unwrap().as_ref(), expected.get(&[1, 7][..]));
+            }
+            views.retain(|_| random.random_bool(0.6));
+        }
+        assert_eq!(read_all_pairs(&*disks.applied.open_view(GroupId(2)), &[]), Ok(Model::new()));
+    }
+    // About 8 MB of values were written, of which 150 KB are live.
+    assert!(get_total_bytes(&root.path().join("data/applied")) < 1_500_000);
+}
+
+#[test]
+fn staged_state_appears_only_when_installed() {
+    let (root, mut random) = (tempdir().unwrap(), ChaCha8Rng::seed_from_u64(3));
+    let staged = [(Bytes::from("a"), Bytes::from(vec![1; 2 << 20])), (Bytes::from("b"), Bytes::from("small"))];
+    let read_current = |disks: &Disks| read_all_pairs(&*disks.applied.open_view(GROUP), &[]).unwrap();
+    let mut model = Model::new();
+    let disks = open_node(root.path()).unwrap();
+    disks.applied.begin_staging(GROUP).unwrap();
+    disks.applied.stage(GROUP, &staged).unwrap();
+    write_random_changes(&disks, &mut model, &mut random, 40);
+    assert_eq!(read_current(&disks), model);
+    drop(disks);
+
+    let disks = open_node(root.path()).unwrap();
+    assert!(get_total_bytes(&root.path().join("data/applied")) < 1 << 20);
+    let old_view = disks.applied.open_view(GROUP);
+    disks.applied.begin_staging(GROUP).unwrap();
+    staged.chunks(1).for_each(|pairs| disks.applied.stage(GROUP, pairs).unwrap());
+    disks.applied.install_staged(GROUP).unwrap();
+    assert_eq!(read_all_pairs(&*old_view, &[]).unwrap(), model);
+    // As after a crash, the replaced generation stays on disk.
+    std::mem::forget(old_view);
+    drop(disks);
+
+    let disks = open_node(root.path()).unwrap();
+    assert_eq!(read_current(&disks), Model::from(staged));
+    disks.applied.begin_staging(GROUP).unwrap();
+    disks.applied.install_staged(GROUP).unwrap();
+    assert_eq!(read_current(&disks), Model::new());
+    assert!(get_total_bytes(&root.path().join("data/applied")) < 10_000);
+}
+
+#[test]
+fn a_flipped_bit_in_applied_state_is_never_served() {
+    let (original, mut random) = (tempdir().unwrap(), ChaCha8Rng::seed_from_u64(4));
+    let mut model = Model::new();
+    let disks = open_node(original.path()).unwrap();
+    (0..7).for_each(|_| write_random_changes(&disks, &mut model, &mut random, 30));
+    drop(disks);
+    let files = list_files(&original.path().join("data/applied"));
+    let (mut error_count, mut quarantine_count) = (0, 0);
+    for damaged_file in files.iter().filter(|path| path.metadata().unwrap().len() > 0).cycle().take(300) {
+        let root = tempdir().unwrap();
+        let get_copy_path = |path: &Path| root.path().join(path.strip_prefix(original.path()).unwrap());
+        for path in &files {
+            fs::create_dir_all(get_copy_path(path).parent().unwrap()).unwrap();
+            fs::copy(path, get_copy_path(path)).unwrap();
+        }
+        let offset = random.random_range(0..damaged_file.metadata().unwrap().len() as usize);
+        flip_bit(&get_copy_path(damaged_file), offset);
+        match read_all_pairs(&*open_node(root.path()).unwrap().applied.open_view(GROUP), &[]) {
+            Ok(pairs) if pairs.is_empty() && root.path().join("data/applied/1.corrupt").exists() => {
+                quarantine_count += 1
+            }
+            Ok(pairs) => assert!(pairs == model, "wrong contents with offset {offset} of {damaged_file:?} damaged"),
+            Err(DiskError::Corrupt(_)) => error_count += 1,
+            Err(error) => panic!("{error} with offset {offset} of {damaged_file:?} damaged"),
+        }
+    }
+    assert!(error_count > 0 && quarantine_count > 0);
+}
+
+#[test]
+fn the_witness_survives_a_restart_but_not_damage() {
+    let root = tempdir().unwrap();
+    let read_witness = || open_node(root.path()).unwrap().witness.read();
+    assert_eq!(read_witness(), None);
+    open_node(root.path()).unwrap().witness.write(create_stamp(3)).unwrap();
+    assert_eq!(read_witness(), Some(create_stamp(3)));
+    flip_bit(&root.path().join("runtime/witness"), 16);
+    assert_eq!(read_witness(), None);
+}
+
+#[test]
+fn unsafe_directories_are_refused() {
+    let root = tempdir().unwrap();
+    let assert_refusal = |data_dir: &str, runtime_dir: &str, expected: &str| {
+        let result = open_disks_with_config(&root.path().join(data_dir), &root.path().join(runtime_dir), CONFIG);
+        let message = result.err().unwrap().to_string();
+        assert!(message.contains(expected), "{message}");
+    };
+    let disks = open_node(root.path()).unwrap();
+    assert_refusal("data", "other-runtime", "locked by another store node");
+    assert_refusal("other-data", "runtime", "locked by another store node");
+    drop(disks);
+    assert_refusal("data", "data/runtime", "inside the data directory");
+    fs::write(root.path().join("data/format-version"), "2").unwrap();
+    assert_refusal("data", "runtime", "version is \"2\", expected 1");
+}
