@@ -149,5 +149,6 @@ fn main() {
     run_case("shared pool, 1 thread", LEDGER_COUNT, 1, || shared_pool.clone());
     run_case("shared pool, 8 threads", LEDGER_COUNT, 8, || shared_pool.clone());
     run_case("connection per step", LEDGER_COUNT, 1, || empty_pool.clone());
-    run_case("connection per session", LEDGER_COUNT, 1, || create_pool(1));
+    // This case needs 16 GiB. Its pools are leaked, because closing a connection scans SQLite's list of all VFSes.
+    run_case("connection per session", LEDGER_COUNT, 1, || Box::leak(Box::new(create_pool(1))).clone());
 }

@@ -14,8 +14,8 @@ const SCHEMA: &str = "
     CREATE TABLE t0 (id INTEGER PRIMARY KEY, a, b); CREATE TABLE t1 (id INTEGER PRIMARY KEY, a, b);
     CREATE INDEX i1 ON t1 (a);";
 
-/// What user code observes of a statement: `changes()` and a digest of one table, or an error code.
-type Observation = Result<(u64, i64), Option<rusqlite::ErrorCode>>;
+/// What user code observes of a statement: `changes()` and a digest of one table, or an error message.
+type Observation = Result<(u64, i64), String>;
 
 struct Step {
     statements: Vec<String>,
@@ -54,6 +54,14 @@ fn generate_statement(random: &mut ChaCha8Rng, allows_ddl: bool) -> String {
     }
 }
 
+/// rusqlite wraps one compile error differently in `prepare` and in the recompilation of a cached statement.
+fn get_error_message(error: rusqlite::Error) -> String {
+    match error {
+        rusqlite::Error::SqlInputError { msg, .. } => msg,
+        other => other.to_string(),
+    }
+}
+
 /// Ignores errors as careless user code does, but stops observing after a full rollback.
 fn run_statements(db: &Connection, step: &Step) -> Vec<Observation> {
     let mut observations = Vec::new();
@@ -64,7 +72,7 @@ fn run_statements(db: &Connection, step: &Step) -> Vec<Observation> {
             Ok((change_count, query_value(db, "SELECT coalesce(sum(id + a + length(b)), 0) FROM t0")?))
         });
         if !is_rolled_back {
-            observations.push(observation.map_err(|error| error.sqlite_error_code()));
+            observations.push(observation.map_err(get_error_message));
         }
         is_rolled_back |= db.is_autocommit();
     }
