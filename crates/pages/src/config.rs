@@ -30,13 +30,13 @@ pub struct PagesConfig {
     pub checkpoint_interval: Duration,
     /// Number of packs of similar size that triggers a merge, in either tier.
     pub merge_fan_in: usize,
-    /// Uncompressed size of the warm set.
+    /// Uncompressed size of the warm set. It is at most a quarter of the current promotion threshold.
     pub warm_set_bytes: u64,
     /// Upper bound on the uncompressed size of one bulk pack, and on the input of one compaction.
     pub max_bulk_pack_bytes: u64,
     /// Most checkpoints and hot merges that run at once.
     pub hot_job_count: usize,
-    /// Most promotions and compactions that run at once.
+    /// Most promotions that run at once. A quarter as many compactions run beside them.
     pub bulk_job_count: usize,
     /// First delay after a failed maintenance job. It doubles up to 64 times this value.
     pub retry_delay: Duration,
@@ -59,7 +59,7 @@ impl Default for PagesConfig {
             merge_fan_in: 4,
             warm_set_bytes: 1 << 20,
             max_bulk_pack_bytes: 256 << 20,
-            hot_job_count: 8,
+            hot_job_count: 16,
             bulk_job_count: 8,
             retry_delay: Duration::from_millis(100),
         }

@@ -18,6 +18,8 @@ use tokio::time::Instant;
 use crate::{Error, Result};
 
 const VALIDITY: Duration = Duration::from_millis(CREDIT_VALIDITY_MS);
+/// Credit that must be at hand before a step runs, which covers a typical record.
+const ADMISSION_BYTES: u64 = 4 << 10;
 const MIN_TARGET_BYTES: u64 = 64 << 10;
 const MAX_TARGET_BYTES: u64 = 16 << 20;
 /// The target doubles if credit runs low sooner than this after a request, and halves if that takes ten times longer.
@@ -107,7 +109,7 @@ impl Credit {
     /// Overlaps the first request for credit with the open of a session.
     pub fn prefetch(&self, shard: ShardId) {
         for account in &self.accounts[usize::from(shard.0)] {
-            account.check_balance(&mut account.balance.lock(), 0);
+            account.check_balance(&mut account.balance.lock(), ADMISSION_BYTES);
         }
     }
 }
@@ -123,7 +125,7 @@ impl Account {
     pub async fn admit_step(self: &Arc<Self>, unpromoted_bytes: u64, timeout: Duration) -> Result<()> {
         let (has_credit, usage) = {
             let mut balance = self.balance.lock();
-            (self.check_balance(&mut balance, 1), balance.usage)
+            (self.check_balance(&mut balance, ADMISSION_BYTES), balance.usage)
         };
         let fraction = usage.hot_bytes as f64 / usage.hot_budget_bytes.max(1) as f64;
         if self.class == CreditClass::Large && fraction > THROTTLE_START {
@@ -133,7 +135,8 @@ impl Account {
             tokio::time::sleep(THROTTLE_DELAY.mul_f64(strength * backlog).min(timeout)).await;
         }
         if !has_credit {
-            drop(Box::pin(self.wait_for_debit(1, timeout)).await?);
+            let check_credit = || self.check_balance(&mut self.balance.lock(), ADMISSION_BYTES).then_some(());
+            Box::pin(self.wait_for_credit(check_credit, timeout)).await?;
         }
         Ok(())
     }
@@ -141,16 +144,17 @@ impl Account {
     pub async fn debit(self: &Arc<Self>, size_bytes: u64, timeout: Duration) -> Result<Debit<'_>> {
         match self.try_debit(size_bytes) {
             Some(debit) => Ok(debit),
-            None => Box::pin(self.wait_for_debit(size_bytes, timeout)).await,
+            None => Box::pin(self.wait_for_credit(|| self.try_debit(size_bytes), timeout)).await,
         }
     }
 
-    async fn wait_for_debit(self: &Arc<Self>, size_bytes: u64, timeout: Duration) -> Result<Debit<'_>> {
+    /// Repeats `attempt` after each reply from the shard.
+    async fn wait_for_credit<T>(&self, attempt: impl Fn() -> Option<T>, timeout: Duration) -> Result<T> {
         let deadline = Instant::now() + timeout;
         loop {
             let replied = self.replied.notified();
-            if let Some(debit) = self.try_debit(size_bytes) {
-                return Ok(debit);
+            if let Some(value) = attempt() {
+                return Ok(value);
             }
             if tokio::time::timeout_at(deadline, replied).await.is_err() {
                 metrics::counter!("quirelog_credit_timeouts_total").increment(1);

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use quirelog_format::Tier;
+use quirelog_format::{Page, Tier};
 use quirelog_protocol::shard::EditKind;
 
-use super::{BuiltPack, PackBuilder};
+use super::Job;
 use crate::bulk::Priority;
 use crate::session::Session;
 use crate::{Error, Result, View};
@@ -52,23 +52,25 @@ impl Session {
     }
 
     async fn publish_checkpoint(self: &Arc<Self>, view: &View, tier: Tier) -> Result<()> {
-        let mut packs = self.pack_tail(view, tier).await?;
+        // A permit is never held while waiting for bulk storage, or one outage would stop every checkpoint.
+        let pages = load_tail_pages(view).await?;
+        let _permit = if tier == Tier::Hot { Some(self.acquire_permit(Job::Hot).await) } else { None };
+        let mut packs = self.build_packs(tier, view.0.state.page_size, pages).await?;
         self.wait_until_durable(view.0.state.lsn).await.map_err(|error| error.cause)?;
         quirelog_faults::reach("checkpoint.packed");
         self.publish_edit(EditKind::Checkpoint(view.0.state), &[], &mut packs).await.map_err(|error| error.cause)?;
         quirelog_faults::reach("checkpoint.published");
         Ok(())
     }
+}
 
-    /// Writes the pages of `view`'s tail as packs of this session.
-    pub async fn pack_tail(&self, view: &View, tier: Tier) -> Result<Vec<BuiltPack>> {
-        let numbers: Vec<_> = view.0.tail.iterate_pages().map(|(number, _)| number).collect();
-        let mut builder = PackBuilder::new(self, tier, view.0.state.page_size);
-        for batch in numbers.chunks(BATCH_PAGE_COUNT) {
-            for page in view.load_pages(batch, Priority::Maintenance).await? {
-                builder.add_page(page, true).await?;
-            }
-        }
-        builder.finish().await
+/// Returns the pages of `view`'s tail in order. They share their bytes with the tail.
+pub(crate) async fn load_tail_pages(view: &View) -> Result<Vec<Page>> {
+    let numbers: Vec<_> = view.0.tail.iterate_pages().map(|(number, _)| number).collect();
+    let mut pages = Vec::with_capacity(numbers.len());
+    for batch in numbers.chunks(BATCH_PAGE_COUNT) {
+        pages.extend(view.load_pages(batch, Priority::Maintenance).await?);
+        tokio::task::yield_now().await;
     }
+    Ok(pages)
 }

@@ -22,7 +22,7 @@ impl Session {
     pub async fn force_checkpoint(self: &Arc<Self>) -> Result<()> {
         let session = self.clone();
         run_detached(async move {
-            let _guards = session.begin_job(Job::Hot).await;
+            let _job_guard = session.lock_job(Job::Hot).await;
             session.write_checkpoint().await
         })
         .await
@@ -40,7 +40,7 @@ impl Session {
     async fn promote_now(self: &Arc<Self>) -> Result<()> {
         let session = self.clone();
         run_detached(async move {
-            let _guards = session.begin_job(Job::Promotion).await;
+            let _job_guard = session.lock_job(Job::Promotion).await;
             session.promote_packs().await
         })
         .await
@@ -49,7 +49,7 @@ impl Session {
     async fn merge_until(self: &Arc<Self>, tier: Tier, goal: MergeGoal) -> Result<()> {
         let session = self.clone();
         run_detached(async move {
-            let _guards = session.begin_job(if tier == Tier::Hot { Job::Hot } else { Job::Compaction }).await;
+            let _job_guard = session.lock_job(Job::from_merged_tier(tier)).await;
             // Each merge removes a pack or all garbage of one. The bound ends the loop under continuous writes.
             let pack_count = session.state.lock().manifest.packs.len();
             for _ in 0..2 * pack_count {

@@ -13,8 +13,8 @@ use quirelog_format::{PackId, PackInfo, Page, Tier};
 use quirelog_protocol::shard::EditKind;
 use roaring::RoaringBitmap;
 
-use super::PackBuilder;
 use super::policy::{MergeGoal, MergeLimits, PackSize, select_packs};
+use super::{Job, PackBuilder};
 use crate::bulk::Priority;
 use crate::read::{PackError, PageSelection};
 use crate::session::Session;
@@ -87,6 +87,7 @@ impl Session {
     /// Runs the next merge of `tier` toward `goal`, and returns whether there was one. The caller holds the lock of
     /// that tier's job.
     pub(super) async fn merge_packs(self: &Arc<Self>, tier: Tier, goal: MergeGoal) -> Result<bool> {
+        let _permit = self.acquire_permit(Job::from_merged_tier(tier)).await;
         // Read before the view, so that it covers any promoted pack that the view still has.
         let promoting_packs = self.state.lock().maintenance.promoting_packs.clone();
         let view = self.get_packs_view().await?;

@@ -14,6 +14,7 @@ mod warm_set;
 
 use std::sync::{Arc, Weak};
 
+pub(crate) use checkpoint::load_tail_pages;
 pub(crate) use pack_builder::{BuiltPack, PackBuilder};
 use quirelog_format::{PackId, Tier};
 use tokio::sync::{MutexGuard, SemaphorePermit};
@@ -36,6 +37,10 @@ pub(crate) enum Job {
 
 impl Job {
     pub const ALL: [Self; 3] = [Self::Hot, Self::Promotion, Self::Compaction];
+
+    fn from_merged_tier(tier: Tier) -> Self {
+        if tier == Tier::Hot { Self::Hot } else { Self::Compaction }
+    }
 
     pub fn get_concurrency(self, config: &PagesConfig) -> usize {
         match self {
@@ -133,15 +138,18 @@ impl Session {
         is_due && state.check_not_lost().is_ok()
     }
 
-    /// Takes the session's lock first, so that a session never holds more than one permit of a job.
-    async fn begin_job(&self, job: Job) -> (MutexGuard<'_, ()>, SemaphorePermit<'_>) {
-        let guard = self.job_locks[job as usize].lock().await;
-        (guard, self.services.job_permits[job as usize].acquire().await.expect("job permits are never closed"))
+    async fn lock_job(&self, job: Job) -> MutexGuard<'_, ()> {
+        self.job_locks[job as usize].lock().await
+    }
+
+    /// The caller holds the job's lock, so a session never has more than one permit of a job.
+    async fn acquire_permit(&self, job: Job) -> SemaphorePermit<'_> {
+        self.services.job_permits[job as usize].acquire().await.expect("job permits are never closed")
     }
 
     /// Does one checkpoint, merge or promotion, if `job` is still due.
     async fn run_job_once(self: &Arc<Self>, job: Job) -> Result<()> {
-        let _guards = self.begin_job(job).await;
+        let _job_guard = self.lock_job(job).await;
         let is_checkpoint_due = {
             let state = self.state.lock();
             if !self.is_job_due(&state, job) {

@@ -114,6 +114,17 @@ impl<'a> PackBuilder<'a> {
     }
 }
 
+impl Session {
+    /// Packs `pages`, which are in ascending order and in use, so they enter the cache.
+    pub async fn build_packs(&self, tier: Tier, page_size: u32, pages: Vec<Page>) -> Result<Vec<BuiltPack>> {
+        let mut builder = PackBuilder::new(self, tier, page_size);
+        for page in pages {
+            builder.add_page(page, true).await?;
+        }
+        builder.finish().await
+    }
+}
+
 async fn create_writer(session: &Session, tier: Tier, page_size: u32) -> Result<Writer> {
     Ok(match tier {
         Tier::Hot => Writer::Hot { writer: PackWriter::new(page_size, PackOptions::HOT), cached_pages: Vec::new() },

@@ -15,9 +15,10 @@ use crate::{Error, Result, View};
 impl Session {
     /// The caller holds the lock of `Job::Promotion`.
     pub(super) async fn promote_packs(self: &Arc<Self>) -> Result<()> {
+        let _permit = self.acquire_permit(Job::Promotion).await;
         let (view, input_ids) = {
             // No hot merge is in flight while the input is chosen, and later ones avoid it.
-            let _hot_guard = self.job_locks[Job::Hot as usize].lock().await;
+            let _hot_guard = self.lock_job(Job::Hot).await;
             let view = self.get_packs_view().await?;
             let hot_packs = view.0.packs.manifest().packs.iter().filter(|info| info.tier == Tier::Hot);
             let input_ids: Vec<_> = hot_packs.map(|info| info.id).collect();

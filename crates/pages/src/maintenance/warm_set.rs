@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use quirelog_format::{DatabaseState, Page, PageNumber, Tier};
 use rustc_hash::FxHashMap;
 
+use super::BuiltPack;
 use super::merge::{MergeInput, find_live_pages};
-use super::{BuiltPack, PackBuilder};
 use crate::session::Session;
 use crate::{Error, Result, View};
 
@@ -96,11 +96,7 @@ impl<'a> WarmSetBuilder<'a> {
             self.session.page_usage.lock().halve_counts();
         }
 
-        let mut builder = PackBuilder::new(self.session, Tier::Hot, self.page_size);
-        for page in pages {
-            builder.add_page(page, true).await?;
-        }
-        let mut packs = builder.finish().await?;
+        let mut packs = self.session.build_packs(Tier::Hot, self.page_size, pages).await?;
         packs.iter_mut().for_each(|pack| pack.info.is_warm_set = true);
         Ok(packs)
     }
@@ -108,11 +104,14 @@ impl<'a> WarmSetBuilder<'a> {
 
 impl Session {
     fn get_warm_set_capacity(&self, page_size: u32) -> usize {
-        (self.services.config.warm_set_bytes / u64::from(page_size.max(1))) as usize
+        let current = self.state.lock().current;
+        let threshold_bytes = self.get_account(&current).get_promotion_threshold_bytes();
+        (self.services.config.warm_set_bytes.min(threshold_bytes / 4) / u64::from(page_size.max(1))) as usize
     }
 
     pub fn record_page_usage(&self, state: &DatabaseState, uses: impl Iterator<Item = (PageNumber, u32)>) {
-        if state.size_bytes() <= self.services.config.warm_set_bytes {
+        let capacity = self.get_warm_set_capacity(state.page_size);
+        if state.page_count as usize <= capacity {
             return;
         }
         let mut usage = self.page_usage.lock();
@@ -120,7 +119,7 @@ impl Session {
             let count = usage.0.entry(number).or_default();
             *count = count.saturating_add(use_count);
         }
-        while usage.0.len() > self.get_warm_set_capacity(state.page_size) * USAGE_CAPACITY_FACTOR {
+        while usage.0.len() > capacity * USAGE_CAPACITY_FACTOR {
             usage.halve_counts();
         }
     }

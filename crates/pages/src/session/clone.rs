@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{DatabaseState, Lsn, PackInfo, Tier, WorkflowSummary, WriteSet};
 
 use super::Session;
-use crate::maintenance::BuiltPack;
+use crate::maintenance::{BuiltPack, load_tail_pages};
 use crate::{CommitError, Error, Result, View};
 
 const MAX_CONCURRENT_COPIES: usize = 8;
@@ -31,7 +31,7 @@ impl Session {
             let infos = source.0.packs.manifest().packs.clone();
             let copies = stream::iter(infos).map(|info| self.copy_pack(source, info));
             let mut packs: Vec<_> = copies.buffered(MAX_CONCURRENT_COPIES).try_collect().await?;
-            packs.extend(self.pack_tail(source, Tier::Hot).await?);
+            packs.extend(self.build_packs(Tier::Hot, state.page_size, load_tail_pages(source).await?).await?);
             if let Some(write_set) = write_set {
                 packs.extend(self.write_packs(&state, write_set.pages).await?);
             }

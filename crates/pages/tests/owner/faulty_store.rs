@@ -1,0 +1,102 @@
+//! One process's connection to the store, which a test can pause or make lose requests.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use quirelog_format::ShardId;
+use quirelog_protocol::control::{ControlReply, ControlRequest};
+use quirelog_protocol::shard::{Command, Query, Reply};
+use quirelog_protocol::{Store, StoreError, StoreFuture};
+use quirelog_state::MemoryStore;
+use tokio::sync::oneshot;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Delivery {
+    Normal,
+    Twice,
+    /// Applied on `resume`.
+    DelayRequest,
+    /// Applied at once, and answered on `resume`.
+    DelayReply,
+    /// Not applied, and answered with `Unavailable`.
+    LoseRequest,
+    /// Applied, and answered with `Unavailable`.
+    LoseReply,
+}
+
+type Rule = Box<dyn FnMut(&Command) -> Delivery + Send>;
+
+pub struct FaultyStore {
+    inner: Arc<MemoryStore>,
+    rule: Mutex<Option<Rule>>,
+    delayed: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
+}
+
+impl FaultyStore {
+    pub fn new(inner: Arc<MemoryStore>) -> Self {
+        Self { inner, rule: Mutex::default(), delayed: Mutex::default() }
+    }
+
+    pub fn set_rule(&self, rule: impl FnMut(&Command) -> Delivery + Send + 'static) {
+        *self.rule.lock() = Some(Box::new(rule));
+    }
+
+    /// Applies `delivery` to the commands that match `predicate`.
+    pub fn intercept(&self, delivery: Delivery, predicate: fn(&Command) -> bool) {
+        self.set_rule(move |command| if predicate(command) { delivery } else { Delivery::Normal });
+    }
+
+    pub fn count_delayed(&self) -> usize {
+        self.delayed.lock().len()
+    }
+
+    /// Removes the rule and delivers what it delayed, in order.
+    pub fn resume(&self) {
+        *self.rule.lock() = None;
+        std::mem::take(&mut *self.delayed.lock()).into_iter().for_each(|deliver| deliver());
+    }
+
+    fn delay(&self, get_reply: impl FnOnce() -> StoreFuture<Reply> + Send + 'static) -> StoreFuture<Reply> {
+        let (sender, receiver) = oneshot::channel();
+        self.delayed.lock().push(Box::new(move || drop(sender.send(get_reply()))));
+        async { receiver.await.map_err(|error| StoreError::Unavailable(error.to_string()))?.await }.boxed()
+    }
+}
+
+impl Store for FaultyStore {
+    fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
+        let delivery = self.rule.lock().as_mut().map_or(Delivery::Normal, |rule| rule(&command));
+        let report_timeout = || async { Err(StoreError::Unavailable("timeout".into())) }.boxed();
+        if delivery == Delivery::LoseRequest {
+            return report_timeout();
+        }
+        if delivery == Delivery::DelayRequest {
+            let inner = self.inner.clone();
+            return self.delay(move || inner.submit(shard, command));
+        }
+        let reply = self.inner.submit(shard, command.clone());
+        match delivery {
+            Delivery::Twice => self.inner.submit(shard, command),
+            Delivery::DelayReply => self.delay(|| reply),
+            Delivery::LoseReply => report_timeout(),
+            _ => reply,
+        }
+    }
+
+    fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
+        self.inner.query(shard, query)
+    }
+
+    fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
+        self.inner.call_control(request)
+    }
+}
+
+pub fn is_commit(command: &Command) -> bool {
+    matches!(command, Command::Commit(_))
+}
+
+pub fn is_edit(command: &Command) -> bool {
+    matches!(command, Command::Edit(_))
+}

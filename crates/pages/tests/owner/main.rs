@@ -1,0 +1,14 @@
+//! Tests of a session's owner, on the production state machines and on bulk storage in memory.
+
+mod budget;
+mod commit;
+mod faulty_store;
+mod fencing;
+mod fixture;
+mod maintenance;
+#[allow(dead_code)]
+#[path = "../reads/mock_bulk.rs"]
+mod mock_bulk;
+mod model;
+mod random_history;
+mod staged;

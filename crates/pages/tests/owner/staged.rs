@@ -1,0 +1,108 @@
+use std::time::Duration;
+
+use futures::FutureExt;
+use quirelog_format::{Lsn, Tier, WorkflowSummary};
+use quirelog_pages::{Error, Outcome};
+
+use crate::faulty_store::{Delivery, is_edit};
+use crate::fixture::*;
+use crate::model::{Model, spill, start_commit};
+
+#[tokio::test(start_paused = true)]
+async fn import_goes_to_the_tier_that_fits_its_size() {
+    for (page_count, bulk_pack_count) in [(60, 0), (1500, 3)] {
+        let cluster = Cluster::new();
+        let (session, mut model) = (cluster.open_session("a").await, Model::new(1));
+        let gate = start_commit(&session, spill(model.create_write_set(page_count, []), None)).await.unwrap();
+        assert_eq!((gate.lsn(), gate.await), (Lsn(1), Ok(())));
+        assert_eq!(cluster.list_packs("a", Tier::Bulk).await.len(), bulk_pack_count);
+        model.update_random_pages(&session, 2).await;
+        model.assert_session_matches(&cluster.open_session("a").await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn oversized_record_is_staged_above_the_tail() {
+    let cluster = Cluster::new();
+    let (session, mut model) = (cluster.start_server(create_manual_config()).open_session("a").await, Model::new(1));
+    model.resize(&session, 10).await;
+    let pending_gate = model.start_update(&session, [2, 3]).await;
+    start_commit(&session, model.create_write_set(55, [3])).await.unwrap().await.unwrap();
+    assert_eq!((pending_gate.await, cluster.get_status("a").await.tail_bytes), (Ok(()), 0));
+    model.assert_session_matches(&session).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_staging_commits_nothing_and_leaks_nothing() {
+    let cluster = Cluster::new();
+    let (session, mut model) = (cluster.open_session("a").await, Model::new(1));
+    model.resize(&session, 10).await;
+    let error =
+        start_commit(&session, spill(model.clone().create_write_set(1500, []), Some(1400))).await.err().unwrap();
+    assert!(matches!((error.outcome, error.cause), (Outcome::NotCommitted, Error::Input(_))));
+    assert_eq!(cluster.list_objects().await.len(), 2);
+
+    cluster.set_bulk_outage(true);
+    let error = start_commit(&session, spill(model.clone().create_write_set(1500, []), None)).await.err().unwrap();
+    assert!(matches!((error.outcome, error.cause), (Outcome::NotCommitted, Error::BulkUnavailable(_))));
+    cluster.set_bulk_outage(false);
+    session.cleanup().await.unwrap();
+    assert!(cluster.list_objects().await.is_empty());
+    model.update_random_pages(&session, 2).await;
+    model.assert_session_matches(&session).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn staged_commit_across_a_takeover_has_an_exact_outcome() {
+    for delivery in [Delivery::DelayRequest, Delivery::DelayReply] {
+        let cluster = Cluster::new();
+        let server = cluster.start_server(create_config());
+        let (session, mut old_model) = (server.open_session("a").await, Model::new(1));
+        old_model.resize(&session, 10).await;
+        session.checkpoint().await.unwrap();
+        wait_until_idle().await;
+        server.store.intercept(delivery, is_edit);
+        let mut new_model = old_model.clone();
+        let write_set = spill(new_model.create_write_set(300, [1]), None);
+        let commit = tokio::spawn({
+            let session = session.clone();
+            async move { start_commit(&session, write_set).await?.await }
+        });
+        wait_until(async || server.store.count_delayed() == 1).await;
+        assert!(session.get_view().now_or_never().is_none(), "the shard may already have the next state");
+
+        let new_session = cluster.open_session("a").await;
+        server.store.resume();
+        let outcome = commit.await.unwrap().map_err(|error| error.outcome);
+        let is_accepted = delivery == Delivery::DelayReply;
+        assert_eq!(outcome, if is_accepted { Ok(()) } else { Err(Outcome::NotCommitted) });
+        if is_accepted { new_model } else { old_model }.assert_session_matches(&new_session).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clone_is_independent_of_its_source() {
+    let cluster = Cluster::new();
+    let server = cluster.start_server(create_manual_config());
+    let (source, mut model) = (server.open_session("a").await, Model::new(1));
+    model.resize(&source, 200).await;
+    source.promote().await.unwrap();
+    model.update_random_pages(&source, 3).await;
+    source.checkpoint().await.unwrap();
+    model.update_random_pages(&source, 3).await;
+
+    let server = cluster.start_server(create_config());
+    let (pin, view) = server.pages.create_pin(create_id("a"), Duration::from_secs(60)).await.unwrap();
+    let target = server.open_session("b").await;
+    let (put_count, summary) = (cluster.count_bulk_requests("put"), WorkflowSummary::default());
+    let write_set = model.create_write_set(190, [1, 7]);
+    assert_eq!(target.commit_clone(&view, Some(write_set), summary).await, Ok(Lsn(1)));
+    assert_eq!(cluster.count_bulk_requests("put"), put_count, "bulk objects are copied by the server");
+    assert_eq!(target.commit_clone(&view, None, summary).await.unwrap_err().cause, Error::AlreadyExists);
+
+    server.pages.release_pin(pin).await.unwrap();
+    source.delete().await.unwrap();
+    target.cleanup().await.unwrap();
+    assert_eq!(cluster.list_objects().await.len(), cluster.list_packs("b", Tier::Bulk).await.len());
+    model.assert_session_matches(&cluster.open_session("b").await).await;
+}
