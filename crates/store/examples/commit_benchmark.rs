@@ -32,6 +32,9 @@ struct Options {
     sessions: usize,
     #[arg(long, default_value_t = 4)]
     seconds: u64,
+    /// The size of each store node's tokio runtime.
+    #[arg(long, default_value_t = 4)]
+    worker_threads: usize,
     /// Passed to each store node.
     #[arg(last = true)]
     store_arguments: Vec<String>,
@@ -58,6 +61,7 @@ fn start_store(directory: &Path, members: &[FoundingMember], index: usize, optio
     command.arg("store").arg(format!("--node-id={node_id}")).arg("--data-dir").arg(data_dir);
     command.arg("--runtime-dir").arg(directory.join(format!("runtime-{index}")));
     command.args(["--listen", &members[index].address, "--http-listen=127.0.0.1:0"]).args(&options.store_arguments);
+    command.env("TOKIO_WORKER_THREADS", options.worker_threads.to_string());
     Ok(command.kill_on_drop(true).spawn()?)
 }
 
@@ -101,9 +105,13 @@ async fn run_session(client: StoreClient, index: usize, start: Instant, end: Ins
     Ok(latencies)
 }
 
-#[tokio::main(worker_threads = 4)]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[tokio::main]
 async fn main() -> anyhow::Result<()> {
     if std::env::args().nth(1).as_deref() == Some("store") {
+        quirelog_process::init_logging();
         return run_store_node(ChildOptions::parse_from(std::env::args().skip(1)).store).await;
     }
     let (options, directory) = (Options::parse(), tempfile::tempdir()?);

@@ -1,0 +1,58 @@
+# Replicas with old or empty disks
+
+## Problem
+
+Raft assumes that a disk never goes back. If A and B acknowledge a record, B is restored from a backup and A stops, then
+B and the lagging C elect a leader without that record. B cannot tell from its own disk that it went back.
+`voting_from_an_old_disk_is_detected` shows the loss with the protection switched off.
+
+## Options
+
+These were compared by reasoning. Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Every restarted replica waits for its peers | Two killed processes with intact disks would need the third |
+| Demote the replica to a learner, then promote it | Needs a leader, so a power loss needs a second mechanism, a unanimous election, which raft-rs lacks |
+| A new node id for every lost disk | Does not notice a restored backup |
+| A witness, and otherwise a vote floor | Chosen |
+
+## The witness
+
+After each fsync, and before anything is acknowledged, the node copies the write's stamp to a file outside the data
+directory. A log that has reached the witness lost nothing.
+
+A bare counter is not enough. A restored disk that keeps writing passes the old counter, and would look intact at the next
+restart. So a failed check first marks every replica unverified in the log, and starts a new random lineage. A passed
+check skips one number, because a copy of the disk may hold a write that was synced but never witnessed.
+
+## The vote floor
+
+An unverified replica ignores Raft and asks all other voters for their term and last log position. Whatever it forgot,
+one of them holds: a candidate stores its term before it asks for votes, and a committed entry is on a majority. It
+adopts the highest term with its vote spent, and from then on votes only for logs that reach the most advanced position
+reported. Its acknowledgements count from that moment, since each is a true statement about its present disk.
+
+One rule covers both cases. Under a leader, the other two voters are a quorum that excludes the replica. After a power
+loss, everyone asks everyone, and only the most advanced log can win, as in a unanimous election. Unlike a learner, the
+replica can vote before it has caught up, though only for a log that a caught-up replica would accept.
+
+Details that turned out to matter:
+
+- A node that is not a voter needs only a majority of answers, or a dead voter could never be replaced.
+- A removed replica keeps the last membership that it knew. Otherwise an old disk and two emptied former members would
+  revive the former group (`old_disk_does_not_revive_a_former_membership`).
+- A floor may come from an entry that is never committed, so a replica without a leader keeps asking and may lower it.
+- A sole voter has nobody to ask. If the witness proves a loss, it refuses to start.
+
+## The leader's stale progress
+
+A leader still credits the follower with its old acknowledgements, and its heartbeat carries a commit index that makes
+raft-rs panic. Clamping that index to the follower's last index is wrong: the old disk may hold superseded entries there,
+and they would be applied. The follower instead ignores a commit index above what it has acknowledged since it started,
+and asks the leader to reset its progress.
+
+## Evidence
+
+`random_faults_lose_no_acknowledged_record` mixes kills, power losses, partitions, stalled disks, restores of earlier
+copies and replica moves. It runs 30 seeds by default, and `QUIRELOG_SEED_COUNT` raises that.
