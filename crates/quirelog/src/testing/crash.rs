@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quirelog_format::ShardId;
-use quirelog_protocol::control::{ControlReply, ControlRequest};
+use quirelog_protocol::control::{ControlReply, ControlRequest, ServerId};
 use quirelog_protocol::shard::{Command, Query, Reply};
 use quirelog_protocol::{Store, StoreFuture};
 use quirelog_state::MemoryStore;
@@ -66,6 +66,11 @@ impl DurableStore {
 }
 
 impl StoreConnection {
+    /// Lets the control group see the death of `server`, so that its successor can join.
+    pub fn close(&self, server: ServerId) {
+        self.durable.store.disconnect_server(server);
+    }
+
     pub fn is_cut(&self) -> bool {
         self.durable.get_crash_count() != self.crash_count
     }

@@ -74,6 +74,7 @@ struct Process {
 impl Drop for Process {
     fn drop(&mut self) {
         self.engine.abort();
+        self.connection.close(self.engine.membership.server);
     }
 }
 

@@ -1,0 +1,106 @@
+use std::sync::Arc;
+
+use anyhow::Result;
+use quirelog::testing::{TestEngine, TestRequest};
+use quirelog::workflow::{Status, WorkflowInfo, join};
+use quirelog::{App, Context};
+use tokio::sync::Notify;
+
+use crate::fixtures::*;
+
+async fn reserve_and_compensate(context: Context, (): ()) -> quirelog::Result<()> {
+    post_event(&context, "reserve").await?;
+    let (timer, signal) = join(context.sleep("wait", 30 * DAY), context.wait_for_signal::<()>("go")).await;
+    if timer.as_ref().is_err_and(|error| error.is_cancelled()) && signal.is_err_and(|error| error.is_cancelled()) {
+        context.sleep("cool_off", DAY).await?;
+        post_event(&context, "release").await?;
+    }
+    timer
+}
+
+#[tokio::test]
+async fn cancellation_interrupts_every_wait_and_lets_compensation_finish() {
+    check_with_crashes(
+        || App::new().workflow("main", reserve_and_compensate),
+        async |engine| {
+            start_main(engine).await?;
+            engine.run_until_idle().await?;
+            assert!(engine.cancel_workflow(SESSION, ID).await?.is_cancel_requested);
+            assert_eq!(get_status(engine).await?, Status::Waiting);
+            engine.cancel_workflow(SESSION, ID).await?;
+            engine.advance_clock(DAY).await?;
+            assert_eq!(get_status(engine).await?, Status::Cancelled);
+            assert_eq!(read_events(engine, SESSION).await?, ["reserve", "release"]);
+            Ok(())
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn forced_cancellation_skips_compensation() -> Result<()> {
+    let mut engine = TestEngine::start(App::new().workflow("main", reserve_and_compensate)).await?;
+    start_main(&mut engine).await?;
+    engine.run_until_idle().await?;
+    let segments = &["workflows", ID, "cancel"];
+    let request = TestRequest { method: "POST", segments, query: "force=true", ..TestRequest::default() };
+    assert_eq!(engine.send_request::<WorkflowInfo>(SESSION, request).await?.status, Status::Cancelled);
+    engine.advance_clock(31 * DAY).await?;
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["reserve"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn deferred_cancellation_arrives_after_its_scope() {
+    async fn protect_steps(context: Context, (): ()) -> quirelog::Result<i64> {
+        let protected_steps = async {
+            context.sleep("wait", DAY).await?;
+            post_event(&context, "protected").await
+        };
+        context.defer_cancellation(protected_steps).await?;
+        post_event(&context, "unprotected").await
+    }
+    check_with_crashes(
+        || App::new().workflow("main", protect_steps),
+        async |engine| {
+            start_main(engine).await?;
+            engine.cancel_workflow(SESSION, ID).await?;
+            engine.advance_clock(DAY).await?;
+            assert_eq!(get_status(engine).await?, Status::Cancelled);
+            assert_eq!(read_events(engine, SESSION).await?, ["protected"]);
+            Ok(())
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn cancellation_interrupts_an_attempt_in_progress() -> Result<()> {
+    let started = Arc::new(Notify::new());
+    let attempt_started = started.clone();
+    let app = App::new().workflow("main", move |context: Context, (): ()| {
+        let started = attempt_started.clone();
+        let hang = move |_| {
+            started.notify_one();
+            std::future::pending::<quirelog::Result<()>>()
+        };
+        async move { context.run("hang", hang).await }
+    });
+    let mut engine = TestEngine::start(app).await?;
+    start_main(&mut engine).await?;
+    started.notified().await;
+    engine.cancel_workflow(SESSION, ID).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Cancelled);
+    assert!(engine.get_journal(SESSION, ID).await?.iter().all(|entry| entry.error.is_none()));
+    Ok(())
+}
+
+#[tokio::test]
+async fn cancelling_a_finished_workflow_changes_nothing() -> Result<()> {
+    let mut engine = TestEngine::start(App::new().workflow("main", async |_: Context, (): ()| Ok(5))).await?;
+    start_main(&mut engine).await?;
+    engine.run_until_idle().await?;
+    assert!(!engine.cancel_workflow(SESSION, ID).await?.is_cancel_requested);
+    assert_eq!(engine.get_output::<u32>(SESSION, ID).await?, 5);
+    Ok(())
+}

@@ -1,0 +1,14 @@
+//! Workflow behaviour, through `quirelog::testing`.
+
+mod cancellation;
+mod concurrency;
+mod deployments;
+mod external_calls;
+mod fixtures;
+mod messages;
+mod residency;
+mod retention;
+mod routes;
+mod signals;
+mod timers;
+mod transactions;

@@ -1,0 +1,91 @@
+//! When a waiting workflow leaves memory, observed through its local variables.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use quirelog::testing::TestEngine;
+use quirelog::workflow::Status;
+use quirelog::{App, Context};
+
+use crate::fixtures::*;
+
+#[tokio::test]
+async fn long_waits_hold_no_memory() -> Result<()> {
+    let token = Arc::new(());
+    let weak_token = Arc::downgrade(&token);
+    let app = App::new().workflow("main", move |context: Context, waits_for_signal: bool| {
+        let token = weak_token.upgrade();
+        async move {
+            let _held_while_resident = token;
+            post_event(&context, "start").await?;
+            if waits_for_signal { context.wait_for_signal("go").await } else { context.sleep("wait", DAY).await }
+        }
+    });
+    let mut engine = TestEngine::start(app).await?;
+    for index in 0..50 {
+        engine.start_workflow(SESSION, &index.to_string(), "main", &(index % 2 == 0)).await?;
+    }
+    engine.advance_clock(Duration::from_secs(1)).await?;
+    assert_eq!(engine.list_workflows(SESSION, Some(Status::Waiting)).await?.len(), 50);
+    let eviction = async {
+        while Arc::strong_count(&token) > 1 {
+            tokio::task::yield_now().await;
+        }
+    };
+    Ok(tokio::time::timeout(Duration::from_secs(30), eviction).await?)
+}
+
+#[tokio::test]
+async fn replay_work_does_not_grow_with_the_journal() -> Result<()> {
+    const STEP_COUNT: u64 = 600;
+    const GAP: Duration = Duration::from_millis(20);
+    for waits_for_signal in [false, true] {
+        let iteration_count = Arc::new(AtomicU64::new(0));
+        let counter = iteration_count.clone();
+        let app = App::new().workflow("main", move |context: Context, (): ()| {
+            let counter = counter.clone();
+            async move {
+                for _ in 0..STEP_COUNT {
+                    counter.fetch_add(1, Ordering::Relaxed);
+                    post_event(&context, "step").await?;
+                    if waits_for_signal {
+                        context.wait_for_signal("go").await?
+                    } else {
+                        context.sleep("gap", GAP).await?
+                    }
+                }
+                Ok(())
+            }
+        });
+        let mut engine = TestEngine::start(app).await?;
+        start_main(&mut engine).await?;
+        for _ in 0..STEP_COUNT {
+            engine.advance_clock(GAP).await?;
+            if waits_for_signal {
+                engine.send_signal(SESSION, ID, "go", &()).await?;
+            }
+        }
+        engine.get_output::<()>(SESSION, ID).await?;
+        // A replay after every wait would make 180,000 iterations.
+        assert!(iteration_count.load(Ordering::Relaxed) < 2 * STEP_COUNT, "{iteration_count:?} iterations");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn more_due_workflows_than_executors_all_run_once() -> Result<()> {
+    const WORKFLOW_COUNT: u32 = 2_600;
+    let post_later = async |context: Context, (): ()| {
+        context.sleep("wait", DAY).await?;
+        post_event(&context, "due").await
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", post_later)).await?;
+    for index in 0..WORKFLOW_COUNT {
+        engine.start_workflow(SESSION, &index.to_string(), "main", &()).await?;
+    }
+    engine.advance_clock(DAY).await?;
+    assert_eq!(engine.query::<(u32,)>(SESSION, "SELECT count(*) FROM events").await?, [(WORKFLOW_COUNT,)]);
+    Ok(())
+}

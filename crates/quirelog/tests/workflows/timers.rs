@@ -1,0 +1,108 @@
+use std::time::Duration;
+
+use anyhow::Result;
+use quirelog::jiff::Timestamp;
+use quirelog::testing::TestEngine;
+use quirelog::workflow::{Schedule, Status};
+use quirelog::{App, Context};
+
+use crate::fixtures::*;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+async fn sleep_between_posts(context: Context, duration: Duration) -> quirelog::Result<()> {
+    post_event(&context, "before").await?;
+    context.sleep("wait", duration).await?;
+    post_event(&context, "after").await.map(drop)
+}
+
+#[tokio::test]
+async fn timers_from_milliseconds_to_years_fire_once_and_never_early() {
+    for duration in [3 * MILLISECOND, 35 * DAY, 3_650 * DAY] {
+        check_with_crashes(
+            || App::new().workflow("main", sleep_between_posts),
+            async |engine| {
+                let deadline = engine.now().checked_add(duration)?;
+                engine.start_workflow(SESSION, ID, "main", &duration).await?;
+                engine.advance_clock(duration - MILLISECOND).await?;
+                let workflow = engine.get_workflow(SESSION, ID).await?;
+                assert_eq!((workflow.status, workflow.wake_at), (Status::Waiting, Some(deadline)));
+                // An unrelated signal makes the runtime look at the workflow just before its deadline.
+                engine.send_signal(SESSION, ID, "unrelated", &()).await?;
+                assert_eq!(read_events(engine, SESSION).await?, ["before"]);
+                engine.advance_clock(MILLISECOND).await?;
+                assert_eq!(read_events(engine, SESSION).await?, ["before", "after"]);
+                Ok(())
+            },
+        )
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn timer_that_expires_during_an_outage_fires_after_it() -> Result<()> {
+    let mut engine = TestEngine::start(App::new().workflow("main", sleep_between_posts)).await?;
+    engine.start_workflow(SESSION, ID, "main", &(35 * DAY)).await?;
+    engine.run_until_idle().await?;
+    engine.simulate_outage(40 * DAY);
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["before", "after"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn extreme_deadlines_do_not_overflow() -> Result<()> {
+    let sleep_forever = async |context: Context, (): ()| {
+        context.sleep_until("past", Timestamp::MIN).await?;
+        context.sleep("future", Duration::MAX).await
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", sleep_forever)).await?;
+    start_main(&mut engine).await?;
+    engine.advance_clock(DAY).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Waiting);
+    assert_eq!(engine.get_journal(SESSION, ID).await?.len(), 3);
+    Ok(())
+}
+
+#[tokio::test]
+async fn schedule_wakes_within_its_jitter_after_each_occurrence() {
+    async fn follow_schedule(context: Context, (): ()) -> quirelog::Result<Vec<(Timestamp, Timestamp)>> {
+        let schedule = Schedule::new("0 18 L * *", "America/New_York")?.with_jitter(Duration::from_secs(600));
+        let (mut occurrence, mut wake_ups) = (context.now().await, Vec::new());
+        for _ in 0..3 {
+            occurrence = context.sleep_until_next("month_end", &schedule, occurrence).await?;
+            wake_ups.push((occurrence, context.now().await));
+        }
+        Ok(wake_ups)
+    }
+    check_with_crashes(
+        || App::new().workflow("main", follow_schedule),
+        async |engine| {
+            start_main(engine).await?;
+            engine.advance_clock(100 * DAY).await?;
+            let wake_ups: Vec<(Timestamp, Timestamp)> = engine.get_output(SESSION, ID).await?;
+            let occurrences: Vec<_> = wake_ups.iter().map(|(occurrence, _)| occurrence.to_string()).collect();
+            assert_eq!(occurrences, ["2030-01-31T23:00:00Z", "2030-02-28T23:00:00Z", "2030-03-31T22:00:00Z"]);
+            let delays_ms: Vec<_> =
+                wake_ups.iter().map(|(occurrence, now)| now.duration_since(*occurrence).as_millis()).collect();
+            assert!(delays_ms.iter().all(|delay_ms| (0..=600_000).contains(delay_ms)), "{delays_ms:?}");
+            assert!(delays_ms.iter().any(|&delay_ms| delay_ms > 0));
+            Ok(())
+        },
+    )
+    .await;
+}
+
+#[test]
+fn schedule_occurs_once_on_days_when_the_offset_changes() {
+    let schedule = Schedule::new("30 2 * * *", "Europe/Oslo").unwrap();
+    let find_next = |after: &str| schedule.find_next_occurrence(after.parse().unwrap()).unwrap().to_string();
+    assert_eq!(find_next("2030-03-30T12:00:00.5Z"), "2030-03-31T01:00:00Z");
+    assert_eq!(find_next("2030-10-26T12:00:00Z"), "2030-10-27T00:30:00Z");
+    assert_eq!(find_next("2030-10-27T00:30:00Z"), "2030-10-28T01:30:00Z");
+}
+
+#[test]
+fn invalid_schedule_names_its_cause() {
+    assert!(Schedule::new("61 * * * *", "UTC").unwrap_err().message().contains("cron expression \"61 * * * *\""));
+    assert!(Schedule::new("0 * * * *", "Europe/Olso").unwrap_err().message().contains("time zone \"Europe/Olso\""));
+}

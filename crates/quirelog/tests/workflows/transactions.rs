@@ -1,0 +1,154 @@
+use anyhow::Result;
+use quirelog::testing::TestEngine;
+use quirelog::workflow::{EntryKind, Status};
+use quirelog::{App, Context, Error};
+
+use crate::fixtures::*;
+
+#[tokio::test]
+async fn each_transaction_commits_once() {
+    async fn post_three(context: Context, (): ()) -> quirelog::Result<Vec<i64>> {
+        Ok(vec![post_event(&context, "a").await?, post_event(&context, "b").await?, post_event(&context, "a").await?])
+    }
+    check_with_crashes(
+        || App::new().workflow("main", post_three),
+        async |engine| {
+            start_main(engine).await?;
+            assert_eq!(engine.get_output::<Vec<i64>>(SESSION, ID).await?, [1, 2, 3]);
+            assert_eq!(read_events(engine, SESSION).await?, ["a", "b", "a"]);
+            let journal = engine.get_journal(SESSION, ID).await?;
+            let entries: Vec<_> = journal.iter().map(|entry| (entry.index, entry.kind, entry.name.as_str())).collect();
+            assert_eq!(
+                entries,
+                [(0, EntryKind::Transact, "a"), (1, EntryKind::Transact, "b"), (2, EntryKind::Transact, "a")]
+            );
+            Ok(())
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn failed_transaction_rolls_back_and_its_error_is_replayed() {
+    async fn fail_then_post(context: Context, (): ()) -> quirelog::Result<()> {
+        let result =
+            context.transact("fail", |db| insert_event(db, "lost").and(Err::<(), _>(Error::new("no funds")))).await;
+        post_event(&context, "kept").await?;
+        context.sleep("wait", DAY).await?;
+        result
+    }
+    check_with_crashes(
+        || App::new().workflow("main", fail_then_post),
+        async |engine| {
+            start_main(engine).await?;
+            engine.advance_clock(DAY).await?;
+            assert_eq!(get_status(engine).await?, Status::Failed);
+            assert_eq!(get_error_message(engine).await?, "no funds");
+            assert_eq!(read_events(engine, SESSION).await?, ["kept"]);
+            Ok(())
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn rollbacks_deferred_constraints_and_forbidden_statements_fail_only_their_step() -> Result<()> {
+    async fn run_statements(context: Context, statements: Vec<String>) -> quirelog::Result<Vec<bool>> {
+        let mut successes = Vec::new();
+        for sql in &statements {
+            // Leaves a buffered journal entry in the same transaction.
+            context.now().await;
+            let result = context.transact("statement", |db| Ok(db.execute_batch(sql)?)).await;
+            successes.push(result.is_ok());
+        }
+        context.sleep("wait", DAY).await?;
+        Ok(successes)
+    }
+    let statements = [
+        "CREATE TABLE parents(id INTEGER PRIMARY KEY); \
+         CREATE TABLE children(parent REFERENCES parents DEFERRABLE INITIALLY DEFERRED); INSERT INTO parents VALUES (1)",
+        "INSERT INTO children VALUES (2)",
+        "INSERT INTO parents VALUES (3); INSERT OR ROLLBACK INTO parents VALUES (1)",
+        "DELETE FROM _quirelog_workflow_journal",
+        "INSERT INTO children VALUES (1)",
+    ];
+    let mut engine = TestEngine::start(App::new().workflow("main", run_statements)).await?;
+    engine.start_workflow(SESSION, ID, "main", &statements).await?;
+    engine.advance_clock(DAY).await?;
+    assert_eq!(engine.get_output::<Vec<bool>>(SESSION, ID).await?, [true, false, false, false, true]);
+    let sql = "SELECT id FROM parents UNION ALL SELECT parent FROM children";
+    assert_eq!(engine.query::<(i64,)>(SESSION, sql).await?, [(1,), (1,)]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn recorded_time_and_random_values_survive_replay() {
+    async fn record_values(context: Context, (): ()) -> quirelog::Result<String> {
+        let values = format!("{} {} {}", context.now().await, context.random_u64().await, context.random_uuid().await);
+        context.transact("store", |db| insert_event(db, &values)).await?;
+        context.sleep("wait", DAY).await?;
+        Ok(values)
+    }
+    check_with_crashes(
+        || App::new().workflow("main", record_values),
+        async |engine| {
+            start_main(engine).await?;
+            engine.advance_clock(DAY).await?;
+            let values: String = engine.get_output(SESSION, ID).await?;
+            assert!(values.starts_with("2030-01-01T00:00:00Z "), "{values}");
+            assert_eq!(read_events(engine, SESSION).await?, [values]);
+            Ok(())
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn live_result_is_the_decoded_one() -> Result<()> {
+    // JSON cannot tell `Some(None)` from `None`.
+    let nest_option =
+        async |context: Context, (): ()| Ok(context.transact("step", |_| Ok(Some(None::<u8>))).await?.is_some());
+    let mut engine = TestEngine::start(App::new().workflow("main", nest_option)).await?;
+    start_main(&mut engine).await?;
+    assert!(!engine.get_output::<bool>(SESSION, ID).await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn result_that_cannot_be_replayed_pauses_without_committing() -> Result<()> {
+    let return_nan =
+        async |context: Context, (): ()| context.transact("ratio", |db| insert_event(db, "a").map(|_| f64::NAN)).await;
+    let mut engine = TestEngine::start(App::new().workflow("main", return_nan)).await?;
+    start_main(&mut engine).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Paused);
+    assert!(get_error_message(&mut engine).await?.starts_with("transact \"ratio\": result does not survive"));
+    assert!(read_events(&mut engine, SESSION).await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn closure_that_unwraps_a_page_miss_or_runs_long_is_run_again() -> Result<()> {
+    let sum_sizes = async |context: Context, (): ()| {
+        let sql = "SELECT sum(length(hex(data))) FROM blobs";
+        context.transact("scan", |db| Ok(db.query_row(sql, [], |row| row.get::<_, i64>(0)).unwrap())).await
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", sum_sizes)).await?;
+    let fill = "CREATE TABLE blobs AS WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers LIMIT 12000) \
+        SELECT randomblob(1000) AS data FROM numbers";
+    engine.execute(SESSION, &[fill]).await?;
+    call_route(&mut engine, "POST", &["promote"], "").await?;
+    engine.crash();
+    start_main(&mut engine).await?;
+    assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 24_000_000);
+    Ok(())
+}
+
+#[tokio::test]
+async fn session_without_workflows_has_no_workflow_tables() -> Result<()> {
+    let mut engine = TestEngine::start(App::new()).await?;
+    engine.execute(SESSION, &["CREATE TABLE notes(text)"]).await?;
+    assert!(engine.list_workflows(SESSION, None).await?.is_empty());
+    let sql = "SELECT count(*) FROM sqlite_schema WHERE name LIKE '%workflow%'";
+    assert_eq!(engine.query::<(u32,)>(SESSION, sql).await?, [(0,)]);
+    Ok(())
+}
