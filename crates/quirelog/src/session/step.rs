@@ -5,7 +5,7 @@ use quirelog_sqlite::Transaction;
 use rusqlite::Connection;
 
 use super::Reader;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::journal::{IdempotencyRecord, KeyedStep, NewEntry};
 use crate::sql::{Statement, execute_statements};
 
@@ -30,12 +30,15 @@ impl Step<'_> {
     pub fn execute_statements(&mut self, statements: &[Statement<'_>], output: &mut Vec<u8>) -> Result<()> {
         let max_result_bytes = self.reader.runner.limits.max_result_bytes;
         let result = self.user(|connection| execute_statements(connection, statements, max_result_bytes, output));
-        result.map_err(|mut error| {
-            if let Some(reason) = self.transaction.take_denial_reason() {
-                error.detail = format!("{}: {reason}", error.detail);
-            }
-            error
-        })
+        result.map_err(|error| Error { detail: self.add_denial_reason(error.detail), ..error })
+    }
+
+    /// Completes the `message` of an error from `user` with the sandbox rule that caused it, if one did.
+    pub fn add_denial_reason(&mut self, message: String) -> String {
+        match self.transaction.take_denial_reason() {
+            Some(reason) => format!("{message}: {reason}"),
+            None => message,
+        }
     }
 
     /// The connection with access to the `_quirelog_*` tables.

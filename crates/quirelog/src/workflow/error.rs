@@ -50,6 +50,10 @@ impl Error {
         Self { kind, message, retry_at_ms: None }
     }
 
+    pub(super) fn map_message(self, convert: impl FnOnce(String) -> String) -> Self {
+        Self::with_kind(self.kind, convert(self.message))
+    }
+
     /// Whether the error was created by [`Error::terminal`].
     pub fn is_terminal(&self) -> bool {
         self.kind == ErrorKind::Terminal

@@ -98,6 +98,14 @@ impl Cluster {
     }
 
     pub async fn start_with(server_count: usize, configure: impl Fn(&mut EngineConfig)) -> Self {
+        Self::start_app(server_count, App::new, configure).await
+    }
+
+    pub async fn start_app(
+        server_count: usize,
+        create_app: fn() -> App,
+        configure: impl Fn(&mut EngineConfig),
+    ) -> Self {
         let mut cluster =
             Self { nodes: Vec::new(), store: Arc::default(), bulk: Arc::default(), clock: Arc::default() };
         for index in 0..server_count {
@@ -112,7 +120,7 @@ impl Cluster {
             });
             let mut server = Server::listen(listener, &config.limits);
             let join =
-                server.join_cluster(App::new(), link.clone(), cluster.bulk.clone(), cluster.clock.clone(), config);
+                server.join_cluster(create_app(), link.clone(), cluster.bulk.clone(), cluster.clock.clone(), config);
             let id = join.await.unwrap();
             let api = Api { url, client: Client::builder(TokioExecutor::new()).build_http() };
             cluster.nodes.push(Node { api, name, id, link, server });

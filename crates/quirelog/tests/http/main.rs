@@ -8,3 +8,4 @@ mod harness;
 mod isolation;
 mod snapshots;
 mod transactions;
+mod workflows;

@@ -2,9 +2,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::StreamExt;
 use futures::future::select;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use quirelog::testing::TestEngine;
 use quirelog::workflow::{Winner, join, join_all, race};
 use quirelog::{App, Context};
@@ -43,7 +43,7 @@ async fn replay_repeats_the_order_in_which_external_calls_finished() {
         let context = &context;
         let call_with_delay = async |index: u64| {
             let delay = Duration::from_micros(context.random_u64().await % 3_000);
-            context.run("call", async |_| Ok(tokio::time::sleep(delay).await)).await.map(|()| index)
+            context.run("call", |_| tokio::time::sleep(delay).map(|()| Ok(index))).await
         };
         let results: Vec<_> = (0..4).map(call_with_delay).collect::<FuturesUnordered<_>>().collect().await;
         let order = format!("{:?}", results.into_iter().collect::<quirelog::Result<Vec<_>>>()?);

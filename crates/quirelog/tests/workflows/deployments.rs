@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::FutureExt;
 use quirelog::testing::TestEngine;
 use quirelog::workflow::Status;
 use quirelog::{App, Context};
@@ -81,7 +82,7 @@ async fn change_without_a_marker_pauses_until_a_fix_is_resumed() {
 #[tokio::test]
 async fn every_kind_of_difference_pauses_with_its_cause() -> Result<()> {
     let change_result_type = async |context: Context, (): ()| context.transact("accruals", |_| Ok(String::new())).await;
-    let await_foreign_future = async |_: Context, (): ()| Ok(tokio::time::sleep(DAY).await);
+    let await_foreign_future = |_: Context, (): ()| tokio::time::sleep(DAY).map(Ok);
     let cases = [
         (App::new().workflow("main", async |_: Context, (): ()| Ok(())), "but the code returned"),
         (App::new().workflow("main", change_result_type), "recorded value is not a valid alloc::string::String"),

@@ -188,6 +188,12 @@ impl Executor<'_> {
             let output = transaction.step.user(|connection| {
                 let result = instance.run_transaction(id, connection).ok_or(Rollback::NotPolled)?;
                 result.map_err(Rollback::Defect)?.map_err(Rollback::Application)
+            });
+            let output = output.map_err(|rollback| match rollback {
+                Rollback::Application(error) => {
+                    Rollback::Application(error.map_message(|message| transaction.step.add_denial_reason(message)))
+                }
+                rollback => rollback,
             })?;
             let entry = Entry { step: step.clone(), outcome: Ok(output) };
             transaction.append_entry(&entry)?;

@@ -1,0 +1,119 @@
+//! Workflows across several processes and under faults of the infrastructure.
+
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
+use quirelog::{App, Context};
+use serde_json::{Value, json};
+
+use crate::harness::{Api, Cluster, build_bulk_insert, build_statements, wait_until};
+
+const WORKFLOW_PATH: &str = "/v1/sessions/a/workflows/script";
+const INSERT: &str = "INSERT INTO items VALUES (1)";
+
+async fn start_script(api: Api, steps: Value) -> Value {
+    let body = json!({"name": "sql_script", "input": {"steps": steps}});
+    api.send("PUT", WORKFLOW_PATH, None, body.to_string()).await.expect_ok()
+}
+
+async fn wait_for_script(api: Api) -> Value {
+    api.get(&format!("{WORKFLOW_PATH}?wait_ms=50000")).await.expect_ok()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn consecutive_transactions_do_not_wait_for_durability() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_ledger("a", 0).await;
+    cluster.nodes[0].link.are_replies_held.send_replace(true);
+    let start = tokio::spawn(start_script(cluster.api(0), json!(vec![build_statements(&[INSERT]); 10])));
+
+    // The table, the start, ten steps and the end.
+    wait_until(async || cluster.api(0).get_status("a").await["lsn"] == 13).await;
+    assert!(!start.is_finished());
+    cluster.nodes[0].link.are_replies_held.send_replace(false);
+    start.await.unwrap();
+    assert_eq!(wait_for_script(cluster.api(0)).await["status"], "completed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_owner_fires_a_timer_without_any_request() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.create_ledger("a", 1).await;
+    start_script(cluster.api(0), json!([{"sleep_ms": 3_600_000, "statements": [{"sql": INSERT}]}])).await;
+    wait_until(async || cluster.api(0).get(WORKFLOW_PATH).await.json()["status"] == "waiting").await;
+    let lsn = cluster.api(0).get_status("a").await["lsn"].as_u64().unwrap();
+    cluster.crash_node(1);
+    cluster.clock.offset_ms.store(3_600_001, std::sync::atomic::Ordering::Relaxed);
+
+    // The status route does not open the session.
+    wait_until(async || cluster.api(0).get_status("a").await["lsn"] == lsn + 2).await;
+    assert_eq!(cluster.api(0).query_value("a", "SELECT count(*) FROM items").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wait_for_a_workflow_follows_its_session_to_another_owner() {
+    let cluster = Cluster::start(3).await;
+    cluster.create_ledger("a", 1).await;
+    start_script(cluster.api(0), json!([{"signal": "go", "statements": [{"sql": INSERT}]}])).await;
+    let wait = tokio::spawn(wait_for_script(cluster.api(0)));
+    cluster.move_session("a", 2).await;
+    cluster.api(1).post(&format!("{WORKFLOW_PATH}/signals/go"), json!(null)).await.expect_ok();
+    assert_eq!(wait.await.unwrap()["status"], "completed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unreadable_page_delays_a_step_and_is_not_its_result() {
+    let mut cluster = Cluster::start(2).await;
+    let (api, scan) = (cluster.api(0), "SELECT sum(length(hex(value))) FROM items");
+    cluster.create_ledger("a", 1).await;
+    api.transact("a", &[&build_bulk_insert(10_000)]).await.expect_ok();
+    api.run_maintenance("a", "promote").await;
+    start_script(cluster.api(0), json!([{"signal": "go", "statements": [{"sql": scan}]}])).await;
+    cluster.crash_node(1);
+    let mut objects = Vec::new();
+    for object in cluster.bulk.list(None).try_collect::<Vec<_>>().await.unwrap() {
+        let bytes = cluster.bulk.get(&object.location).await.unwrap().bytes().await.unwrap();
+        cluster.bulk.delete(&object.location).await.unwrap();
+        objects.push((object.location, bytes));
+    }
+
+    api.post(&format!("{WORKFLOW_PATH}/signals/go"), json!(null)).await.expect_ok();
+    assert!(api.query("a", scan).await.status >= 500);
+    assert_eq!(api.get(&format!("{WORKFLOW_PATH}?wait_ms=200")).await.expect_ok()["status"], "running");
+    for (location, bytes) in objects {
+        cluster.bulk.put(&location, bytes.into()).await.unwrap();
+    }
+    assert_eq!(wait_for_script(api).await["output"]["results"][0][0]["rows"], json!([[20_000_000]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sessions_with_failed_workflows_are_listed() {
+    let cluster = Cluster::start(2).await;
+    cluster.create_ledger("b", 0).await;
+    start_script(cluster.api(0), json!([build_statements(&[INSERT])])).await;
+    assert_eq!(wait_for_script(cluster.api(1)).await["status"], "failed");
+    let sessions = cluster.api(1).get("/v1/sessions?workflows=failed").await.expect_ok()["sessions"].clone();
+    assert_eq!(sessions.as_array().unwrap().iter().map(|session| &session["id"]).collect::<Vec<_>>(), ["a"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn message_leaves_only_once_its_sender_is_durable() {
+    async fn send_insert(context: Context, (): ()) -> quirelog::Result<String> {
+        context.send("b", "sql_script", &json!({"steps": [build_statements(&[INSERT])]})).await
+    }
+    let cluster = Cluster::start_app(2, || App::new().workflow("send_insert", send_insert), |_| {}).await;
+    cluster.create_ledger("a", 0).await;
+    cluster.create_ledger("b", 1).await;
+    cluster.nodes[0].link.are_replies_held.send_replace(true);
+    let api = cluster.api(0);
+    let start = tokio::spawn(async move { api.send("PUT", WORKFLOW_PATH, None, r#"{"name": "send_insert"}"#).await });
+
+    let api = cluster.api(1);
+    wait_until(async || api.get_status("a").await["lsn"].as_u64() >= Some(3)).await;
+    // Each round trip takes about as long as a delivery would.
+    for _ in 0..50 {
+        assert_eq!(api.get_status("b").await["lsn"], 1);
+    }
+    cluster.nodes[0].link.are_replies_held.send_replace(false);
+    start.await.unwrap().expect_ok();
+    wait_until(async || api.query_value("b", "SELECT count(*) FROM items").await == 1).await;
+}
