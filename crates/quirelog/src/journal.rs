@@ -186,7 +186,7 @@ fn has_schema(connection: &Connection) -> Result<bool> {
     }
 }
 
-/// The place of `key` in the index. Version 7 UUIDs sort by time above all other keys, so that looking one up reads
+/// The sort key of `key` in the index. Version 7 UUIDs sort by time above all other keys, so that looking one up reads
 /// the page that the previous step wrote. Part of the stored format.
 fn compute_position(key: &str) -> i64 {
     match Uuid::try_parse(key) {

@@ -1,5 +1,4 @@
 //! Durable execution with an embedded SQLite database per session.
-#![allow(dead_code)]
 
 mod app;
 mod clock;

@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::clock::Clock;
 use crate::error::{Error, ErrorCode, Result};
-use crate::http::{Forwarder, SnapshotReaders};
+use crate::http::{Forwarder, SnapshotExecutors};
 use crate::session::{Runner, Session};
 use crate::workflow::{self, Registry};
 
@@ -41,7 +41,7 @@ pub struct Engine {
     pub membership: Membership,
     pub runner: Arc<Runner>,
     pub forwarder: Forwarder,
-    pub snapshot_readers: SnapshotReaders,
+    pub snapshot_executors: SnapshotExecutors,
     sessions: SessionTable,
     pacing: background::Pacing,
     stopped: CancellationToken,
@@ -72,7 +72,7 @@ impl Engine {
             membership,
             runner: Arc::new(runner),
             forwarder: Forwarder::new(),
-            snapshot_readers: SnapshotReaders::default(),
+            snapshot_executors: SnapshotExecutors::default(),
             sessions: SessionTable::new(),
             pacing: background::Pacing::new(),
             stopped: CancellationToken::new(),
@@ -101,7 +101,6 @@ impl Engine {
                 quirelog_pages::Error::StoreUnavailable(_) => Error::ownership_lost(error.to_string()),
                 error => error.into(),
             })?;
-            metrics::counter!("quirelog_session_opens_total").increment(1);
             Ok(Arc::new(Session::new(owned, &self.runner, version)))
         };
         // Opens are rare, and their future would enlarge that of every step.

@@ -20,4 +20,4 @@ pub use listener::serve_connections;
 pub use request::{SessionRequest, reject_path};
 pub use response::{Response, build_json_response, build_raw_json_response};
 pub use service::Service;
-pub use snapshots::SnapshotReaders;
+pub use snapshots::SnapshotExecutors;

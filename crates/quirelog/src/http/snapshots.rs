@@ -16,23 +16,23 @@ use super::transactions::{execute_query, parse_statements};
 use super::{Response, SessionRequest, build_json_response};
 use crate::engine::Engine;
 use crate::error::{Error, ErrorCode, Result};
-use crate::session::Reader;
+use crate::session::Executor;
 
 const DEFAULT_TTL_MS: u64 = 60_000;
 const MAX_TTL_MS: u64 = 86_400_000;
 
-/// The readers of the sessions with a snapshot query in progress. Sharing one bounds a session's concurrent queries.
+/// The executors of the sessions with a snapshot query in progress. Sharing one bounds a session's concurrent queries.
 #[derive(Default)]
-pub struct SnapshotReaders(Mutex<FxHashMap<SessionId, Weak<Reader>>>);
+pub struct SnapshotExecutors(Mutex<FxHashMap<SessionId, Weak<Executor>>>);
 
-impl SnapshotReaders {
-    fn get_reader(&self, engine: &Engine, session: &SessionId) -> Arc<Reader> {
-        let mut readers = self.0.lock();
-        readers.get(session).and_then(Weak::upgrade).unwrap_or_else(|| {
-            readers.retain(|_, reader| reader.strong_count() > 0);
-            let reader = Arc::new(Reader::new(&engine.runner));
-            readers.insert(session.clone(), Arc::downgrade(&reader));
-            reader
+impl SnapshotExecutors {
+    fn get_executor(&self, engine: &Engine, session: &SessionId) -> Arc<Executor> {
+        let mut executors = self.0.lock();
+        executors.get(session).and_then(Weak::upgrade).unwrap_or_else(|| {
+            executors.retain(|_, executor| executor.strong_count() > 0);
+            let executor = Arc::new(Executor::new(&engine.runner));
+            executors.insert(session.clone(), Arc::downgrade(&executor));
+            executor
         })
     }
 }
@@ -67,8 +67,8 @@ async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Re
 async fn query_snapshot(engine: &Engine, request: &SessionRequest, id: &str) -> Result<Response> {
     let list = parse_statements(request)?;
     let view = engine.pages.open_pin(&request.session, parse_snapshot_id(engine, request, id)?).await?;
-    let reader = engine.snapshot_readers.get_reader(engine, &request.session);
-    reader.read(&view, WorkflowSummary::default(), |step| execute_query(step, &list)).await?
+    let executor = engine.snapshot_executors.get_executor(engine, &request.session);
+    executor.read(&view, WorkflowSummary::default(), |step| execute_query(step, &list)).await?
 }
 
 /// Succeeds if the snapshot is already gone, so that a client can retry.

@@ -43,7 +43,7 @@ impl Session {
     /// Creates the session from the SQLite database in `file`, which is modified in place.
     pub async fn import(self: &Arc<Self>, file: File) -> Result<Lsn> {
         let import = move |session: &Self, limits: &Limits| {
-            session.reader.runner.pool.import(file, limits, |transaction| drop_engine_tables(transaction.engine()))
+            session.executor.runner.pool.import(file, limits, |transaction| drop_engine_tables(transaction.engine()))
         };
         let ((), write_set) = self.run_blocking(None, import).await.map_err(|error| match error.code {
             ErrorCode::SqlError | ErrorCode::CorruptData => Error { code: ErrorCode::InvalidDatabase, ..error },
@@ -61,7 +61,7 @@ impl Session {
         let reset_tables = {
             let pages = pages.clone();
             move |session: &Self, limits: &Limits| {
-                session.reader.database.write(pages, limits, |transaction| drop_engine_tables(transaction.engine()))
+                session.executor.database.write(pages, limits, |transaction| drop_engine_tables(transaction.engine()))
             }
         };
         let ((), write_set) = self.run_blocking(Some(&pages), reset_tables).await?;
@@ -78,7 +78,7 @@ impl Session {
         let pages = view.create_blocking_source();
         let vacuum = {
             let pages = pages.clone();
-            move |session: &Self, limits: &Limits| session.reader.database.vacuum(pages, limits)
+            move |session: &Self, limits: &Limits| session.executor.database.vacuum(pages, limits)
         };
         let Some(write_set) = self.run_blocking(Some(&pages), vacuum).await? else {
             return self.gate_on_view(view.state().lsn, &view).wait().await;
@@ -118,7 +118,7 @@ impl Session {
         source: Option<&BlockingSource>,
         operation: impl FnOnce(&Self, &Limits) -> Result<T, SqliteError<E>> + Send + 'static,
     ) -> Result<T> {
-        let runner = &self.reader.runner;
+        let runner = &self.executor.runner;
         let _permit = runner.blocking_permits.acquire().await;
         let limits = Limits { execution_timeout: REBUILD_TIMEOUT, ..runner.limits.sqlite };
         let session = self.clone();

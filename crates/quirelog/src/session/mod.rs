@@ -16,7 +16,7 @@ pub use gate::Gated;
 use quirelog_format::{Lsn, PageSource, SessionId, SessionUid, WorkflowSummary, WriteSet, WrittenPages};
 use quirelog_pages::{CommitError, Gate, OwnedSession, View};
 use runner::Execution;
-pub use runner::{Reader, Runner};
+pub use runner::{Executor, Runner};
 pub use step::Step;
 use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore};
 use tokio::time::{Instant, timeout_at};
@@ -37,7 +37,7 @@ pub struct Session {
     /// The session table's tick at the last lookup.
     pub last_used_tick: AtomicU64,
     owned: OwnedSession,
-    reader: Reader,
+    executor: Executor,
     write_lock: Arc<Mutex<()>>,
     write_queue: Semaphore,
     closed: CancellationToken,
@@ -53,7 +53,7 @@ impl Session {
             assignment_version,
             last_used_tick: AtomicU64::new(0),
             owned,
-            reader: Reader::new(runner),
+            executor: Executor::new(runner),
             write_lock: Arc::default(),
             write_queue: Semaphore::new(runner.limits.max_queued_steps),
             closed,
@@ -102,7 +102,7 @@ impl Session {
             .write_queue
             .try_acquire()
             .map_err(|_| Error::new(ErrorCode::Overloaded, "the session's queue of steps is full"))?;
-        let mut execution = Execution::new(&self.reader);
+        let mut execution = Execution::new(&self.executor);
         loop {
             let lock = self.admit_and_lock().await?;
             let view = self.get_view().await?;
@@ -133,7 +133,7 @@ impl Session {
         let gate = self.owned.confirm_view(&view);
         let result = match view.state().lsn {
             Lsn(0) => Err(Error::session_not_found(self.id()).into()),
-            _ => self.reader.read(&view, self.summary(), body).await.map_err(|error| self.convert_error(error))?,
+            _ => self.executor.read(&view, self.summary(), body).await.map_err(|error| self.convert_error(error))?,
         };
         Ok(Gated::new(result, gate))
     }
@@ -141,7 +141,7 @@ impl Session {
     /// Runs `body` without the lock and discards its changes, only to bring the pages that it reads into memory.
     pub async fn prefetch_pages(&self, mut body: impl FnMut(&mut Step<'_>) -> Result<()> + Send) -> Result<()> {
         let view = self.get_view().await?;
-        let mut execution = Execution::new(&self.reader);
+        let mut execution = Execution::new(&self.executor);
         while !execution.is_blocking
             && let Err(rerun) = execution.write(&view, self.summary(), &mut body)?.map(drop)
         {
@@ -188,7 +188,7 @@ impl Session {
         write_set: WriteSet,
         summary: WorkflowSummary,
     ) -> Result<Gate> {
-        self.reader.runner.step_counts[usize::from(self.id().slot().0)].fetch_add(1, Ordering::Relaxed);
+        self.executor.runner.step_counts[usize::from(self.id().slot().0)].fetch_add(1, Ordering::Relaxed);
         let result = if matches!(write_set.pages, WrittenPages::Memory(_)) {
             self.owned.commit(view, write_set, summary).await
         } else {

@@ -59,7 +59,7 @@ impl Runner {
 }
 
 /// Runs transactions on the views of one session, and bounds the threads that its queries occupy.
-pub struct Reader {
+pub struct Executor {
     pub(super) runner: Arc<Runner>,
     pub(super) database: Database,
     pub(super) journal: Journal,
@@ -68,7 +68,7 @@ pub struct Reader {
     blocking_permits: Semaphore,
 }
 
-impl Reader {
+impl Executor {
     pub fn new(runner: &Arc<Runner>) -> Self {
         Self {
             runner: runner.clone(),
@@ -97,12 +97,7 @@ impl Reader {
             let permits = (session_permits.acquire().await, execution.acquire_blocking_permit().await);
             let attempt = execution.run(view, |source, limits| {
                 self.database.read(source, limits, |transaction| {
-                    body(&mut Step {
-                        transaction: transaction.reborrow(),
-                        reader: self,
-                        lsn: view.state().lsn,
-                        summary,
-                    })
+                    body(&mut Step::new(transaction.reborrow(), self, view.state().lsn, summary))
                 })
             })?;
             drop(permits);
@@ -125,18 +120,18 @@ type Attempt<T, E> = Result<Result<Result<T, E>, Rerun>>;
 
 /// The progress of one transaction across its runs.
 pub(super) struct Execution<'a> {
-    reader: &'a Reader,
+    executor: &'a Executor,
     miss_count: u32,
     pub is_blocking: bool,
 }
 
 impl<'a> Execution<'a> {
-    pub fn new(reader: &'a Reader) -> Self {
-        Self { reader, miss_count: 0, is_blocking: false }
+    pub fn new(executor: &'a Executor) -> Self {
+        Self { executor, miss_count: 0, is_blocking: false }
     }
 
     pub async fn acquire_blocking_permit(&self) -> Option<SemaphorePermit<'a>> {
-        if self.is_blocking { self.reader.runner.blocking_permits.acquire().await.ok() } else { None }
+        if self.is_blocking { self.executor.runner.blocking_permits.acquire().await.ok() } else { None }
     }
 
     pub fn write<T, E: From<Error>>(
@@ -145,18 +140,18 @@ impl<'a> Execution<'a> {
         summary: WorkflowSummary,
         body: &mut impl FnMut(&mut Step<'_>) -> Result<T, E>,
     ) -> Attempt<(T, Option<WriteSet>, WorkflowSummary), E> {
-        let (reader, lsn) = (self.reader, view.state().lsn.next());
+        let (executor, lsn) = (self.executor, view.state().lsn.next());
         self.run(view, |source, limits| {
-            let ((value, summary), write_set) = reader.database.write(source, limits, |transaction| {
-                let mut step = Step { transaction: transaction.reborrow(), reader, lsn, summary };
-                body(&mut step).map(|value| (value, step.summary))
+            let ((value, summary), write_set) = executor.database.write(source, limits, |transaction| {
+                let mut step = Step::new(transaction.reborrow(), executor, lsn, summary);
+                body(&mut step).map(|value| (value, step.summary()))
             })?;
             Ok((value, write_set, summary))
         })
     }
 
     pub async fn prepare_rerun(&mut self, rerun: Rerun, view: &View) -> Result<()> {
-        let runner = &self.reader.runner;
+        let runner = &self.executor.runner;
         let Rerun::PageMiss(page) = rerun else {
             self.is_blocking = true;
             return Ok(());
@@ -176,7 +171,7 @@ impl<'a> Execution<'a> {
         view: &View,
         transaction: impl FnOnce(Arc<dyn PageSource>, &quirelog_sqlite::Limits) -> Result<T, SqliteError<E>>,
     ) -> Attempt<T, E> {
-        let runner = &self.reader.runner;
+        let runner = &self.executor.runner;
         if !self.is_blocking {
             let inline_budget = runner.can_block.then_some(runner.limits.inline_budget);
             let limits = quirelog_sqlite::Limits { inline_budget, ..runner.limits.sqlite };

@@ -4,20 +4,30 @@ use quirelog_format::{Lsn, WorkflowSummary};
 use quirelog_sqlite::Transaction;
 use rusqlite::Connection;
 
-use super::Reader;
+use super::Executor;
 use crate::error::{Error, Result};
 use crate::journal::{IdempotencyRecord, KeyedStep, NewEntry};
 use crate::sql::{Statement, execute_statements};
 
 /// In a `read`, every write fails.
 pub struct Step<'a> {
-    pub(super) transaction: Transaction<'a>,
-    pub(super) reader: &'a Reader,
-    pub(super) lsn: Lsn,
-    pub(super) summary: WorkflowSummary,
+    transaction: Transaction<'a>,
+    executor: &'a Executor,
+    lsn: Lsn,
+    summary: WorkflowSummary,
+    is_journaled: bool,
 }
 
-impl Step<'_> {
+impl<'a> Step<'a> {
+    pub(super) fn new(
+        transaction: Transaction<'a>,
+        executor: &'a Executor,
+        lsn: Lsn,
+        summary: WorkflowSummary,
+    ) -> Self {
+        Self { transaction, executor, lsn, summary, is_journaled: false }
+    }
+
     /// Runs application SQL in the sandbox. An error rolls back only what `body` changed.
     pub fn user<T, E: From<rusqlite::Error>>(
         &mut self,
@@ -28,7 +38,7 @@ impl Step<'_> {
 
     /// Runs a client's statements in the sandbox and appends the JSON list of their results to `output`.
     pub fn execute_statements(&mut self, statements: &[Statement<'_>], output: &mut Vec<u8>) -> Result<()> {
-        let max_result_bytes = self.reader.runner.limits.max_result_bytes;
+        let max_result_bytes = self.executor.runner.limits.max_result_bytes;
         let result = self.user(|connection| execute_statements(connection, statements, max_result_bytes, output));
         result.map_err(|error| Error { detail: self.add_denial_reason(error.detail), ..error })
     }
@@ -52,12 +62,13 @@ impl Step<'_> {
     }
 
     pub fn now_ms(&self) -> u64 {
-        self.reader.runner.clock.now_ms()
+        self.executor.runner.clock.now_ms()
     }
 
     /// Returns the step recorded under `key`, or `idempotency_conflict` if its request had another hash.
     pub fn find_keyed_step(&mut self, key: &str, request_hash: u64) -> Result<Option<KeyedStep>> {
-        self.reader.journal.find_keyed_step(self.engine(), key, request_hash)
+        assert!(!self.is_journaled, "keys are looked up before the step is journaled");
+        self.executor.journal.find_keyed_step(self.engine(), key, request_hash)
     }
 
     /// Adds this step to the session's journal, at most once per step.
@@ -80,7 +91,8 @@ impl Step<'_> {
     }
 
     fn append_entry(&mut self, kind: &str, name: &str, record: Option<IdempotencyRecord<'_>>) -> Result<()> {
+        assert!(!std::mem::replace(&mut self.is_journaled, true), "a step is journaled once");
         let entry = NewEntry { lsn: self.lsn, committed_at_ms: self.now_ms(), kind, name, record };
-        self.reader.journal.append(self.engine(), &entry, self.reader.runner.limits.retention.as_millis() as u64)
+        self.executor.journal.append(self.engine(), &entry, self.executor.runner.limits.retention.as_millis() as u64)
     }
 }
