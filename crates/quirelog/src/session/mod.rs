@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 pub use gate::Gated;
-use quirelog_format::{Lsn, PageSource, SessionId, SessionUid, WorkflowSummary, WriteSet, WrittenPages};
+use quirelog_format::{Lsn, PageSource, SessionId, WorkflowSummary, WriteSet, WrittenPages};
 use quirelog_pages::{CommitError, Gate, OwnedSession, View};
 use runner::Execution;
 pub use runner::{Executor, Runner};
@@ -62,10 +62,6 @@ impl Session {
 
     pub fn id(&self) -> &SessionId {
         self.owned.id()
-    }
-
-    pub fn uid(&self) -> SessionUid {
-        self.owned.uid()
     }
 
     /// The summary of the last step, durable or not.
