@@ -19,6 +19,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const HEARTBEATS_PER_LOAD_REPORT: u64 = 10;
+const REGISTRATION_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const MAP_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// One version of the cluster map, prepared for routing.
@@ -77,6 +78,14 @@ impl Membership {
                 return;
             }
             changed.await;
+        }
+    }
+
+    pub async fn wait_until_registered(&self) {
+        let is_registered = |routes: &Routes| routes.map.servers.contains_key(&self.server);
+        while timeout(REGISTRATION_WARNING_INTERVAL, self.wait_for_routes(is_registered)).await.is_err() {
+            let name = &self.info.name;
+            tracing::warn!(name, "not registered yet: the control group is down, or a running process has this name");
         }
     }
 

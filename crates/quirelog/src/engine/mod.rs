@@ -78,7 +78,7 @@ impl Engine {
             stopped: CancellationToken::new(),
         });
         engine.spawn_tasks();
-        engine.membership.wait_for_routes(|routes| routes.map.servers.contains_key(&engine.membership.server)).await;
+        engine.membership.wait_until_registered().await;
         Ok(engine)
     }
 
