@@ -1,1 +1,12 @@
-//! Test harness for clusters of real processes.
+//! Test harness for clusters of real processes. It needs the `quirelog` binary of the same Cargo profile, which
+//! `cargo test --workspace` builds.
+
+mod cluster;
+mod probes;
+mod wait;
+
+pub use cluster::TestCluster;
+pub use probes::{BulkProbe, read_metric};
+pub use quirelog_dev::{DevOptions, Node, Role, Signal};
+pub use quirelog_s3::{FaultSettings, Stats};
+pub use wait::wait_until;

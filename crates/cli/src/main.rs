@@ -1,0 +1,62 @@
+//! The `quirelog` binary.
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use quirelog::{App, ServeOptions};
+use quirelog_dev::{DevOptions, run_dev_cluster};
+use quirelog_process::{init_logging, parse_options, report_exit, wait_for_shutdown_signal};
+use quirelog_s3::{S3Options, S3Server};
+use quirelog_store::{InitOptions, StoreOptions, initialize_store, run_store_node};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A durable execution engine in which every session owns a SQLite database.
+#[derive(Parser)]
+#[command(name = "quirelog", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a whole local cluster, one process per node
+    Dev(DevOptions),
+    /// Format the data directory of a founding store node of a new cluster
+    InitStore(InitOptions),
+    /// Run one store node
+    Store(StoreOptions),
+    /// Run one serving process with the built-in workflows
+    Serve(Box<ServeOptions>),
+    /// Run the bulk storage stand-in
+    S3(S3Options),
+}
+
+fn main() -> ExitCode {
+    match parse_options::<Cli>().command {
+        Command::Dev(options) => run_async(run_dev_cluster(options)),
+        Command::InitStore(options) => report_exit(initialize_store(options)),
+        Command::Store(options) => run_async(run_store_node(options)),
+        Command::Serve(options) => App::new().serve_with(*options),
+        Command::S3(options) => run_async(run_s3_server(options)),
+    }
+}
+
+fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
+    init_logging();
+    report_exit(tokio::runtime::Runtime::new().map_err(Into::into).and_then(|runtime| {
+        let result = runtime.block_on(command);
+        runtime.shutdown_background();
+        result
+    }))
+}
+
+async fn run_s3_server(options: S3Options) -> anyhow::Result<()> {
+    let shutdown_signal = wait_for_shutdown_signal();
+    tokio::select! {
+        result = S3Server::bind(options).await?.serve() => result,
+        () = shutdown_signal => Ok(()),
+    }
+}

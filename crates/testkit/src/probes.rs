@@ -1,0 +1,33 @@
+//! Reads and fault settings of nodes, outside the public API.
+
+use std::time::Duration;
+
+use quirelog_s3::{FaultSettings, Stats};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
+
+fn build_http_client() -> reqwest::Result<reqwest::Client> {
+    reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PROBE_TIMEOUT).build()
+}
+
+/// The control routes of the bulk storage stand-in at a URL.
+#[derive(Clone)]
+pub struct BulkProbe(pub String);
+
+impl BulkProbe {
+    pub async fn set_faults(&self, settings: FaultSettings) -> anyhow::Result<()> {
+        build_http_client()?.put(format!("{}/_faults", self.0)).json(&settings).send().await?.error_for_status()?;
+        Ok(())
+    }
+
+    pub async fn get_stats(&self) -> anyhow::Result<Stats> {
+        Ok(build_http_client()?.get(format!("{}/_stats", self.0)).send().await?.json().await?)
+    }
+}
+
+/// Sums the samples of the node at `url` whose name is `series`, or whose name and labels are exactly `series`.
+pub async fn read_metric(url: &str, series: &str) -> anyhow::Result<f64> {
+    let text = build_http_client()?.get(format!("{url}/metrics")).send().await?.error_for_status()?.text().await?;
+    let samples = text.lines().filter_map(|line| line.strip_prefix(series)).filter(|rest| rest.starts_with([' ', '{']));
+    samples.map(|rest| Ok(rest.rsplit(' ').next().unwrap_or_default().parse::<f64>()?)).sum()
+}
