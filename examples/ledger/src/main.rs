@@ -1,10 +1,15 @@
 //! The ledger application's binary: a serving process, or with `demo` a local cluster that shows the workflows.
 
+mod demo;
+
 use std::process::ExitCode;
 use std::sync::Arc;
 
 use ledger::services::{FlakyBank, LogMailer};
 
-fn main() -> ExitCode {
-    ledger::create_app(Arc::new(FlakyBank::default()), Arc::new(LogMailer)).serve()
+fn main() -> anyhow::Result<ExitCode> {
+    if std::env::args_os().nth(1).is_some_and(|argument| argument == "demo") {
+        return demo::run_demo().map(|()| ExitCode::SUCCESS);
+    }
+    Ok(ledger::create_app(Arc::new(FlakyBank::default()), Arc::new(LogMailer)).serve())
 }

@@ -1,3 +1,4 @@
 //! Tests of the ledger application.
 
+mod processes;
 mod workflows;
