@@ -24,8 +24,9 @@ fn encode_id(id: &str) -> Result<String, Error> {
     }
 }
 
+/// The server indexes version 7 UUIDs by time, so checking a new key never reads bulk storage.
 fn generate_key() -> String {
-    uuid::Uuid::new_v4().simple().to_string()
+    uuid::Uuid::now_v7().to_string()
 }
 
 #[derive(Deserialize)]
@@ -59,7 +60,7 @@ impl Session {
         self.build_request(method, &format!("/workflows/{}{path}", encode_id(workflow_id)?))
     }
 
-    /// Commits `statements` as one step, under a new random idempotency key.
+    /// Commits `statements` as one step, under a new idempotency key.
     pub async fn transact(&self, statements: &[Statement]) -> Result<StepReply, Error> {
         self.transact_with_key(&generate_key(), statements).await
     }

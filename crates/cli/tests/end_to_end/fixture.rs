@@ -1,0 +1,67 @@
+//! Cluster settings and session operations that the tests share.
+
+use std::env;
+
+use quirelog_client::{Session, SessionStatus, Statement};
+use quirelog_testkit::{DevOptions, Role, TestCluster, wait_until};
+use serde_json::Value;
+
+pub const PROMOTION_THRESHOLD_BYTES: u64 = 256 << 10;
+
+/// Starts a cluster with a low promotion threshold, on the S3 server at `QUIRELOG_TEST_S3_ENDPOINT` if that is set.
+pub async fn start_tiering_cluster(configure: impl FnOnce(&mut DevOptions)) -> TestCluster {
+    let cluster = TestCluster::start(|options| {
+        options.promotion_threshold = Some(PROMOTION_THRESHOLD_BYTES);
+        if let Ok(endpoint) = env::var("QUIRELOG_TEST_S3_ENDPOINT") {
+            // Without static credentials the S3 client would ask the machine's metadata service.
+            for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"] {
+                assert!(env::var(name).is_ok(), "QUIRELOG_TEST_S3_ENDPOINT requires {name}");
+            }
+            options.bulk_endpoint = Some(endpoint);
+            options.server_arguments.push(format!("--bulk-prefix=test-{:016x}", rand::random::<u64>()));
+        }
+        configure(options);
+    });
+    cluster.await.unwrap()
+}
+
+pub async fn execute_sql(session: &Session, sql: &str) {
+    session.transact(&[Statement::new(sql)]).await.unwrap();
+}
+
+pub async fn query_rows(session: &Session, sql: &str) -> Vec<Vec<Value>> {
+    session.query(&[Statement::new(sql)]).await.unwrap().results.remove(0).rows
+}
+
+pub async fn query_value(session: &Session, sql: &str) -> Value {
+    query_rows(session, sql).await.remove(0).remove(0)
+}
+
+pub async fn get_owner_name(session: &Session) -> String {
+    wait_until("the session has an owner", async || session.get_status().await.ok()?.owner).await
+}
+
+pub async fn wait_for_bulk_packs(session: &Session) -> SessionStatus {
+    let get_promoted_status = async || session.get_status().await.ok().filter(|status| status.bulk_bytes > 0);
+    wait_until("the session has packs in bulk storage", get_promoted_status).await
+}
+
+pub async fn assert_verified(session: &Session) {
+    let verification = session.verify().await.unwrap();
+    assert!(verification.ok, "session {}: {:?}", session.id(), verification.problems);
+}
+
+/// Kills the named serving process, deletes its disk cache and starts it again.
+pub fn restart_without_cache(cluster: &mut TestCluster, name: &str) {
+    cluster.kill_node(name).unwrap();
+    std::fs::remove_dir_all(cluster.find_node(name).unwrap().cache_dir.as_ref().unwrap()).unwrap();
+    cluster.start_node(name).unwrap();
+}
+
+/// Afterwards no serving process holds any page, in memory or on disk.
+pub async fn drop_all_caches(cluster: &mut TestCluster) {
+    for node in cluster.list_nodes(Role::Server) {
+        restart_without_cache(cluster, &node.name);
+    }
+    cluster.wait_until_ready().await.unwrap();
+}
