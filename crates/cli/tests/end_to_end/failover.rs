@@ -11,9 +11,9 @@ const STEP_COUNT: usize = 200;
 const SLEEP_MS: u64 = 1500;
 
 enum Fault {
-    KillOwner,
-    KillStoreNode(String),
-    KillAllNodes,
+    OwnerKill,
+    StoreNodeKill(String),
+    ClusterCrash,
 }
 
 /// Starts a workflow that sleeps between two steps, in a new session that `owner_name` owns. Returns the session and
@@ -57,8 +57,8 @@ async fn acknowledged_steps_survive_the_loss_of_owner_store_node_and_all_process
     }
 
     // One of the store nodes leads the ledger's shard when its turn comes, unless leadership moves in between.
-    let store_faults = cluster.list_nodes(Role::Store).into_iter().map(|node| Fault::KillStoreNode(node.name));
-    for fault in [Fault::KillOwner].into_iter().chain(store_faults).chain([Fault::KillAllNodes]) {
+    let store_faults = cluster.list_nodes(Role::Store).into_iter().map(|node| Fault::StoreNodeKill(node.name));
+    for fault in [Fault::OwnerKill].into_iter().chain(store_faults).chain([Fault::ClusterCrash]) {
         let mut load = ledger.start_load();
         load.wait_for_steps(STEP_COUNT).await;
         let owner_name = get_owner_name(&ledger.session).await;
@@ -67,9 +67,9 @@ async fn acknowledged_steps_survive_the_loss_of_owner_store_node_and_all_process
         let (sleeper, sleeping_lsn) =
             wait_until("a workflow sleeps", async || start_sleeping_workflow(&cluster, &owner_name).await).await;
         match &fault {
-            Fault::KillOwner => cluster.kill_node(&owner_name).unwrap(),
-            Fault::KillStoreNode(name) => cluster.kill_node(name).unwrap(),
-            Fault::KillAllNodes => {
+            Fault::OwnerKill => cluster.kill_node(&owner_name).unwrap(),
+            Fault::StoreNodeKill(name) => cluster.kill_node(name).unwrap(),
+            Fault::ClusterCrash => {
                 cluster.kill_all_nodes().unwrap();
                 for node in cluster.list_nodes(Role::Server) {
                     std::fs::remove_dir_all(node.cache_dir.unwrap()).unwrap();
