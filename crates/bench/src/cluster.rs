@@ -1,0 +1,106 @@
+//! The Quirelog cluster under test: started in a temporary directory, or already running at given URLs.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use quirelog_dev::{DevOptions, LocalCluster, Role, find_quirelog_binary};
+use tempfile::TempDir;
+
+use crate::cpu::RoleProcess;
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct ClusterOptions {
+    /// Use these serving processes, separated by commas, instead of starting a cluster
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    pub urls: Vec<String>,
+    /// Cores for the system under test, as for `taskset -c`
+    #[arg(long, value_name = "LIST")]
+    pub cpus: Option<String>,
+    /// Where to create the temporary data directory. It must be on a disk, or fsync costs nothing
+    #[arg(long, value_name = "DIR", default_value = "/var/tmp")]
+    pub parent_dir: PathBuf,
+    /// Number of serving processes
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=200))]
+    pub servers: u16,
+    /// Number of store nodes
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=20))]
+    pub stores: u16,
+    /// Number of shards
+    #[arg(long, default_value_t = 4)]
+    pub shards: u16,
+    /// Worker threads of each serving process
+    #[arg(long, value_name = "COUNT", default_value_t = 5)]
+    pub server_threads: u16,
+    /// Network threads of each store node
+    #[arg(long, value_name = "COUNT", default_value_t = 2)]
+    pub store_threads: u16,
+    /// --tail-memory of each serving process
+    #[arg(long, value_name = "SIZE", default_value = "3GiB")]
+    pub tail_memory: String,
+    /// An extra argument for every serving process; may be repeated
+    #[arg(long = "server-arg", value_name = "ARGUMENT", allow_hyphen_values = true)]
+    pub server_arguments: Vec<String>,
+    /// An extra argument for every store node; may be repeated
+    #[arg(long = "store-arg", value_name = "ARGUMENT", allow_hyphen_values = true)]
+    pub store_arguments: Vec<String>,
+}
+
+impl ClusterOptions {
+    pub fn create_data_directory(&self) -> anyhow::Result<TempDir> {
+        let directory = tempfile::Builder::new().prefix("quirelog-bench-").tempdir_in(&self.parent_dir);
+        directory.with_context(|| format!("cannot write to --parent-dir {}", self.parent_dir.display()))
+    }
+
+    /// The command prefix that confines a process to `--cpus`.
+    pub fn build_affinity_wrapper(&self) -> Vec<String> {
+        self.cpus.iter().flat_map(|cpus| ["taskset", "-c", cpus]).map(String::from).collect()
+    }
+}
+
+/// Dropping it stops the processes that it started and removes their data.
+pub struct BenchCluster {
+    pub urls: Vec<String>,
+    /// `None` with `--urls`. The processes come first, so that they end before their files are removed.
+    pub local: Option<(LocalCluster, TempDir)>,
+}
+
+impl BenchCluster {
+    /// `configure` can change the options of a cluster that is started.
+    pub async fn start(options: &ClusterOptions, configure: impl FnOnce(&mut DevOptions)) -> anyhow::Result<Self> {
+        if !options.urls.is_empty() {
+            return Ok(Self { urls: options.urls.clone(), local: None });
+        }
+        let directory = options.create_data_directory()?;
+        let mut dev_options = DevOptions {
+            servers: options.servers,
+            stores: Some(options.stores),
+            shard_count: Some(options.shards),
+            server_arguments: options.server_arguments.clone(),
+            store_arguments: options.store_arguments.clone(),
+            wrapper: options.build_affinity_wrapper(),
+            ..DevOptions::new(directory.path())
+        };
+        dev_options.wrapper.extend([
+            "env".into(),
+            format!("TOKIO_WORKER_THREADS={}", options.store_threads),
+            format!("QUIRELOG_THREADS={}", options.server_threads),
+            format!("QUIRELOG_TAIL_MEMORY={}", options.tail_memory),
+        ]);
+        configure(&mut dev_options);
+        let cluster = LocalCluster::start(&dev_options, &find_quirelog_binary()?).await?;
+        eprintln!("started a cluster; its nodes are listed in {}/cluster.json", directory.path().display());
+        let urls = cluster.list_nodes(Role::Server).into_iter().map(|node| node.url).collect();
+        Ok(Self { urls, local: Some((cluster, directory)) })
+    }
+
+    pub fn list_processes(&self) -> Vec<RoleProcess> {
+        let get_role_name = |role| match role {
+            Role::Server => "server",
+            Role::Store => "store",
+            Role::S3 => "s3",
+        };
+        let nodes = self.local.iter().flat_map(|(cluster, _)| cluster.nodes());
+        nodes.filter_map(|node| Some((get_role_name(node.role), node.pid?))).collect()
+    }
+}

@@ -1,0 +1,43 @@
+//! CPU time by role, read from Linux's `/proc`.
+
+use std::collections::BTreeMap;
+
+/// A process and the role that its CPU time is reported under.
+pub type RoleProcess = (&'static str, u32);
+
+/// User plus system time of some processes at one instant.
+pub struct CpuSample(BTreeMap<RoleProcess, f64>);
+
+impl CpuSample {
+    /// Processes that have exited are left out.
+    pub fn take(processes: Vec<RoleProcess>) -> Self {
+        let read_seconds = |process: RoleProcess| {
+            let [user_ticks, system_ticks] = read_stat_fields(process.1, [14, 15])?;
+            Some((process, (user_ticks + system_ticks) as f64 / rustix::param::clock_ticks_per_second() as f64))
+        };
+        Self(processes.into_iter().filter_map(read_seconds).collect())
+    }
+
+    pub fn compute_seconds_since(&self, earlier: &Self) -> BTreeMap<&'static str, f64> {
+        let mut seconds_by_role = BTreeMap::new();
+        for (process, seconds) in &self.0 {
+            *seconds_by_role.entry(process.0).or_default() += seconds - earlier.0.get(process).unwrap_or(&0.0);
+        }
+        seconds_by_role
+    }
+}
+
+pub fn list_child_pids(parent_pid: u32) -> Vec<u32> {
+    let entries = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+    let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    pids.filter(|&pid| read_stat_fields(pid, [4]) == Some([parent_pid.into()])).collect()
+}
+
+/// `field_numbers` are those of proc_pid_stat(5).
+fn read_stat_fields<const COUNT: usize>(pid: u32, field_numbers: [usize; COUNT]) -> Option<[u64; COUNT]> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // Field 2, the command name, is in parentheses and may contain spaces.
+    let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+    let values = field_numbers.iter().map(|number| fields.get(number - 3)?.parse().ok());
+    values.collect::<Option<Vec<_>>>()?.try_into().ok()
+}

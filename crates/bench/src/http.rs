@@ -1,0 +1,142 @@
+//! A minimal HTTP/1.1 client over keep-alive connections, so that generating load costs little CPU.
+//!
+//! It sends each request to the session's last known owner and retries retryable failures until a timeout.
+
+use std::io::Write;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+
+const MAX_CONNECTIONS_PER_SERVER: usize = 512;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+const READ_SIZE_BYTES: usize = 2048;
+
+/// The index of the server that last owned a session.
+pub type OwnerHint = AtomicUsize;
+
+pub struct HttpPool {
+    servers: Vec<Server>,
+}
+
+struct Server {
+    address: String,
+    permits: Semaphore,
+    idle_connections: Mutex<Vec<TcpStream>>,
+}
+
+pub struct Reply {
+    /// The body of a 2xx response.
+    pub body: anyhow::Result<Vec<u8>>,
+    pub retry_count: u32,
+}
+
+struct Response {
+    status: u16,
+    owner_index: Option<usize>,
+    body: Vec<u8>,
+}
+
+/// `path` must already be percent-encoded.
+pub fn encode_request(method: &str, path: &str, idempotency_key: Option<uuid::Uuid>, json_body: &str) -> Vec<u8> {
+    let mut request = Vec::with_capacity(256 + json_body.len());
+    // Writing to a `Vec` cannot fail.
+    _ = write!(request, "{method} {path} HTTP/1.1\r\nHost: quirelog\r\nContent-Type: application/json\r\n");
+    if let Some(key) = idempotency_key {
+        _ = write!(request, "Idempotency-Key: {key}\r\n");
+    }
+    _ = write!(request, "Content-Length: {}\r\n\r\n{json_body}", json_body.len());
+    request
+}
+
+impl HttpPool {
+    pub fn new(urls: &[String]) -> anyhow::Result<Self> {
+        ensure!(!urls.is_empty(), "at least one URL is required");
+        let create_server = |url: &String| {
+            let address = parse_address(url).with_context(|| format!("expected http://HOST:PORT, found {url}"))?;
+            let permits = Semaphore::new(MAX_CONNECTIONS_PER_SERVER);
+            anyhow::Ok(Server { address: address.into(), permits, idle_connections: Mutex::default() })
+        };
+        Ok(Self { servers: urls.iter().map(create_server).collect::<Result<_, _>>()? })
+    }
+
+    /// `request` must be safe to repeat. Any value of `owner` is valid; replies update it.
+    pub async fn send(&self, owner: &OwnerHint, request: &[u8]) -> Reply {
+        let mut retry_count = 0;
+        let mut last_error = None;
+        let attempts = async {
+            loop {
+                let server_index = owner.load(Relaxed) % self.servers.len();
+                let result = self.send_once(&self.servers[server_index], request).await;
+                let owner_index = result.as_ref().map_or(Some(server_index + 1), |response| response.owner_index);
+                owner.store(owner_index.unwrap_or(server_index), Relaxed);
+                last_error = Some(match result {
+                    Ok(Response { status: 200..300, body, .. }) => return Ok(body),
+                    Ok(Response { status, body, .. }) => {
+                        let error = anyhow!("status {status}: {}", String::from_utf8_lossy(&body));
+                        ensure!(matches!(status, 429 | 503), error);
+                        error
+                    }
+                    Err(error) => error,
+                });
+                retry_count += 1;
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        };
+        let result = tokio::time::timeout(REQUEST_TIMEOUT, attempts).await;
+        let create_timeout_error =
+            |_| Err(last_error.unwrap_or(anyhow!("no reply")).context(format!("timeout after {REQUEST_TIMEOUT:?}")));
+        Reply { body: result.unwrap_or_else(create_timeout_error), retry_count }
+    }
+
+    async fn send_once(&self, server: &Server, request: &[u8]) -> anyhow::Result<Response> {
+        let _permit = server.permits.acquire().await?;
+        let idle_connection = server.idle_connections.lock().pop();
+        let mut connection = match idle_connection {
+            Some(connection) => connection,
+            None => {
+                let connection = TcpStream::connect(&server.address).await?;
+                connection.set_nodelay(true)?;
+                connection
+            }
+        };
+        connection.write_all(request).await?;
+        let mut buffer = Vec::new();
+        loop {
+            buffer.reserve(READ_SIZE_BYTES);
+            ensure!(connection.read_buf(&mut buffer).await? > 0, "{} closed the connection", server.address);
+            if let Some(response) = self.parse_response(&buffer)? {
+                server.idle_connections.lock().push(connection);
+                return Ok(response);
+            }
+        }
+    }
+
+    /// Returns `None` until `buffer` holds a whole response.
+    fn parse_response(&self, buffer: &[u8]) -> anyhow::Result<Option<Response>> {
+        let mut headers = [httparse::EMPTY_HEADER; 16];
+        let mut response = httparse::Response::new(&mut headers);
+        let httparse::Status::Complete(head_length) = response.parse(buffer)? else { return Ok(None) };
+        let find_header = |name: &str| {
+            let header = response.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name))?;
+            str::from_utf8(header.value).ok()
+        };
+        let status = response.code.context("response has no status")?;
+        let body_length: usize = match status {
+            204 => 0,
+            _ => find_header("content-length").context("response has no Content-Length")?.parse()?,
+        };
+        let owner_address = find_header("quirelog-owner").and_then(parse_address);
+        let owner_index = self.servers.iter().position(|server| Some(server.address.as_str()) == owner_address);
+        Ok(buffer[head_length..].get(..body_length).map(|body| Response { status, owner_index, body: body.into() }))
+    }
+}
+
+fn parse_address(url: &str) -> Option<&str> {
+    url.trim_end_matches('/').strip_prefix("http://").filter(|address| address.contains(':'))
+}

@@ -1,0 +1,7 @@
+//! Benchmarks. Each one generates load open loop and checks every answer in the same run.
+
+pub mod cluster;
+pub mod cpu;
+pub mod http;
+pub mod load;
+pub mod post_invoice;

@@ -1,0 +1,34 @@
+//! The `quirelog-bench` command.
+
+use clap::Parser;
+use quirelog_bench::post_invoice::{PostInvoiceOptions, run_post_invoice};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Open-loop benchmarks that check every answer
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Post invoices to many small ledgers at a list of rates, optionally on PostgreSQL too
+    PostInvoice(PostInvoiceOptions),
+}
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    let command = Command::parse();
+    // The connection pools can exceed the usual soft limit of 1,024 descriptors.
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    let benchmark = async {
+        match command {
+            Command::PostInvoice(options) => run_post_invoice(options).await,
+        }
+    };
+    // Dropping the benchmark stops its processes and removes their data.
+    tokio::select! {
+        result = benchmark => result,
+        () = quirelog_process::wait_for_shutdown_signal() => anyhow::bail!("interrupted"),
+    }
+}

@@ -1,0 +1,141 @@
+//! Runs a list of rates on one system, then checks every ledger. No figure is returned unless the check passes.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+
+use super::workload::{Backend, ExpectedTotals, Invoice, create_invoice_generator};
+use crate::cpu::CpuSample;
+use crate::load::{Completion, LatencyStats, LoadPlan, run_open_loop};
+
+pub const P99_LIMIT_MS: f64 = 10.0;
+/// Requests are dropped, and count as errors, while this many seconds of arrivals are in flight.
+const MAX_BACKLOG_S: u32 = 2;
+/// A p50 above this shows saturation, so higher rates are skipped.
+const SATURATED_P50_MS: f64 = 100.0;
+const RESEND_CONCURRENCY: usize = 64;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct WorkloadOptions {
+    /// Number of ledgers
+    #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
+    pub ledgers: u32,
+    /// Time at each rate
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "10s")]
+    pub duration: Duration,
+    /// Unmeasured time at the first rate
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "2s")]
+    pub warmup: Duration,
+}
+
+pub struct RateResult {
+    pub rate_per_s: u32,
+    pub stats: LatencyStats,
+    system_name: &'static str,
+    elapsed: Duration,
+    cpu_seconds_by_role: BTreeMap<&'static str, f64>,
+}
+
+impl fmt::Display for RateResult {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let step_count = self.stats.get_success_count() as f64;
+        let throughput = step_count / self.elapsed.as_secs_f64();
+        write!(formatter, "{} {}/s: done {throughput:.0}/s, {}", self.system_name, self.rate_per_s, self.stats)?;
+        if !self.cpu_seconds_by_role.is_empty() {
+            let to_us_per_step = |seconds: f64| seconds * 1e6 / step_count;
+            let roles = self.cpu_seconds_by_role.iter();
+            let roles: Vec<_> =
+                roles.map(|(role, &seconds)| format!("{role} {:.0}", to_us_per_step(seconds))).collect();
+            let total_us = to_us_per_step(self.cpu_seconds_by_role.values().sum());
+            write!(formatter, ", CPU {total_us:.0} us/step ({})", roles.join(" "))?;
+        }
+        Ok(())
+    }
+}
+
+struct Run<B> {
+    backend: B,
+    ledger_count: usize,
+    expected_totals: ExpectedTotals,
+    next_invoice_id: AtomicI64,
+    /// Steps that failed and so may or may not have committed.
+    unresolved_invoices: Mutex<Vec<Invoice>>,
+}
+
+pub async fn measure_rates<B: Backend>(
+    backend: B,
+    options: &WorkloadOptions,
+    rates_per_s: &[u32],
+) -> anyhow::Result<Vec<RateResult>> {
+    let ledger_count = options.ledgers as usize;
+    let run = Arc::new(Run {
+        backend,
+        ledger_count,
+        expected_totals: ExpectedTotals::new(ledger_count),
+        next_invoice_id: AtomicI64::new(1),
+        unresolved_invoices: Mutex::default(),
+    });
+    run.measure_rate(*rates_per_s.first().context("the list of rates is empty")?, options.warmup).await?;
+    let mut results = Vec::new();
+    for &rate_per_s in rates_per_s {
+        let result = run.measure_rate(rate_per_s, options.duration).await?;
+        eprintln!("unchecked: {result}");
+        let is_saturated = result.stats.get_quantile_ms(0.5) > SATURATED_P50_MS;
+        results.push(result);
+        if is_saturated {
+            break;
+        }
+    }
+    let invoice_count = run.check().await.with_context(|| format!("the {} figures are void", B::NAME))?;
+    eprintln!("{}: all {ledger_count} ledgers match the {invoice_count} acknowledged steps", B::NAME);
+    Ok(results)
+}
+
+impl<B: Backend> Run<B> {
+    async fn measure_rate(self: &Arc<Self>, rate_per_s: u32, duration: Duration) -> anyhow::Result<RateResult> {
+        let max_in_flight_count = rate_per_s.saturating_mul(MAX_BACKLOG_S);
+        let plan = LoadPlan { rate_per_s: rate_per_s.into(), duration, max_in_flight_count };
+        let (run, generate_invoice) = (self.clone(), create_invoice_generator(self.ledger_count)?);
+        let cpu_before = CpuSample::take(self.backend.list_processes());
+        let start = Instant::now();
+        let [stats] = run_open_loop(plan, move |rng| {
+            (0, run.clone().post_invoice(generate_invoice(rng, run.next_invoice_id.fetch_add(1, Relaxed))))
+        })
+        .await?;
+        let elapsed = start.elapsed();
+        let cpu_seconds_by_role = CpuSample::take(self.backend.list_processes()).compute_seconds_since(&cpu_before);
+        Ok(RateResult { rate_per_s, stats, system_name: B::NAME, elapsed, cpu_seconds_by_role })
+    }
+
+    async fn post_invoice(self: Arc<Self>, invoice: Invoice) -> Completion {
+        let (result, retry_count) = self.backend.post_invoice(&invoice).await;
+        match &result {
+            Ok(()) => self.expected_totals.add_invoice(&invoice),
+            Err(error) => {
+                let mut unresolved_invoices = self.unresolved_invoices.lock();
+                if unresolved_invoices.is_empty() {
+                    eprintln!("first failed step, on ledger {}: {error:#}", invoice.ledger_index);
+                }
+                unresolved_invoices.push(invoice);
+            }
+        }
+        Completion { is_success: result.is_ok(), retry_count }
+    }
+
+    /// Resends the failed steps under their original keys first, so that the expected totals are exact.
+    async fn check(&self) -> anyhow::Result<i64> {
+        let invoices = std::mem::take(&mut *self.unresolved_invoices.lock());
+        let resend = async |invoice| {
+            let (result, _) = self.backend.post_invoice(&invoice).await;
+            result.map(|()| self.expected_totals.add_invoice(&invoice)).context("cannot resend a failed step")
+        };
+        stream::iter(invoices).map(resend).buffer_unordered(RESEND_CONCURRENCY).try_collect::<()>().await?;
+        self.expected_totals.check(&self.backend.read_totals().await?)
+    }
+}

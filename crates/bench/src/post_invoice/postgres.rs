@@ -1,0 +1,83 @@
+//! The workload on PostgreSQL: one prepared call of a stored function per step, over a fixed connection pool.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio_postgres::{Client, Statement};
+
+use super::postgres_cluster::PostgresCluster;
+use super::workload::{Backend, Invoice, LedgerTotals};
+use crate::cpu::RoleProcess;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const TOTALS_QUERY: &str = "
+    SELECT coalesce(invoice_count, 0), coalesce(invoice_amount, 0), coalesce(posting_count, 0),
+        balances[1], balances[2], balances[3]
+    FROM (SELECT ledger_id, array_agg(balance ORDER BY account_id) balances FROM account GROUP BY 1) a
+    LEFT JOIN (SELECT ledger_id, count(*) invoice_count, sum(amount)::bigint invoice_amount FROM invoice GROUP BY 1) i
+        USING (ledger_id)
+    LEFT JOIN (SELECT ledger_id, count(*) posting_count FROM posting GROUP BY 1) p USING (ledger_id)
+    ORDER BY ledger_id";
+
+pub struct PostgresBackend {
+    cluster: PostgresCluster,
+    /// One for each idle connection.
+    permits: Semaphore,
+    idle_connections: Mutex<Vec<(Client, Statement)>>,
+}
+
+impl PostgresBackend {
+    pub async fn create_ledgers(
+        cluster: PostgresCluster,
+        ledger_count: u32,
+        connection_count: u16,
+    ) -> anyhow::Result<Self> {
+        let client = cluster.connect().await?;
+        client.batch_execute(include_str!("postgres_schema.sql")).await?;
+        for statement in [&format!("CALL create_ledgers({ledger_count})"), "VACUUM ANALYZE account", "CHECKPOINT"] {
+            client.batch_execute(statement).await?;
+        }
+        let mut connections = Vec::new();
+        for _ in 0..connection_count {
+            let client = cluster.connect().await?;
+            let statement = client.prepare("SELECT post_invoice($1, $2, $3, $4, $5, $6, $7)").await?;
+            connections.push((client, statement));
+        }
+        Ok(Self { cluster, permits: Semaphore::new(connections.len()), idle_connections: Mutex::new(connections) })
+    }
+
+    async fn call_function(&self, invoice: &Invoice) -> anyhow::Result<()> {
+        let Invoice { idempotency_key, invoice_id, customer_id, .. } = invoice;
+        let (ledger_id, [gross, revenue, tax]) = (invoice.ledger_index as i32, invoice.compute_postings());
+        let deadline = tokio::time::Instant::now() + REQUEST_TIMEOUT;
+        let _permit = tokio::time::timeout_at(deadline, self.permits.acquire()).await??;
+        let (client, statement) = self.idle_connections.lock().pop().context("no connection is idle")?;
+        let call = async {
+            client
+                .execute(&statement, &[&ledger_id, idempotency_key, invoice_id, customer_id, &gross, &revenue, &tax])
+                .await
+        };
+        let result = tokio::time::timeout_at(deadline, call).await;
+        self.idle_connections.lock().push((client, statement));
+        Ok(result?.map(drop)?)
+    }
+}
+
+impl Backend for PostgresBackend {
+    const NAME: &str = "postgres";
+
+    async fn post_invoice(&self, invoice: &Invoice) -> (anyhow::Result<()>, u32) {
+        (self.call_function(invoice).await, 0)
+    }
+
+    async fn read_totals(&self) -> anyhow::Result<Vec<LedgerTotals>> {
+        let rows = self.cluster.connect().await?.query(TOTALS_QUERY, &[]).await?;
+        Ok(rows.iter().map(|row| std::array::from_fn(|column| row.get(column)).into()).collect())
+    }
+
+    fn list_processes(&self) -> Vec<RoleProcess> {
+        self.cluster.list_processes()
+    }
+}
