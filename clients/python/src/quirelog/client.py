@@ -1,0 +1,102 @@
+"""The client and the routes of one session."""
+
+import secrets
+import ssl
+import time
+import uuid
+from collections.abc import Sequence
+from typing import Any, Self
+from urllib.parse import quote
+
+import httpx
+
+from .transport import Transport
+from .values import Reply, Statement, Workflow, decode_reply, decode_workflow, encode_statement
+
+
+def generate_key() -> str:
+    """Returns a version 7 UUID, which the journal indexes by time."""
+    unix_time_ms = time.time_ns() // 1_000_000
+    bits = unix_time_ms << 80 | 0x7 << 76 | secrets.randbits(12) << 64 | 0b10 << 62 | secrets.randbits(62)
+    return str(uuid.UUID(int=bits))
+
+
+def encode_id(identifier: str) -> str:
+    if not identifier:
+        raise ValueError("an id must not be empty")
+    # URL normalization would remove the segments "." and "..".
+    return quote(identifier, safe="").replace(".", "%2E")
+
+
+class Session:
+    """One session. Every method retries through failovers and raises `QuirelogError` once it gives up."""
+
+    def __init__(self, transport: Transport, session_id: str) -> None:
+        self.id = session_id
+        self._transport = transport
+        self._path = f"/v1/sessions/{encode_id(session_id)}"
+
+    def transact(self, *statements: Statement, key: str | None = None) -> Reply:
+        """Commits `statements` as one step, at most once per `key`. A repeated call returns the first reply."""
+        body = {"statements": [encode_statement(statement) for statement in statements]}
+        return decode_reply(self._send_request("POST", "/transactions", body, generate_key() if key is None else key))
+
+    def query(self, *statements: Statement) -> Reply:
+        body = {"statements": [encode_statement(statement) for statement in statements]}
+        return decode_reply(self._send_request("POST", "/query", body))
+
+    def get_status(self) -> dict[str, Any]:
+        return dict(self._send_request("GET", ""))
+
+    def start_workflow(self, workflow_id: str, name: str, workflow_input: Any = None) -> Workflow:
+        """Starts workflow `name` at most once per `workflow_id`."""
+        body = {"name": name, "input": workflow_input}
+        return decode_workflow(self._send_request("PUT", f"/workflows/{encode_id(workflow_id)}", body))
+
+    def get_workflow(self, workflow_id: str, wait_s: float = 0) -> Workflow:
+        """Returns the workflow once it has finished, or as it is after `wait_s`."""
+        path = f"/workflows/{encode_id(workflow_id)}?wait_ms={round(wait_s * 1000)}"
+        return decode_workflow(self._send_request("GET", path, wait_s=wait_s))
+
+    def signal_workflow(self, workflow_id: str, name: str, payload: Any = None, key: str | None = None) -> None:
+        path = f"/workflows/{encode_id(workflow_id)}/signals/{encode_id(name)}"
+        self._send_request("POST", path, payload, generate_key() if key is None else key)
+
+    def cancel_workflow(self, workflow_id: str) -> Workflow:
+        return decode_workflow(self._send_request("POST", f"/workflows/{encode_id(workflow_id)}/cancel"))
+
+    def resume_workflow(self, workflow_id: str) -> Workflow:
+        return decode_workflow(self._send_request("POST", f"/workflows/{encode_id(workflow_id)}/resume"))
+
+    def _send_request(self, method: str, path: str, body: Any = None, key: str | None = None, wait_s: float = 0) -> Any:
+        return self._transport.send_request(method, self.id, self._path + path, body, key, wait_s)
+
+
+class Client:
+    """A pool of connections to one cluster. `urls` are the base URLs of one or more serving processes."""
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        token: str | None = None,
+        ca_file: str | None = None,
+        timeout_s: float = 35,
+        retry_timeout_s: float = 120,
+    ) -> None:
+        headers = {} if token is None else {"Authorization": f"Bearer {token.strip()}"}
+        self._http = httpx.Client(headers=headers, verify=ssl.create_default_context(cafile=ca_file), trust_env=False)
+        self._transport = Transport(self._http, [urls] if isinstance(urls, str) else urls, timeout_s, retry_timeout_s)
+
+    def get_session(self, session_id: str) -> Session:
+        """Sends nothing: the first successful write creates the session."""
+        return Session(self._transport, session_id)
+
+    def close(self) -> None:
+        self._http.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()

@@ -1,0 +1,80 @@
+"""Runs against `quirelog dev`. QUIRELOG_BINARY names the binary; the default is the workspace's debug build."""
+
+import json
+import os
+import signal
+import subprocess
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from quirelog import Client, QuirelogError
+
+BINARY = os.environ.get("QUIRELOG_BINARY", str(Path(__file__).parents[3] / "target/debug/quirelog"))
+
+
+@pytest.fixture(scope="module")
+def servers(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[dict[str, Any]]]:
+    directory = tmp_path_factory.mktemp("cluster")
+    command = [BINARY, "dev", "--data-dir", str(directory), "--port", "0"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout is not None
+            assert "ready" in process.stdout.readline()
+            nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
+            yield [node for node in nodes if node["role"] == "server"]
+        finally:
+            process.terminate()
+
+
+@pytest.fixture
+def client(servers: list[dict[str, Any]]) -> Iterator[Client]:
+    with Client([server["url"] for server in servers]) as client:
+        yield client
+
+
+@pytest.mark.parametrize("session_id", ["plain", "a/b?c#d é%", ".."])
+def test_values_keep_their_types(client: Client, session_id: str) -> None:
+    session = client.get_session(session_id)
+    row = (None, 2**63 - 1, 1.0, "zäh", b"\x00\xff")
+    session.transact("CREATE TABLE t (a, b, c, d, e)", ("INSERT INTO t VALUES (?, ?, ?, ?, ?)", row))
+    [actual] = session.query(("SELECT * FROM t WHERE d = :text", {"text": "zäh"})).results[0].rows
+    assert [(type(value), value) for value in actual] == [(type(value), value) for value in row]
+    assert session.get_status()["id"] == session_id
+
+
+def test_key_returns_first_reply_and_errors_commit_nothing(client: Client) -> None:
+    session = client.get_session("keys")
+    session.transact("CREATE TABLE t (a)")
+    insert = "INSERT INTO t VALUES (random()) RETURNING a"
+    assert session.transact(insert, key="k") == session.transact(insert, key="k")
+    with pytest.raises(QuirelogError) as failure:
+        session.transact(insert, "INSERT INTO missing VALUES (1)")
+    assert (failure.value.code, failure.value.outcome) == ("sql_error", "not_committed")
+    assert session.query("SELECT count(*) FROM t").results[0].rows == [(1,)]
+
+
+def test_workflow_waits_for_its_signal(client: Client) -> None:
+    session = client.get_session("workflows")
+    script = {"steps": [{"signal": "go", "statements": [{"sql": "SELECT 7"}]}]}
+    assert session.start_workflow("w", "sql_script", script).status in ("running", "waiting")
+    session.signal_workflow("w", "go")
+    assert session.get_workflow("w", wait_s=60).output["results"][0][0]["rows"] == [[7]]
+
+
+def test_steps_commit_once_when_the_owner_is_killed(client: Client, servers: list[dict[str, Any]]) -> None:
+    session = client.get_session("failover")
+    session.transact("CREATE TABLE t (a)")
+    [owner_pid] = [server["pid"] for server in servers if server["name"] == session.get_status()["owner"]]
+
+    def insert_row(index: int) -> None:
+        if index == 100:
+            os.kill(owner_pid, signal.SIGKILL)
+        session.transact(("INSERT INTO t VALUES (?)", [index]))
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(insert_row, range(200)))
+    assert session.query("SELECT a FROM t ORDER BY a").results[0].rows == [(index,) for index in range(200)]
