@@ -38,8 +38,7 @@ async fn assert_workflow_wakes_unaided(session: &Session, sleeping_lsn: u64) {
     // Reading the status does not open the session, so it cannot be what wakes the workflow.
     let has_committed = async || (session.get_status().await.ok()?.lsn > sleeping_lsn).then_some(());
     wait_until("the workflow wakes", has_committed).await;
-    let workflow = session.wait_for_workflow("sleeper", std::time::Duration::from_secs(60)).await.unwrap();
-    assert_eq!(workflow.status, "completed", "{workflow:?}");
+    wait_for_output(session, "sleeper").await;
     assert_eq!(query_rows(session, "SELECT name FROM event ORDER BY rowid").await, [["before"], ["after"]]);
     assert_verified(session).await;
 }

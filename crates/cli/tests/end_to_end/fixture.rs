@@ -1,12 +1,15 @@
 //! Cluster settings and session operations that the tests share.
 
 use std::env;
+use std::time::Duration;
 
-use quirelog_client::{Session, SessionStatus, Statement};
-use quirelog_testkit::{DevOptions, Role, TestCluster, wait_until};
+use quirelog_client::{Client, ClientOptions, Session, SessionStatus, Statement};
+use quirelog_testkit::{DevOptions, FaultSettings, Role, TestCluster, wait_until};
 use serde_json::Value;
 
 pub const PROMOTION_THRESHOLD_BYTES: u64 = 256 << 10;
+/// Only a hang reaches it.
+const LONG_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Starts a cluster with a low promotion threshold, on the S3 server at `QUIRELOG_TEST_S3_ENDPOINT` if that is set.
 pub async fn start_tiering_cluster(configure: impl FnOnce(&mut DevOptions)) -> TestCluster {
@@ -64,4 +67,29 @@ pub async fn drop_all_caches(cluster: &mut TestCluster) {
         restart_without_cache(cluster, &node.name);
     }
     cluster.wait_until_ready().await.unwrap();
+}
+
+/// A client without retries, so that each error reaches the test.
+pub fn build_single_attempt_client(cluster: &TestCluster) -> Client {
+    let options =
+        ClientOptions { retry_timeout: Duration::ZERO, attempt_timeout: LONG_TIMEOUT, ..ClientOptions::default() };
+    Client::with_options(cluster.list_nodes(Role::Server).iter().map(|node| &node.url), options).unwrap()
+}
+
+pub async fn set_bulk_outage(cluster: &TestCluster, outage: bool) {
+    cluster.get_bulk_probe().unwrap().set_faults(FaultSettings { outage, ..FaultSettings::default() }).await.unwrap();
+}
+
+/// Inserts `row_count` incompressible rows of 3,000 bytes into the table `document`, which it creates if needed.
+pub fn build_document_insert(row_count: u64) -> [Statement; 2] {
+    let insert = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r LIMIT ?) \
+                  INSERT INTO document SELECT randomblob(3000) FROM r";
+    [Statement::new("CREATE TABLE IF NOT EXISTS document (body BLOB)"), Statement::new(insert).bind(row_count)]
+}
+
+/// Asserts that the workflow completes, and returns its output.
+pub async fn wait_for_output(session: &Session, workflow_id: &str) -> Value {
+    let workflow = session.wait_for_workflow(workflow_id, LONG_TIMEOUT).await.unwrap();
+    assert_eq!(workflow.status, "completed", "{workflow:?}");
+    workflow.output
 }

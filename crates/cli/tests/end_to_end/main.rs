@@ -1,8 +1,12 @@
 //! End-to-end tests: every node is a real process, and the tests use only the public interfaces.
 
 mod bad_input;
+mod bulk_outage;
+mod dev_command;
 mod failover;
 mod fixture;
+mod hot_budget;
+mod large_ledger;
 mod load;
 mod random_sql;
 mod reference;

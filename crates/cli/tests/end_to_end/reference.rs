@@ -90,9 +90,13 @@ impl MirroredSession {
     /// Compares the schema and every table through the session's SQL.
     pub async fn assert_equal_queries(&self) {
         for sql in self.list_content_queries() {
-            let rows = crate::fixture::query_rows(&self.session, &sql).await;
-            assert!(rows == read_rows(&self.reference, &sql).unwrap(), "session {}: {sql}", self.session.id());
+            self.assert_equal_query(&sql).await;
         }
+    }
+
+    pub async fn assert_equal_query(&self, sql: &str) {
+        let rows = crate::fixture::query_rows(&self.session, sql).await;
+        assert!(rows == read_rows(&self.reference, sql).unwrap(), "session {}: {sql}", self.session.id());
     }
 
     /// Exports the session, then checks the file's integrity and contents with plain SQLite.

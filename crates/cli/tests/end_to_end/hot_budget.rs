@@ -1,0 +1,50 @@
+//! A full hot tier delays workflows and refuses steps, and both continue once promotion frees space.
+
+use quirelog_client::Outcome;
+use quirelog_testkit::TestCluster;
+use serde_json::json;
+
+use crate::fixture::*;
+
+const HOT_BUDGET_BYTES: u64 = 16 << 20;
+const ROWS_PER_STEP: u64 = 20;
+const WORKFLOW_STEP_COUNT: u64 = 400;
+
+#[tokio::test]
+async fn workflow_waits_for_a_full_hot_tier_and_records_no_error() {
+    let cluster = TestCluster::start(|options| {
+        options.promotion_threshold = Some(PROMOTION_THRESHOLD_BYTES);
+        (options.hot_budget, options.shard_count, options.servers) = (Some(HOT_BUDGET_BYTES), Some(1), 1);
+    });
+    let cluster = cluster.await.unwrap();
+    let (session, insert) = (cluster.client.session("large"), build_document_insert(ROWS_PER_STEP));
+    set_bulk_outage(&cluster, true).await;
+    // The workflow writes more than the budget, so it cannot finish during the outage.
+    let steps = vec![json!({ "statements": insert }); WORKFLOW_STEP_COUNT as usize];
+    session.start_workflow("import", "sql_script", json!({ "steps": steps })).await.unwrap();
+
+    let single_attempt_session = build_single_attempt_client(&cluster).session("large");
+    let mut committed_step_count = 0;
+    let error = loop {
+        match single_attempt_session.transact(&insert).await {
+            Ok(_) => committed_step_count += 1,
+            Err(error) => break error,
+        }
+        let hot_bytes = cluster.client.get_cluster().await.unwrap()["hot_bytes"].as_u64().unwrap();
+        assert!(hot_bytes <= HOT_BUDGET_BYTES, "hot_bytes is {hot_bytes}");
+    };
+    assert_eq!((error.code(), error.outcome()), (Some("hot_tier_full"), Outcome::NotCommitted), "{error}");
+    // Each refusal follows an admission timeout, which the workflow's step also reaches.
+    for _ in 0..2 {
+        assert_eq!(single_attempt_session.transact(&insert).await.unwrap_err().code(), Some("hot_tier_full"));
+    }
+    let workflow = session.get_workflow("import").await.unwrap();
+    assert_eq!((workflow.status.as_str(), &workflow.error), ("running", &json!(null)));
+    execute_sql(&cluster.client.session("small"), "CREATE TABLE invoice (amount)").await;
+
+    set_bulk_outage(&cluster, false).await;
+    wait_for_output(&session, "import").await;
+    let expected_row_count = (committed_step_count + WORKFLOW_STEP_COUNT) * ROWS_PER_STEP;
+    assert_eq!(query_value(&session, "SELECT count(*) FROM document").await, expected_row_count);
+    assert_verified(&session).await;
+}
