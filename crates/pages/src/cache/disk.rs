@@ -96,6 +96,7 @@ impl DiskCache {
         index: &Arc<PackIndex>,
         blocks: Range<u32>,
     ) -> Vec<Option<Block>> {
+        metrics::counter!("quirelog_disk_cache_lookups_total").increment(blocks.len() as u64);
         let misses = vec![None; blocks.len()];
         if !blocks.clone().any(|block_index| self.contains_block(pack, block_index)) {
             return misses;

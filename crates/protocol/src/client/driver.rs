@@ -7,13 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use metrics::{Counter, counter};
+use metrics::{Counter, Histogram, counter, histogram};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::StoreClientConfig;
 use super::call::Call;
-use super::lane::{Lane, LaneKey};
+use super::lane::{Lane, LaneKey, LaneKind};
 use super::link::{Link, LinkKey, Purpose, TrafficClass};
 use crate::control::{ClusterMap, NodeId};
 use crate::envelope::{GroupId, RequestBody, Response, ResponseBody};
@@ -55,6 +55,7 @@ pub(super) struct Driver {
     sent_batches: Counter,
     sent_calls: Counter,
     resent_calls: Counter,
+    commit_durations: Histogram,
 }
 
 struct Links {
@@ -109,6 +110,7 @@ impl Driver {
             sent_batches: counter!("quirelog_store_client_batches_total"),
             sent_calls: counter!("quirelog_store_client_calls_total"),
             resent_calls: counter!("quirelog_store_client_resent_calls_total"),
+            commit_durations: histogram!("quirelog_commit_batch_seconds"),
         }
     }
 
@@ -143,7 +145,7 @@ impl Driver {
                 }
                 self.ready_lanes.extend(self.lanes.keys());
             }
-            Event::Response(key, response) => self.handle_response(key, response),
+            Event::Response(key, response) => self.handle_response(key, response, now),
             Event::Closed(key) => {
                 self.links.remove_link(key);
                 let lanes = self.lanes.keys().filter(|lane| self.get_link_key(**lane) == Some(key));
@@ -152,10 +154,11 @@ impl Driver {
         }
     }
 
-    fn handle_response(&mut self, link: LinkKey, Response { id, body }: Response) {
+    fn handle_response(&mut self, link: LinkKey, Response { id, body }: Response, now: Instant) {
         match self.links.open.get_mut(&link).and_then(|link| link.record_response(id)) {
             Some(Purpose::Batch(key)) => {
-                let Some(lane) = self.lanes.get_mut(&key).filter(|lane| lane.is_awaiting(id)) else { return };
+                let Some(lane) = self.lanes.get_mut(&key) else { return };
+                let Some(sent_at) = lane.find_send_time(id) else { return };
                 let route = self.routes.entry(key.group).or_default();
                 if let ResponseBody::NotLeader { leader } = body {
                     route.hint = leader;
@@ -164,6 +167,9 @@ impl Driver {
                     self.change_leader(key.group, leader.filter(|_| may_redirect));
                 } else {
                     route.redirect_count = 0;
+                    if key.kind == LaneKind::Commit {
+                        self.commit_durations.record(now - sent_at);
+                    }
                     lane.complete_batch(id, body);
                     self.ready_lanes.insert(key);
                 }

@@ -103,8 +103,9 @@ impl Lane {
             && self.in_flight.front().is_some_and(|batch| now - batch.sent_at >= config.probe_delay)
     }
 
-    pub fn is_awaiting(&self, request_id: u64) -> bool {
-        self.in_flight.iter().any(|batch| batch.request_id == request_id)
+    /// `None` unless the batch is in flight.
+    pub fn find_send_time(&self, request_id: u64) -> Option<Instant> {
+        self.in_flight.iter().find(|batch| batch.request_id == request_id).map(|batch| batch.sent_at)
     }
 
     /// Moves the next calls into flight, and returns their request and their count. Requires `can_send`.

@@ -8,8 +8,10 @@ use axum::routing::get;
 use axum::{Json, Router};
 use metrics::{counter, gauge};
 use quirelog_protocol::net::ConnectionHandler;
+use quirelog_protocol::shard::ShardUsage;
 
 use crate::driver::Driver;
+use crate::node::ReplicaStatus;
 
 pub fn create_router(driver: Arc<Driver>) -> Router {
     Router::new()
@@ -32,25 +34,25 @@ async fn render_metrics(State(driver): State<Arc<Driver>>) -> String {
     let (status, node) = (driver.get_status(), driver.get_identity().node);
     counter!("quirelog_store_applied_commands_total").absolute(status.applied_command_count);
     gauge!("quirelog_store_ready").set(u8::from(status.is_ready));
-    let replicas = &status.replicas;
+    let sum_replicas = |get_value: &dyn Fn(&ReplicaStatus) -> u64| status.replicas.iter().map(get_value).sum::<u64>();
+    let usages = || status.replicas.iter().filter_map(|replica| replica.usage);
+    let sum_usages = |get_value: fn(ShardUsage) -> u64| usages().map(get_value).sum();
     for (name, value) in [
-        ("quirelog_store_replicas", replicas.len() as u64),
-        ("quirelog_store_leaders", replicas.iter().filter(|replica| replica.leader == node).count() as u64),
-        (
-            "quirelog_store_leaderless_replicas",
-            replicas.iter().filter(|replica| replica.leader.is_none()).count() as u64,
-        ),
-        (
-            "quirelog_store_log_entries",
-            replicas.iter().map(|replica| replica.last_index + 1 - replica.first_index).sum(),
-        ),
-        (
-            "quirelog_store_unapplied_entries",
-            replicas.iter().map(|replica| replica.last_index - replica.applied_index).sum(),
-        ),
-        ("quirelog_store_hot_bytes", replicas.iter().filter_map(|replica| Some(replica.usage?.hot_bytes)).sum()),
+        ("quirelog_store_replicas", status.replicas.len() as u64),
+        ("quirelog_store_leaders", sum_replicas(&|replica| (replica.leader == node).into())),
+        ("quirelog_store_leaderless_replicas", sum_replicas(&|replica| replica.leader.is_none().into())),
+        ("quirelog_store_lagging_replicas", sum_replicas(&|replica| (!replica.is_caught_up).into())),
+        ("quirelog_store_log_entries", sum_replicas(&|replica| replica.last_index + 1 - replica.first_index)),
+        ("quirelog_store_unapplied_entries", sum_replicas(&|replica| replica.last_index - replica.applied_index)),
+        ("quirelog_store_hot_bytes", sum_usages(|usage| usage.hot_bytes)),
+        ("quirelog_store_hot_budget_bytes", sum_usages(|usage| usage.hot_budget_bytes)),
+        ("quirelog_store_promotion_backlog_bytes", sum_usages(|usage| usage.promotion_backlog_bytes)),
+        ("quirelog_store_garbage_objects", sum_usages(|usage| usage.garbage_object_count)),
     ] {
         gauge!(name).set(value as f64);
     }
+    // Each shard enforces its own share, so the sums hide a single full shard.
+    let budget_ratios = usages().map(|usage| usage.hot_bytes as f64 / usage.hot_budget_bytes.max(1) as f64);
+    gauge!("quirelog_store_max_hot_budget_ratio").set(budget_ratios.fold(0.0, f64::max));
     quirelog_process::install_metrics().render()
 }

@@ -1,0 +1,111 @@
+# Example Prometheus rules. They expect the scrape jobs `quirelog-store` and `quirelog-server`.
+# docs/operations.md says what to do on each alert.
+#
+# A counter is exported from its first increment on, which `increase` does not see. Rules on rare events therefore also
+# match a series that did not exist at the start of the window.
+groups:
+  - name: quirelog-store
+    rules:
+      - alert: StoreNodeDown
+        expr: up{job="quirelog-store"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Store node {{ $labels.instance }} is down, so its groups tolerate no further failure" }
+      - alert: GroupWithoutLeader
+        expr: quirelog_store_leaderless_replicas > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader" }
+      - alert: StoreNodeNotReady
+        expr: quirelog_store_ready == 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "A replica on {{ $labels.instance }} has not caught up" }
+      - alert: FrequentElections
+        expr: sum(increase(quirelog_store_elections_won_total[10m])) > 3 * sum(quirelog_store_leaders)
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "Groups change their leader more than 3 times in 10 minutes on average" }
+      - alert: SlowLogDisk
+        expr: histogram_quantile(0.99, rate(quirelog_store_log_write_seconds_bucket[5m])) > 0.05
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The p99 of a log write with fsync on {{ $labels.instance }} is {{ $value }} s" }
+      - alert: StoreDiskCorrupt
+        expr: >
+          increase(quirelog_store_corrupt_replicas_total[1h]) > 0
+          or increase(quirelog_store_corrupt_stores_total[1h]) > 0
+          or (quirelog_store_corrupt_replicas_total unless quirelog_store_corrupt_replicas_total offset 1h)
+          or (quirelog_store_corrupt_stores_total unless quirelog_store_corrupt_stores_total offset 1h)
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} found corrupt data and is rebuilding it from its peers" }
+      - alert: HotTierFilling
+        expr: max(quirelog_store_max_hot_budget_ratio) > 0.6
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "The fullest shard uses {{ $value | humanizePercentage }} of its hot budget" }
+      - alert: PromotionBacklog
+        expr: sum(quirelog_store_promotion_backlog_bytes) / sum(quirelog_store_hot_budget_bytes) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value | humanizePercentage }} of the hot budget is waiting for promotion" }
+      - alert: GarbageNotDeleted
+        expr: min_over_time(quirelog_store_garbage_objects[1h]) > 1000
+        labels: { severity: ticket }
+        annotations: { summary: "Over 1,000 dead bulk objects have awaited deletion for an hour" }
+
+  - name: quirelog-server
+    rules:
+      - alert: ServingProcessDown
+        expr: up{job="quirelog-server"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "Serving process {{ $labels.instance }} is down" }
+      - alert: SlowSteps
+        expr: >
+          histogram_quantile(0.99,
+            sum by (le) (rate(quirelog_request_duration_seconds_bucket{route="transactions"}[5m]))) > 0.5
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "The p99 of a transaction request is {{ $value }} s" }
+      - alert: SlowCommits
+        expr: histogram_quantile(0.99, sum by (le) (rate(quirelog_commit_batch_seconds_bucket[5m]))) > 0.1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The p99 of a commit's round trip to its shard is {{ $value }} s" }
+      - alert: RequestsFailing
+        expr: >
+          sum by (code) (rate(quirelog_request_errors_total{
+            code=~"unavailable|overloaded|hot_tier_full|bulk_unavailable"}[5m])) > 1
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} requests a second fail with {{ $labels.code }}" }
+      - alert: CorruptData
+        expr: >
+          increase(quirelog_request_errors_total{code="corrupt_data"}[1h]) > 0
+          or (quirelog_request_errors_total{code="corrupt_data"} unless quirelog_request_errors_total offset 1h)
+        labels: { severity: page }
+        annotations: { summary: "A request on {{ $labels.instance }} needed a page that has no valid copy" }
+      - alert: BulkStorageFailing
+        expr: sum(rate(quirelog_bulk_retries_total[5m])) / sum(rate(quirelog_bulk_requests_total[5m])) > 0.1
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $value | humanizePercentage }} of bulk storage requests are retries" }
+      - alert: LowCacheHitRate
+        expr: >
+          sum(rate(quirelog_transactions_with_page_miss_total[15m])) / sum(rate(quirelog_commits_total[15m])) > 0.2
+          and sum(rate(quirelog_commits_total[15m])) > 100
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} transactions per commit wait for a page that is not in memory" }
+      - alert: FrequentFencing
+        expr: sum(rate(quirelog_fenced_commits_total[5m])) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "Commits of former owners have been refused for 15 minutes" }
+      - alert: WorkflowsPaused
+        expr: >
+          increase(quirelog_workflow_pauses_total[1h]) > 0
+          or (quirelog_workflow_pauses_total unless quirelog_workflow_pauses_total offset 1h)
+        labels: { severity: ticket }
+        annotations: { summary: "A workflow paused on {{ $labels.instance }}" }
