@@ -1,0 +1,123 @@
+//! Snapshots, clones and imports: each fixes one state of a ledger, which is then read while the ledger changes.
+
+use quirelog_client::{Error, Method, Snapshot, StepReply};
+use serde::de::IgnoredAny;
+use serde_json::json;
+
+use super::{Ledger, build_request, build_sql_request};
+use crate::history::{Interval, Observation, Read, get_time_us};
+use crate::ledger::Probe;
+use crate::report::Rule;
+use crate::servers::{Failure, Route};
+
+/// Longer than any gap between two uses, so that expiry is a violation.
+const SNAPSHOT_TTL_MS: u64 = 600_000;
+
+pub struct OpenSnapshot {
+    path: String,
+    read: Read,
+}
+
+impl Ledger<'_> {
+    pub async fn create_snapshot(&self, route: Route) -> Option<OpenSnapshot> {
+        let request = build_request(Method::POST, &self.id, "/snapshots").with_body(json!({"ttl_ms": SNAPSHOT_TTL_MS}));
+        let start_us = get_time_us();
+        let Snapshot { snapshot_id, lsn } = self.servers.call(route, &request).await?;
+        let interval = Interval::end_now(start_us);
+        let read = Read { kind: "snapshot", interval, lsn: Some(lsn), observations: Vec::new() };
+        Some(OpenSnapshot { path: format!("/snapshots/{snapshot_id}"), read })
+    }
+
+    pub async fn scan_snapshot(&self, route: Route, snapshot: &mut OpenSnapshot) -> Option<()> {
+        let request = build_sql_request(&self.id, &format!("{}/query", snapshot.path), &Probe::Scan.build_statements());
+        let StepReply { lsn, results } = self.servers.call(route, &request).await?;
+        if Some(lsn) != snapshot.read.lsn {
+            let detail = format!("{}: a snapshot at LSN {:?} answered at LSN {lsn}", self.id, snapshot.read.lsn);
+            self.servers.report.add_violation(Rule::SnapshotIsolation, detail);
+        }
+        snapshot.read.observations.push(Observation { probe: Probe::Scan, results });
+        Some(())
+    }
+
+    pub async fn release_snapshot(&self, route: Route, snapshot: OpenSnapshot) -> Option<()> {
+        self.record_read(snapshot.read);
+        self.servers.call::<IgnoredAny>(route, &build_request(Method::DELETE, &self.id, &snapshot.path)).await.map(drop)
+    }
+
+    pub async fn check_clone(&self) -> Option<()> {
+        let copy_id = self.allocate_id(&self.id);
+        let request = build_request(Method::POST, &self.id, "/clone").with_body(json!({ "target": copy_id }));
+        let start_us = get_time_us();
+        let result = self.servers.call_once::<IgnoredAny>(Route::Any, &request, None).await;
+        self.check_copy("clone", copy_id, Interval::end_now(start_us), result.map(drop)).await
+    }
+
+    /// Exports the ledger and imports the file as a new session.
+    pub async fn check_import(&self) -> Option<()> {
+        let copy_id = self.allocate_id(&self.id);
+        let start_us = get_time_us();
+        let file = self.export_database().await?;
+        let interval = Interval::end_now(start_us);
+        let id = &copy_id;
+        let import =
+            self.servers.attempt(Route::Any, id, None, |client| async move { client.session(id).import(file).await });
+        let result = import.await;
+        self.check_copy("import", copy_id, interval, result.map(drop)).await
+    }
+
+    pub(super) async fn export_database(&self) -> Option<Vec<u8>> {
+        let download = |client: quirelog_client::Client| async move {
+            let response = client.send(build_request(Method::GET, &self.id, "/database")).await?;
+            Ok::<_, Error>(response.bytes().await?.into())
+        };
+        self.servers.retry("export", async || self.servers.attempt(Route::Any, "export", None, download).await).await
+    }
+
+    async fn check_copy(
+        &self,
+        kind: &'static str,
+        copy_id: String,
+        interval: Interval,
+        creation: Result<(), Failure>,
+    ) -> Option<()> {
+        if let Err(failure) = creation {
+            self.failed_copies.lock().push((copy_id, failure.outcome));
+            return None;
+        }
+        // The copy must outlive the packs that it was made from.
+        self.replace_all_packs(Route::Any).await?;
+        let mut observations = Vec::new();
+        for (path, probe) in [("/query", Probe::Scan), ("/transactions", Probe::StepOnCopy(self.build_small_step()))] {
+            let request = build_sql_request(&copy_id, path, &probe.build_statements()).with_key(&copy_id);
+            let StepReply { results, .. } = self.servers.call(Route::Any, &request).await?;
+            observations.push(Observation { probe, results });
+        }
+        self.record_read(Read { kind, interval, lsn: None, observations });
+        self.verify_session(Route::Any, &copy_id).await?;
+        self.delete_session(&copy_id).await
+    }
+
+    /// Rewrites every document and deletes the packs that this makes obsolete.
+    pub async fn replace_all_packs(&self, route: Route) -> Option<()> {
+        self.commit_step(route, self.build_rewrite_step()).await?;
+        for operation in ["checkpoint", "promote", "compact", "cleanup"] {
+            self.run_maintenance(route, operation).await?;
+        }
+        Some(())
+    }
+
+    /// Sends a request without a body to a session, and returns whether the session existed.
+    pub(super) async fn call_if_present(&self, method: Method, session_id: &str) -> Option<bool> {
+        let request = build_request(method, session_id, "");
+        let attempt = async || match self.servers.call_once::<IgnoredAny>(Route::Any, &request, Some("not_found")).await
+        {
+            Err(failure) if failure.code == "not_found" => Ok(false),
+            result => result.map(|_| true),
+        };
+        self.servers.retry(&request.path, attempt).await
+    }
+
+    pub(super) async fn delete_session(&self, session_id: &str) -> Option<()> {
+        self.call_if_present(Method::DELETE, session_id).await.map(drop)
+    }
+}
