@@ -1,5 +1,7 @@
 //! The `quirelog` binary.
 
+mod credentials;
+
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -32,6 +34,11 @@ enum Command {
     Serve(Box<ServeOptions>),
     /// Run the bulk storage stand-in
     S3(S3Options),
+    /// Create the cluster's certificate authority, if it is missing, and a certificate for each node
+    Certificates(credentials::CertificateOptions),
+    /// Manage the bearer tokens of the HTTP API
+    #[command(subcommand)]
+    Token(credentials::TokenCommand),
 }
 
 fn main() -> ExitCode {
@@ -41,6 +48,8 @@ fn main() -> ExitCode {
         Command::Store(options) => run_async(run_store_node(options)),
         Command::Serve(options) => App::new().serve_with(*options),
         Command::S3(options) => run_async(run_s3_server(options)),
+        Command::Certificates(options) => report_exit(credentials::create_certificates(options)),
+        Command::Token(command) => report_exit(credentials::run_token_command(command)),
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::runtime::{Builder, Handle};
 
 use crate::clock::SystemClock;
 use crate::options::ServeOptions;
+use crate::security::Security;
 use crate::server::Server;
 use crate::workflow::Registry;
 
@@ -61,6 +62,8 @@ impl App {
 
     async fn run(self, options: &ServeOptions, heartbeat_runtime: &Handle) -> anyhow::Result<()> {
         let mut shutdown_signal = std::pin::pin!(quirelog_process::wait_for_shutdown_signal());
+        let security = Security::load(&options.tls, options.tokens.as_deref())?;
+        security.check_listen_address(options.listen)?;
         let socket = if options.listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         let listener = socket.bind(options.listen).and_then(|()| socket.listen(LISTEN_BACKLOG));
@@ -69,7 +72,7 @@ impl App {
         let bulk = options.bulk.build_store().context("invalid bulk storage options")?;
         let transport = Arc::new(TcpTransport::new(&options.tls)?);
 
-        let mut server = Server::listen(listener, &config.limits);
+        let mut server = Server::listen(listener, &config.limits, security)?;
         let join_cluster = async {
             let store = connect_store(transport.clone(), options.stores.clone()).await;
             let heartbeat_store = heartbeat_runtime.spawn(connect_store(transport, options.stores.clone())).await?;

@@ -10,6 +10,8 @@ pub enum ErrorCode {
     InvalidRequest,
     SqlError,
     InvalidDatabase,
+    Unauthenticated,
+    Forbidden,
     NotFound,
     MethodNotAllowed,
     AlreadyExists,
@@ -57,6 +59,10 @@ impl Error {
 
     pub fn invalid_request(detail: impl Into<String>) -> Self {
         Self::new(ErrorCode::InvalidRequest, detail)
+    }
+
+    pub fn forbidden(detail: impl Into<String>) -> Self {
+        Self::new(ErrorCode::Forbidden, detail)
     }
 
     pub fn not_found(detail: impl Into<String>) -> Self {

@@ -1,5 +1,8 @@
 //! Durable execution with an embedded SQLite database per session.
 
+// The depth of a connection's future exceeds the default limit when the compiler proves it `Send`.
+#![recursion_limit = "256"]
+
 mod app;
 mod clock;
 mod engine;
@@ -7,6 +10,7 @@ mod error;
 mod http;
 mod journal;
 mod options;
+pub mod security;
 pub mod server;
 mod session;
 mod sql;

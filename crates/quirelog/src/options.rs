@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use quirelog_pages::bulk::BulkOptions;
 use quirelog_pages::read::DiskCacheConfig;
-use quirelog_process::{parse_duration, parse_size_bytes};
+use quirelog_process::{is_loopback_authority, parse_duration, parse_size_bytes};
 use quirelog_protocol::net::TlsOptions;
 
 use crate::engine::EngineConfig;
@@ -77,6 +77,16 @@ pub struct ServeOptions {
     #[arg(long, env = "QUIRELOG_SWEEP_INTERVAL", value_name = "DURATION", value_parser = parse_duration, default_value = "15m")]
     pub sweep_interval: Duration,
 
+    /// File of bearer token hashes, from `quirelog token create`. Required, with TLS, to listen beyond loopback
+    #[arg(long, env = "QUIRELOG_TOKENS", value_name = "FILE")]
+    pub tokens: Option<PathBuf>,
+    /// Most HTTP connections; further ones are closed at once
+    #[arg(long, env = "QUIRELOG_MAX_CONNECTIONS", value_name = "COUNT", default_value = "16384")]
+    pub max_connections: NonZeroUsize,
+    /// Longest wait for a connection's next request headers, idle time included
+    #[arg(long, env = "QUIRELOG_HEADER_TIMEOUT", value_name = "DURATION", value_parser = parse_duration, default_value = "2m")]
+    pub header_timeout: Duration,
+
     #[command(flatten)]
     pub bulk: BulkOptions,
     #[command(flatten)]
@@ -87,24 +97,35 @@ impl ServeOptions {
     /// Also creates the directories under `cache_dir`. `address` is the one that the listener was bound to.
     pub(crate) fn build_config(&self, address: SocketAddr) -> anyhow::Result<EngineConfig> {
         ensure!(self.retention >= MIN_RETENTION, "--retention must be at least {MIN_RETENTION:?}");
+        let peer_tls = self.tls.load_client_config()?;
+        let scheme = if peer_tls.is_some() { "https" } else { "http" };
         let authority = match &self.advertise_url {
             Some(url) => {
-                let is_base_url = url.scheme_str() == Some("http") && url.path() == "/";
+                let is_base_url = url.scheme_str() == Some(scheme) && url.path() == "/";
                 let authority = url.authority().filter(|_| is_base_url);
-                authority.context("--advertise-url must have the form http://HOST:PORT")?.to_string()
+                authority
+                    .with_context(|| format!("--advertise-url must have the form {scheme}://HOST:PORT"))?
+                    .to_string()
             }
             None => {
                 ensure!(!address.ip().is_unspecified(), "--listen {address} needs --advertise-url");
                 address.to_string()
             }
         };
+        ensure!(
+            self.tokens.is_some() || is_loopback_authority(&authority),
+            "--advertise-url names {authority}, which is not loopback, so TLS and --tokens are required"
+        );
         let mut config = EngineConfig {
-            url: format!("http://{authority}"),
+            url: format!("{scheme}://{authority}"),
+            peer_tls,
             name: self.name.clone().unwrap_or(authority),
             max_open_sessions: self.max_open_sessions.get(),
             sweep_interval: self.sweep_interval,
             ..EngineConfig::default()
         };
+        config.limits.max_connections = self.max_connections.get();
+        config.limits.header_timeout = self.header_timeout;
         config.limits.max_request_bytes = self.max_request_size as usize;
         config.limits.max_result_bytes = self.max_result_size as usize;
         config.limits.request_memory_bytes = self.request_memory as usize;

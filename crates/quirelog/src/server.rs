@@ -14,6 +14,7 @@ pub use crate::clock::{Clock, SystemClock};
 use crate::engine::Engine;
 pub use crate::engine::{EngineConfig, Limits};
 use crate::http::{Service, serve_connections};
+use crate::security::Security;
 
 /// The HTTP listener and the engine behind it. Dropping it stops both without a handover.
 pub struct Server {
@@ -24,12 +25,13 @@ pub struct Server {
 
 impl Server {
     /// Answers health checks at once. Other requests get `unavailable` until `join_cluster` returns.
-    pub fn listen(listener: TcpListener, limits: &Limits) -> Self {
-        let service = Arc::new(Service::new(limits));
+    pub fn listen(listener: TcpListener, limits: &Limits, security: Security) -> anyhow::Result<Self> {
+        security.check_listen_address(listener.local_addr()?)?;
+        let service = Arc::new(Service::new(limits, security));
         let shutdown = CancellationToken::new();
         let listener_task =
             tokio::spawn(serve_connections(listener, service.clone(), shutdown.clone().cancelled_owned()));
-        Self { service, listener_task, listener_guard: Some(shutdown.drop_guard()) }
+        Ok(Self { service, listener_task, listener_guard: Some(shutdown.drop_guard()) })
     }
 
     /// Starts the engine, and returns its identity once the control group has registered it.

@@ -13,7 +13,7 @@ pub use connection::{Connection, Identity};
 pub use frame::{FrameReader, MAX_FRAME_BYTES, PROTOCOL_VERSION, encode_frame_header};
 pub use listener::{ConnectionHandler, ConnectionId, Listener, Responder, serve_connection};
 pub use sender::{FrameSender, SendError};
-pub use tls::TlsOptions;
+pub use tls::{TlsOptions, get_node_server_name};
 pub use transport::{ByteStream, Stream, TcpTransport, Transport};
 
 fn create_invalid_data_error(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> std::io::Error {

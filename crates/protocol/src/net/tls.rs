@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ClientCertVerifierBuilder, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 /// Every node certificate carries this DNS name, so a node can change its address without a new certificate.
@@ -45,11 +45,28 @@ impl TlsOptions {
 
     /// A configuration that requires a client certificate signed by the cluster's CA. `None` without TLS.
     pub fn load_server_config(&self) -> io::Result<Option<ServerConfig>> {
+        self.build_server_config(|verifier| verifier)
+    }
+
+    /// Like `load_server_config`, but a client may also present no certificate.
+    pub fn load_https_config(&self) -> io::Result<Option<ServerConfig>> {
+        let config = self.build_server_config(ClientCertVerifierBuilder::allow_unauthenticated)?;
+        Ok(config.map(|mut config| {
+            config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+            config
+        }))
+    }
+
+    fn build_server_config(
+        &self,
+        configure_verifier: fn(ClientCertVerifierBuilder) -> ClientCertVerifierBuilder,
+    ) -> io::Result<Option<ServerConfig>> {
         let Some(Credentials { roots, chain, key }) = self.load_credentials()? else { return Ok(None) };
         let provider = Arc::new(default_provider());
-        let verifier = WebPkiClientVerifier::builder_with_provider(Arc::new(roots), provider.clone())
-            .build()
-            .map_err(io::Error::other)?;
+        let verifier =
+            configure_verifier(WebPkiClientVerifier::builder_with_provider(Arc::new(roots), provider.clone()))
+                .build()
+                .map_err(io::Error::other)?;
         ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
@@ -72,7 +89,8 @@ impl TlsOptions {
     }
 }
 
-pub(super) fn get_node_server_name() -> ServerName<'static> {
+/// The name under which one node verifies another.
+pub fn get_node_server_name() -> ServerName<'static> {
     ServerName::try_from(NODE_DNS_NAME).expect("NODE_DNS_NAME is a valid DNS name")
 }
 

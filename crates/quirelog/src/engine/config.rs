@@ -12,6 +12,8 @@ pub struct EngineConfig {
     pub name: String,
     /// Where other processes reach this one's HTTP API.
     pub url: String,
+    /// Authenticates this process to the others when it forwards a request.
+    pub peer_tls: Option<rustls::ClientConfig>,
     pub limits: Limits,
     pub pages: PagesConfig,
     pub pool: PoolOptions,
@@ -31,6 +33,7 @@ impl Default for EngineConfig {
         Self {
             name: "local".to_owned(),
             url: "http://127.0.0.1:0".to_owned(),
+            peer_tls: None,
             limits: Limits::default(),
             pages: PagesConfig::default(),
             pool: PoolOptions::default(),
@@ -46,6 +49,10 @@ impl Default for EngineConfig {
 
 #[derive(Clone)]
 pub struct Limits {
+    /// HTTP connections, those of peers included. Further ones are closed at once.
+    pub max_connections: usize,
+    /// How long a connection may take to deliver its next request's headers, idle time included.
+    pub header_timeout: Duration,
     pub max_request_bytes: usize,
     pub max_result_bytes: usize,
     /// Memory for all requests in progress. One slot's requests may use a quarter of it.
@@ -64,6 +71,8 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
+            max_connections: 16_384,
+            header_timeout: Duration::from_secs(120),
             max_request_bytes: 16 << 20,
             max_result_bytes: 32 << 20,
             request_memory_bytes: 256 << 20,

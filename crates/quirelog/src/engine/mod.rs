@@ -63,6 +63,7 @@ impl Engine {
         let pages = Pages::new(store.clone(), bulk, settings, membership.server, config.pages.clone())
             .context("cannot create the page cache")?;
         let runner = Runner::new(ConnectionPool::new(config.pool.clone()), config.limits.clone(), clock.clone());
+        let forwarder = Forwarder::new(config.peer_tls.clone());
         let engine = Arc::new(Self {
             config,
             clock,
@@ -71,7 +72,7 @@ impl Engine {
             pages,
             membership,
             runner: Arc::new(runner),
-            forwarder: Forwarder::new(),
+            forwarder,
             snapshot_executors: SnapshotExecutors::default(),
             sessions: SessionTable::new(),
             pacing: background::Pacing::new(),

@@ -17,6 +17,7 @@ use super::request::{decode_segment, parse_body, reject_method, reject_path};
 use super::{Response, build_json_response, sessions};
 use crate::engine::Engine;
 use crate::error::{Error, Outcome, Result};
+use crate::security::SessionPrefix;
 
 /// The status is most useful while a shard is down, so it does not wait out the store client's timeout.
 const USAGE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -36,11 +37,17 @@ struct HotBudget {
     hot_budget_bytes: std::num::NonZeroU64,
 }
 
-pub async fn handle_request(engine: &Engine, method: &Method, uri: &Uri, body: &[u8]) -> Result<Response> {
+pub async fn handle_request(
+    engine: &Engine,
+    method: &Method,
+    uri: &Uri,
+    body: &[u8],
+    prefix: SessionPrefix,
+) -> Result<Response> {
     let segments = uri.path().split('/').skip(1).map(decode_segment).collect::<Result<Vec<_>>>()?;
     let segments: Vec<&str> = segments.iter().map(AsRef::as_ref).collect();
     let route = match (method, segments.as_slice()) {
-        (&Method::GET, ["v1", "sessions"]) => return sessions::list_sessions(engine, uri).await,
+        (&Method::GET, ["v1", "sessions"]) => return sessions::list_sessions(engine, uri, prefix).await,
         (&Method::GET, ["v1", "cluster"]) => return get_cluster_status(engine).await,
         (_, ["v1", "sessions" | "cluster"]) => return Err(reject_method(method, uri)),
         (_, ["v1", "cluster", route @ ..]) => route,

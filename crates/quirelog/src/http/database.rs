@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderValue, Method};
-use quirelog_format::{Page, PageSource};
+use quirelog_format::{Page, PageSource, SessionId};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::io::{AsyncWriteExt, BufWriter};
@@ -110,8 +110,12 @@ struct CloneOptions {
     target: String,
 }
 
+pub fn parse_clone_target(clone: &SessionRequest) -> Result<SessionId> {
+    parse_session_id(&clone.parse_body::<CloneOptions>()?.target)
+}
+
 pub fn build_copy_request(clone: &SessionRequest) -> Result<SessionRequest> {
-    let target = parse_session_id(&clone.parse_body::<CloneOptions>()?.target)?;
+    let target = parse_clone_target(clone)?;
     let source = json!(clone.session).to_string().into();
     SessionRequest::new(target, Method::PUT, &[&COPY_ROUTE[1..]], clone.idempotency_key.clone(), source)
 }

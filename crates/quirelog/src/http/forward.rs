@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use http::{HeaderName, Request};
+use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use metrics::{Counter, counter};
+use quirelog_protocol::net::get_node_server_name;
+use rustls::ClientConfig;
 
 use super::{Response, SessionRequest};
 use crate::error::{Error, Outcome, Result};
@@ -25,24 +28,40 @@ const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// Far above any reply that an owner builds.
 const MAX_REPLY_BYTES: usize = 1 << 30;
 
+enum PeerClient {
+    Plain(Client<HttpConnector, Body>),
+    Tls(Client<HttpsConnector<HttpConnector>, Body>),
+}
+
 pub struct Forwarder {
-    client: Client<HttpConnector, Body>,
+    client: PeerClient,
     request_counter: Counter,
 }
 
 impl Forwarder {
-    pub fn new() -> Self {
+    pub fn new(tls_config: Option<ClientConfig>) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
         connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
         connector.set_keepalive_retries(Some(KEEPALIVE_PROBE_COUNT));
-        let client = Client::builder(TokioExecutor::new())
+        let mut builder = Client::builder(TokioExecutor::new());
+        builder
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS_PER_OWNER)
-            .build(connector);
+            .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS_PER_OWNER);
+        let client = match tls_config {
+            None => PeerClient::Plain(builder.build(connector)),
+            Some(config) => {
+                connector.enforce_http(false);
+                let tls_builder = HttpsConnectorBuilder::new().with_tls_config(config).https_only();
+                let resolver = FixedServerNameResolver::new(get_node_server_name());
+                let connector =
+                    tls_builder.with_server_name_resolver(resolver).enable_http1().wrap_connector(connector);
+                PeerClient::Tls(builder.build(connector))
+            }
+        };
         Self { client, request_counter: counter!("quirelog_forwarded_requests_total") }
     }
 
@@ -65,10 +84,13 @@ impl Forwarder {
             Error::ownership_lost(format!("no reply from the session's owner at {owner_url}: {cause}"))
                 .with_outcome(outcome)
         };
-        let response =
-            self.client.request(forwarded).await.map_err(|error| {
-                fail(&error, if error.is_connect() { Outcome::NotCommitted } else { Outcome::Unknown })
-            })?;
+        let response = match &self.client {
+            PeerClient::Plain(client) => client.request(forwarded),
+            PeerClient::Tls(client) => client.request(forwarded),
+        };
+        let response = response
+            .await
+            .map_err(|error| fail(&error, if error.is_connect() { Outcome::NotCommitted } else { Outcome::Unknown }))?;
         // The whole reply is read first, so that an owner that dies while sending it causes a retry.
         let (mut parts, body) = response.into_parts();
         let body = to_bytes(Body::new(body), MAX_REPLY_BYTES).await.map_err(|error| fail(&error, Outcome::Unknown))?;

@@ -1,53 +1,105 @@
-//! Accepts HTTP/1.1 and HTTP/2 connections.
+//! Accepts HTTP/1.1 and HTTP/2 connections, with or without TLS, and bounds their number and their idle time.
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
-use hyper_util::server::graceful::GracefulShutdown;
-use tokio::net::TcpListener;
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use metrics::{counter, gauge};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use super::Service;
 
 /// The pause after a failed accept, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STREAMS_PER_CONNECTION: u32 = 4_096;
+const MAX_HEADER_BYTES: u32 = 64 << 10;
 
 /// Serves until `shutdown` resolves, then lets the requests in progress finish.
 pub async fn serve_connections(listener: TcpListener, service: Arc<Service>, shutdown: impl Future<Output = ()>) {
-    let mut builder = Builder::new(TokioExecutor::new());
-    builder.http2().max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
     let connections = GracefulShutdown::new();
     let accept_connections = async {
         loop {
-            let stream = match listener.accept().await.and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream))
-            {
-                Ok(stream) => stream,
+            match listener.accept().await.and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream)) {
+                Ok(_) if connections.count() >= service.limits.max_connections => {
+                    counter!("quirelog_http_refused_connections_total", "reason" => "limit").increment(1);
+                }
+                Ok(stream) => drop(tokio::spawn(serve_connection(stream, service.clone(), connections.watcher()))),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     sleep(ACCEPT_RETRY_DELAY).await;
-                    continue;
                 }
-            };
-            let service = service.clone();
-            let handler = service_fn(move |request| {
-                let service = service.clone();
-                async move { Ok::<_, Infallible>(service.handle_request(request).await) }
-            });
-            tokio::spawn(connections.watch(builder.serve_connection(TokioIo::new(stream), handler).into_owned()));
+            }
         }
     };
     tokio::select! {
         () = shutdown => {}
         () = accept_connections => {}
+        () = service.security.watch_tokens() => {}
     }
     drop(listener);
     if timeout(SHUTDOWN_TIMEOUT, connections.shutdown()).await.is_err() {
         tracing::warn!("requests were still in progress {SHUTDOWN_TIMEOUT:?} after the stop");
+    }
+}
+
+async fn serve_connection(stream: TcpStream, service: Arc<Service>, watcher: Watcher) {
+    let connection_gauge = gauge!("quirelog_http_connections");
+    connection_gauge.increment(1);
+    match &service.security.tls_acceptor {
+        None => serve_requests(stream, false, service, watcher).await,
+        Some(acceptor) => match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
+            Ok(Ok(stream)) => {
+                // The handshake fails for a certificate that the cluster's CA did not sign.
+                let has_node_certificate = stream.get_ref().1.peer_certificates().is_some();
+                serve_requests(stream, has_node_certificate, service, watcher).await
+            }
+            failure => {
+                tracing::debug!(error = ?failure.map(Result::err), "TLS handshake failed");
+                counter!("quirelog_http_refused_connections_total", "reason" => "handshake").increment(1);
+            }
+        },
+    }
+    connection_gauge.decrement(1);
+}
+
+async fn serve_requests(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    has_node_certificate: bool,
+    service: Arc<Service>,
+    watcher: Watcher,
+) {
+    let header_timeout = service.limits.header_timeout;
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(header_timeout)
+        .max_buf_size(MAX_HEADER_BYTES as usize);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(header_timeout)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
+    let has_request = AtomicBool::new(false);
+    let handler = service_fn(|request| {
+        has_request.store(true, Ordering::Relaxed);
+        let service = service.clone();
+        async move { Ok::<_, Infallible>(service.handle_request(request, has_node_certificate).await) }
+    });
+    let mut connection = std::pin::pin!(watcher.watch(builder.serve_connection(TokioIo::new(stream), handler)));
+    // hyper's own timeouts start only once the first bytes have told the HTTP version.
+    if timeout(header_timeout, &mut connection).await.is_err() && has_request.load(Ordering::Relaxed) {
+        // A connection's error is the client's disconnect or its protocol violation.
+        let _ = connection.await;
     }
 }

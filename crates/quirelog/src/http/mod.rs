@@ -1,4 +1,4 @@
-//! The HTTP API. A request passes `service` (limits, parsing of the path), then `routing` (to the session's owner),
+//! The HTTP API. A request passes `service` (authorization, limits, parsing of the path), then `routing` (to the session's owner),
 //! then one handler.
 
 mod body;
@@ -15,9 +15,10 @@ mod sessions;
 mod snapshots;
 mod transactions;
 
-pub use forward::Forwarder;
+pub use database::COPY_ROUTE;
+pub use forward::{ASSIGNMENT_VERSION, Forwarder};
 pub use listener::serve_connections;
-pub use request::{SessionRequest, reject_path};
+pub use request::{SESSIONS_PREFIX, SessionRequest, decode_segment, reject_path};
 pub use response::{Response, build_json_response, build_raw_json_response};
-pub use service::Service;
+pub use service::{FAULT_POINTS_PATH, Service};
 pub use snapshots::SnapshotExecutors;

@@ -1,4 +1,4 @@
-//! The entry point of every HTTP request: it applies the limits, builds the reply's headers and records metrics.
+//! The entry point of every HTTP request: it authorizes, applies the limits, builds the reply's headers and records metrics.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
@@ -18,9 +18,12 @@ use super::budget::{RequestBudget, Reservation};
 use super::forward::{ASSIGNMENT_VERSION, IDEMPOTENCY_KEY};
 use super::request::{SESSIONS_PREFIX, decode_segment, parse_body, parse_session_id, reject_method};
 use super::response::build_problem_response;
-use super::{Response, SessionRequest, build_json_response, cluster};
+use super::{Response, SessionRequest, build_json_response, cluster, database};
 use crate::engine::{Engine, Limits};
 use crate::error::{Error, Result};
+use crate::security::{Security, SessionPrefix};
+
+pub const FAULT_POINTS_PATH: &str = "/_fault_points";
 
 const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
 const MAX_KEY_BYTES: usize = 256;
@@ -28,24 +31,26 @@ const MAX_KEY_BYTES: usize = 256;
 pub struct Service {
     /// Empty until the process has joined the cluster.
     pub engine: OnceLock<Arc<Engine>>,
-    max_request_bytes: usize,
+    pub(super) limits: Limits,
+    pub(super) security: Security,
     budget: RequestBudget,
     transaction_durations: Histogram,
     query_durations: Histogram,
 }
 
 impl Service {
-    pub fn new(limits: &Limits) -> Self {
+    pub fn new(limits: &Limits, security: Security) -> Self {
         Self {
             engine: OnceLock::new(),
-            max_request_bytes: limits.max_request_bytes,
+            limits: limits.clone(),
+            security,
             budget: RequestBudget::new(limits.request_memory_bytes),
             transaction_durations: histogram!("quirelog_request_duration_seconds", "route" => "transactions"),
             query_durations: histogram!("quirelog_request_duration_seconds", "route" => "query"),
         }
     }
 
-    pub async fn handle_request(&self, request: Request<Incoming>) -> Response {
+    pub async fn handle_request(&self, request: Request<Incoming>, has_node_certificate: bool) -> Response {
         let (parts, body) = request.into_parts();
         let is_forwarded = parts.headers.contains_key(ASSIGNMENT_VERSION);
         let is_write = parts.method != Method::GET && !parts.uri.path().ends_with("/query");
@@ -55,15 +60,24 @@ impl Service {
             error.is_ownership_lost &= is_forwarded;
             build_problem_response(&error, is_write)
         };
+        let prefix = match self.security.authorize_request(&parts, has_node_certificate) {
+            Ok(prefix) => prefix,
+            Err(error) => {
+                discard_body(body);
+                return build_error_response(error);
+            }
+        };
         let Some(path) = parts.uri.path().strip_prefix(SESSIONS_PREFIX) else {
-            return Box::pin(self.serve_process_request(parts, body)).await.unwrap_or_else(build_error_response);
+            return Box::pin(self.serve_process_request(parts, body, prefix))
+                .await
+                .unwrap_or_else(build_error_response);
         };
         let encoded_id = path.split_once('/').map_or(path, |(encoded_id, _)| encoded_id);
         let session = match decode_segment(encoded_id).and_then(|id| parse_session_id(&id)) {
             Ok(session) => session,
             Err(error) => return build_error_response(error),
         };
-        let result = self.serve_session_request(session.clone(), parts, body).await;
+        let result = self.serve_session_request(session.clone(), parts, body, prefix).await;
         let mut response = result.unwrap_or_else(build_error_response);
         if let Some(engine) = self.engine.get()
             && let Some(url) = engine.membership.get_routes().find_owner_url(&session)
@@ -73,7 +87,13 @@ impl Service {
         response
     }
 
-    async fn serve_session_request(&self, session: SessionId, parts: Parts, body: Incoming) -> Result<Response> {
+    async fn serve_session_request(
+        &self,
+        session: SessionId,
+        parts: Parts,
+        body: Incoming,
+        prefix: SessionPrefix,
+    ) -> Result<Response> {
         let started_at = Instant::now();
         let engine = self.require_engine()?;
         let mut reservation = self.budget.create_reservation(session.slot());
@@ -86,13 +106,16 @@ impl Service {
             upload: Mutex::default(),
         };
         if request.method == Method::PUT && request.get_route() == "/database" {
-            reservation.cover_body(self.max_request_bytes / 4)?;
+            reservation.cover_body(self.limits.max_request_bytes / 4)?;
             *request.upload.get_mut() = Some(Body::new(body));
         } else {
             request.body = self.read_body(body, &mut reservation).await?;
         }
         if let Some(version) = parts.headers.get(ASSIGNMENT_VERSION) {
             return engine.serve_forwarded(&request, parse_version(version)?).await;
+        }
+        if request.method == Method::POST && request.get_route() == "/clone" {
+            prefix.check_session(database::parse_clone_target(&request)?.as_str())?;
         }
         let result = engine.call_session(&request).await;
         match request.get_route() {
@@ -103,7 +126,7 @@ impl Service {
         result
     }
 
-    async fn serve_process_request(&self, parts: Parts, body: Incoming) -> Result<Response> {
+    async fn serve_process_request(&self, parts: Parts, body: Incoming, prefix: SessionPrefix) -> Result<Response> {
         match (&parts.method, parts.uri.path()) {
             (&Method::GET, "/healthz") => Ok(build_json_response(&json!({"status": "ok"}))),
             (&Method::GET, "/readyz") => match self.require_engine()?.membership.is_ready() {
@@ -120,17 +143,17 @@ impl Service {
             (method, path) => {
                 let mut reservation = self.budget.create_reservation(SlotId(0));
                 let body = self.read_body(body, &mut reservation).await?;
-                if quirelog_faults::IS_ENABLED && method == Method::PUT && path == "/_fault_points" {
+                if quirelog_faults::IS_ENABLED && method == Method::PUT && path == FAULT_POINTS_PATH {
                     quirelog_faults::arm_points(parse_body(&body)?);
                     return Ok(build_json_response(&json!({})));
                 }
-                cluster::handle_request(self.require_engine()?, method, &parts.uri, &body).await
+                cluster::handle_request(self.require_engine()?, method, &parts.uri, &body, prefix).await
             }
         }
     }
 
     async fn read_body(&self, mut body: Incoming, reservation: &mut Reservation<'_>) -> Result<Bytes> {
-        read_body(&mut body, self.max_request_bytes, reservation).await.inspect_err(|_| discard_body(body))
+        read_body(&mut body, self.limits.max_request_bytes, reservation).await.inspect_err(|_| discard_body(body))
     }
 
     fn require_engine(&self) -> Result<&Arc<Engine>> {

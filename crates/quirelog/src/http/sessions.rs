@@ -19,6 +19,7 @@ use super::{Response, SessionRequest, build_json_response};
 use crate::clock::format_time;
 use crate::engine::Engine;
 use crate::error::{Error, ErrorCode, Result};
+use crate::security::SessionPrefix;
 use crate::session::Session;
 use crate::task::run_to_completion;
 
@@ -76,7 +77,7 @@ enum WorkflowFilter {
     Failed,
 }
 
-pub async fn list_sessions(engine: &Engine, uri: &Uri) -> Result<Response> {
+pub async fn list_sessions(engine: &Engine, uri: &Uri, prefix: SessionPrefix) -> Result<Response> {
     let query: ListQuery = parse_query(uri)?;
     let limit = validate_page_size(query.limit)?;
     let after = (!query.cursor.is_empty()).then(|| decode_cursor(&query.cursor)).transpose()?;
@@ -85,7 +86,7 @@ pub async fn list_sessions(engine: &Engine, uri: &Uri) -> Result<Response> {
         Some(WorkflowFilter::Paused) => SessionFilter::HasPausedWorkflows,
         Some(WorkflowFilter::Failed) => SessionFilter::HasFailedWorkflows,
     };
-    let list = Query::ListSessions { prefix: query.prefix, after, filter, limit: limit + 1 };
+    let list = Query::ListSessions { prefix: prefix.restrict_listing(query.prefix)?, after, filter, limit: limit + 1 };
     let mut statuses = Vec::new();
     for reply in try_join_all(engine.list_shards().map(|shard| engine.store.query(shard, list.clone()))).await? {
         let Reply::Sessions(shard_statuses) = reply else { return Err(Error::from_unexpected_reply("ListSessions")) };

@@ -13,6 +13,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use object_store::memory::InMemory;
 use quirelog::App;
+use quirelog::security::Security;
 use quirelog::server::{Clock, EngineConfig, Server, SystemClock};
 use quirelog_format::ShardId;
 use quirelog_protocol::control::{ControlReply, ControlRequest, ServerId};
@@ -118,7 +119,7 @@ impl Cluster {
                 are_replies_held: watch::Sender::new(false),
                 is_control_cut: watch::Sender::new(false),
             });
-            let mut server = Server::listen(listener, &config.limits);
+            let mut server = Server::listen(listener, &config.limits, Security::default()).unwrap();
             let join =
                 server.join_cluster(create_app(), link.clone(), cluster.bulk.clone(), cluster.clock.clone(), config);
             let id = join.await.unwrap();

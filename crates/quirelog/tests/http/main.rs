@@ -2,10 +2,12 @@
 
 mod bad_input;
 mod cluster;
+mod connections;
 mod databases;
 mod failover;
 mod harness;
 mod isolation;
+mod security;
 mod snapshots;
 mod transactions;
 mod workflows;

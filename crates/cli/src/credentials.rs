@@ -1,0 +1,53 @@
+//! `quirelog certificates` and `quirelog token`. Both work on local files and need no cluster.
+
+use std::path::PathBuf;
+
+use quirelog::security::{Scope, create_token};
+use quirelog_protocol::net::{create_certificate_authority, issue_node_certificate};
+
+#[derive(clap::Args)]
+pub struct CertificateOptions {
+    /// Directory for ca.crt, ca.key and each node's NAME.crt and NAME.key. No file is overwritten
+    #[arg(long, value_name = "DIR", default_value = "certificates")]
+    dir: PathBuf,
+    /// A node's name and the DNS names or IP addresses at which clients reach it [default host: NAME]
+    #[arg(value_name = "NAME[=HOST,...]", required = true)]
+    nodes: Vec<String>,
+}
+
+#[derive(clap::Subcommand)]
+pub enum TokenCommand {
+    /// Print a new token and add its hash to the token file
+    Create {
+        /// The file that `quirelog serve --tokens` reads. It is created if it is missing
+        #[arg(long, env = "QUIRELOG_TOKENS", value_name = "FILE")]
+        tokens: PathBuf,
+        /// Identifies the token in the file
+        #[arg(long)]
+        name: String,
+        #[arg(long)]
+        scope: Scope,
+        /// Limit the token to the sessions whose id starts with this text
+        #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        prefix: Option<String>,
+    },
+}
+
+pub fn create_certificates(CertificateOptions { dir, nodes }: CertificateOptions) -> anyhow::Result<()> {
+    if !dir.join("ca.crt").exists() {
+        create_certificate_authority(&dir)?;
+        println!("created the certificate authority; nodes do not need {}", dir.join("ca.key").display());
+    }
+    for node in &nodes {
+        let (name, hosts) = node.split_once('=').unwrap_or((node, node));
+        issue_node_certificate(&dir, name, &hosts.split(',').map(String::from).collect::<Vec<_>>())?;
+        let (ca_path, base_path) = (dir.join("ca.crt"), dir.join(name));
+        println!("{name}: --tls-ca {} --tls-cert {1}.crt --tls-key {1}.key", ca_path.display(), base_path.display());
+    }
+    Ok(())
+}
+
+pub fn run_token_command(TokenCommand::Create { tokens, name, scope, prefix }: TokenCommand) -> anyhow::Result<()> {
+    println!("{}", create_token(&tokens, &name, scope, &prefix.unwrap_or_default())?);
+    Ok(())
+}

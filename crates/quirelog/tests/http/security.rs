@@ -1,0 +1,294 @@
+//! Tokens, scopes, prefixes and peer certificates, on two serving processes with TLS.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use object_store::memory::InMemory;
+use quirelog::App;
+use quirelog::security::{Scope, Security, create_token};
+use quirelog::server::{EngineConfig, Server, SystemClock};
+use quirelog_protocol::net::{TlsOptions, create_certificate_authority, issue_node_certificate};
+use quirelog_state::MemoryStore;
+use reqwest::{Certificate, Identity, RequestBuilder};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+use crate::harness::{HttpReply, wait_until};
+
+const SELECT: &str = r#"{"statements": [{"sql": "SELECT 1"}]}"#;
+const CREATE: &str = r#"{"statements": [{"sql": "CREATE TABLE IF NOT EXISTS items(value)"}]}"#;
+const START: &str =
+    r#"{"name": "sql_script", "input": {"steps": [{"signal": "go", "statements": [{"sql": "SELECT 1"}]}]}}"#;
+
+/// Method, path, body, least scope, and the status that this scope gets.
+type Route = (&'static str, &'static str, &'static str, Scope, u16);
+
+const SESSION_ROUTES: &[Route] = &[
+    ("GET", "", "", Scope::Read, 200),
+    ("POST", "/transactions", CREATE, Scope::Write, 200),
+    ("POST", "/query", SELECT, Scope::Read, 200),
+    ("GET", "/journal", "", Scope::Read, 200),
+    ("POST", "/snapshots", "", Scope::Read, 200),
+    ("POST", "/snapshots/absent/query", SELECT, Scope::Read, 404),
+    ("DELETE", "/snapshots/absent", "", Scope::Read, 404),
+    ("GET", "/database", "", Scope::Read, 200),
+    ("PUT", "/database", "", Scope::Write, 409),
+    ("POST", "/clone", r#"{"target": "acme/books"}"#, Scope::Write, 409),
+    ("PUT", "/workflows/w", START, Scope::Write, 200),
+    ("GET", "/workflows", "", Scope::Read, 200),
+    ("GET", "/workflows/w", "", Scope::Read, 200),
+    ("GET", "/workflows/w/journal", "", Scope::Read, 200),
+    ("POST", "/workflows/w/signals/query", "1", Scope::Write, 200),
+    ("POST", "/%77orkflows/w/resume", "", Scope::Write, 200),
+    ("POST", "/workflows/w/cancel", "", Scope::Write, 200),
+    ("POST", "/vacuum", "", Scope::Admin, 200),
+    ("POST", "/verify", "", Scope::Admin, 200),
+    ("POST", "/checkpoint", "", Scope::Admin, 200),
+    ("POST", "/promote", "", Scope::Admin, 200),
+    ("POST", "/compact", "", Scope::Admin, 200),
+    ("POST", "/cleanup", "", Scope::Admin, 200),
+    ("DELETE", "", "", Scope::Admin, 200),
+];
+
+const CLUSTER_ROUTES: &[Route] = &[
+    ("GET", "/metrics", "", Scope::Read, 200),
+    ("GET", "/v1/cluster", "", Scope::Read, 200),
+    ("GET", "/v1/%73essions", "", Scope::Admin, 200),
+    ("POST", "/v1/sessions/acme%2Fbooks/move", r#"{"server": "server-0"}"#, Scope::Admin, 200),
+    ("PUT", "/v1/cluster/hot_budget", r#"{"hot_budget_bytes": 4000000000}"#, Scope::Admin, 200),
+    ("PUT", "/v1/cluster/stores/absent", "{}", Scope::Admin, 400),
+    ("POST", "/v1/cluster/stores/absent/drain", "", Scope::Admin, 404),
+    ("DELETE", "/v1/cluster/stores/absent", "", Scope::Admin, 404),
+    ("POST", "/v1/cluster/servers/absent/drain", "", Scope::Admin, 404),
+    ("DELETE", "/v1/cluster/servers/absent", "", Scope::Admin, 404),
+];
+
+const BOOKS: &str = "/v1/sessions/acme%2Fbooks";
+const SCOPES: [Scope; 3] = [Scope::Read, Scope::Write, Scope::Admin];
+
+struct SecureCluster {
+    urls: Vec<String>,
+    client: reqwest::Client,
+    admin_token: String,
+    /// For each of `SCOPES`, a token without a prefix and one with the prefix `acme/`.
+    tokens: [(String, String); 3],
+    foreign_token: String,
+    token_path: PathBuf,
+    tls: TlsOptions,
+    _servers: Vec<Server>,
+    _directory: TempDir,
+}
+
+fn create_certificates(directory: &TempDir) -> TlsOptions {
+    create_certificate_authority(directory.path()).unwrap();
+    issue_node_certificate(directory.path(), "node", &["127.0.0.1".into()]).unwrap()
+}
+
+fn build_client(trusted: &TlsOptions, identity: Option<&TlsOptions>) -> reqwest::Client {
+    let read_file = |path: &Option<PathBuf>| std::fs::read(path.as_ref().unwrap()).unwrap();
+    let roots = Certificate::from_pem_bundle(&read_file(&trusted.tls_ca)).unwrap();
+    let mut builder = reqwest::Client::builder().no_proxy().tls_certs_only(roots);
+    if let Some(tls) = identity {
+        builder = builder
+            .identity(Identity::from_pem(&[read_file(&tls.tls_cert), read_file(&tls.tls_key)].concat()).unwrap());
+    }
+    builder.build().unwrap()
+}
+
+pub async fn send_request(request: RequestBuilder) -> HttpReply {
+    let response = request.send().await.unwrap();
+    let (status, headers) = (response.status().as_u16(), response.headers().clone());
+    HttpReply { status, headers, body: response.bytes().await.unwrap() }
+}
+
+impl SecureCluster {
+    async fn start() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let (tls, token_path) = (create_certificates(&directory), directory.path().join("tokens.toml"));
+        let create = |scope, prefix| create_token(&token_path, &format!("{scope:?}{prefix}"), scope, prefix).unwrap();
+        let tokens = SCOPES.map(|scope| (create(scope, ""), create(scope, "acme/")));
+        let foreign_token = create(Scope::Admin, "other/");
+        let (store, bulk) = (Arc::new(MemoryStore::default()), Arc::new(InMemory::new()));
+        let (mut urls, mut servers) = (Vec::new(), Vec::new());
+        for index in 0..2 {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let (name, url) = (format!("server-{index}"), format!("https://{}", listener.local_addr().unwrap()));
+            urls.push(url.clone());
+            let config = EngineConfig { name, url, peer_tls: tls.load_client_config().unwrap(), ..Default::default() };
+            let security = Security::load(&tls, Some(&token_path)).unwrap();
+            let mut server = Server::listen(listener, &config.limits, security).unwrap();
+            server.join_cluster(App::new(), store.clone(), bulk.clone(), Arc::new(SystemClock), config).await.unwrap();
+            servers.push(server);
+        }
+        let (client, admin_token) = (build_client(&tls, None), tokens[2].0.clone());
+        Self {
+            urls,
+            client,
+            admin_token,
+            tokens,
+            foreign_token,
+            token_path,
+            tls,
+            _servers: servers,
+            _directory: directory,
+        }
+    }
+
+    fn build_request(&self, node_index: usize, method: &str, path: &str, body: &str) -> RequestBuilder {
+        self.client.request(method.parse().unwrap(), format!("{}{path}", self.urls[node_index])).body(body.to_owned())
+    }
+
+    async fn send(&self, token: &str, method: &str, path: &str, body: &str) -> HttpReply {
+        send_request(self.build_request(1, method, path, body).bearer_auth(token)).await
+    }
+
+    /// Creates the session at `path` on `server-0`, so that `server-1` forwards its requests.
+    async fn create_session(&self, path: &str) {
+        self.send(&self.admin_token, "POST", &format!("{path}/transactions"), CREATE).await.expect_ok();
+        self.send(&self.admin_token, "POST", &format!("{path}/move"), r#"{"server": "server-0"}"#).await.expect_ok();
+    }
+
+    async fn check_route(&self, node_index: usize, base_path: &str, route: &Route) {
+        let &(method, path, body, least_scope, expected_status) = route;
+        let build_request = || self.build_request(node_index, method, &format!("{base_path}{path}"), body);
+        let get_status = async |token: &str| send_request(build_request().bearer_auth(token)).await.status;
+        let reply = send_request(build_request()).await;
+        reply.expect_error(401, "unauthenticated");
+        assert_eq!(reply.headers["www-authenticate"], "Bearer");
+        assert!(!reply.headers.contains_key("quirelog-owner"));
+        assert_eq!(get_status("qlt_unknown").await, 401, "{route:?}");
+        assert_eq!(get_status(&self.foreign_token).await, 403, "{route:?}");
+        for (scope, (token, prefixed_token)) in SCOPES.iter().zip(&self.tokens) {
+            if *scope < least_scope {
+                assert_eq!(get_status(token).await, 403, "{route:?} with {scope:?}");
+            }
+            if *scope < least_scope || base_path.is_empty() {
+                assert_eq!(get_status(prefixed_token).await, 403, "{route:?} with {scope:?}");
+            }
+        }
+        let (token, prefixed_token) = &self.tokens[least_scope as usize];
+        assert_eq!(
+            get_status(if base_path.is_empty() { token } else { prefixed_token }).await,
+            expected_status,
+            "{route:?}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_route_refuses_a_missing_token_a_lower_scope_and_another_prefix() {
+    let cluster = SecureCluster::start().await;
+    for node_index in 0..2 {
+        cluster.create_session(BOOKS).await;
+        let status = cluster.send(&cluster.admin_token, "GET", BOOKS, "").await;
+        assert_eq!(status.headers["quirelog-owner"], cluster.urls[0]);
+        for route in CLUSTER_ROUTES {
+            cluster.check_route(node_index, "", route).await;
+        }
+        for route in SESSION_ROUTES {
+            cluster.check_route(node_index, BOOKS, route).await;
+        }
+        send_request(cluster.build_request(node_index, "GET", "/v1/sessions", ""))
+            .await
+            .expect_error(401, "unauthenticated");
+        send_request(cluster.build_request(node_index, "GET", "/healthz", "")).await.expect_ok();
+        wait_until(async || send_request(cluster.build_request(node_index, "GET", "/readyz", "")).await.status == 200)
+            .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prefix_limits_listings_clone_targets_and_snapshots() {
+    let cluster = SecureCluster::start().await;
+    for path in ["/v1/sessions/a", "/v1/sessions/ab", BOOKS, "/v1/sessions/other%2Fbooks"] {
+        cluster.create_session(path).await;
+    }
+    let token = &cluster.tokens[1].1;
+    let clone = async |target: &str| {
+        cluster.send(token, "POST", &format!("{BOOKS}/clone"), &json!({"target": target}).to_string()).await
+    };
+    clone("other/copy").await.expect_error(403, "forbidden");
+    clone("acme/copy").await.expect_ok();
+
+    let list_ids = async |query: &str| -> Value {
+        let page = cluster.send(token, "GET", &format!("/v1/sessions?{query}"), "").await.expect_ok();
+        page["sessions"].as_array().unwrap().iter().map(|session| session["id"].clone()).collect()
+    };
+    // The cursor `YQ` is the id `a`, which sorts before the prefix.
+    for query in ["", "prefix=a", "cursor=YQ"] {
+        assert_eq!(list_ids(query).await, json!(["acme/books", "acme/copy"]), "{query}");
+    }
+    assert_eq!(list_ids("prefix=acme/c").await, json!(["acme/copy"]));
+    cluster.send(token, "GET", "/v1/sessions?prefix=other", "").await.expect_error(403, "forbidden");
+
+    // A snapshot id names its shard, so only a session on the same shard gets as far as the pin.
+    let snapshot = cluster.send(&cluster.admin_token, "POST", "/v1/sessions/a/snapshots", "").await.expect_ok();
+    let snapshot_id = snapshot["snapshot_id"].as_str().unwrap();
+    let mut expired_count = 0;
+    for index in 0..100 {
+        let path = format!("/v1/sessions/acme%2F{index}/snapshots/{snapshot_id}");
+        let status = cluster.send(token, "POST", &format!("{path}/query"), SELECT).await.status;
+        assert!(matches!(status, 404 | 410), "{status}");
+        expired_count += u32::from(status == 410);
+        cluster.send(token, "DELETE", &path, "").await;
+    }
+    assert!(expired_count > 0);
+    let path = format!("/v1/sessions/a/snapshots/{snapshot_id}/query");
+    cluster.send(&cluster.admin_token, "POST", &path, SELECT).await.expect_ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn internal_routes_and_headers_need_a_certificate_of_the_cluster() {
+    let cluster = SecureCluster::start().await;
+    cluster.create_session(BOOKS).await;
+    for (method, path) in [
+        ("PUT", "/v1/sessions/copy/_copy"),
+        ("POST", "/v1/sessions/copy/workflow-messages"),
+        ("POST", "/v1/sessions/copy/workflow%2Dmessages"),
+        ("PUT", "/_fault_points"),
+    ] {
+        cluster.send(&cluster.admin_token, method, path, "{}").await.expect_error(403, "forbidden");
+    }
+    let query = cluster.build_request(0, "POST", &format!("{BOOKS}/query"), SELECT).bearer_auth(&cluster.admin_token);
+    send_request(query.header("Quirelog-Assignment-Version", "1")).await.expect_error(403, "forbidden");
+
+    let send_copy = |identity| {
+        let url = format!("{}/v1/sessions/copy/_copy", cluster.urls[0]);
+        build_client(&cluster.tls, Some(identity)).put(url).json("acme/books").send()
+    };
+    let foreign_directory = tempfile::tempdir().unwrap();
+    let foreign_tls = create_certificates(&foreign_directory);
+    send_copy(&foreign_tls).await.unwrap_err();
+    assert_eq!(send_copy(&cluster.tls).await.unwrap().status(), 200);
+    let plain_url = format!("{}/healthz", cluster.urls[0].replace("https", "http"));
+    cluster.client.get(plain_url).send().await.unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_of_the_token_file_apply_without_a_restart() {
+    let cluster = SecureCluster::start().await;
+    let original_text = std::fs::read_to_string(&cluster.token_path).unwrap();
+    let token = create_token(&cluster.token_path, "new", Scope::Read, "").unwrap();
+    assert!(!std::fs::read_to_string(&cluster.token_path).unwrap().contains(&token[4..]));
+    wait_until(async || cluster.send(&token, "GET", "/v1/sessions", "").await.status == 200).await;
+    std::fs::write(&cluster.token_path, original_text).unwrap();
+    wait_until(async || cluster.send(&token, "GET", "/v1/sessions", "").await.status == 401).await;
+    cluster.send(&cluster.admin_token, "GET", "/v1/sessions", "").await.expect_ok();
+}
+
+#[test]
+fn an_invalid_token_file_is_named_without_quoting_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let (tls, path) = (create_certificates(&directory), directory.path().join("tokens.toml"));
+    let token = create_token(&path, "ops", Scope::Read, "").unwrap();
+    let load_error = |tls| format!("{:#}", Security::load(tls, Some(&path)).err().unwrap());
+    assert!(format!("{:#}", create_token(&path, "ops", Scope::Admin, "").unwrap_err()).contains("already exists"));
+    let no_tls = TlsOptions::default();
+    assert!(load_error(&no_tls).contains("--tokens requires --tls-ca"));
+
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + "prefx = 'acme/'\n").unwrap();
+    assert!(load_error(&tls).contains("line 7: unknown field `prefx`"), "{}", load_error(&tls));
+    std::fs::write(&path, &token).unwrap();
+    assert!(load_error(&tls).contains("tokens.toml: line 1") && !load_error(&tls).contains(&token[4..]));
+}
