@@ -4,10 +4,11 @@
 //! A lock file per block keeps other local clusters out of it.
 
 use std::fs::File;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::Ipv4Addr;
 use std::ops::Range;
 
 use anyhow::bail;
+use tokio::net::TcpSocket;
 
 const CANDIDATE_PORTS: Range<u16> = 10_000..32_000;
 const BLOCK_SIZE: u16 = 50;
@@ -40,8 +41,15 @@ impl PortRange {
     }
 }
 
+/// The probe never listens. A child that another thread forks holds a copy of the socket until it calls `exec`, and a
+/// listening copy would make the port appear to be in use.
 pub fn is_port_free(port: u16) -> bool {
-    TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
+    let bind_socket = || {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind((Ipv4Addr::LOCALHOST, port).into())
+    };
+    bind_socket().is_ok()
 }
 
 fn lock_block(first_port: u16) -> Option<File> {
