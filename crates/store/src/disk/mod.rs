@@ -30,7 +30,10 @@ pub struct DiskConfig {
 
 impl Default for DiskConfig {
     fn default() -> Self {
-        Self { log_file_bytes: 64 << 20, log_purge_threshold_bytes: 1 << 30, cache_bytes: 64 << 20 }
+        // The cache has four shards per core, and a shard below 1 MiB cannot hold a large filter block.
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from).next_power_of_two() as u64;
+        let cache_bytes = (4 * core_count).clamp(64, 256) << 20;
+        Self { log_file_bytes: 64 << 20, log_purge_threshold_bytes: 1 << 30, cache_bytes }
     }
 }
 
