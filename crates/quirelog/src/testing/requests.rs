@@ -102,7 +102,9 @@ impl TestEngine {
 
     /// Asks a workflow to cancel.
     pub async fn cancel_workflow(&mut self, session: &str, id: &str) -> Result<WorkflowInfo> {
-        self.call_route(session, "POST", &["workflows", id, "cancel"], String::new()).await
+        let segments = &["workflows", id, "cancel"];
+        let request = TestRequest { method: "POST", segments, query: "wait_ms=0", ..TestRequest::default() };
+        self.send_request(session, request).await
     }
 
     /// Resumes a paused workflow.

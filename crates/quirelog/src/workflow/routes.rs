@@ -24,6 +24,8 @@ use crate::http::{Response, SessionRequest, build_json_response, reject_path};
 use crate::session::{Session, Step};
 
 const MAX_WAIT: Duration = Duration::from_secs(600);
+/// Long enough for a workflow without slow compensation, so that the reply usually shows it as cancelled.
+const DEFAULT_CANCEL_WAIT: Duration = Duration::from_secs(1);
 const MAX_BUFFERED_SIGNAL_COUNT: u32 = 10_000;
 const MAX_PAGE_ROW_COUNT: u32 = 10_000;
 
@@ -37,8 +39,7 @@ struct StartBody<'a> {
 
 #[derive(Deserialize)]
 struct Parameters {
-    #[serde(default)]
-    wait_ms: u64,
+    wait_ms: Option<u64>,
     #[serde(default)]
     force: bool,
     status: Option<Status>,
@@ -116,7 +117,7 @@ impl Handler<'_> {
             Ok(key)
         });
         let workflow = write.await?;
-        let workflow = self.wait_for_workflow(&session, workflow).await;
+        let workflow = self.wait_for_workflow(&session, workflow, Duration::ZERO).await;
         Ok(build_json_response(&workflow.map_err(|error| error.with_outcome(Outcome::Unknown))?))
     }
 
@@ -127,15 +128,21 @@ impl Handler<'_> {
             Ok::<_, Error>((key, listing::read_workflow(step.engine(), key)?))
         });
         let workflow = read.await?.wait().await??;
-        Ok(build_json_response(&self.wait_for_workflow(&session, workflow).await?))
+        Ok(build_json_response(&self.wait_for_workflow(&session, workflow, Duration::ZERO).await?))
     }
 
     /// Returns the workflow once it has finished or paused, or as it is after `wait_ms`.
-    async fn wait_for_workflow(&self, session: &Session, (key, workflow): (i64, WorkflowInfo)) -> Result<WorkflowInfo> {
-        if self.parameters.wait_ms == 0 || !workflow.status.is_active() {
+    async fn wait_for_workflow(
+        &self,
+        session: &Session,
+        (key, workflow): (i64, WorkflowInfo),
+        default_timeout: Duration,
+    ) -> Result<WorkflowInfo> {
+        let timeout = self.parameters.wait_ms.map_or(default_timeout, Duration::from_millis);
+        if timeout.is_zero() || !workflow.status.is_active() {
             return Ok(workflow);
         }
-        let deadline = tokio::time::Instant::now() + Duration::from_millis(self.parameters.wait_ms).min(MAX_WAIT);
+        let deadline = tokio::time::Instant::now() + timeout.min(MAX_WAIT);
         let mut watcher = session.workflows.watch(key);
         loop {
             let read = session
@@ -229,7 +236,8 @@ impl Handler<'_> {
         });
         let (key, workflow) = write.await?;
         session.workflows.notify_watchers(key);
-        Ok(build_json_response(&workflow))
+        let workflow = self.wait_for_workflow(&session, (key, workflow), DEFAULT_CANCEL_WAIT).await;
+        Ok(build_json_response(&workflow.map_err(|error| error.with_outcome(Outcome::Unknown))?))
     }
 
     async fn resume_workflow(&self, id: &str) -> Result<Response> {
