@@ -153,3 +153,13 @@ async fn dev_resumes_its_data_and_applies_a_changed_hot_budget() {
         dev.stop(Signal::TERM);
     }
 }
+
+#[test]
+fn dev_refuses_a_port_that_is_in_use() {
+    let (directory, listener) = (tempfile::tempdir().unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let port = listener.local_addr().unwrap().port().to_string();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_quirelog"));
+    let output = command.args(["dev", "--port", &port, "--data-dir"]).arg(directory.path()).output().unwrap();
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("port {port} is in use")));
+}

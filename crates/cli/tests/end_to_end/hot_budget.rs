@@ -7,8 +7,8 @@ use serde_json::json;
 use crate::fixture::*;
 
 const HOT_BUDGET_BYTES: u64 = 16 << 20;
-const ROWS_PER_STEP: u64 = 20;
-const WORKFLOW_STEP_COUNT: u64 = 400;
+const ROWS_PER_STEP: u64 = 150;
+const WORKFLOW_STEP_COUNT: u64 = 50;
 
 #[tokio::test]
 async fn workflow_waits_for_a_full_hot_tier_and_records_no_error() {
@@ -34,10 +34,8 @@ async fn workflow_waits_for_a_full_hot_tier_and_records_no_error() {
         assert!(hot_bytes <= HOT_BUDGET_BYTES, "hot_bytes is {hot_bytes}");
     };
     assert_eq!((error.code(), error.outcome()), (Some("hot_tier_full"), Outcome::NotCommitted), "{error}");
-    // Each refusal follows an admission timeout, which the workflow's step also reaches.
-    for _ in 0..2 {
-        assert_eq!(single_attempt_session.transact(&insert).await.unwrap_err().code(), Some("hot_tier_full"));
-    }
+    // The workflow's step is ahead of this one in the session's queue, so it has been refused too.
+    assert_eq!(single_attempt_session.transact(&insert).await.unwrap_err().code(), Some("hot_tier_full"));
     let workflow = session.get_workflow("import").await.unwrap();
     assert_eq!((workflow.status.as_str(), &workflow.error), ("running", &json!(null)));
     execute_sql(&cluster.client.session("small"), "CREATE TABLE invoice (amount)").await;

@@ -41,7 +41,7 @@ async fn assert_equal_in_every_tier(cluster: &mut TestCluster, mirror: &Mirrored
 }
 
 #[tokio::test]
-#[ignore = "takes minutes and 4 GiB of disk"]
+#[ignore = "takes over a minute and 4 GiB of disk"]
 async fn ledger_crosses_one_gib_in_both_directions_in_every_tier() {
     let mut cluster = start_tiering_cluster(|options| (options.servers, options.promotion_threshold) = (1, None)).await;
     // With incremental auto-vacuum a small step can shrink the file. Only an import can enable that.

@@ -10,3 +10,4 @@ mod large_ledger;
 mod load;
 mod random_sql;
 mod reference;
+mod session_routes;

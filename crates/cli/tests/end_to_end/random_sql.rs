@@ -2,7 +2,7 @@
 //! `QUIRELOG_TEST_SEED_COUNT` sets the length of the run. A seed fixes the SQL and the forced maintenance.
 
 use futures::future::join_all;
-use quirelog_testkit::TestCluster;
+use quirelog_testkit::{FaultSettings, TestCluster};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -104,10 +104,8 @@ impl SeedRun {
     }
 }
 
-#[tokio::test]
-async fn random_sql_matches_plain_sqlite_through_maintenance_and_cold_reopens() {
+async fn run_seeds(mut cluster: TestCluster) {
     let seed_count = std::env::var("QUIRELOG_TEST_SEED_COUNT").map_or(4, |count| count.parse().unwrap());
-    let mut cluster = start_tiering_cluster(|options| options.servers = 2).await;
     for seeds in (0..seed_count).collect::<Vec<u64>>().chunks(CONCURRENT_SEED_COUNT) {
         let mut runs = join_all(seeds.iter().map(|&seed| SeedRun::create(&cluster, seed))).await;
         for _ in 0..REOPEN_COUNT {
@@ -117,4 +115,27 @@ async fn random_sql_matches_plain_sqlite_through_maintenance_and_cold_reopens() 
         join_all(runs.iter().map(SeedRun::assert_final_state)).await;
     }
     assert_eq!(cluster.take_exited_nodes(), []);
+}
+
+#[tokio::test]
+async fn random_sql_matches_plain_sqlite_through_maintenance_and_cold_reopens() {
+    run_seeds(start_tiering_cluster(|options| options.servers = 2).await).await;
+}
+
+#[tokio::test]
+async fn random_sql_matches_plain_sqlite_on_unreliable_bulk_storage() {
+    let cluster = TestCluster::start(|options| {
+        (options.servers, options.promotion_threshold) = (2, Some(PROMOTION_THRESHOLD_BYTES));
+    });
+    let cluster = cluster.await.unwrap();
+    let faults = FaultSettings {
+        latency_ms: 1.0,
+        latency_p99_ms: 30.0,
+        error_rate: 0.05,
+        corrupt_rate: 0.02,
+        mutation_delay_ms: 5.0,
+        ..FaultSettings::default()
+    };
+    cluster.get_bulk_probe().unwrap().set_faults(faults).await.unwrap();
+    run_seeds(cluster).await;
 }
