@@ -2,6 +2,7 @@
 
 pub mod cluster;
 pub mod cpu;
+pub mod fleet;
 pub mod http;
 pub mod load;
 pub mod post_invoice;

@@ -1,6 +1,7 @@
 //! The `quirelog-bench` command.
 
 use clap::Parser;
+use quirelog_bench::fleet::{FleetCommand, run_fleet_command};
 use quirelog_bench::post_invoice::{PostInvoiceOptions, run_post_invoice};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -13,6 +14,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Post invoices to many small ledgers at a list of rates, optionally on PostgreSQL too
     PostInvoice(PostInvoiceOptions),
+    #[command(flatten)]
+    Fleet(FleetCommand),
 }
 
 #[tokio::main]
@@ -24,6 +27,7 @@ async fn main() -> anyhow::Result<()> {
     let benchmark = async {
         match command {
             Command::PostInvoice(options) => run_post_invoice(options).await,
+            Command::Fleet(command) => run_fleet_command(command).await,
         }
     };
     // Dropping the benchmark stops its processes and removes their data.

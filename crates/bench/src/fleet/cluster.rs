@@ -1,0 +1,125 @@
+//! A local cluster in a temporary directory, with the probes that the scenarios read.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use quirelog_client::{Client, ClientOptions, Request};
+use quirelog_dev::{DevOptions, LocalCluster, Node, Role};
+use quirelog_testkit::{BulkProbe, FaultSettings};
+use reqwest::Method;
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio_util::io::ReaderStream;
+
+use super::ledger_file::LedgerFile;
+use crate::cluster::{BenchCluster, ClusterOptions};
+
+pub const BYTES_PER_MIB: f64 = (1 << 20) as f64;
+const UPLOAD_CHUNK_BYTES: usize = 1 << 20;
+const BALANCE_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Of an even share.
+const MIN_SLOT_SHARE: f64 = 0.9;
+
+#[derive(Clone, clap::Args)]
+// The scenarios control their own processes, and measure memory with the caches of `quirelog serve`.
+#[command(mut_arg("urls", |arg| arg.hide(true)), mut_arg("tail_memory", |arg| arg.default_value("384MiB")))]
+pub struct FleetClusterOptions {
+    #[command(flatten)]
+    pub common: ClusterOptions,
+    /// Holds the generated ledger files, which later runs reuse
+    #[arg(long, value_name = "DIR", default_value = "target/fleet", help_heading = "Scenario")]
+    pub ledger_dir: PathBuf,
+}
+
+impl FleetClusterOptions {
+    pub async fn prepare_ledger_file(&self, size_bytes: u64) -> anyhow::Result<LedgerFile> {
+        let directory = self.ledger_dir.clone();
+        tokio::task::spawn_blocking(move || LedgerFile::open_or_generate(&directory, size_bytes)).await?
+    }
+}
+
+/// The latency of healthy bulk storage.
+pub fn build_normal_bulk_settings() -> FaultSettings {
+    FaultSettings { latency_ms: 30.0, latency_p99_ms: 200.0, ..FaultSettings::default() }
+}
+
+pub struct FleetCluster {
+    // Declared before `_directory`, so that the processes end before their files are removed.
+    pub processes: LocalCluster,
+    _directory: TempDir,
+    pub client: Client,
+    pub bulk: BulkProbe,
+}
+
+impl FleetCluster {
+    pub async fn start(options: &FleetClusterOptions, configure: impl FnOnce(&mut DevOptions)) -> anyhow::Result<Self> {
+        let cluster = BenchCluster::start(&options.common, configure).await?;
+        let (processes, directory) = cluster.local.context("this scenario starts its own cluster; omit --urls")?;
+        let client = Client::new(&cluster.urls)?;
+        let bulk = BulkProbe(processes.find_node("s3")?.url.clone());
+        Ok(Self { processes, _directory: directory, client, bulk })
+    }
+
+    pub fn create_client(&self, attempt_timeout: Duration, retry_timeout: Duration) -> anyhow::Result<Client> {
+        let options = ClientOptions { attempt_timeout, retry_timeout, ..ClientOptions::default() };
+        Ok(Client::with_options(self.processes.list_nodes(Role::Server).iter().map(|node| &node.url), options)?)
+    }
+
+    pub async fn import_ledger(&self, session_id: &str, file: &LedgerFile) -> anyhow::Result<()> {
+        let session = self.client.session(session_id);
+        // The reply is `not_found`, but it names the owner, so that the upload is not forwarded.
+        drop(session.get_status().await);
+        let chunks = ReaderStream::with_capacity(tokio::fs::File::open(&file.path).await?, UPLOAD_CHUNK_BYTES);
+        let result = session.import(reqwest::Body::wrap_stream(chunks)).await;
+        result.map(drop).with_context(|| format!("cannot import {}", file.path.display()))
+    }
+
+    /// Restarts every serving process with empty caches.
+    pub async fn restart_servers(&mut self) -> anyhow::Result<()> {
+        for node in self.processes.list_nodes(Role::Server) {
+            self.processes.kill_node(&node.name)?;
+            node.cache_dir.map(std::fs::remove_dir_all).transpose()?;
+        }
+        self.processes.start_stopped_nodes()?;
+        self.processes.wait_until_ready().await?;
+        // The first process to join may get every slot, and the others get theirs gradually.
+        let deadline = Instant::now() + BALANCE_TIMEOUT;
+        while !self.is_balanced().await? {
+            ensure!(Instant::now() < deadline, "the slots are not balanced after {BALANCE_TIMEOUT:?}");
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn is_balanced(&self) -> anyhow::Result<bool> {
+        let status = self.client.get_cluster().await?;
+        let nodes = status["nodes"].as_array().context("the cluster status has no nodes")?;
+        let slot_counts: Vec<_> = nodes.iter().filter_map(|node| node["slot_count"].as_f64()).collect();
+        let mean_count = slot_counts.iter().sum::<f64>() / slot_counts.len() as f64;
+        Ok(slot_counts.iter().all(|&count| count >= MIN_SLOT_SHARE * mean_count))
+    }
+
+    /// Returns the name of the store node that leads the most Raft groups.
+    pub async fn find_busiest_leader(&self) -> anyhow::Result<String> {
+        let stores = self.processes.list_nodes(Role::Store);
+        let store_client = Client::new(stores.iter().map(|node| &node.url))?;
+        let status: Value = store_client.call(Request::new(Method::GET, "/status")).await?;
+        let replicas = status["replicas"].as_array().context("the store status has no replicas")?;
+        // Node ids count from 1.
+        let count_groups = |node_id: u64| replicas.iter().filter(|replica| replica["leader"] == node_id).count();
+        let counts = (1..).map(count_groups).zip(stores).filter(|(count, _)| *count > 0);
+        let (group_count, node) = counts.max_by_key(|(count, _)| *count).context("no group has a leader")?;
+        println!("{} leads {group_count} of {} groups", node.name, replicas.len());
+        Ok(node.name)
+    }
+}
+
+/// `field` is a line of /proc/PID/status: `VmRSS` for resident memory, `VmHWM` for its peak.
+pub fn read_memory_mib(node: &Node, field: &str) -> anyhow::Result<f64> {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", node.pid.context("node never started")?))?;
+    let line = status.lines().find(|line| line.starts_with(field));
+    let kibibytes = line.and_then(|line| line.split_whitespace().nth(1));
+    Ok(kibibytes.with_context(|| format!("{} reports no {field}", node.name))?.parse::<f64>()? / 1024.0)
+}

@@ -1,0 +1,172 @@
+//! One ledger of the fleet: sends its requests, checks each reply, and audits the database against the replies.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use parking_lot::Mutex;
+use quirelog_client::{Client, Outcome, Statement, StatementResult};
+use serde::Deserialize;
+use serde_json::json;
+use uuid::Uuid;
+
+use super::ledger_file::{LedgerFile, RECEIVABLE_ACCOUNT, compute_invoice_amount};
+use super::step::{Invoice, Operation, RequestBody};
+
+const WORKFLOW_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// What the acknowledged requests did.
+#[derive(Default)]
+struct History {
+    invoice_count: i64,
+    invoice_id_sum: i64,
+    max_invoice_id: i64,
+    invoiced_amount: i64,
+    payment_count: i64,
+    paid_amount: i64,
+    /// Started workflows, whose steps are added by the audit.
+    workflows: Vec<(Uuid, Operation)>,
+    /// Requests with an unknown outcome, which the audit repeats under the same key.
+    unresolved_requests: Vec<(Uuid, Operation)>,
+    first_wrong_answer: Option<anyhow::Error>,
+}
+
+pub struct Ledger {
+    pub session_id: String,
+    /// The file that it is a clone of.
+    pub file: LedgerFile,
+    pub is_large: bool,
+    history: Mutex<History>,
+}
+
+#[derive(Deserialize)]
+struct ScriptOutput {
+    results: Vec<Vec<StatementResult>>,
+}
+
+impl Ledger {
+    pub fn new(session_id: String, file: LedgerFile, is_large: bool) -> Self {
+        Self { session_id, file, is_large, history: Mutex::default() }
+    }
+
+    /// A wrong answer is not an error here; it fails the audit.
+    pub async fn send_request(&self, client: &Client, operation: Operation) -> Result<(), quirelog_client::Error> {
+        let key = Uuid::now_v7();
+        let result = self.send_with_key(client, key, operation).await;
+        if result.as_ref().is_err_and(|error| error.outcome() == Outcome::Unknown) {
+            self.history.lock().unresolved_requests.push((key, operation));
+        }
+        result
+    }
+
+    async fn send_with_key(
+        &self,
+        client: &Client,
+        key: Uuid,
+        operation: Operation,
+    ) -> Result<(), quirelog_client::Error> {
+        let session = client.session(&self.session_id);
+        let known_invoice_id = self.history.lock().max_invoice_id;
+        let reply = match operation.build_request_body() {
+            RequestBody::Transaction(statements) => session.transact_with_key(&key.to_string(), &statements).await?,
+            RequestBody::Query(statement) => session.query(&[statement]).await?,
+            RequestBody::Script(input) => {
+                session.start_workflow(&key.to_string(), "sql_script", input).await?;
+                self.history.lock().workflows.push((key, operation));
+                return Ok(());
+            }
+        };
+        if let Err(error) = self.record_reply(operation, &reply.results, known_invoice_id) {
+            self.history.lock().first_wrong_answer.get_or_insert(error.context(format!("{operation:?}")));
+        }
+        Ok(())
+    }
+
+    /// `known_invoice_id` was acknowledged before the request was sent, so the request must have seen it.
+    fn record_reply(
+        &self,
+        operation: Operation,
+        results: &[StatementResult],
+        known_invoice_id: i64,
+    ) -> anyhow::Result<()> {
+        let [id, value] = parse_first_row(results)?;
+        match operation {
+            Operation::PostInvoice(Invoice { amount, .. })
+            | Operation::RecurringInvoice(Invoice { amount, .. })
+            | Operation::ScheduledInvoice { invoice: Invoice { amount, .. }, .. } => {
+                ensure!(id > known_invoice_id.max(self.file.invoice_count), "invoice id {id} was already in use");
+                let mut history = self.history.lock();
+                history.invoice_count += 1;
+                history.invoice_id_sum += id;
+                history.max_invoice_id = history.max_invoice_id.max(id);
+                history.invoiced_amount += amount;
+            }
+            Operation::PayInvoice => {
+                let is_generated = id <= self.file.invoice_count;
+                ensure!(!is_generated || value == compute_invoice_amount(id), "invoice {id} has amount {value}");
+                let mut history = self.history.lock();
+                history.payment_count += 1;
+                history.paid_amount += value;
+            }
+            Operation::Reconcile { invoice_id } => {
+                let expected = [invoice_id, compute_invoice_amount(invoice_id)];
+                ensure!([id, value] == expected, "posting is {:?}, expected {expected:?}", [id, value]);
+            }
+            Operation::QueryBalance => {
+                ensure!(id >= known_invoice_id, "newest invoice is {id}, but {known_invoice_id} was acknowledged");
+                ensure!(value == 0, "balances add up to {value}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that the database holds exactly the acknowledged steps. Returns the lateness of each scheduled invoice.
+    pub async fn audit(&self, client: &Client) -> anyhow::Result<Vec<Duration>> {
+        let unresolved_requests = std::mem::take(&mut self.history.lock().unresolved_requests);
+        for (key, operation) in unresolved_requests {
+            self.send_with_key(client, key, operation).await?;
+        }
+        let timer_delays = self.finish_workflows(client).await?;
+        let sql = "SELECT count(*), coalesce(sum(id), 0), coalesce(sum(amount), 0),
+                (SELECT count(*) FROM posting WHERE id > 3 * ?1),
+                (SELECT balance FROM account WHERE id = ?2),
+                (SELECT sum(amount) FROM invoice INDEXED BY open_invoice WHERE NOT is_paid),
+                (SELECT sum(balance) FROM account)
+            FROM invoice WHERE id > ?1";
+        let statement = Statement::new(sql).bind(self.file.invoice_count).bind(RECEIVABLE_ACCOUNT);
+        let actual: [i64; 7] = parse_first_row(&client.session(&self.session_id).query(&[statement]).await?.results)?;
+
+        let mut history = self.history.lock();
+        history.first_wrong_answer.take().map_or(Ok(()), Err)?;
+        let History { invoice_count, invoice_id_sum, invoiced_amount, .. } = *history;
+        let posting_count = 3 * invoice_count + 2 * history.payment_count;
+        let receivable = self.file.receivable_balance + invoiced_amount - history.paid_amount;
+        let expected = [invoice_count, invoice_id_sum, invoiced_amount, posting_count, receivable, receivable, 0];
+        ensure!(actual == expected, "totals are {actual:?}, expected {expected:?}");
+        Ok(timer_delays)
+    }
+
+    async fn finish_workflows(&self, client: &Client) -> anyhow::Result<Vec<Duration>> {
+        let workflows = std::mem::take(&mut self.history.lock().workflows);
+        let mut timer_delays = Vec::new();
+        for (key, operation) in workflows {
+            let workflow =
+                client.session(&self.session_id).wait_for_workflow(&key.to_string(), WORKFLOW_TIMEOUT).await?;
+            ensure!(workflow.status == "completed", "workflow {key} is {}: {}", workflow.status, workflow.error);
+            for results in serde_json::from_value::<ScriptOutput>(workflow.output)?.results {
+                self.record_reply(operation, &results, 0)?;
+                if let Operation::ScheduledInvoice { wake_at, .. } = operation {
+                    let [_, executed_at_ms]: [i64; 2] = parse_first_row(&results)?;
+                    let delay_ms = executed_at_ms - wake_at.as_millisecond();
+                    ensure!(delay_ms >= 0, "the timer of workflow {key} fired {} ms early", -delay_ms);
+                    timer_delays.push(Duration::from_millis(delay_ms as u64));
+                }
+            }
+        }
+        Ok(timer_delays)
+    }
+}
+
+fn parse_first_row<T: serde::de::DeserializeOwned>(results: &[StatementResult]) -> anyhow::Result<T> {
+    let row = results.first().and_then(|result| result.rows.first()).context("the reply has no row")?;
+    serde_json::from_value(json!(row)).with_context(|| format!("unexpected row {row:?}"))
+}

@@ -1,0 +1,38 @@
+//! The fleet workload, a mix of small and multi-gigabyte ledgers, and its failure scenarios. docs/large-ledgers.md
+//! describes them.
+
+mod bulk_slowdown;
+mod cluster;
+mod large_ledger;
+mod ledger;
+mod ledger_file;
+mod monitor;
+mod node_failure;
+mod run;
+mod step;
+mod timeline;
+mod timers;
+
+#[derive(clap::Subcommand)]
+pub enum FleetCommand {
+    /// Import, export, scan and index one large ledger
+    LargeLedger(large_ledger::LargeLedgerOptions),
+    /// Kill a serving process under the fleet workload, and time the next commit on each of its ledgers
+    F2(node_failure::NodeFailureOptions),
+    /// Kill the store node that leads the most groups under the fleet workload
+    StoreKill(node_failure::NodeFailureOptions),
+    /// Slow down and then stop bulk storage under the fleet workload, with a tight hot budget
+    F3(bulk_slowdown::BulkSlowdownOptions),
+    /// Make many timers due in the same second under the fleet workload
+    Timers(timers::TimersOptions),
+}
+
+pub async fn run_fleet_command(command: FleetCommand) -> anyhow::Result<()> {
+    match command {
+        FleetCommand::LargeLedger(options) => large_ledger::run_scenario(options).await,
+        FleetCommand::F2(options) => node_failure::run_server_failure(options).await,
+        FleetCommand::StoreKill(options) => node_failure::run_store_failure(options).await,
+        FleetCommand::F3(options) => bulk_slowdown::run_scenario(options).await,
+        FleetCommand::Timers(options) => timers::run_scenario(options).await,
+    }
+}

@@ -1,0 +1,149 @@
+//! Scenarios in which one process fails under load: a serving process, or a store node.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use quirelog_client::Client;
+use quirelog_dev::Signal;
+use quirelog_process::parse_duration;
+use tokio::time::sleep;
+
+use super::cluster::{BYTES_PER_MIB, read_memory_mib};
+use super::run::{Fleet, FleetOptions, format_stats};
+use super::step::{Invoice, Operation};
+use crate::load::{Completion, LatencyStats};
+
+/// The time that the moved ledgers get to return to their normal latency.
+const RECOVERY_S: f64 = 10.0;
+/// A paused process accepts connections and never answers, so only a timeout sends the client elsewhere.
+const SILENT_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+const CONCURRENT_STATUS_COUNT: usize = 32;
+
+#[derive(clap::Args)]
+pub struct NodeFailureOptions {
+    #[command(flatten)]
+    fleet: FleetOptions,
+    /// Duration of the load before the failure. The second half is the baseline
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "20s")]
+    before: Duration,
+    /// Duration of the load after the failure
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "20s")]
+    after: Duration,
+    /// Send SIGSTOP instead of SIGKILL, so that no connection closes
+    #[arg(long)]
+    silent: bool,
+}
+
+impl NodeFailureOptions {
+    fn get_signal(&self) -> (Signal, &'static str) {
+        if self.silent { (Signal::STOP, "SIGSTOP") } else { (Signal::KILL, "SIGKILL") }
+    }
+}
+
+pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<()> {
+    let attempt_timeout = if options.silent { SILENT_ATTEMPT_TIMEOUT } else { ATTEMPT_TIMEOUT };
+    ensure!(options.fleet.cluster.common.servers >= 2, "--servers must be at least 2");
+    let (mut cluster, fleet) = Fleet::create("f2", &options.fleet, attempt_timeout).await?;
+    let (victim, survivors) = (&fleet.monitor.servers[0], &fleet.monitor.servers[1..]);
+    let probe_client = Client::new(survivors.iter().map(|node| &node.url))?;
+    let (signal, signal_name) = options.get_signal();
+
+    let script = async {
+        sleep(options.before / 4).await;
+        let (moved_indexes, ()) = tokio::join!(list_owned_ledgers(&fleet, &victim.name), sleep(options.before * 3 / 4));
+        let moved_indexes = moved_indexes?;
+        let moved_ledgers = || moved_indexes.iter().map(|&index| &fleet.ledgers[index]);
+        let large_count = moved_ledgers().filter(|ledger| ledger.is_large).count();
+        let moved_mib = moved_ledgers().map(|ledger| ledger.file.size_bytes as f64).sum::<f64>() / BYTES_PER_MIB;
+        println!(
+            "{}: {} ledgers, {large_count} of them large, {moved_mib:.0} MiB; peak resident memory {:.0} MiB",
+            victim.name,
+            moved_indexes.len(),
+            read_memory_mib(victim, "VmHWM")?
+        );
+        let miss_count = fleet.sum_metric("quirelog_transactions_with_page_miss_total").await?;
+        println!("transactions with a page miss in either tier before the failure: {miss_count}");
+
+        let stats_before = cluster.bulk.get_stats().await?;
+        let failed_at_s = fleet.record_event(signal_name);
+        let failed_at = Instant::now();
+        cluster.processes.signal_node(&victim.name, signal)?;
+        probe_ledgers(&fleet, &probe_client, &moved_indexes, failed_at).await?;
+        let stats = cluster.bulk.get_stats().await?;
+        let fetched_mib = (stats.get_bytes - stats_before.get_bytes) as f64 / BYTES_PER_MIB;
+        println!(
+            "fetched by the whole cluster until the last probe committed: {fetched_mib:.1} MiB in {} GETs, {:.4}% of \
+             the moved bytes",
+            stats.get_count - stats_before.get_count,
+            100.0 * fetched_mib / moved_mib
+        );
+        Ok((moved_indexes, failed_at_s))
+    };
+    let (moved_indexes, failed_at_s) = fleet.run_load(options.before + options.after, script).await?;
+
+    let (is_moved, recovered_at_s) = (|index| moved_indexes.contains(&index), failed_at_s + RECOVERY_S);
+    fleet.print_latency("baseline", failed_at_s / 2.0..failed_at_s - 1.0, |_| true);
+    fleet.print_latency("not moved, first 2 s", failed_at_s..failed_at_s + 2.0, |index| !is_moved(index));
+    fleet.print_latency("not moved, first 10 s", failed_at_s..recovered_at_s, |index| !is_moved(index));
+    fleet.print_latency("moved, after 10 s", recovered_at_s.., is_moved);
+    // A paused owner resumes, fenced, before the audit.
+    cluster.processes.signal_node(&victim.name, Signal::CONT)?;
+    fleet.finish().await.map(drop)
+}
+
+async fn list_owned_ledgers(fleet: &Fleet, server_name: &str) -> anyhow::Result<BTreeSet<usize>> {
+    let requests =
+        stream::iter(&fleet.ledgers).map(async |ledger| fleet.client.session(&ledger.session_id).get_status().await);
+    let statuses: Vec<_> = requests.buffered(CONCURRENT_STATUS_COUNT).try_collect().await?;
+    Ok((0..statuses.len()).filter(|&index| statuses[index].owner.as_deref() == Some(server_name)).collect())
+}
+
+/// Posts an invoice to every listed ledger at once, and prints the times from `failed_at` to the commits.
+async fn probe_ledgers(
+    fleet: &std::sync::Arc<Fleet>,
+    client: &Client,
+    ledger_indexes: &BTreeSet<usize>,
+    failed_at: Instant,
+) -> anyhow::Result<()> {
+    let probes = ledger_indexes.iter().map(|&index| {
+        let (fleet, client) = (fleet.clone(), client.clone());
+        tokio::spawn(async move {
+            let ledger = &fleet.ledgers[index];
+            let result =
+                ledger.send_request(&client, Operation::PostInvoice(Invoice::generate(&mut rand::make_rng()))).await;
+            (ledger.is_large, failed_at.elapsed(), Completion { is_success: result.is_ok(), retry_count: 0 })
+        })
+    });
+    let [mut all_stats, mut large_stats] = [LatencyStats::default(), LatencyStats::default()];
+    for probe in join_all(probes).await {
+        let (is_large, latency, completion) = probe?;
+        all_stats.record(latency, completion);
+        if is_large {
+            large_stats.record(latency, completion);
+        }
+    }
+    println!("failure to next commit, all moved ledgers: {}", format_stats(&all_stats));
+    println!("failure to next commit, large ledgers: {}", format_stats(&large_stats));
+    Ok(())
+}
+
+pub async fn run_store_failure(options: NodeFailureOptions) -> anyhow::Result<()> {
+    let (mut cluster, fleet) = Fleet::create("store-kill", &options.fleet, ATTEMPT_TIMEOUT).await?;
+    let (signal, signal_name) = options.get_signal();
+    let script = async {
+        sleep(options.before).await;
+        let victim = cluster.find_busiest_leader().await?;
+        let failed_at_s = fleet.record_event(signal_name);
+        cluster.processes.signal_node(&victim, signal)?;
+        Ok(failed_at_s)
+    };
+    let failed_at_s = fleet.run_load(options.before + options.after, script).await?;
+    fleet.print_latency("baseline", failed_at_s / 2.0..failed_at_s - 1.0, |_| true);
+    fleet.print_latency("from 1 s before the failure to 5 s after", failed_at_s - 1.0..failed_at_s + 5.0, |_| true);
+    fleet.print_latency("later", failed_at_s + 5.0.., |_| true);
+    fleet.finish().await.map(drop)
+}
