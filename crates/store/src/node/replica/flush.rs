@@ -21,6 +21,9 @@ const CATCH_UP_RETENTION_FACTOR: usize = 8;
 
 pub struct FlushState {
     unflushed_bytes: usize,
+    /// The next flush starts at this percentage of its size or time threshold. It is random, because replicas see the
+    /// same entries and would otherwise all load their disks at once, leaving no quorum with a fast fsync.
+    threshold_percent: u64,
     /// The tick at which the unflushed entries began to accumulate.
     clean_tick: u64,
     is_running: bool,
@@ -37,14 +40,26 @@ struct Segment {
 }
 
 impl FlushState {
-    pub fn new(tick: u64, flushed_index: u64) -> Self {
+    pub fn new(context: &mut Context, flushed_index: u64) -> Self {
+        let (tick, threshold_percent) = (context.tick, pick_threshold_percent(context));
         let segments = [Segment { last_index: flushed_index, size_bytes: 0, tick }].into();
-        Self { unflushed_bytes: 0, clean_tick: tick, is_running: false, segments, reclaimed_index: 0 }
+        Self {
+            unflushed_bytes: 0,
+            threshold_percent,
+            clean_tick: tick,
+            is_running: false,
+            segments,
+            reclaimed_index: 0,
+        }
     }
 
     pub fn count_entry(&mut self, entry: &Entry) {
         self.unflushed_bytes += get_entry_bytes(entry);
     }
+}
+
+fn pick_threshold_percent(context: &mut Context) -> u64 {
+    50 + context.generate_random() % 51
 }
 
 impl Replica {
@@ -65,8 +80,9 @@ impl Replica {
             return;
         }
         let log = self.raft.store();
-        let is_due = self.flush.unflushed_bytes >= context.config.flush_bytes
-            || context.tick - self.flush.clean_tick >= context.config.flush_ticks
+        let scale_threshold = |threshold: u64| threshold.saturating_mul(self.flush.threshold_percent) / 100;
+        let is_due = self.flush.unflushed_bytes as u64 >= scale_threshold(context.config.flush_bytes as u64)
+            || context.tick - self.flush.clean_tick >= scale_threshold(context.config.flush_ticks)
             || self.flush.reclaimed_index > log.flushed.position.index
             || log.is_flush_requested.take();
         let Some((machine, view)) = self.state.as_mut().filter(|_| is_due) else { return };
@@ -76,6 +92,7 @@ impl Replica {
         let size_bytes = std::mem::take(&mut self.flush.unflushed_bytes);
         self.flush.segments.push_back(Segment { last_index: self.applied.index, size_bytes, tick: context.tick });
         self.flush.is_running = true;
+        self.flush.threshold_percent = pick_threshold_percent(context);
         self.flush.clean_tick = context.tick;
         let group = self.group;
         self.spawn_job(context, JobKind::Write, move |disks| {

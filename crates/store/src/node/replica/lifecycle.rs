@@ -102,7 +102,7 @@ impl Replica {
             reports: Default::default(),
             last_contact_ticks: Default::default(),
             election_timeout_ticks: context.config.election_ticks,
-            flush: FlushState::new(context.tick, applied.index),
+            flush: FlushState::new(context, applied.index),
             download: None,
             leadership: None,
         };
