@@ -1,4 +1,5 @@
 //! Tests of the ledger application.
 
 mod processes;
+mod store_faults;
 mod workflows;

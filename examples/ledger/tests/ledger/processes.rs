@@ -13,12 +13,16 @@ use tempfile::TempDir;
 
 const LEDGER_BINARY: &str = env!("CARGO_BIN_EXE_ledger");
 const LEDGER_COUNT: usize = 8;
-const CAPITAL_CENTS: i64 = 1_000_000_000;
-const TIMEOUT: Duration = Duration::from_secs(120);
+pub const CAPITAL_CENTS: i64 = 1_000_000_000;
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
-async fn start_cluster() -> Result<(LocalCluster, Vec<Session>, TempDir)> {
+pub async fn start_cluster() -> Result<(LocalCluster, Vec<Session>, TempDir)> {
     let directory = tempfile::tempdir()?;
-    let options = DevOptions { server_binary: Some(LEDGER_BINARY.into()), ..DevOptions::new(directory.path()) };
+    let options = DevOptions {
+        server_binary: Some(LEDGER_BINARY.into()),
+        wrapper: ["env", "QUIRELOG_LOG=warn,ledger=info"].map(String::from).into(),
+        ..DevOptions::new(directory.path())
+    };
     let cluster = LocalCluster::start(&options, &find_quirelog_binary()?).await?;
     let client = Client::new(cluster.list_nodes(Role::Server).into_iter().map(|node| node.url))?;
     let ledgers: Vec<_> = (0..LEDGER_COUNT).map(|index| client.session(format!("ledger-{index}"))).collect();
@@ -28,14 +32,14 @@ async fn start_cluster() -> Result<(LocalCluster, Vec<Session>, TempDir)> {
     Ok((cluster, ledgers, directory))
 }
 
-async fn run_workflow(ledger: &Session, id: &str, name: &str, input: Value) -> Result<()> {
+pub async fn run_workflow(ledger: &Session, id: &str, name: &str, input: Value) -> Result<()> {
     ledger.start_workflow(id, name, input).await?;
     let workflow = ledger.wait_for_workflow(id, TIMEOUT).await?;
     assert_eq!(workflow.status, "completed", "{workflow:?}");
     Ok(())
 }
 
-async fn query_row(ledger: &Session, sql: &str) -> Result<Value> {
+pub async fn query_row(ledger: &Session, sql: &str) -> Result<Value> {
     Ok(json!(ledger.query(&[Statement::new(sql)]).await?.results[0].rows[0]))
 }
 
