@@ -11,7 +11,8 @@ use crate::servers::Servers;
 
 /// Small, so that ledgers are promoted every few steps.
 const PROMOTION_THRESHOLD_BYTES: u64 = 256 << 10;
-const EMPTY_BUCKET_TIMEOUT: Duration = Duration::from_secs(120);
+/// A pin whose reader died keeps its objects for a minute.
+const EMPTY_BUCKET_TIMEOUT: Duration = Duration::from_secs(150);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -19,6 +20,9 @@ pub struct ClusterOptions {
     /// Disable one safety rule in every node, such as no_epoch_check_on_read, to show that the check fails
     #[arg(long, value_name = "NAME")]
     pub defect: Option<String>,
+    /// Do not wait, for up to a minute, until the pins of killed processes expire and the bucket is empty
+    #[arg(long)]
+    pub skip_empty_bucket_check: bool,
 }
 
 /// Starts three serving processes, three store nodes and the stand-in, from the `quirelog` binary beside this program.
@@ -50,11 +54,11 @@ pub fn check_processes(cluster: &mut TestCluster, report: &Report) -> anyhow::Re
 }
 
 /// To be called once every session is deleted. After a violation, it prints the end of each node's log.
-pub async fn finish_cluster(mut cluster: TestCluster, report: &Report) -> anyhow::Result<()> {
+pub async fn finish_cluster(mut cluster: TestCluster, options: &ClusterOptions, report: &Report) -> anyhow::Result<()> {
     let bulk_probe = cluster.get_bulk_probe()?;
     let started_at = Instant::now();
     let mut stats = bulk_probe.get_stats().await?;
-    while stats.object_count > 0 && report.has_passed() {
+    while stats.object_count > 0 && report.has_passed() && !options.skip_empty_bucket_check {
         if started_at.elapsed() > EMPTY_BUCKET_TIMEOUT {
             report.add_violation(Rule::BulkObjects, format!("{} objects outlive their sessions", stats.object_count));
         }

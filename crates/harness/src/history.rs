@@ -32,10 +32,12 @@ pub struct History {
     pub workflows: Vec<WorkflowRun>,
 }
 
-/// All attempts at one step, under one idempotency key.
+/// All attempts at one step.
 #[derive(Clone, Debug, Serialize)]
 pub struct Write {
     pub step: Step,
+    /// A step without an idempotency key is sent only once.
+    pub has_key: bool,
     pub attempts: Vec<Attempt>,
 }
 

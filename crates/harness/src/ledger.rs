@@ -21,7 +21,7 @@ pub const CONTENT_QUERIES: [&str; 5] = [
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Step {
-    /// Also the idempotency key.
+    /// Also the idempotency key, if the step has one.
     pub id: String,
     pub seed: u32,
     pub kind: StepKind,

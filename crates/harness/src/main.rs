@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use clap::{Args, Parser};
 use quirelog_client::ClientOptions;
 use quirelog_harness::cluster::ClusterOptions;
@@ -13,7 +13,7 @@ use quirelog_harness::random_faults::run_random_faults;
 use quirelog_harness::report::Report;
 use quirelog_harness::servers::Servers;
 use quirelog_harness::workload::{WorkloadOptions, run_workload};
-use quirelog_process::{parse_duration, report_exit};
+use quirelog_process::{parse_duration, report_exit, wait_for_shutdown_signal};
 
 /// Records what clients send and receive while nodes fail, and checks that history
 #[derive(Parser)]
@@ -75,10 +75,16 @@ async fn run_check(options: CheckOptions, report: &Report) -> anyhow::Result<()>
 #[tokio::main(worker_threads = 2)]
 async fn main() -> ExitCode {
     let report = Report::default();
-    let result = match Command::parse() {
-        Command::Check(options) => run_check(options, &report).await,
-        Command::F1(options) => run_paused_owner_cycles(&options, &report).await,
-        Command::Faults { workload, cluster } => run_random_faults(&workload, &cluster, &report).await,
+    let run = async {
+        match Command::parse() {
+            Command::Check(options) => run_check(options, &report).await,
+            Command::F1(options) => run_paused_owner_cycles(&options, &report).await,
+            Command::Faults { workload, cluster } => run_random_faults(&workload, &cluster, &report).await,
+        }
+    };
+    let result = tokio::select! {
+        result = run => result,
+        () = wait_for_shutdown_signal() => Err(anyhow!("interrupted before the check ended")),
     };
     if result.is_ok() || !report.has_passed() {
         println!("{report}");

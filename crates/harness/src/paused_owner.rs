@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use futures::future::{join_all, try_join_all};
 use quirelog_client::{Client, Method, Request};
-use quirelog_testkit::{Node, Role, Signal, TestCluster, read_metric};
+use quirelog_testkit::{Node, Role, Signal, TestCluster, read_metric, wait_until};
 use rand::seq::IndexedRandom;
 use serde_json::json;
 use tokio::time::sleep;
@@ -91,7 +91,6 @@ async fn run_cluster(
                 break;
             }
         }
-        cluster.list_nodes(Role::Server).iter().try_for_each(|node| cluster.signal_node(&node.name, Signal::CONT))?;
         ledger.finish(Duration::ZERO).await?;
         eprintln!("{} cycles", report.get_count("cycles"));
     }
@@ -100,7 +99,7 @@ async fn run_cluster(
             report.add_count(name, read_metric(&node.url, &format!("quirelog_{name}_total")).await? as u64);
         }
     }
-    finish_cluster(cluster, report).await
+    finish_cluster(cluster, &options.cluster, report).await
 }
 
 async fn run_cycle(
@@ -121,14 +120,15 @@ async fn run_cycle(
     if point == "open.accepted" {
         set_fault_points(owner, &[point]).await?;
     }
-    ledger.move_to(to_others, &owner.name).await.context("move failed")?;
+    // The process that the previous cycle paused may not have rejoined yet.
+    wait_until("the ledger has moved", async || ledger.move_to(to_others, &owner.name).await).await;
     if point != "open.accepted" {
         ledger.query(to_owner, Probe::Summary).await.context("query failed")?;
         set_fault_points(owner, &[point]).await?;
     }
 
     let paused = CancellationToken::new();
-    let take_over = async {
+    let take_over = async |cluster: &mut TestCluster| {
         let pause_result = wait_for_pause(cluster, owner).await;
         paused.cancel();
         report.add_count(&format!("paused_at.{}", if pause_result? { point } else { "timeout" }), 1);
@@ -157,6 +157,10 @@ async fn run_cycle(
             cluster.signal_node(&owner.name, Signal::CONT)
         };
         tokio::join!(stale_queries, stale_step, resume).2
+    };
+    let take_over = async {
+        // After an error the owner is still paused, and its requests would wait for their timeouts.
+        take_over(cluster).await.and(cluster.signal_node(&owner.name, Signal::CONT))
     };
     tokio::join!(take_over, load_owner(ledger, to_owner, point, &paused)).0?;
 

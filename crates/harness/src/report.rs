@@ -21,7 +21,7 @@ pub enum Rule {
     Linearizability,
     /// LSNs rise with the order of steps.
     LsnOrder,
-    /// The journal lists exactly the transactions in the database, at their acknowledged LSNs.
+    /// The journal lists exactly the keyed transactions in the database, at their acknowledged LSNs.
     Journal,
     /// A snapshot or copy shows one state for as long as it lives.
     SnapshotIsolation,

@@ -45,7 +45,7 @@ pub async fn run_workload(
     let run_client = async |_| {
         while !stop.is_cancelled() {
             let index = (rand::random::<f64>().powi(2) * ledgers.len() as f64) as usize;
-            run_random_operation(&ledgers[index]).await;
+            run_random_operation(&ledgers[index], &ledgers[rand::random_range(0..ledgers.len())]).await;
             sleep(options.think_time).await;
         }
     };
@@ -59,7 +59,7 @@ pub async fn run_workload(
     Ok(())
 }
 
-async fn run_random_operation(ledger: &Ledger<'_>) -> Option<()> {
+async fn run_random_operation(ledger: &Ledger<'_>, other_ledger: &Ledger<'_>) -> Option<()> {
     let route = Route::Any;
     match rand::random_range(0..1000) {
         0..300 => ledger.commit_step(route, ledger.build_small_step()).await,
@@ -69,7 +69,8 @@ async fn run_random_operation(ledger: &Ledger<'_>) -> Option<()> {
         595..615 => ledger.attempt_step(route, ledger.build_step(StepKind::ViolateConstraint)).await.then_some(()),
         615..680 => ledger.repeat_earlier_step(route).await.then_some(()),
         680..900 => ledger.attempt_query(route, Probe::Summary).await.ok(),
-        900..930 => ledger.attempt_query(route, Probe::Scan).await.ok(),
+        900..902 => ledger.move_to(route, &other_ledger.get_status(route).await?.owner?).await,
+        902..930 => ledger.attempt_query(route, Probe::Scan).await.ok(),
         930..955 => ledger.run_workflow().await,
         955..968 => ledger.attempt_maintenance(route, "checkpoint").await.ok(),
         968..978 => ledger.attempt_maintenance(route, "promote").await.ok(),

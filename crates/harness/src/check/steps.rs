@@ -32,7 +32,8 @@ impl Checker<'_> {
     }
 
     pub(super) fn check_journal(&mut self) {
-        let writes: BTreeMap<_, _> = self.history.writes.iter().map(|write| (&*write.step.id, write)).collect();
+        let keyed_writes = self.history.writes.iter().filter(|write| write.has_key);
+        let writes: BTreeMap<_, _> = keyed_writes.map(|write| (&*write.step.id, write)).collect();
         let mut journal_keys = Vec::new();
         for entry in &self.final_state.journal {
             let Some(write) = entry.key.as_deref().and_then(|key| writes.get(key)) else { continue };

@@ -10,8 +10,7 @@ use crate::ledger::Probe;
 use crate::report::Rule;
 use crate::servers::{Failure, Route};
 
-/// Longer than any gap between two uses, so that expiry is a violation.
-const SNAPSHOT_TTL_MS: u64 = 600_000;
+const SNAPSHOT_TTL_MS: u64 = 60_000;
 
 pub struct OpenSnapshot {
     path: String,
@@ -30,7 +29,15 @@ impl Ledger<'_> {
 
     pub async fn scan_snapshot(&self, route: Route, snapshot: &mut OpenSnapshot) -> Option<()> {
         let request = build_sql_request(&self.id, &format!("{}/query", snapshot.path), &Probe::Scan.build_statements());
-        let StepReply { lsn, results } = self.servers.call(route, &request).await?;
+        let attempt = async || self.servers.call_once(route, &request, Some("snapshot_expired")).await;
+        let Some(StepReply { lsn, results }) = self.servers.retry(&request.path, attempt).await else {
+            let age_ms = (get_time_us() - snapshot.read.interval.start_us) / 1000;
+            if age_ms < SNAPSHOT_TTL_MS {
+                let detail = format!("{}: a snapshot is unreadable {age_ms} ms after its creation", self.id);
+                self.servers.report.add_violation(Rule::SnapshotIsolation, detail);
+            }
+            return None;
+        };
         if Some(lsn) != snapshot.read.lsn {
             let detail = format!("{}: a snapshot at LSN {:?} answered at LSN {lsn}", self.id, snapshot.read.lsn);
             self.servers.report.add_violation(Rule::SnapshotIsolation, detail);

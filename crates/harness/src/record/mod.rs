@@ -72,7 +72,8 @@ impl<'a> Ledger<'a> {
 
     async fn attempt_write(&self, route: Route, write: &mut Write) -> Result<(), Failure> {
         let step = &write.step;
-        let request = build_sql_request(&self.id, "/transactions", &step.build_statements()).with_key(&step.id);
+        let request = build_sql_request(&self.id, "/transactions", &step.build_statements());
+        let request = Request { idempotency_key: write.has_key.then(|| step.id.clone()), ..request };
         let expected_code = matches!(step.kind, StepKind::ViolateConstraint).then_some("sql_error");
         let start_us = get_time_us();
         let (outcome, count_name, result) = match self.servers.call_once(route, &request, expected_code).await {
@@ -92,9 +93,9 @@ impl<'a> Ledger<'a> {
         result
     }
 
-    /// Makes one attempt and never repeats it. Returns whether it succeeded.
+    /// Makes one attempt, with or without a key. Returns whether it succeeded.
     pub async fn attempt_step(&self, route: Route, step: Step) -> bool {
-        let mut write = Write { step, attempts: Vec::new() };
+        let mut write = Write { step, has_key: rand::random(), attempts: Vec::new() };
         let result = self.attempt_write(route, &mut write).await;
         self.history.lock().writes.push(write);
         result.is_ok()
@@ -102,7 +103,7 @@ impl<'a> Ledger<'a> {
 
     /// Repeats `step` under its key until it is acknowledged.
     pub async fn commit_step(&self, route: Route, step: Step) -> Option<()> {
-        let mut write = Write { step, attempts: Vec::new() };
+        let mut write = Write { step, has_key: true, attempts: Vec::new() };
         let result = self.servers.retry(&self.id, async || self.attempt_write(route, &mut write).await).await;
         self.history.lock().writes.push(write);
         result
@@ -114,7 +115,9 @@ impl<'a> Ledger<'a> {
             let writes = &self.history.lock().writes;
             let first_index = if rand::random() { 0 } else { writes.len().saturating_sub(20) };
             let index = rand::random_range(first_index..writes.len());
-            (index, Write { step: writes[index].step.clone(), attempts: Vec::new() })
+            // The ledger's first step has a key.
+            let index = writes[..=index].iter().rposition(|write| write.has_key).unwrap_or_default();
+            (index, Write { step: writes[index].step.clone(), has_key: true, attempts: Vec::new() })
         };
         let result = self.attempt_write(route, &mut write).await;
         self.servers.report.add_count("repeated_keys", 1);
@@ -160,7 +163,11 @@ impl<'a> Ledger<'a> {
 
     pub async fn move_to(&self, route: Route, server_name: &str) -> Option<()> {
         let request = build_request(Method::POST, &self.id, "/move").with_body(json!({ "server": server_name }));
-        self.servers.call::<IgnoredAny>(route, &request).await.map(drop)
+        // A serving process that is down is not found.
+        let attempt = async || self.servers.call_once::<IgnoredAny>(route, &request, Some("not_found")).await;
+        self.servers.retry(&request.path, attempt).await?;
+        self.servers.report.add_count("moves", 1);
+        Some(())
     }
 
     pub async fn verify(&self, route: Route) -> Option<()> {
