@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::budget::Purpose;
 use super::commit::validate_next_state;
+use super::merge_order::validate_merge_order;
 use super::packs::{PackState, report_not_reserved};
 use super::session::Session;
 use super::{ShardMachine, ensure_valid};
@@ -163,13 +164,14 @@ fn validate_removed_packs(manifest: &Manifest, edit: &Edit) -> Result<(), Reject
         "removed packs {:?} are not distinct packs of the manifest",
         edit.remove
     );
-    // Other packs may lie between the inputs. The owner then leaves out the pages that those hold, which the shard
-    // cannot check from page ranges.
-    ensure_valid!(
-        edit.kind != EditKind::Merge || edit.add.is_empty() || !edit.remove.is_empty(),
-        "a merge that adds packs must remove at least one"
-    );
-    Ok(())
+    if edit.kind != EditKind::Merge || edit.add.is_empty() {
+        return Ok(());
+    }
+    let Some(newest_index) = manifest.packs.iter().rposition(is_removed) else {
+        return Err(Rejection::Invalid("a merge that adds packs must remove at least one".into()));
+    };
+    let outputs: Vec<_> = edit.add.iter().map(|pack| split_new_pack(pack).0).collect();
+    validate_merge_order(&manifest.packs[..=newest_index], is_removed, &outputs)
 }
 
 /// Returns the size of the blobs that are not stored yet.

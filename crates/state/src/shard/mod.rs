@@ -9,6 +9,7 @@ mod edit;
 mod epoch;
 mod index;
 mod keys;
+mod merge_order;
 mod packs;
 mod persistence;
 mod pins;

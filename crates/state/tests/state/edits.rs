@@ -54,16 +54,49 @@ fn merge_output_stays_below_a_newer_checkpoint() {
 }
 
 #[test]
-fn merge_removes_distinct_packs_of_the_manifest() {
+fn merge_removes_distinct_packs_and_lifts_none_above_a_newer_one() {
     let mut shard = Shard::new();
     let owner = create_packs(&mut shard, &[(1, 10), (1, 5), (6, 10), (1, 5)]);
     let ids = owner.get_pack_ids();
     let create_merge =
         |remove| Command::Edit(owner.create_edit(EditKind::Merge, remove, vec![owner.create_hot_pack(10)]));
+    assert_invalid(shard.apply(create_merge(vec![ids[0], ids[3]])), "above the newer pack");
     assert_invalid(shard.apply(create_merge(Vec::new())), "must remove");
     assert_invalid(shard.apply(create_merge(vec![ids[3], ids[3]])), "distinct");
     assert_invalid(shard.apply(create_merge(vec![PackId(99)])), "of the manifest");
     shard.apply(create_merge(vec![ids[1], ids[3]])).unwrap();
+}
+
+#[test]
+fn merge_across_a_newer_pack_is_refused_only_for_pages_that_both_must_hold() {
+    // The first page, last page and page count of the skipped pack and of the output. The inputs are 1-10 and 1-2.
+    for (skipped, output, refused_page) in [
+        ((4, 6, 3), (1, 10, 7), None),
+        ((4, 6, 2), (1, 5, 4), None),
+        ((1, 2, 2), (1, 10, 10), None),
+        ((4, 6, 3), (1, 5, 4), Some(5)),
+        ((4, 6, 2), (1, 10, 10), Some(4)),
+        ((2, 10, 2), (1, 10, 3), Some(10)),
+    ] {
+        let mut shard = Shard::new();
+        let mut owner = create_packs(&mut shard, &[(1, 10), (1, 10)]);
+        let create_pack = |owner: &Owner, (first_page, last_page, page_count)| {
+            let (first_page, last_page) = (PageNumber(first_page), PageNumber(last_page));
+            let info = PackInfo { first_page, last_page, page_count, ..owner.describe_pack(PackId(0), Tier::Hot, 10) };
+            vec![NewPack::Inline { info, blob: create_bytes(10) }]
+        };
+        for pages in [skipped, (1, 2, 2)] {
+            shard.commit_record(&mut owner, 100).unwrap();
+            let edit = owner.create_edit(EditKind::Checkpoint(owner.state), Vec::new(), create_pack(&owner, pages));
+            shard.edit_manifest(&mut owner, edit).unwrap();
+        }
+        let ids = owner.get_pack_ids();
+        let edit = owner.create_edit(EditKind::Merge, vec![ids[1], ids[3]], create_pack(&owner, output));
+        match (shard.apply(Command::Edit(edit)), refused_page) {
+            (result, Some(page)) => assert_invalid(result, &format!("moves page {page} ")),
+            (result, None) => assert!(result.is_ok(), "{skipped:?} {output:?}: {result:?}"),
+        }
+    }
 }
 
 #[test]
