@@ -56,3 +56,32 @@ and asks the leader to reset its progress.
 
 `random_faults_lose_no_acknowledged_record` mixes kills, power losses, partitions, stalled disks, restores of earlier
 copies and replica moves. It runs 30 seeds by default, and `QUIRELOG_SEED_COUNT` raises that.
+
+## Independent review
+
+A second reader checked the vote floor against the stricter rule that it replaces (catch up from a leader that a quorum
+without the replica has confirmed), and found two unsafe cases. A scenario reproduced each before it was fixed.
+
+**Reports are not simultaneous, and they do not fence the leader.** "A committed entry is on a majority" holds at one
+instant, but the reports come from different instants:
+
+1. Leader L sends an entry during its own fsync. R acknowledges it and is rolled back. L still counts that acknowledgement.
+2. D reports to R without the entry, then receives it. L commits with R and D, and D applies it.
+3. L dies before its fsync, restarts, and reports to R without the entry. L and R elect a leader that lacks it.
+
+No client had been answered, since a leader applies only what its disk holds, but D had diverged for good: 320 hot bytes
+against 0 in `entry_that_no_report_shows_is_never_applied`. The random schedules had not found it.
+
+A leader now never announces a commit index above its own durable index. It then holds any applied entry without a gap
+from before R's acknowledgement onward, in memory and later on disk, so each report that it gives R shows the entry. Replies
+already waited for that fsync, so they are not delayed. With this, voting before catching up is safe: the floor is a
+voter's log that covers every entry that R helped to commit, and R votes only for logs at least as advanced.
+
+**A backup from the one-node era.** Its membership lists no one to ask, so without a witness the node elected itself on
+its first tick, even beside two live peers, and started a second history. A sole voter without a witness now listens for
+one election timeout, needs a report from every `--peers` address, and never lowers its floor. It also sends entries to a
+learner only after its own fsync, or that learner's report could set a floor that it would never reach.
+
+Waiting for every node in the placement was rejected: one mistyped address of a new node would keep a one-node cluster
+from ever rebooting. One case stays open, and no rule can close it: a node with no `--peers`, no witness and no contact
+has exactly the inputs of a real one-node cluster after a reboot.

@@ -9,7 +9,7 @@ use crate::storage::{DiskError, DiskResult};
 const FORMAT_VERSION: &str = "1";
 
 pub(super) struct DataDirectory {
-    _lock: File,
+    _lock: LockedFile,
 }
 
 impl DataDirectory {
@@ -57,11 +57,21 @@ pub(super) fn create_directory(path: &Path) -> DiskResult<PathBuf> {
         .map_err(|error| describe_io_error(path, error))
 }
 
-pub(super) fn open_locked_file(path: &Path) -> DiskResult<File> {
+/// Unlocks explicitly: a child process between its fork and its exec shares the descriptor, and would keep the lock.
+pub(super) struct LockedFile(pub File);
+
+impl Drop for LockedFile {
+    fn drop(&mut self) {
+        // After an error, closing the last descriptor still unlocks.
+        let _ = self.0.unlock();
+    }
+}
+
+pub(super) fn open_locked_file(path: &Path) -> DiskResult<LockedFile> {
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
     let file = file.map_err(|error| describe_io_error(path, error))?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(LockedFile(file)),
         Err(TryLockError::WouldBlock) => Err(describe_io_error(path, "locked by another store node")),
         Err(TryLockError::Error(error)) => Err(describe_io_error(path, error)),
     }

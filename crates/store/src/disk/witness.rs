@@ -3,13 +3,12 @@
 //! After a power loss the file may hold an old stamp. Its checksum therefore covers the kernel's boot id, which makes
 //! a record from an earlier boot read as absent.
 
-use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::directory::{describe_io_error, open_locked_file};
+use super::directory::{LockedFile, describe_io_error, open_locked_file};
 use crate::storage::{DiskResult, Witness, WriteStamp};
 
 const FORMAT_VERSION: u64 = 1;
@@ -20,7 +19,7 @@ type Record = [[u8; 8]; 4];
 
 pub(super) struct FileWitness {
     path: PathBuf,
-    file: File,
+    file: LockedFile,
     /// `None` on a system without a boot id, where no record can be trusted.
     boot_hash: Option<u64>,
 }
@@ -39,14 +38,14 @@ impl FileWitness {
 impl Witness for FileWitness {
     fn read(&self) -> Option<WriteStamp> {
         let mut record = Record::default();
-        self.file.read_exact_at(record.as_flattened_mut(), 0).ok()?;
+        self.file.0.read_exact_at(record.as_flattened_mut(), 0).ok()?;
         let stamp = WriteStamp { lineage: u64::from_le_bytes(record[1]), sequence: u64::from_le_bytes(record[2]) };
         (record == encode_record(stamp, self.boot_hash?)).then_some(stamp)
     }
 
     fn write(&self, stamp: WriteStamp) -> DiskResult<()> {
         let record = encode_record(stamp, self.boot_hash.unwrap_or_default());
-        self.file.write_all_at(record.as_flattened(), 0).map_err(|error| describe_io_error(&self.path, error))
+        self.file.0.write_all_at(record.as_flattened(), 0).map_err(|error| describe_io_error(&self.path, error))
     }
 }
 

@@ -105,7 +105,9 @@ async fn resolve_seed(driver: Arc<Driver>, address: String) {
     // As a client, because the end of a peer's connection would be taken for the peer's death.
     let get_identity = || Identity { node: None, ..driver.get_identity() };
     if let Some(node) = driver.links.connect(&address, None, get_identity).await.remote.node {
-        driver.send_input(0, Input::PeerFound { node, address }).await;
+        for partition in 0..driver.inputs.len() {
+            driver.send_input(partition, Input::PeerFound { node, address: address.clone() }).await;
+        }
     }
 }
 

@@ -56,7 +56,8 @@ impl Driver {
     /// Loads the node, blocking on its disks. The node runs while the returned future is polled, stops when it is
     /// dropped, and resolves it with a fatal error.
     pub fn open(parts: DriverParts) -> DiskResult<(Arc<Self>, BoxFuture<'static, anyhow::Error>)> {
-        let DriverParts { config, cluster_id, seeds, disks, scheduler, transport } = parts;
+        let DriverParts { mut config, cluster_id, seeds, disks, scheduler, transport } = parts;
+        config.seed_address_count = seeds.len();
         let writer = LogWriter::open(disks.clone(), config.seed)?;
         let partitions = 0..config.partition_count;
         let nodes: Vec<_> =

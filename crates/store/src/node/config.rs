@@ -19,6 +19,8 @@ pub struct NodeConfig {
     pub info: StoreInfo,
     /// The source of all randomness. It must differ on every start, because it also identifies status requests.
     pub seed: u64,
+    /// How many [`Input::PeerFound`](super::Input::PeerFound) each partition gets once all seed addresses have answered.
+    pub seed_address_count: usize,
     /// The groups are divided among this many [`Node`](super::Node)s, which can run in parallel.
     pub partition_count: usize,
     pub heartbeat_ticks: u64,
@@ -48,6 +50,7 @@ impl NodeConfig {
             node,
             info,
             seed,
+            seed_address_count: 0,
             partition_count: 1,
             heartbeat_ticks: to_ticks(100),
             election_ticks: to_ticks(800),

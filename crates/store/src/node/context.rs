@@ -34,6 +34,8 @@ pub struct Context {
     pub applied: Arc<dyn AppliedStorage>,
     pub tick: u64,
     pub map: Option<Arc<ClusterMap>>,
+    /// The node at each seed address that has answered.
+    pub seed_nodes: Vec<NodeId>,
     pub outputs: Outputs,
     pub applied_command_count: u64,
     pub persisted_sequence: u64,
@@ -52,6 +54,7 @@ impl Context {
             applied,
             tick: 0,
             map: None,
+            seed_nodes: Vec::new(),
             outputs: Outputs::default(),
             applied_command_count: 0,
             persisted_sequence: 0,

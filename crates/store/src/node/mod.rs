@@ -120,7 +120,10 @@ impl Node {
             Input::Messages { from, messages } => {
                 messages.into_iter().for_each(|message| self.handle_message(from, message))
             }
-            Input::PeerFound { node, address } => self.discovery.record_address(context, node, address),
+            Input::PeerFound { node, address } => {
+                context.seed_nodes.push(node);
+                self.discovery.record_address(context, node, address);
+            }
             Input::PeerClosed(peer) => {
                 self.update_replicas(|replica, context| replica.handle_peer_closed(context, peer))
             }

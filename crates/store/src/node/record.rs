@@ -67,9 +67,17 @@ pub struct LogRecord {
     pub is_discarded: bool,
     /// The last committed position of data that the replica discarded.
     pub discarded_position: LogPosition,
-    /// The newest membership known when the replica discarded its data. It directs replicas on old disks to the
-    /// current members.
-    pub discarded_membership: Membership,
+    /// The newest committed membership. It outlives the applied state, to tell whether damaged state was the only copy
+    /// and to direct replicas on old disks to the current members.
+    pub known_membership: Membership,
+}
+
+impl LogRecord {
+    pub fn update_membership(&mut self, membership: &Membership) {
+        if membership.index > self.known_membership.index {
+            self.known_membership = membership.clone();
+        }
+    }
 }
 
 /// Describes the applied state that it is stored in, and so also a snapshot. The default describes an empty replica.

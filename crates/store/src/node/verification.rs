@@ -28,6 +28,8 @@ pub struct ReplicaReport {
 pub struct Verification {
     pub term: u64,
     pub vote_floor: LogPosition,
+    /// Whether the newest reported membership has no other voter, so that no other report was required.
+    pub is_sole_voter: bool,
 }
 
 /// Returns `None` until enough replicas have answered. `reports` holds the report of `node` itself, and answers to
@@ -47,5 +49,6 @@ pub fn verify_replica(node: NodeId, reports: &BTreeMap<NodeId, ReplicaReport>) -
     (membership.index > 0 && (have_all_answered || has_majority_without_node)).then(|| Verification {
         term: reports.values().map(|report| report.term).max().unwrap_or_default(),
         vote_floor: reports.values().map(|report| report.last_position).max().unwrap_or_default(),
+        is_sole_voter: membership.voters == [node],
     })
 }

@@ -27,7 +27,9 @@ impl LogWriter {
         let is_rolled_back = witnessed_stamp.is_some() && stored_stamp != Some(FORMATTED_STAMP);
         let mut writes = Vec::new();
         if intact_stamp.is_none() {
-            tracing::info!("no witness vouches for the log: each replica waits for the other voters of its group");
+            tracing::info!(
+                "no witness vouches for the log: each replica waits for the other voters, a sole voter for --peers"
+            );
             for (group, record) in read_log_records(&disks)? {
                 if is_rolled_back && is_only_voter(&disks, group) {
                     return Err(DiskError::Corrupt(format!(

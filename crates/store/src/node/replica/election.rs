@@ -105,9 +105,9 @@ impl Replica {
         }
     }
 
-    fn get_newest_membership(&self) -> &Membership {
+    pub(super) fn get_newest_membership(&self) -> &Membership {
         let log = self.raft.store();
-        std::cmp::max_by_key(&log.record.discarded_membership, &log.membership, |membership| membership.index)
+        std::cmp::max_by_key(&log.record.known_membership, &log.membership, |membership| membership.index)
     }
 
     pub(super) fn create_report(&self) -> ReplicaReport {
@@ -137,6 +137,7 @@ impl Replica {
         let memberships = self.reports.values().map(|report| &report.membership).chain([self.get_newest_membership()]);
         let mut nodes: BTreeSet<_> = memberships.flat_map(Membership::list_nodes).collect();
         nodes.extend(self.last_contact_ticks.keys().chain(context.get_placement(self.group)));
+        nodes.extend(&context.seed_nodes);
         nodes.remove(&self.get_node());
         for node in nodes {
             context.send(node, self.group, GroupMessage::ReportRequest { generation: self.generation });
@@ -159,6 +160,14 @@ impl Replica {
         }
     }
 
+    /// A disk that names this node as the only voter may predate the group's growth. Other members would contact the
+    /// node within an election timeout, or be among its seeds. A floor above its own log already proves a loss.
+    fn can_trust_sole_voter_membership(&self, context: &Context) -> bool {
+        let has_heard_all_seeds = context.seed_nodes.len() >= context.config.seed_address_count
+            && context.seed_nodes.iter().all(|node| self.reports.contains_key(node));
+        self.get_vote_floor().is_none() && context.tick >= context.config.election_ticks && has_heard_all_seeds
+    }
+
     fn update_vote_floor(&mut self, context: &mut Context) {
         if self.is_caught_up() || self.get_leader().is_some() {
             return;
@@ -166,6 +175,9 @@ impl Replica {
         let node = self.get_node();
         self.reports.insert(node, self.create_report());
         let Some(verification) = verify_replica(node, &self.reports) else { return };
+        if verification.is_sole_voter && !self.can_trust_sole_voter_membership(context) {
+            return;
+        }
         let previous_floor = self.raft.mut_store().record.vote_floor.replace(verification.vote_floor);
         if previous_floor == Some(verification.vote_floor) {
             return;

@@ -64,6 +64,7 @@ impl Replica {
             record.reset_log(applied);
         }
         record.commit_index = record.commit_index.max(applied.index);
+        record.update_membership(&state.applied.membership);
         if record.term < applied.term {
             (record.term, record.vote) = (applied.term, context.config.node.0);
         }
@@ -113,7 +114,7 @@ impl Replica {
 
     /// Rebuilds a corrupt replica from its peers. Any other error, or corruption of the only copy, stops the node.
     pub(super) fn handle_disk_error(&mut self, context: &mut Context, error: DiskError) -> DiskResult<()> {
-        let membership = self.raft.store().membership.clone();
+        let membership = self.get_newest_membership().clone();
         let is_only_copy = membership.voters == [self.get_node()];
         if is_only_copy || !matches!(error, DiskError::Corrupt(_)) {
             return Err(error);
@@ -142,9 +143,7 @@ impl Replica {
         record.vote_floor = None;
         record.is_discarded = true;
         record.discarded_position = record.discarded_position.max(LogPosition { term, index });
-        if membership.index > record.discarded_membership.index {
-            record.discarded_membership = membership;
-        }
+        record.update_membership(&membership);
         record.reset_log(LogPosition::default());
         context.write_log(LogWrite { clear: true, ..record.to_write(self.group) });
         *self = Self::create(context, self.group, record, LoadedState::default(), Vec::new(), false);

@@ -136,10 +136,17 @@ impl Replica {
         Ok(())
     }
 
-    fn send_raft_message(&mut self, context: &mut Context, message: Message) {
+    fn send_raft_message(&mut self, context: &mut Context, mut message: Message) {
         let to = NodeId(message.to);
+        if matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat) {
+            // An acknowledgement may predate its sender's rollback, and reports are not simultaneous, so only the
+            // leader's own durable copy guarantees that a vote floor covers a committed entry.
+            message.commit = message.commit.min(self.raft.raft.raft_log.persisted);
+        }
         let sequence = match message.msg_type {
             MessageType::MsgSnapshot => return self.offer_snapshot(context, &message),
+            // A sole voter could never catch up with a learner that holds an entry which it lost in a power loss.
+            MessageType::MsgAppend if self.raft.raft.prs().is_singleton() => self.write_sequence,
             // These claim nothing about the sender's log, so a slow disk does not delay them.
             MessageType::MsgHeartbeatResponse => 0,
             MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgTimeoutNow => self.term_write_sequence,
@@ -159,6 +166,7 @@ impl Replica {
             let state = self.raft.apply_conf_change(&change).expect("a leader never removes the last voter");
             let membership = Membership::new(entry.index, &state);
             tracing::debug!(group = %self.group, ?membership, "membership changed");
+            self.raft.mut_store().record.update_membership(&membership);
             self.raft.mut_store().membership = membership;
             // A replica can be elected with its own removal in its log, and raft-rs would let it go on leading.
             if !self.raft.raft.promotable() && self.raft.raft.state != StateRole::Follower {

@@ -43,6 +43,8 @@ pub struct Cluster {
     pub tick: u64,
     /// Nodes whose messages are lost, in both directions.
     pub isolated_nodes: BTreeSet<u64>,
+    /// Pairs of nodes between which messages are lost, in both directions.
+    pub partitioned_pairs: BTreeSet<[u64; 2]>,
     /// Nodes whose log writes do not complete.
     pub stalled_logs: BTreeSet<u64>,
     /// Nodes whose jobs do not run.
@@ -192,7 +194,8 @@ impl Cluster {
         for (from, to, messages) in std::mem::take(&mut self.network) {
             is_active = true;
             self.message_hash.write(&encode_message(&(from, to, &messages)));
-            if !self.isolated_nodes.contains(&from) && !self.isolated_nodes.contains(&to) {
+            let is_partitioned = [[from, to], [to, from]].iter().any(|pair| self.partitioned_pairs.contains(pair));
+            if !is_partitioned && !self.isolated_nodes.contains(&from) && !self.isolated_nodes.contains(&to) {
                 let is_chunk =
                     |message: &&PeerMessage| matches!(message, PeerMessage::Group(SHARD, GroupMessage::Chunk { .. }));
                 self.snapshot_chunk_count += messages.iter().filter(is_chunk).count();

@@ -85,3 +85,16 @@ fn corruption_of_the_only_copy_stops_the_node_and_deletes_nothing() {
     cluster.start_node(1);
     cluster.assert_nothing_lost();
 }
+
+#[test]
+fn only_copy_that_cannot_be_loaded_stops_the_node_and_keeps_its_log() {
+    let mut cluster = Cluster::create(1);
+    cluster.commit_records(30);
+    let mut image = cluster.copy_disk(1);
+    let intact_maps = std::mem::take(&mut image.maps);
+    cluster.restore_node(1, image);
+    assert!(matches!(cluster.fatal_errors[&1], DiskError::Corrupt(_)));
+    cluster.get_disk(1).image.lock().maps = intact_maps;
+    cluster.start_node(1);
+    cluster.assert_nothing_lost();
+}

@@ -1,6 +1,7 @@
 //! Adding, draining, removing and replacing store nodes while records are committed.
 
 use quirelog_protocol::control::{ControlCommand, NodeId};
+use quirelog_store::memory::DiskImage;
 use quirelog_store::storage::GroupId;
 
 use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD};
@@ -79,5 +80,47 @@ fn old_disk_does_not_revive_a_former_membership() {
     cluster.restore_node(1, backup);
     cluster.assert_no_leader();
     (4..=6).for_each(|node| cluster.start_node(node));
+    cluster.assert_nothing_lost();
+}
+
+/// Returns a cluster of three, and a copy of node 1's disk from when it was the only node.
+fn grow_after_backup() -> (Cluster, DiskImage) {
+    let mut cluster = Cluster::create(1);
+    let backup = cluster.copy_disk(1);
+    add_node(&mut cluster, 2);
+    add_node(&mut cluster, 3);
+    commit_until_voters_are(&mut cluster, &[1, 2, 3]);
+    (cluster, backup)
+}
+
+#[test]
+fn backup_of_a_former_sole_voter_rejoins_the_grown_cluster() {
+    let (mut cluster, backup) = grow_after_backup();
+    cluster.cut_power(1);
+    cluster.restore_node(1, backup);
+    cluster.assert_replica_complete(1);
+}
+
+#[test]
+fn backup_of_a_former_sole_voter_waits_for_its_peers() {
+    let (mut cluster, backup) = grow_after_backup();
+    (1..=3).for_each(|node| cluster.cut_power(node));
+    cluster.restore_node(1, backup);
+    cluster.assert_no_leader();
+    (2..=3).for_each(|node| cluster.start_node(node));
+    cluster.assert_replica_complete(1);
+}
+
+#[test]
+fn sole_voter_resumes_after_a_power_loss_beside_a_learner() {
+    let mut cluster = Cluster::create(1);
+    add_node(&mut cluster, 2);
+    cluster.wait_until(|cluster| cluster.get_replica(2, SHARD).is_some());
+    cluster.stalled_logs.insert(1);
+    let _response = cluster.send_request(1, cluster.create_commit_request());
+    cluster.run_ticks(10);
+    assert_eq!(cluster.get_replica(1, SHARD).unwrap().membership.voters, [NodeId(1)]);
+    cluster.cut_power(1);
+    cluster.start_node(1);
     cluster.assert_nothing_lost();
 }

@@ -180,3 +180,37 @@ fn single_store_refuses_a_disk_that_provably_lost_writes() {
     cluster.restore_node(1, current_image);
     cluster.assert_nothing_lost();
 }
+
+/// The leader commits with an acknowledgement that its sender has forgotten and one that arrives after the report of
+/// its sender, and then loses its own unsynced copy. No report shows the entry, so no replica may have applied it.
+#[test]
+fn entry_that_no_report_shows_is_never_applied() {
+    let mut cluster = Cluster::create(3);
+    let [leader, restored, late] = cluster.get_roles();
+    cluster.run_ticks(10);
+    let backup = cluster.copy_disk(restored);
+    let applied_index = cluster.get_replica(late, SHARD).unwrap().applied_index;
+    cluster.stalled_logs.insert(leader);
+    cluster.partitioned_pairs = [[leader, late]].into();
+    let response = cluster.send_request(leader, cluster.create_commit_request());
+    cluster.run_ticks(1);
+
+    cluster.partitioned_pairs.insert([leader, restored]);
+    cluster.restore_node(restored, backup);
+    cluster.run_ticks(6);
+    cluster.partitioned_pairs = [[leader, restored], [restored, late]].into();
+    cluster.run_ticks(15);
+    let late_replica = cluster.get_replica(late, SHARD).unwrap();
+    assert_eq!((late_replica.last_index, response.poll_response()), (applied_index + 1, None));
+
+    cluster.isolated_nodes.insert(late);
+    cluster.kill_node(leader);
+    cluster.start_node(leader);
+    cluster.partitioned_pairs.clear();
+    cluster.wait_until(|cluster| cluster.find_leader(SHARD).is_some());
+    cluster.isolated_nodes.clear();
+    cluster.wait_until_settled();
+    let hot_bytes = [leader, late].map(|node| cluster.get_replica(node, SHARD).unwrap().usage.unwrap().hot_bytes);
+    assert_eq!(hot_bytes[0], hot_bytes[1], "the replicas have diverged");
+    cluster.assert_replica_complete(late);
+}
