@@ -151,3 +151,27 @@ async fn cancelled_checkpoint_request_keeps_the_epoch() {
     assert_eq!(cluster.get_status("a").await.tail_bytes, 0);
     model.assert_session_matches(&session).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn failure_at_each_request_of_a_checkpoint_loses_no_data() {
+    for delivery in [Delivery::LoseRequest, Delivery::LoseReply] {
+        for failed_index in 0.. {
+            let cluster = Cluster::new();
+            // Small blobs make the checkpoint reserve and stage several packs before its edit.
+            let server = cluster.start_server(PagesConfig { max_blob_bytes: 8 << 10, ..create_manual_config() });
+            let (session, mut model) = (server.open_session("a").await, Model::new(1));
+            model.resize(&session, 50).await;
+            let mut request_count = 0;
+            server.store.set_rule(move |_| {
+                request_count += 1;
+                if request_count > failed_index { delivery } else { Delivery::Normal }
+            });
+            let result = session.checkpoint().await;
+            model.assert_session_matches(&cluster.open_session("a").await).await;
+            if result.is_ok() {
+                assert!(failed_index >= 5, "the checkpoint made only {failed_index} requests");
+                break;
+            }
+        }
+    }
+}

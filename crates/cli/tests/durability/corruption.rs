@@ -1,0 +1,151 @@
+//! A flipped bit is repaired from another copy or reported, and is never served.
+
+use std::path::Path;
+
+use quirelog_testkit::{FaultSettings, TestCluster, read_metric, wait_until};
+
+use crate::files::{find_text, flip_bit, list_files};
+use crate::ledger::Ledger;
+use crate::nodes::*;
+
+/// A ledger of about 1 MiB, all in bulk storage but for its warm set, that no process has in memory.
+pub async fn create_cold_ledger(cluster: &mut TestCluster) -> Ledger {
+    let ledger = Ledger::create(&cluster.client, "acme", 2_000).await;
+    ledger.promote_packs().await;
+    ledger.session.run_maintenance("cleanup").await.unwrap();
+    restart_servers(cluster).await;
+    ledger
+}
+
+/// Asserts that each way of reading the whole ledger fails and says why.
+pub async fn assert_reported_as_corrupt(ledger: &Ledger) {
+    assert_eq!(ledger.check_rows().await.unwrap_err().code(), Some("corrupt_data"));
+    let verification = ledger.session.verify().await.unwrap();
+    assert!(!verification.ok && !verification.problems.is_empty(), "{verification:?}");
+    if let Ok(export) = ledger.session.export().await {
+        assert!(export.bytes().await.is_err(), "the export is complete");
+    }
+}
+
+fn flip_middle_bits(directory: &Path) {
+    for path in list_files(directory) {
+        flip_bit(&path, path.metadata().unwrap().len() / 2);
+    }
+}
+
+#[tokio::test]
+async fn flipped_bit_in_a_bulk_object_is_reported_until_the_object_is_repaired() {
+    let mut cluster = start_cluster(1, |_| {}).await;
+    let ledger = create_cold_ledger(&mut cluster).await;
+    let object_directory = get_data_directory(&cluster, "s3").join("objects");
+    flip_middle_bits(&object_directory);
+    assert_reported_as_corrupt(&ledger).await;
+    flip_middle_bits(&object_directory);
+    ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn flipped_bit_in_a_bulk_response_is_never_served_or_cached() {
+    let mut cluster = start_cluster(1, |_| {}).await;
+    let ledger = create_cold_ledger(&mut cluster).await;
+    let bulk = cluster.get_bulk_probe().unwrap();
+    bulk.set_faults(FaultSettings { corrupt_rate: 1.0, ..Default::default() }).await.unwrap();
+    assert_eq!(ledger.check_rows().await.unwrap_err().code(), Some("corrupt_data"));
+    bulk.set_faults(FaultSettings::default()).await.unwrap();
+    ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn flipped_bit_in_the_cache_file_is_repaired_from_bulk_storage() {
+    let mut cluster = start_cluster(1, |options| options.server_arguments.push("--memory-cache=64KiB".into())).await;
+    let ledger = create_cold_ledger(&mut cluster).await;
+    let bulk = cluster.get_bulk_probe().unwrap();
+    let count_scan_requests = async || {
+        let initial_count = bulk.get_stats().await.unwrap().get_count;
+        ledger.check_rows().await.unwrap();
+        bulk.get_stats().await.unwrap().get_count - initial_count
+    };
+    wait_until("the disk cache serves a whole scan", async || (count_scan_requests().await == 0).then_some(())).await;
+    let cache_file = cluster.find_node("server-0").unwrap().cache_dir.clone().unwrap().join("bulk-blocks");
+    for offset in (0..cache_file.metadata().unwrap().len()).step_by(4096) {
+        flip_bit(&cache_file, offset);
+    }
+    assert!(count_scan_requests().await > 0, "the scan did not read the damaged cache file");
+}
+
+/// Stops `store-0`, the leader of the only shard, and flips a bit in each copy of one payload in `subdirectory`.
+async fn damage_leader(cluster: &mut TestCluster, subdirectory: &str) -> Ledger {
+    let mut ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    let directory = get_data_directory(cluster, "store-0").join(subdirectory);
+    let text = ledger.create_payload(10)[100..132].to_owned();
+    wait_until("store-0 has stored the payload", async || {
+        ledger.append_rows(1).await;
+        find_text(&directory, &text).pop()
+    })
+    .await;
+    cluster.kill_node("server-0").unwrap();
+    // A kill could interrupt the flush, whose file would then be discarded unread.
+    stop_node(cluster, "store-0").await;
+    let copies = find_text(&directory, &text);
+    assert!(!copies.is_empty());
+    copies.iter().for_each(|(path, offset)| flip_bit(path, *offset));
+    ledger
+}
+
+async fn wait_until_store_0_leads(cluster: &TestCluster) {
+    wait_until("store-0 leads the shard", async || {
+        (list_replicas(cluster, "store-0").await?.last()?["leader"] == 1).then_some(())
+    })
+    .await;
+}
+
+async fn assert_damaged_store_is_repaired(subdirectory: &str, flush_size: &str) {
+    let mut cluster = start_cluster(3, |options| {
+        (options.shard_count, options.promotion_threshold) = (Some(1), None);
+        options.store_arguments.push(format!("--flush-size={flush_size}"));
+    })
+    .await;
+    let mut ledger = damage_leader(&mut cluster, subdirectory).await;
+    cluster.start_node("store-0").unwrap();
+    for _ in 0..2 {
+        // Only a leader serves reads. The first one may find the damage, and the second then reads the new copy.
+        wait_until_store_0_leads(&cluster).await;
+        restart_servers(&mut cluster).await;
+        ledger.assert_intact().await;
+    }
+    cluster.kill_node("store-1").unwrap();
+    ledger.append_rows(1).await;
+    ledger.assert_intact().await;
+    let url = &cluster.find_node("store-0").unwrap().url;
+    assert!(read_metric(url, "quirelog_store_corrupt_replicas_total").await.unwrap() >= 1.0);
+}
+
+#[tokio::test]
+async fn flipped_bit_in_a_store_log_is_repaired_from_the_other_replicas() {
+    assert_damaged_store_is_repaired("log", "16MiB").await;
+}
+
+#[tokio::test]
+async fn flipped_bit_in_applied_state_is_repaired_from_the_other_replicas() {
+    assert_damaged_store_is_repaired("applied", "8KiB").await;
+}
+
+#[tokio::test]
+async fn flipped_bit_in_the_only_copy_stops_the_store() {
+    for (subdirectory, flush_size) in [("log", "16MiB"), ("applied", "8KiB")] {
+        let mut cluster = start_cluster(1, |options| {
+            options.promotion_threshold = None;
+            options.store_arguments.push(format!("--flush-size={flush_size}"));
+        })
+        .await;
+        let ledger = damage_leader(&mut cluster, subdirectory).await;
+        cluster.start_stopped_nodes().unwrap();
+        let exit = wait_until("the store has exited", async || (!cluster.is_running("store-0")).then_some(()));
+        tokio::select! {
+            () = exit => {}
+            result = ledger.check_rows() => panic!("the query returned {result:?} while the store was running"),
+        }
+        let log = cluster.find_node("store-0").unwrap().read_log_tail();
+        assert!(log.contains("corrupt"), "{log}");
+    }
+}

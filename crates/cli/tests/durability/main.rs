@@ -1,0 +1,11 @@
+//! Durability on clusters of real processes: old and damaged disks, the contents of the bucket, membership changes
+//! under load, and data written by an earlier release.
+
+mod bucket;
+mod corruption;
+mod files;
+mod ledger;
+mod membership;
+mod nodes;
+mod old_disks;
+mod recovery;

@@ -1,0 +1,74 @@
+//! Operations on the nodes of a test cluster.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use quirelog_client::{Client, ClientOptions, Method, Request};
+use quirelog_testkit::{DevOptions, Role, Signal, TestCluster, wait_until};
+use serde_json::{Value, json};
+
+/// Starts one serving process and `store_count` store nodes, with a promotion threshold of 256 KiB.
+pub async fn start_cluster(store_count: u16, configure: impl FnOnce(&mut DevOptions)) -> TestCluster {
+    let cluster = TestCluster::start(|options| {
+        (options.servers, options.stores, options.promotion_threshold) = (1, Some(store_count), Some(256 << 10));
+        configure(options);
+    });
+    cluster.await.unwrap()
+}
+
+/// A client of one node that sends each request once and abandons it after `attempt_timeout`.
+pub fn create_single_attempt_client(cluster: &TestCluster, name: &str, attempt_timeout: Duration) -> Client {
+    let options = ClientOptions { attempt_timeout, retry_timeout: Duration::ZERO, ..Default::default() };
+    Client::with_options([&cluster.find_node(name).unwrap().url], options).unwrap()
+}
+
+pub fn get_data_directory(cluster: &TestCluster, name: &str) -> PathBuf {
+    cluster.find_node(name).unwrap().data_dir.clone().unwrap()
+}
+
+/// As a reboot of the node's machine would.
+pub fn remove_witness(cluster: &TestCluster, name: &str) {
+    std::fs::write(cluster.directory().join("run").join(name).join("witness"), []).unwrap();
+}
+
+/// Starts every stopped node and waits until all are ready.
+pub async fn resume_cluster(cluster: &mut TestCluster) {
+    cluster.start_stopped_nodes().unwrap();
+    cluster.wait_until_ready().await.unwrap();
+}
+
+/// Kills and starts every serving process, which discards all cached pages.
+pub async fn restart_servers(cluster: &mut TestCluster) {
+    for server in cluster.list_nodes(Role::Server) {
+        cluster.kill_node(&server.name).unwrap();
+        cluster.start_node(&server.name).unwrap();
+    }
+    cluster.wait_until_ready().await.unwrap();
+}
+
+/// Sends SIGTERM and asserts that the node exits with status 0.
+pub async fn stop_node(cluster: &mut TestCluster, name: &str) {
+    cluster.signal_node(name, Signal::TERM).unwrap();
+    let (exited_name, status) = wait_until("the node has exited", async || cluster.take_exited_nodes().pop()).await;
+    assert!(exited_name == name && status.success(), "{exited_name} exited with {status} after SIGTERM to {name}");
+}
+
+/// The replicas in the node's `/status`, or `None` if it does not answer.
+pub async fn list_replicas(cluster: &TestCluster, name: &str) -> Option<Vec<Value>> {
+    let client = create_single_attempt_client(cluster, name, Duration::from_secs(10));
+    let status: Value = client.call(Request::new(Method::GET, "/status")).await.ok()?;
+    status["replicas"].as_array().cloned()
+}
+
+/// Makes the serving process kill itself when it next reaches `point`.
+pub async fn arm_crash(cluster: &TestCluster, point: &str) {
+    let request = Request::new(Method::PUT, "/_fault_points").with_body(json!({ point: "crash" }));
+    cluster.client.send(request).await.unwrap();
+}
+
+/// Waits for the crash that `arm_crash` caused, and starts the serving process again.
+pub async fn recover_from_crash(cluster: &mut TestCluster, point: &str) {
+    let description = format!("the serving process has crashed at {point}");
+    wait_until(&description, async || (!cluster.is_running("server-0")).then_some(())).await;
+    restart_servers(cluster).await;
+}
