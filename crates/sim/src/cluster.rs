@@ -1,0 +1,174 @@
+//! Runs the processes through the three phases of a simulation: faults, recovery under load, and the audit.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quirelog_store::memory::DiskImage;
+use tokio::sync::oneshot;
+
+use crate::environment::{BulkCondition, Host, Process, World};
+use crate::fault_plan::{Fault, PlannedFault, generate_faults};
+use crate::scenario::{FAULT_PHASE_MS, Scenario};
+use crate::store_node::StoreNode;
+use crate::{Check, checker, server};
+
+const PROGRESS_TIMEOUT_MS: u64 = 120_000;
+
+pub struct Cluster {
+    world: Arc<World>,
+    scenario: Arc<Scenario>,
+    stores: BTreeMap<Host, StoreNode>,
+    processes: BTreeMap<Host, Process>,
+    start_times_ms: BTreeMap<Host, u64>,
+}
+
+impl Cluster {
+    pub fn new(world: Arc<World>) -> Self {
+        let scenario = Arc::new(Scenario::generate(world.clone()));
+        let stores = (1..=scenario.store_count).map(|node| (Host::Store(node), StoreNode::format(&scenario, node)));
+        let start_times_ms = scenario.list_hosts().into_iter().map(|host| (host, 0)).collect();
+        Self { world, stores: stores.collect(), scenario, processes: BTreeMap::new(), start_times_ms }
+    }
+
+    pub fn run(mut self) {
+        let mut faults = generate_faults(&self.scenario);
+        while self.world.get_time_ms() < FAULT_PHASE_MS && !self.world.has_violation() {
+            while let Some(planned) = faults.pop_front_if(|planned| planned.start_ms <= self.world.get_time_ms()) {
+                self.inject_fault(planned);
+            }
+            self.run_millisecond();
+        }
+
+        self.run_until("a new commit in every session", |cluster| {
+            let Scenario { sessions, history, .. } = &*cluster.scenario;
+            sessions.iter().all(|session| history.has_acknowledged_step_since(session, FAULT_PHASE_MS))
+        });
+
+        self.scenario.list_servers().into_iter().for_each(|host| self.kill_process(host));
+        let (sender, mut receiver) = oneshot::channel();
+        let audit = checker::run_audit(self.scenario.clone());
+        let auditor = Process::start(self.world.get_time_ms(), async move { sender.send(audit.await).unwrap_or(()) });
+        self.processes.insert(Host::Auditor, auditor);
+        self.run_until("the end of the audit", |_| receiver.try_recv().is_ok());
+        self.run_until("ready store nodes", |cluster| cluster.stores.values().all(|store| store.get_status().is_ready));
+    }
+
+    fn run_until(&mut self, description: &str, mut condition: impl FnMut(&Self) -> bool) {
+        let deadline_ms = self.world.get_time_ms() + PROGRESS_TIMEOUT_MS;
+        while !self.world.has_violation() && !condition(self) {
+            self.run_millisecond();
+            if self.world.get_time_ms() == deadline_ms {
+                let statuses: Vec<_> = self.stores.values().map(StoreNode::get_status).collect();
+                let detail = format!("timed out waiting for {description}; store nodes: {statuses:?}");
+                self.world.record_violation(Check::Progress, detail);
+            }
+        }
+    }
+
+    fn run_millisecond(&mut self) {
+        self.world.advance_time();
+        let time_ms = self.world.get_time_ms();
+        for (host, _) in self.start_times_ms.extract_if(.., |_, start_ms| *start_ms <= time_ms) {
+            let process = match self.stores.get_mut(&host) {
+                Some(store) => store.start_process(&self.scenario),
+                None => Process::start(time_ms, server::run_server(self.scenario.clone(), host)),
+            };
+            self.processes.insert(host, process);
+        }
+        let notified_hosts = self.world.take_notified_hosts();
+        for (host, process) in &mut self.processes {
+            let _span = tracing::info_span!("process", ?host, time_ms).entered();
+            process.run_until(time_ms, notified_hosts.contains(host));
+        }
+    }
+
+    fn kill_process(&mut self, host: Host) {
+        self.scenario.network.close_host(host);
+        self.stores.get_mut(&host).into_iter().for_each(StoreNode::stop_disk_tasks);
+        self.processes.remove(&host);
+    }
+
+    fn crash_process(&mut self, host: Host, restart_time_ms: u64) {
+        self.kill_process(host);
+        self.start_times_ms.insert(host, restart_time_ms);
+    }
+
+    fn isolate_host(&self, host: Host, end_ms: u64) {
+        for other in self.scenario.list_hosts() {
+            self.scenario.network.block_until(host, other, end_ms);
+            self.scenario.network.block_until(other, host, end_ms);
+        }
+    }
+
+    fn inject_fault(&mut self, planned: PlannedFault) {
+        tracing::info!(?planned, "injecting a fault");
+        let PlannedFault { fault, start_ms, end_ms } = planned;
+        let name = match fault {
+            Fault::Crash(host) => {
+                self.crash_process(host, end_ms);
+                "fault.crashes"
+            }
+            Fault::PowerLoss(host) => {
+                self.isolate_host(host, end_ms);
+                self.crash_process(host, end_ms);
+                self.stores.get(&host).into_iter().for_each(|store| *store.disk.witness.lock() = None);
+                "fault.power_losses"
+            }
+            Fault::Pause(host) => {
+                self.processes.get_mut(&host).into_iter().for_each(|process| process.pause_until(end_ms));
+                "fault.pauses"
+            }
+            Fault::ClockJump(host) => {
+                self.processes.get_mut(&host).into_iter().for_each(|process| process.jump_clock(end_ms - start_ms));
+                "fault.clock_jumps"
+            }
+            Fault::Isolation(host) => {
+                self.isolate_host(host, end_ms);
+                "fault.isolations"
+            }
+            Fault::OneWayPartition(source, destination) => {
+                self.scenario.network.block_until(source, destination, end_ms);
+                "fault.one_way_partitions"
+            }
+            Fault::ConnectionReset(host) => {
+                self.scenario.network.reset_connections(host);
+                "fault.connection_resets"
+            }
+            Fault::UnreliableNetwork => {
+                self.scenario.network.degrade_until(end_ms);
+                "fault.unreliable_networks"
+            }
+            Fault::DiskStall(host) => {
+                self.stores[&host].stall_disk_until(end_ms);
+                "fault.disk_stalls"
+            }
+            Fault::DiskBackup(host) => {
+                self.stores.entry(host).and_modify(|store| store.backup = store.disk.image.lock().clone());
+                return;
+            }
+            Fault::DiskRollback(host) => {
+                self.crash_process(host, end_ms);
+                *self.stores[&host].disk.image.lock() = self.stores[&host].backup.clone();
+                "fault.disk_rollbacks"
+            }
+            Fault::DiskWipe(host) => {
+                self.crash_process(host, end_ms);
+                *self.stores[&host].disk.image.lock() = DiskImage::default();
+                "fault.disk_wipes"
+            }
+            Fault::Bulk(condition) => {
+                self.scenario.bucket.set_condition(condition, end_ms);
+                if condition == BulkCondition::Down { "fault.bulk_outages" } else { "fault.unreliable_bulk_periods" }
+            }
+        };
+        self.world.count_event(name);
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        while let Some(&host) = self.processes.keys().next() {
+            self.kill_process(host);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Draws the faults of one seed. They overlap freely, and all end with the fault phase. Only one store node ever loses
+//! synced data, since two lost disks can hold the only copies of a commit.
+
+use std::collections::VecDeque;
+
+use crate::environment::{BulkCondition, Host};
+use crate::scenario::{FAULT_PHASE_MS, Scenario};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    /// Kills the process, and starts a new one when the fault ends.
+    Crash(Host),
+    /// A crash that also erases the witness, and of which other hosts are not told.
+    PowerLoss(Host),
+    Pause(Host),
+    /// Moves the host's clock forward by the fault's duration.
+    ClockJump(Host),
+    Isolation(Host),
+    /// Blocks the traffic from the first host to the second.
+    OneWayPartition(Host, Host),
+    ConnectionReset(Host),
+    UnreliableNetwork,
+    DiskStall(Host),
+    /// Copies the disk for a later `DiskRollback`.
+    DiskBackup(Host),
+    /// A crash after which the disk holds the last backup.
+    DiskRollback(Host),
+    /// A crash after which the disk is empty.
+    DiskWipe(Host),
+    Bulk(BulkCondition),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct PlannedFault {
+    pub fault: Fault,
+    pub start_ms: u64,
+    pub end_ms: u64,
+}
+
+/// In order of start time.
+pub fn generate_faults(scenario: &Scenario) -> VecDeque<PlannedFault> {
+    let world = &scenario.world;
+    let (hosts, stores, servers) = (scenario.list_hosts(), scenario.list_stores(), scenario.list_servers());
+    let lossy_store = world.draw_item(&stores);
+    let mut faults = Vec::new();
+    for _ in 0..world.draw_number(2..14) {
+        let time_ms = world.draw_number(0..FAULT_PHASE_MS);
+        let mut add_fault = |fault, delay_ms, duration_ms| {
+            let start_ms = time_ms + delay_ms;
+            faults.push(PlannedFault { fault, start_ms, end_ms: FAULT_PHASE_MS.min(start_ms + duration_ms) });
+        };
+        let duration_ms = world.draw_number(1..world.draw_item(&[100, 1_000, 2_500]));
+        let (host, store) = (world.draw_item(&hosts), world.draw_item(&stores));
+        match world.draw_number(0..23) {
+            0..2 => add_fault(Fault::Crash(host), 0, duration_ms),
+            2 => add_fault(Fault::PowerLoss(host), 0, duration_ms),
+            3 => add_fault(Fault::Pause(store), 0, duration_ms),
+            4..6 => add_fault(Fault::Pause(world.draw_item(&servers)), 0, duration_ms),
+            6 => add_fault(Fault::ClockJump(host), 0, duration_ms),
+            7 => add_fault(Fault::Isolation(host), 0, duration_ms),
+            8 => add_fault(Fault::OneWayPartition(host, store), 0, duration_ms),
+            9 => hosts.iter().for_each(|&source| add_fault(Fault::OneWayPartition(source, host), 0, duration_ms)),
+            10 => hosts.iter().for_each(|&target| add_fault(Fault::OneWayPartition(host, target), 0, duration_ms)),
+            11 => add_fault(Fault::ConnectionReset(host), 0, 0),
+            12..14 => add_fault(Fault::UnreliableNetwork, 0, duration_ms),
+            14 => add_fault(Fault::DiskStall(store), 0, duration_ms),
+            15 => add_fault(Fault::Bulk(BulkCondition::Down), 0, 2 * duration_ms),
+            16..18 => add_fault(Fault::Bulk(BulkCondition::Unreliable), 0, 2 * duration_ms),
+            18 => add_fault(Fault::DiskWipe(lossy_store), 0, duration_ms),
+            19 => {
+                add_fault(Fault::DiskBackup(lossy_store), 0, 0);
+                add_fault(Fault::DiskRollback(lossy_store), duration_ms, world.draw_number(1..500));
+            }
+            20 => stores.iter().for_each(|&store| add_fault(Fault::PowerLoss(store), 0, world.draw_number(1..500))),
+            // Only `store` syncs the newest entries, and it is the last to return from a crash of all nodes.
+            21 => {
+                for &other in stores.iter().filter(|&&other| other != store) {
+                    add_fault(Fault::DiskStall(other), 0, 400);
+                    add_fault(Fault::Crash(other), 300, 20);
+                }
+                add_fault(Fault::Crash(store), 300, duration_ms);
+            }
+            // `store` misses the newest entries, one node forgets them, and the others that hold them are down.
+            _ => {
+                add_fault(Fault::DiskBackup(lossy_store), 0, 0);
+                add_fault(Fault::Crash(store), 0, 400);
+                add_fault(Fault::DiskRollback(lossy_store), 400, 20);
+                for &other in stores.iter().filter(|&&other| other != store && other != lossy_store) {
+                    add_fault(Fault::Crash(other), 390, duration_ms);
+                }
+            }
+        }
+    }
+    faults.retain(|planned| planned.start_ms < FAULT_PHASE_MS);
+    faults.sort_by_key(|planned| planned.start_ms);
+    faults.into()
+}

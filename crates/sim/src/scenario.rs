@@ -1,0 +1,135 @@
+//! The cluster shape and the thresholds of one seed. All are tiny, so that seconds of load reach every code path.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quirelog_format::{ClusterId, SessionId, ShardId};
+use quirelog_pages::PagesConfig;
+use quirelog_protocol::StoreClientConfig;
+use quirelog_protocol::control::{ClusterSettings, NodeId, StoreInfo};
+use quirelog_store::node::NodeConfig;
+
+use crate::checker::History;
+use crate::environment::{Bucket, Host, HostTransport, Network, World};
+
+pub const FAULT_PHASE_MS: u64 = 6_000;
+
+/// What all processes of a simulation share.
+pub struct Scenario {
+    pub world: Arc<World>,
+    pub network: Arc<Network>,
+    pub bucket: Arc<Bucket>,
+    pub history: History,
+    pub settings: ClusterSettings,
+    pub store_count: u64,
+    pub server_count: u64,
+    pub sessions: Vec<SessionId>,
+    pub max_page_count: u64,
+    /// Whether servers send heartbeats and mostly follow the slot assignment. Otherwise they compete freely.
+    pub uses_assignment: bool,
+}
+
+pub fn create_store_info(node: u64) -> StoreInfo {
+    StoreInfo { name: format!("store-{node}"), address: format!("{node}:1"), zone: String::new(), is_draining: false }
+}
+
+impl Scenario {
+    pub fn generate(world: Arc<World>) -> Self {
+        let shard_count = world.draw_item(&[1, 1, 2]);
+        let create_session_id = |index| SessionId::new(&format!("ledger-{index}")).expect("the id is short");
+        Self {
+            network: Arc::new(Network::new(world.clone())),
+            bucket: Arc::new(Bucket::new(world.clone())),
+            history: History::new(world.clone()),
+            settings: ClusterSettings {
+                cluster_id: ClusterId(1),
+                shard_count,
+                hot_budget_bytes: u64::from(shard_count) * world.draw_item(&[64 << 10, 128 << 10, 1 << 30]),
+                promotion_threshold_bytes: world.draw_item(&[4 << 10, 8 << 10]),
+            },
+            store_count: world.draw_item(&[3, 3, 3, 4]),
+            server_count: world.draw_item(&[2, 2, 3]),
+            sessions: (0..world.draw_number(2..4)).map(create_session_id).collect(),
+            max_page_count: world.draw_item(&[12, 40, 64]),
+            uses_assignment: world.draw_chance(20),
+            world,
+        }
+    }
+
+    pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.settings.shard_count).map(ShardId)
+    }
+
+    pub fn list_store_addresses(&self) -> Vec<String> {
+        (1..=self.store_count).map(|node| create_store_info(node).address).collect()
+    }
+
+    pub fn list_stores(&self) -> Vec<Host> {
+        (1..=self.store_count).map(Host::Store).collect()
+    }
+
+    pub fn list_servers(&self) -> Vec<Host> {
+        (1..=self.server_count).map(Host::Server).collect()
+    }
+
+    pub fn list_hosts(&self) -> Vec<Host> {
+        [self.list_stores(), self.list_servers()].concat()
+    }
+
+    pub fn create_transport(&self, host: Host) -> Arc<HostTransport> {
+        Arc::new(HostTransport { network: self.network.clone(), host })
+    }
+
+    pub fn generate_node_config(&self, node: u64) -> NodeConfig {
+        let world = &self.world;
+        let mut config = NodeConfig {
+            partition_count: world.draw_item(&[1, 1, 2]),
+            max_message_bytes: world.draw_item(&[16 << 10, 1 << 20]),
+            max_proposal_bytes: world.draw_item(&[32 << 10, 1 << 20]),
+            entry_cache_bytes: world.draw_item(&[1 << 10, 1 << 20]),
+            flush_bytes: world.draw_item(&[8 << 10, 64 << 10, 1 << 20]),
+            retention_bytes: world.draw_item(&[8 << 10, 1 << 20]),
+            ..NodeConfig::new(NodeId(node), create_store_info(node), world.draw_seed())
+        };
+        config.supervisor.store_timeout_ms = 1_000;
+        config
+    }
+
+    pub fn generate_client_config(&self) -> StoreClientConfig {
+        StoreClientConfig {
+            request_timeout: Duration::from_millis(self.world.draw_item(&[500, 2_000, 10_000])),
+            silence_timeout: Duration::from_millis(self.world.draw_item(&[600, 3_000])),
+            max_batch_bytes: self.world.draw_item(&[1 << 10, 1 << 20]),
+            ..StoreClientConfig::new(self.list_store_addresses())
+        }
+    }
+
+    pub fn generate_pages_config(&self) -> PagesConfig {
+        let world = &self.world;
+        let mut config = PagesConfig {
+            tail_memory_bytes: world.draw_item(&[0, 8 << 10, 1 << 20]),
+            preload_bytes: world.draw_item(&[0, 2 << 10, 1 << 20]),
+            window_record_count: world.draw_item(&[2, 16]),
+            admission_timeout: Duration::from_millis(300),
+            max_blob_bytes: world.draw_item(&[4 << 10, 16 << 10]),
+            min_checkpoint_tail_bytes: 1 << 10,
+            max_checkpoint_tail_bytes: 4 << 10,
+            max_checkpoint_page_bytes: 16 << 10,
+            checkpoint_interval: Duration::from_millis(world.draw_item(&[0, 300])),
+            merge_fan_in: world.draw_item(&[2, 3, 4]),
+            warm_set_bytes: 2 << 10,
+            max_bulk_pack_bytes: world.draw_item(&[8 << 10, 64 << 10]),
+            ..PagesConfig::default()
+        };
+        let read = &mut config.read;
+        read.use_blocking_threads = false;
+        read.memory_cache_bytes = world.draw_item(&[8 << 10, 256 << 10]);
+        (read.bulk_block_bytes, read.hot_read_bytes, read.scan_request_bytes) = (4 << 10, 4 << 10, 16 << 10);
+        read.bulk.seed = world.draw_seed();
+        read.bulk.part_size_bytes = world.draw_item(&[4 << 10, 1 << 20]);
+        read.bulk.max_attempts = world.draw_item(&[3, 10]);
+        read.bulk.attempt_timeout = Duration::from_millis(300);
+        read.bulk.demand_timeout = Duration::from_secs(1);
+        config
+    }
+}

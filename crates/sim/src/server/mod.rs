@@ -1,0 +1,109 @@
+//! A serving process without SQL: the production store client and page layer under a random workload.
+
+mod background;
+mod owner;
+mod readers;
+mod transaction;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quirelog_format::SessionId;
+use quirelog_pages::{Error, OwnedSession, Pages, Result};
+use quirelog_protocol::StoreClient;
+use quirelog_protocol::control::{ServerId, SlotAssignment};
+
+use crate::Check;
+use crate::checker::ObservedStore;
+use crate::environment::{BulkClient, Host, World};
+use crate::scenario::Scenario;
+
+pub struct Server {
+    pub scenario: Arc<Scenario>,
+    pub store: Arc<ObservedStore>,
+    pub pages: Pages,
+    world: Arc<World>,
+    id: ServerId,
+    owned_sessions: Mutex<BTreeMap<SessionId, OwnedSession>>,
+}
+
+pub async fn run_server(scenario: Arc<Scenario>, host: Host) {
+    let server = Arc::new(Server::connect(scenario.clone(), host).await);
+    for session in &scenario.sessions {
+        tokio::spawn(server.clone().compete_for_session(session.clone()));
+    }
+    if scenario.uses_assignment {
+        tokio::spawn(server.clone().send_heartbeats(host));
+    }
+    tokio::spawn(server.clone().read_pins());
+    tokio::spawn(server.clone().maintain_listed_sessions());
+    tokio::spawn(server.delete_dead_objects());
+}
+
+impl Server {
+    pub async fn connect(scenario: Arc<Scenario>, host: Host) -> Self {
+        let client = loop {
+            let connection = StoreClient::connect(scenario.create_transport(host), scenario.generate_client_config());
+            if let Ok(client) = connection.await {
+                break client;
+            }
+        };
+        let store = Arc::new(ObservedStore { scenario: scenario.clone(), client });
+        let bulk = Arc::new(BulkClient { bucket: scenario.bucket.clone(), host });
+        let (world, id) = (scenario.world.clone(), ServerId(scenario.world.draw_seed()));
+        let pages = Pages::new(store.clone(), bulk, scenario.settings, id, scenario.generate_pages_config());
+        let pages = pages.expect("only a disk cache can fail to open");
+        Self { scenario, store, pages, world, id, owned_sessions: Mutex::default() }
+    }
+
+    pub async fn open_session(&self, id: &SessionId, assignment_version: u64, create: bool) -> Result<OwnedSession> {
+        let history = &self.scenario.history;
+        let start = history.start_read(id);
+        let result = self.pages.open_session(id.clone(), assignment_version, create).await;
+        match &result {
+            Ok(session) => history.record_open(&start, session),
+            Err(Error::NotFound) => history.record_not_found(&start),
+            Err(_) => {}
+        }
+        result.inspect(|_| self.world.count_event("sessions.opened"))
+    }
+
+    pub async fn verify_session(&self, session: &OwnedSession) -> Result<()> {
+        session.verify().await?.problems.pop().map_or(Ok(()), |problem| Err(Error::Corrupt(problem)))
+    }
+
+    /// No fault damages stored data, so `Corrupt` is always a violation.
+    pub fn check_result<T>(&self, result: Result<T>) -> Option<T> {
+        let error = match result {
+            Ok(value) => return Some(value),
+            Err(error) => error,
+        };
+        tracing::debug!(%error, "operation failed");
+        match error {
+            Error::Corrupt(detail) => self.world.record_violation(Check::ConsistentReads, detail),
+            Error::HotTierFull => self.world.count_event("errors.hot_tier_full"),
+            Error::BulkUnavailable(_) => self.world.count_event("errors.bulk_unavailable"),
+            Error::StoreUnavailable(_) => self.world.count_event("errors.store_unavailable"),
+            Error::PinExpired => self.world.count_event("errors.pin_expired"),
+            _ => {}
+        }
+        None
+    }
+
+    fn spawn_operation(self: &Arc<Self>, operation: impl Future<Output = Result<()>> + Send + 'static) {
+        let server = self.clone();
+        tokio::spawn(async move { server.check_result(operation.await) });
+    }
+
+    /// From this process's copy of the cluster map, which may be stale.
+    fn get_assignment(&self, session: &SessionId) -> SlotAssignment {
+        self.store.client.watch_map().borrow().slots[usize::from(session.slot().0)]
+    }
+
+    async fn sleep_randomly(&self, range_ms: Range<u64>) {
+        tokio::time::sleep(Duration::from_millis(self.world.draw_number(range_ms))).await;
+    }
+}

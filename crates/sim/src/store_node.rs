@@ -1,0 +1,75 @@
+//! The machine of a store node: its disk, which outlives processes, and the production driver on top of it.
+
+use std::sync::Arc;
+
+use quirelog_protocol::control::NodeId;
+use quirelog_protocol::net::{ConnectionId, serve_connection};
+use quirelog_store::driver::{Driver, DriverParts};
+use quirelog_store::memory::{DiskImage, MemoryDisk};
+use quirelog_store::node::{NodeStatus, format_disks};
+use quirelog_store::storage::LogStorage;
+
+use crate::Check;
+use crate::environment::{Host, Process, SimulatedDisk};
+use crate::scenario::{Scenario, create_store_info};
+
+pub struct StoreNode {
+    node: u64,
+    pub disk: Arc<MemoryDisk>,
+    pub backup: DiskImage,
+    running: Option<(Arc<Driver>, Arc<SimulatedDisk>)>,
+}
+
+impl StoreNode {
+    pub fn format(scenario: &Scenario, node: u64) -> Self {
+        let disk = Arc::<MemoryDisk>::default();
+        let stores = (1..=scenario.store_count).map(|node| (NodeId(node), create_store_info(node))).collect();
+        format_disks(&disk.to_disks(), NodeId(node), scenario.settings, stores)
+            .expect("an empty disk can be formatted");
+        let backup = disk.image.lock().clone();
+        Self { node, disk, backup, running: None }
+    }
+
+    pub fn start_process(&mut self, scenario: &Scenario) -> Process {
+        let (node, host, world) = (self.node, Host::Store(self.node), scenario.world.clone());
+        let scheduler = Arc::new(SimulatedDisk::new(world.clone(), host));
+        let is_formatted = matches!(self.disk.read_stamp(), Ok(Some(_)));
+        let parts = DriverParts {
+            config: scenario.generate_node_config(node),
+            cluster_id: is_formatted.then_some(scenario.settings.cluster_id),
+            seeds: scenario.list_store_addresses(),
+            disks: self.disk.to_disks(),
+            scheduler: scheduler.clone(),
+            transport: scenario.create_transport(host),
+        };
+        let (driver, run) = Driver::open(parts).expect("a store node starts on any earlier state of its disk");
+        self.running = Some((driver.clone(), scheduler));
+        let mut listener = scenario.network.bind_listener(host);
+        Process::start(world.get_time_ms(), async move {
+            tokio::spawn(async move {
+                for id in (0..).map(ConnectionId) {
+                    let (Some(stream), driver) = (listener.recv().await, driver.clone()) else { return };
+                    tokio::spawn(async move { serve_connection(stream, id, &*driver).await });
+                }
+            });
+            let error = run.await;
+            world.record_violation(Check::NoCrash, format!("store node {node} stopped: {error:#}"));
+        })
+    }
+
+    pub fn stop_disk_tasks(&mut self) {
+        if let Some((_, scheduler)) = self.running.take() {
+            scheduler.stop_tasks();
+        }
+    }
+
+    pub fn stall_disk_until(&self, time_ms: u64) {
+        if let Some((_, scheduler)) = &self.running {
+            scheduler.stall_until(time_ms);
+        }
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        self.running.as_ref().map(|(driver, _)| driver.get_status()).unwrap_or_default()
+    }
+}
