@@ -7,11 +7,10 @@ use quirelog_protocol::control::{ControlRequest, ServerInfo};
 use quirelog_protocol::shard::{Query, Reply};
 
 use super::Server;
-use crate::environment::Host;
 
 impl Server {
-    pub(super) async fn send_heartbeats(self: Arc<Self>, host: Host) {
-        let info = ServerInfo { name: format!("{host:?}"), url: String::new(), is_draining: false };
+    pub(super) async fn send_heartbeats(self: Arc<Self>) {
+        let info = ServerInfo { name: format!("{:?}", self.host), url: String::new(), is_draining: false };
         loop {
             let heartbeat = ControlRequest::Heartbeat { server: self.id, info: info.clone(), load: Vec::new() };
             drop(self.store.call_control(heartbeat).await);

@@ -26,6 +26,7 @@ pub struct Server {
     pub store: Arc<ObservedStore>,
     pub pages: Pages,
     world: Arc<World>,
+    host: Host,
     id: ServerId,
     owned_sessions: Mutex<BTreeMap<SessionId, OwnedSession>>,
 }
@@ -36,7 +37,7 @@ pub async fn run_server(scenario: Arc<Scenario>, host: Host) {
         tokio::spawn(server.clone().compete_for_session(session.clone()));
     }
     if scenario.uses_assignment {
-        tokio::spawn(server.clone().send_heartbeats(host));
+        tokio::spawn(server.clone().send_heartbeats());
     }
     tokio::spawn(server.clone().read_pins());
     tokio::spawn(server.clone().maintain_listed_sessions());
@@ -56,7 +57,7 @@ impl Server {
         let (world, id) = (scenario.world.clone(), ServerId(scenario.world.draw_seed()));
         let pages = Pages::new(store.clone(), bulk, scenario.settings, id, scenario.generate_pages_config());
         let pages = pages.expect("only a disk cache can fail to open");
-        Self { scenario, store, pages, world, id, owned_sessions: Mutex::default() }
+        Self { scenario, store, pages, world, host, id, owned_sessions: Mutex::default() }
     }
 
     pub async fn open_session(&self, id: &SessionId, assignment_version: u64, create: bool) -> Result<OwnedSession> {

@@ -1,5 +1,6 @@
 //! The workload of one session on one server. Servers take sessions from each other, and a former owner continues until
-//! the page layer tells it to stop.
+//! the page layer tells it to stop. After the fault phase only the assigned server opens a session, and it only commits,
+//! so that no takeover, delete or forced maintenance helps the recovery.
 
 use std::sync::Arc;
 
@@ -10,14 +11,19 @@ use tokio::time::Instant;
 use super::Server;
 use super::transaction::{Transaction, draw_page_numbers};
 use crate::checker::{Step, check_pages};
-use crate::environment::BulkCondition;
+use crate::environment::{BulkCondition, Host};
+use crate::scenario::FAULT_PHASE_MS;
 
 impl Server {
     pub(super) async fn compete_for_session(self: Arc<Self>, id: SessionId) {
         self.sleep_randomly(0..500).await;
         loop {
             let assignment = self.get_assignment(&id);
-            if assignment.server.is_none_or(|server| server == self.id) || self.world.draw_chance(30) {
+            let is_assigned = match self.scenario.uses_assignment {
+                true => assignment.server == Some(self.id),
+                false => self.host == Host::Server(1),
+            };
+            if is_assigned || self.is_fault_phase() && self.world.draw_chance(80) {
                 let result = self.open_session(&id, assignment.version, self.world.draw_chance(90)).await;
                 if let Some(session) = self.check_result(result) {
                     self.owned_sessions.lock().insert(id.clone(), session.clone());
@@ -25,8 +31,12 @@ impl Server {
                     self.owned_sessions.lock().remove(&id);
                 }
             }
-            self.sleep_randomly(0..2_000).await;
+            self.sleep_randomly(0..if self.is_fault_phase() { 2_000 } else { 200 }).await;
         }
+    }
+
+    fn is_fault_phase(&self) -> bool {
+        self.world.get_time_ms() < FAULT_PHASE_MS
     }
 
     async fn use_session(self: &Arc<Self>, session: &OwnedSession) {
@@ -38,6 +48,9 @@ impl Server {
     }
 
     async fn run_operation(self: &Arc<Self>, session: OwnedSession) -> Result<()> {
+        if !self.is_fault_phase() {
+            return self.commit_step(&session, false).await;
+        }
         let server = self.clone();
         if session.get_state().lsn == Lsn(0) && self.world.draw_chance(40) {
             return self.clone_session(&session).await;
