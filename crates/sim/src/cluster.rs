@@ -47,7 +47,10 @@ impl Cluster {
         self.scenario.list_servers().into_iter().for_each(|host| self.kill_process(host));
         let (sender, mut receiver) = oneshot::channel();
         let audit = checker::run_audit(self.scenario.clone());
-        let auditor = Process::start(self.world.get_time_ms(), async move { sender.send(audit.await).unwrap_or(()) });
+        let auditor = Process::start(self.world.get_time_ms(), async move {
+            audit.await;
+            sender.send(()).ok();
+        });
         self.processes.insert(Host::Auditor, auditor);
         self.run_until("the end of the audit", |_| receiver.try_recv().is_ok());
         self.run_until("ready store nodes", |cluster| cluster.stores.values().all(|store| store.get_status().is_ready));
