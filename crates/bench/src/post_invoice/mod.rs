@@ -17,6 +17,9 @@ pub use workload::{Backend, ExpectedTotals, Invoice, LedgerTotals};
 
 use crate::cluster::{BenchCluster, ClusterOptions};
 
+/// An upper estimate.
+const POSTGRES_WAL_BYTES_PER_STEP: f64 = 2500.0;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct PostInvoiceOptions {
     /// Steps per second, ascending and separated by commas. The rates after a saturated one are skipped
@@ -54,6 +57,9 @@ async fn measure_postgres(options: &PostInvoiceOptions) -> anyhow::Result<Vec<Ra
         return Ok(Vec::new());
     }
     let cluster = PostgresCluster::start(postgres, &options.cluster).await?;
+    let rate_sum: f64 = postgres.postgres_rates.iter().copied().map(f64::from).sum();
+    let step_count = rate_sum * (workload.duration + workload.warmup).as_secs_f64();
+    cluster.preallocate_wal((step_count * POSTGRES_WAL_BYTES_PER_STEP) as u64).await?;
     let backend = PostgresBackend::create_ledgers(cluster, workload.ledgers, postgres.postgres_connections).await?;
     measure_rates(backend, workload, &postgres.postgres_rates).await
 }

@@ -20,6 +20,8 @@ use crate::cpu::{RoleProcess, list_child_pids};
 const NOBODY_ID: u32 = 65_534;
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const WAL_SEGMENT_BYTES: u64 = 16 << 20;
+const MIN_WAL_BYTES: u64 = 4 << 30;
 /// No checkpoint falls into a run of a few minutes, which favours PostgreSQL.
 const SETTINGS: &str = "
 listen_addresses = '127.0.0.1'
@@ -27,7 +29,6 @@ unix_socket_directories = ''
 max_connections = 600
 shared_buffers = 8GB
 wal_buffers = 64MB
-min_wal_size = 4GB
 max_wal_size = 16GB
 checkpoint_timeout = 30min
 jit = off
@@ -45,7 +46,7 @@ pub struct PostgresOptions {
         default_value = "4000,6000,8000,10000,12000,14000,17000,20000")]
     pub postgres_rates: Vec<u32>,
     /// Size of the connection pool
-    #[arg(long, value_name = "COUNT", default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=500))]
+    #[arg(long, value_name = "COUNT", default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..=500))]
     pub postgres_connections: u16,
     /// An extra line for postgresql.conf; may be repeated
     #[arg(long = "postgres-setting", value_name = "LINE")]
@@ -75,7 +76,7 @@ impl PostgresCluster {
         }
         cluster.run_tool("initdb", "-D node0 -U postgres --auth=trust --no-locale --no-data-checksums --no-sync")?;
         let mut config = File::options().append(true).open(cluster.directory.path().join("node0/postgresql.conf"))?;
-        writeln!(config, "{SETTINGS}{}", options.postgres_settings.join("\n"))?;
+        writeln!(config, "{SETTINGS}min_wal_size = {MIN_WAL_BYTES}B\n{}", options.postgres_settings.join("\n"))?;
         cluster.start_server()?;
         cluster.wait_until_true("SELECT true").await?;
         for index in 1..=2 {
@@ -89,10 +90,22 @@ impl PostgresCluster {
     }
 
     pub async fn connect(&self) -> anyhow::Result<Client> {
-        let parameters = format!("host=127.0.0.1 port={} user=postgres", self.servers[0].1);
-        let (client, connection) = tokio_postgres::connect(&parameters, NoTls).await?;
-        tokio::spawn(connection);
-        Ok(client)
+        connect_to_port(self.servers[0].1).await
+    }
+
+    /// Leaves recycled WAL segments on every server, as after long use. A new segment is zero-filled and synced in the
+    /// commit path, and those stalls would set the p99.
+    pub async fn preallocate_wal(&self, size_bytes: u64) -> anyhow::Result<()> {
+        let client = self.connect().await?;
+        for _ in 0..size_bytes.min(MIN_WAL_BYTES).div_ceil(WAL_SEGMENT_BYTES) {
+            client.batch_execute("SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()").await?;
+        }
+        for (_, port) in &self.servers {
+            self.wait_until_true("SELECT bool_and(replay_lsn = pg_current_wal_flush_lsn()) FROM pg_stat_replication")
+                .await?;
+            connect_to_port(*port).await?.batch_execute("CHECKPOINT").await?;
+        }
+        Ok(())
     }
 
     pub fn list_processes(&self) -> Vec<RoleProcess> {
@@ -151,4 +164,11 @@ impl Drop for PostgresCluster {
             _ = child.wait();
         }
     }
+}
+
+async fn connect_to_port(port: u16) -> anyhow::Result<Client> {
+    let (client, connection) =
+        tokio_postgres::connect(&format!("host=127.0.0.1 port={port} user=postgres"), NoTls).await?;
+    tokio::spawn(connection);
+    Ok(client)
 }
