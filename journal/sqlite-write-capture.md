@@ -29,4 +29,4 @@ from all pages, and opens the pages as an ordinary file.
   always runs inside one.
   Zero pages come from engine statements and the lock-byte page.
 - Seed 103 differed from the reference in how rusqlite wraps a compile error: `prepare` and the recompilation of a cached
-  statement give different variants. The test now compares messages, which is stricter than the codes it compared before.
+  statement give different variants. The test now compares the extended code and the message of either variant.

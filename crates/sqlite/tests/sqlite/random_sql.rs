@@ -14,8 +14,8 @@ const SCHEMA: &str = "
     CREATE TABLE t0 (id INTEGER PRIMARY KEY, a, b); CREATE TABLE t1 (id INTEGER PRIMARY KEY, a, b);
     CREATE INDEX i1 ON t1 (a);";
 
-/// What user code observes of a statement: `changes()` and a digest of one table, or an error message.
-type Observation = Result<(u64, i64), String>;
+/// What user code observes of a statement: `changes()` and a digest of one table, or an error code and message.
+type Observation = Result<(u64, i64), (Option<i32>, String)>;
 
 struct Step {
     statements: Vec<String>,
@@ -55,10 +55,10 @@ fn generate_statement(random: &mut ChaCha8Rng, allows_ddl: bool) -> String {
 }
 
 /// rusqlite wraps one compile error differently in `prepare` and in the recompilation of a cached statement.
-fn get_error_message(error: rusqlite::Error) -> String {
+fn describe_error(error: rusqlite::Error) -> (Option<i32>, String) {
     match error {
-        rusqlite::Error::SqlInputError { msg, .. } => msg,
-        other => other.to_string(),
+        rusqlite::Error::SqlInputError { error, msg, .. } => (Some(error.extended_code.get()), msg),
+        other => (other.sqlite_error().map(|error| error.extended_code.get()), other.to_string()),
     }
 }
 
@@ -72,7 +72,7 @@ fn run_statements(db: &Connection, step: &Step) -> Vec<Observation> {
             Ok((change_count, query_value(db, "SELECT coalesce(sum(id + a + length(b)), 0) FROM t0")?))
         });
         if !is_rolled_back {
-            observations.push(observation.map_err(get_error_message));
+            observations.push(observation.map_err(describe_error));
         }
         is_rolled_back |= db.is_autocommit();
     }
