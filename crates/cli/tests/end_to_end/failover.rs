@@ -1,6 +1,8 @@
-//! A tiered ledger under load survives the loss of its owner, of a store node, and of every process.
+//! A tiered ledger under load survives the loss of its owner, of a store node, and of every process; and a lost
+//! quorum yields errors, not hangs.
 
-use quirelog_client::{Session, Statement};
+use futures::future::join_all;
+use quirelog_client::{Outcome, Session, Statement};
 use quirelog_testkit::{Role, TestCluster, wait_until};
 use serde_json::json;
 
@@ -88,4 +90,30 @@ async fn acknowledged_steps_survive_the_loss_of_owner_store_node_and_all_process
         assert_eq!(probe.get_stats().await.unwrap().overwrite_count, 0);
     }
     assert_eq!(cluster.take_exited_nodes(), []);
+}
+
+#[tokio::test]
+async fn requests_without_a_quorum_fail_together_and_commit_once_when_retried() {
+    let mut cluster = TestCluster::start(|options| options.servers = 1).await.unwrap();
+    let session = cluster.client.session("ledger");
+    execute_sql(&session, "CREATE TABLE entry (key TEXT)").await;
+    cluster.kill_node("store-0").unwrap();
+    cluster.kill_node("store-1").unwrap();
+
+    // If each request waited for the store timeout of those before it, the last would exceed the client's timeout.
+    let keys: Vec<_> = (0..50).map(|index| format!("key-{index:02}")).collect();
+    let insert_key = async |session: &Session, key: &String| {
+        session.transact_with_key(key, &[Statement::new("INSERT INTO entry VALUES (?)").bind(key.as_str())]).await
+    };
+    let single_attempt_session = build_single_attempt_client(&cluster).session("ledger");
+    let results = join_all(keys.iter().map(|key| insert_key(&single_attempt_session, key))).await;
+    cluster.start_stopped_nodes().unwrap();
+    let committed_rows = query_rows(&session, "SELECT key FROM entry").await;
+    for (key, result) in keys.iter().zip(results) {
+        let error = result.unwrap_err();
+        assert_eq!(error.code(), Some("unavailable"), "{key}: {error}");
+        assert!(error.outcome() == Outcome::Unknown || !committed_rows.contains(&vec![json!(key)]), "{key}");
+        insert_key(&session, key).await.unwrap();
+    }
+    assert_eq!(query_rows(&session, "SELECT key FROM entry ORDER BY key").await.concat(), keys);
 }

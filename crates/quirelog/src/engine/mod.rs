@@ -20,7 +20,7 @@ use quirelog_protocol::control::ServerInfo;
 use quirelog_sqlite::ConnectionPool;
 use session_table::SessionTable;
 use tokio::runtime::Handle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::clock::Clock;
@@ -96,7 +96,13 @@ impl Engine {
         if self.sessions.count_sessions() >= 2 * self.config.max_open_sessions {
             return Err(Error::new(ErrorCode::Overloaded, "too many sessions are open in this process"));
         }
+        let queued_at = Instant::now();
         let open = async {
+            // Opens of one session run in turn. Without this, each waiter would add a store timeout to those behind it.
+            if queued_at.elapsed() >= self.config.failover_timeout {
+                let detail = format!("earlier opens of the session failed for {:?}", self.config.failover_timeout);
+                return Err(Error::unavailable(detail));
+            }
             let owned = self.pages.open_session(id.clone(), version, create).await.map_err(|error| match error {
                 quirelog_pages::Error::NotFound => Error::session_not_found(id),
                 quirelog_pages::Error::StoreUnavailable(_) => Error::ownership_lost(error.to_string()),
