@@ -1,10 +1,10 @@
-//! Reopening ledgers whose history is long, shrinks, or was interrupted.
+//! Ledgers and workflows after long histories, shrinks, interrupted recoveries and bursts of due work.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use quirelog_client::Statement;
-use quirelog_testkit::FaultSettings;
+use quirelog_testkit::{FaultSettings, wait_until};
 use serde_json::json;
 
 use crate::bucket::assert_bucket_is_exact;
@@ -120,4 +120,35 @@ async fn signals_arrive_once_across_leader_and_owner_changes() {
     assert_eq!(session.wait_for_workflow("close", Duration::from_secs(60)).await.unwrap().status, "completed");
     let query = [Statement::new("SELECT group_concat(number) FROM entry WHERE payload = 'signal'")];
     assert_eq!(session.query(&query).await.unwrap().results[0].rows[0][0], "0,1,2,3,4,5");
+}
+
+#[tokio::test]
+async fn timers_that_expire_together_fire_once_and_let_other_steps_through() {
+    const TIMER_COUNT: u64 = 2_000;
+    const CLIENT_COUNT: u64 = 50;
+    let cluster = start_cluster(1, |_| {}).await;
+    let mut ledger = Ledger::create(&cluster.client, "acme", 1).await;
+    let session = ledger.session.clone();
+    session.transact(&[Statement::new("CREATE TABLE firing (timer INTEGER, last_entry INTEGER)")]).await.unwrap();
+    let deadline = Instant::now() + Duration::from_secs(3);
+    join_all((0..CLIENT_COUNT).map(async |client_index| {
+        for timer in (client_index..TIMER_COUNT).step_by(CLIENT_COUNT as usize) {
+            let insert = Statement::new("INSERT INTO firing SELECT ?, max(rowid) FROM entry").bind(timer);
+            let sleep_ms = deadline.saturating_duration_since(Instant::now()).as_millis() as u64 + 1_000;
+            let script = json!({"steps": [{"sleep_ms": sleep_ms, "statements": [insert]}]});
+            session.start_workflow(&format!("timer-{timer}"), "sql_script", script).await.unwrap();
+        }
+    }))
+    .await;
+
+    let query = [Statement::new("SELECT count(*), count(DISTINCT timer), count(DISTINCT last_entry) FROM firing")];
+    let counts = wait_until("every timer has fired", async || {
+        ledger.append_rows(1).await;
+        let counts = session.query(&query).await.unwrap().results.remove(0).rows.remove(0);
+        (counts[1] == TIMER_COUNT).then_some(counts)
+    })
+    .await;
+    assert_eq!(counts[0], TIMER_COUNT);
+    assert!(counts[2].as_u64().unwrap() > 1, "no other step committed between the first and the last timer");
+    ledger.assert_intact().await;
 }
