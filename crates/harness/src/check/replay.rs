@@ -87,7 +87,7 @@ pub fn execute_statements(database: &Connection, statements: &[Statement]) -> an
 
 fn execute_statement(database: &Connection, statement: &Statement) -> anyhow::Result<StatementResult> {
     let mut prepared = database.prepare_cached(&statement.sql)?;
-    let columns: Vec<_> = prepared.column_names().into_iter().map(String::from).collect();
+    let columns: Vec<_> = prepared.column_names().map(String::from).collect();
     let parameters = statement.params.iter().map(|value| match value {
         Value::String(text) => SqlValue::Text(text.clone()),
         value => value.as_i64().into(),

@@ -1,2 +1,3 @@
 mod checker;
 mod processes;
+mod replies;

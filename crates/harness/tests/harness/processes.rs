@@ -42,6 +42,7 @@ async fn owner_paused_at_a_random_point_breaks_no_promise() {
 async fn epoch_alone_refuses_a_resumed_owner() {
     let report = run_cycles("--cycles=4 --no-rewrite --points=commit.prepared,staged_commit.uploaded").await;
     assert!(report.has_passed(), "{report}");
+    assert!(report.get_count("fenced_commits") + report.get_count("fenced_edits") > 0, "{report}");
 }
 
 #[tokio::test]

@@ -1,0 +1,47 @@
+//! The rules that are checked as replies arrive fail against a mock server that breaks them.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Json, Router};
+use quirelog_client::ClientOptions;
+use quirelog_harness::record::Ledger;
+use quirelog_harness::report::{Report, Rule};
+use quirelog_harness::servers::{Route, Servers};
+use serde_json::{Value, json};
+
+/// Verifies a ledger on a server that acknowledges every step and gives this reply to `/verify`.
+async fn find_broken_rules(status: StatusCode, body: Value) -> Vec<Rule> {
+    let router = Router::new()
+        .route("/v1/sessions/{id}/transactions", post(async |_: String| Json(json!({"lsn": 1, "results": []}))))
+        .route("/v1/sessions/{id}/verify", post(move || std::future::ready((status, Json(body)))));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let urls = [format!("http://{}", listener.local_addr().unwrap())];
+    tokio::spawn(axum::serve(listener, router).into_future());
+
+    let report = Report::default();
+    let options = ClientOptions { retry_timeout: Duration::from_secs(3), ..ClientOptions::default() };
+    let servers = Servers::new(&urls, options, &report).unwrap();
+    Ledger::create(&servers, 1).await.unwrap().verify(Route::Only(0)).await;
+    report.list_broken_rules()
+}
+
+#[tokio::test]
+async fn problem_found_by_verify_fails() {
+    assert_eq!(find_broken_rules(StatusCode::OK, json!({"lsn": 1, "ok": true, "problems": []})).await, []);
+    let body = json!({"lsn": 1, "ok": false, "problems": ["pack 7 does not exist"]});
+    assert_eq!(find_broken_rules(StatusCode::OK, body).await, [Rule::Verify]);
+}
+
+#[tokio::test]
+async fn error_that_is_not_retryable_fails() {
+    let body = json!({"code": "corrupt_data", "detail": "", "retryable": false});
+    assert_eq!(find_broken_rules(StatusCode::INTERNAL_SERVER_ERROR, body).await, [Rule::UnexpectedError]);
+}
+
+#[tokio::test]
+async fn retryable_error_that_never_ends_fails() {
+    let body = json!({"code": "unavailable", "detail": "", "retryable": true});
+    assert_eq!(find_broken_rules(StatusCode::SERVICE_UNAVAILABLE, body).await, [Rule::Liveness]);
+}
