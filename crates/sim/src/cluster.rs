@@ -6,6 +6,7 @@ use std::sync::Arc;
 use quirelog_store::memory::DiskImage;
 use tokio::sync::oneshot;
 
+use crate::checker::ReplicaChecker;
 use crate::environment::{BulkCondition, Host, Process, World};
 use crate::fault_plan::{Fault, PlannedFault, generate_faults};
 use crate::scenario::{FAULT_PHASE_MS, Scenario};
@@ -13,6 +14,8 @@ use crate::store_node::StoreNode;
 use crate::{Check, checker, server};
 
 const PROGRESS_TIMEOUT_MS: u64 = 120_000;
+/// How often a store node refreshes its status.
+const STATUS_INTERVAL_MS: u64 = 100;
 
 pub struct Cluster {
     world: Arc<World>,
@@ -20,6 +23,7 @@ pub struct Cluster {
     stores: BTreeMap<Host, StoreNode>,
     processes: BTreeMap<Host, Process>,
     start_times_ms: BTreeMap<Host, u64>,
+    replica_checker: ReplicaChecker,
 }
 
 impl Cluster {
@@ -27,7 +31,8 @@ impl Cluster {
         let scenario = Arc::new(Scenario::generate(world.clone()));
         let stores = (1..=scenario.store_count).map(|node| (Host::Store(node), StoreNode::format(&scenario, node)));
         let start_times_ms = scenario.list_hosts().into_iter().map(|host| (host, 0)).collect();
-        Self { world, stores: stores.collect(), scenario, processes: BTreeMap::new(), start_times_ms }
+        let (processes, replica_checker) = Default::default();
+        Self { world, stores: stores.collect(), scenario, processes, start_times_ms, replica_checker }
     }
 
     pub fn run(mut self) {
@@ -82,6 +87,9 @@ impl Cluster {
         for (host, process) in &mut self.processes {
             let _span = tracing::info_span!("process", ?host, time_ms).entered();
             process.run_until(time_ms, notified_hosts.contains(host));
+        }
+        if time_ms.is_multiple_of(STATUS_INTERVAL_MS) {
+            self.stores.values().for_each(|store| self.replica_checker.check_status(&self.world, store.get_status()));
         }
     }
 

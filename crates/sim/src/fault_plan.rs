@@ -51,7 +51,7 @@ pub fn generate_faults(scenario: &Scenario) -> VecDeque<PlannedFault> {
         };
         let duration_ms = world.draw_number(1..world.draw_item(&[100, 1_000, 2_500]));
         let (host, store) = (world.draw_item(&hosts), world.draw_item(&stores));
-        match world.draw_number(0..23) {
+        match world.draw_number(0..24) {
             0..2 => add_fault(Fault::Crash(host), 0, duration_ms),
             2 => add_fault(Fault::PowerLoss(host), 0, duration_ms),
             3 => add_fault(Fault::Pause(store), 0, duration_ms),
@@ -79,6 +79,14 @@ pub fn generate_faults(scenario: &Scenario) -> VecDeque<PlannedFault> {
                     add_fault(Fault::Crash(other), 300, 20);
                 }
                 add_fault(Fault::Crash(store), 300, duration_ms);
+            }
+            // `store` never syncs the newest entries, one node forgets them, and a third misses what follows.
+            22 => {
+                add_fault(Fault::DiskBackup(lossy_store), 0, 0);
+                add_fault(Fault::DiskStall(store), 0, 400);
+                add_fault(Fault::Crash(store), 300, 20);
+                add_fault(Fault::DiskRollback(lossy_store), world.draw_number(50..300), 20);
+                add_fault(Fault::Isolation(world.draw_item(&stores)), world.draw_number(50..600), duration_ms);
             }
             // `store` misses the newest entries, one node forgets them, and the others that hold them are down.
             _ => {

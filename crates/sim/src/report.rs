@@ -38,6 +38,8 @@ pub enum Check {
     /// An object key never gets different contents.
     ImmutableObjects,
     HotBudget,
+    /// Replicas that have applied the same entries report the same usage.
+    ReplicaAgreement,
     /// After the faults end, every session commits and every store node becomes ready.
     Progress,
     /// At rest, both tiers hold exactly what the sessions reference.

@@ -44,8 +44,8 @@ impl Scenario {
             settings: ClusterSettings {
                 cluster_id: ClusterId(1),
                 shard_count,
-                hot_budget_bytes: u64::from(shard_count) * world.draw_item(&[64 << 10, 128 << 10, 1 << 30]),
-                promotion_threshold_bytes: world.draw_item(&[4 << 10, 8 << 10]),
+                hot_budget_bytes: u64::from(shard_count) * world.draw_item(&[64 << 10, 64 << 10, 1 << 30]),
+                promotion_threshold_bytes: world.draw_item(&[4 << 10, 8 << 10, 32 << 10]),
             },
             store_count: world.draw_item(&[3, 3, 3, 4]),
             server_count: world.draw_item(&[2, 2, 3]),

@@ -1,12 +1,14 @@
-//! The checks of the promises. Their expectations come from what the workload sent and received, never from the state
-//! of a store node.
+//! The checks of the promises. Their expectations come from what the workload sent and received. Only the comparison
+//! of replicas looks at store nodes.
 
 mod audit;
 mod history;
 mod observed_store;
 mod reads;
+mod replicas;
 
 pub use audit::run_audit;
 pub use history::{History, Step};
 pub use observed_store::ObservedStore;
 pub use reads::{check_all_pages, check_pages};
+pub use replicas::ReplicaChecker;

@@ -55,10 +55,11 @@ impl ObservedStore {
         let world = self.scenario.world.clone();
         let check_reply = move |reply: &Result<Reply, StoreError>| match reply {
             Ok(Reply::Usage(usage) | Reply::Credit(CreditGrant { usage, .. })) => {
+                tracing::trace!(?reply, "usage");
                 if usage.hot_bytes > usage.hot_budget_bytes {
                     world.record_violation(Check::HotBudget, format!("{usage:?}"));
-                } else if usage.hot_bytes > usage.hot_budget_bytes / 4 * 3 {
-                    world.count_event("budget.samples_above_75_percent");
+                } else if usage.hot_bytes > usage.hot_budget_bytes / 2 {
+                    world.count_event("budget.samples_above_half");
                 }
             }
             Err(StoreError::Rejected(Rejection::Fenced { .. })) if is_commit => world.count_event("fenced.commits"),
