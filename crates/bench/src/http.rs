@@ -42,11 +42,11 @@ struct Response {
     body: Vec<u8>,
 }
 
-/// `path` must already be percent-encoded.
+/// `path` must already be percent-encoded. The pool adds `Host`, which depends on the server of each attempt.
 pub fn encode_request(method: &str, path: &str, idempotency_key: Option<uuid::Uuid>, json_body: &str) -> Vec<u8> {
     let mut request = Vec::with_capacity(256 + json_body.len());
     // Writing to a `Vec` cannot fail.
-    _ = write!(request, "{method} {path} HTTP/1.1\r\nHost: quirelog\r\nContent-Type: application/json\r\n");
+    _ = write!(request, "{method} {path} HTTP/1.1\r\nContent-Type: application/json\r\n");
     if let Some(key) = idempotency_key {
         _ = write!(request, "Idempotency-Key: {key}\r\n");
     }
@@ -105,8 +105,11 @@ impl HttpPool {
                 connection
             }
         };
-        connection.write_all(request).await?;
-        let mut buffer = Vec::new();
+        let request_line_length = request.iter().position(|&byte| byte == b'\n').context("no request line")? + 1;
+        let (request_line, remainder) = request.split_at(request_line_length);
+        let mut buffer = [request_line, b"Host: ", server.address.as_bytes(), b"\r\n", remainder].concat();
+        connection.write_all(&buffer).await?;
+        buffer.clear();
         loop {
             buffer.reserve(READ_SIZE_BYTES);
             ensure!(connection.read_buf(&mut buffer).await? > 0, "{} closed the connection", server.address);
