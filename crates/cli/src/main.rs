@@ -1,6 +1,7 @@
 //! The `quirelog` binary.
 
 mod credentials;
+mod operator;
 
 use std::process::ExitCode;
 
@@ -34,6 +35,8 @@ enum Command {
     Serve(Box<ServeOptions>),
     /// Run the bulk storage stand-in
     S3(S3Options),
+    #[command(flatten)]
+    Operator(operator::OperatorCommand),
     /// Create the cluster's certificate authority, if it is missing, and a certificate for each node
     Certificates(credentials::CertificateOptions),
     /// Manage the bearer tokens of the HTTP API
@@ -48,6 +51,7 @@ fn main() -> ExitCode {
         Command::Store(options) => run_async(run_store_node(options)),
         Command::Serve(options) => App::new().serve_with(*options),
         Command::S3(options) => run_async(run_s3_server(options)),
+        Command::Operator(command) => run_async(operator::run_command(command)),
         Command::Certificates(options) => report_exit(credentials::create_certificates(options)),
         Command::Token(command) => report_exit(credentials::run_token_command(command)),
     }

@@ -64,6 +64,8 @@ pub enum RequestBody {
     GetMap,
     /// Answered with `Done` by the listener. It never reaches a `ConnectionHandler`.
     Ping,
+    /// Answered by any node with `ReplicaCount`, or with `Failed` while it starts.
+    CountReplicas,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,4 +88,6 @@ pub enum ResponseBody {
     },
     /// The client does not resend, and reports `StoreError::Unavailable` with this message.
     Failed(String),
+    /// The replicas that the node holds now, the control group's included.
+    ReplicaCount(u32),
 }

@@ -31,4 +31,10 @@ pub trait Store: Send + Sync + 'static {
     fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply>;
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply>;
+
+    /// Asks the store node at `address` how many replicas it holds. The map has only the intended placement, which a
+    /// drain changes before any data has moved. The default is for a store without nodes.
+    fn count_replicas(&self, address: String) -> StoreFuture<u32> {
+        Box::pin(std::future::ready(Err(StoreError::Unavailable(format!("no store node is at {address}")))))
+    }
 }

@@ -55,7 +55,7 @@ pub struct KeyedStep {
     pub reply: Vec<u8>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, schemars::JsonSchema)]
 pub struct Entry {
     pub lsn: i64,
     pub kind: String,

@@ -81,12 +81,22 @@ async fn fetch_map(
     address: &str,
     cluster_id: Option<ClusterId>,
 ) -> io::Result<Arc<ClusterMap>> {
-    let mut connection = Connection::open(transport, address, Identity { cluster_id, node: None }).await?;
-    connection.sender.send_message(&Request { id: 0, body: RequestBody::GetMap }).map_err(io::Error::other)?;
-    let payload = timeout(FETCH_TIMEOUT, connection.reader.read_frame()).await??.ok_or(io::ErrorKind::UnexpectedEof)?;
-    match decode_message::<Response>(&payload).map_err(io::Error::other)?.body {
+    match call_node(transport, address, cluster_id, RequestBody::GetMap).await? {
         ResponseBody::Map(map) => Ok(map),
         ResponseBody::Failed(message) => Err(io::Error::other(message)),
         _ => Err(io::Error::other("node has no cluster map")),
     }
+}
+
+/// Sends one request to one node, on a connection of its own.
+pub(super) async fn call_node(
+    transport: &dyn Transport,
+    address: &str,
+    cluster_id: Option<ClusterId>,
+    body: RequestBody,
+) -> io::Result<ResponseBody> {
+    let mut connection = Connection::open(transport, address, Identity { cluster_id, node: None }).await?;
+    connection.sender.send_message(&Request { id: 0, body }).map_err(io::Error::other)?;
+    let payload = timeout(FETCH_TIMEOUT, connection.reader.read_frame()).await??.ok_or(io::ErrorKind::UnexpectedEof)?;
+    Ok(decode_message::<Response>(&payload).map_err(io::Error::other)?.body)
 }

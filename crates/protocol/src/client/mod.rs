@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use self::call::Caller;
 use self::driver::Driver;
 use crate::control::{ClusterMap, ControlReply, ControlRequest};
+use crate::envelope::{RequestBody, ResponseBody};
 use crate::net::Transport;
 use crate::shard::{Command, Query, Reply};
 use crate::{Store, StoreError, StoreFuture};
@@ -63,6 +64,7 @@ impl StoreClientConfig {
 #[derive(Clone)]
 pub struct StoreClient {
     caller: Caller,
+    transport: Arc<dyn Transport>,
     map: watch::Receiver<Arc<ClusterMap>>,
     _tasks: Arc<JoinSet<()>>,
 }
@@ -76,8 +78,8 @@ impl StoreClient {
         let caller = Caller::new(event_sender.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(Driver::new(transport.clone(), config.clone(), map.clone(), event_sender).run(events));
-        tasks.spawn(map_watcher::follow_map(transport, config, caller.clone(), map_sender));
-        Ok(Self { caller, map, _tasks: Arc::new(tasks) })
+        tasks.spawn(map_watcher::follow_map(transport.clone(), config, caller.clone(), map_sender));
+        Ok(Self { caller, transport, map, _tasks: Arc::new(tasks) })
     }
 
     /// The newest map that the client has seen. Its version only rises, and the first may be stale.
@@ -97,5 +99,17 @@ impl Store for StoreClient {
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
         self.caller.call_control(request)
+    }
+
+    fn count_replicas(&self, address: String) -> StoreFuture<u32> {
+        let (transport, cluster_id) = (self.transport.clone(), self.map.borrow().settings.cluster_id);
+        Box::pin(async move {
+            match map_watcher::call_node(&*transport, &address, Some(cluster_id), RequestBody::CountReplicas).await {
+                Ok(ResponseBody::ReplicaCount(count)) => Ok(count),
+                Ok(ResponseBody::Failed(message)) => Err(StoreError::Unavailable(format!("{address}: {message}"))),
+                Ok(_) => Err(StoreError::Unavailable(format!("{address} did not answer with a replica count"))),
+                Err(error) => Err(StoreError::Unavailable(format!("{address}: {error}"))),
+            }
+        })
     }
 }

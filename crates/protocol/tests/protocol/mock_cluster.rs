@@ -152,6 +152,7 @@ impl ClusterState {
             }
             RequestBody::Control(_) => ResponseBody::Control(Ok(ControlReply::Done)),
             RequestBody::ProbeLeader(_) | RequestBody::Ping => ResponseBody::Done,
+            RequestBody::CountReplicas => ResponseBody::ReplicaCount(1),
         };
         (body, self.response_delay)
     }

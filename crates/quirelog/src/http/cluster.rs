@@ -22,18 +22,18 @@ use crate::security::SessionPrefix;
 /// The status is most useful while a shard is down, so it does not wait out the store client's timeout.
 const USAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
-#[derive(Deserialize)]
+#[derive(Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
-struct NewStore {
+pub struct NewStore {
     id: std::num::NonZeroU64,
     address: String,
     #[serde(default)]
     zone: String,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
-struct HotBudget {
+pub struct HotBudget {
     hot_budget_bytes: std::num::NonZeroU64,
 }
 
@@ -57,6 +57,7 @@ pub async fn handle_request(
         (&Method::PUT, ["hot_budget"]) => {
             ControlCommand::SetHotBudget { hot_budget_bytes: parse_body::<HotBudget>(body)?.hot_budget_bytes.get() }
         }
+        (&Method::GET, ["stores", name]) => return get_store_status(engine, name).await,
         (&Method::PUT, ["stores", name]) => {
             let NewStore { id, address, zone } = parse_body(body)?;
             let info = StoreInfo { name: (*name).to_owned(), address, zone, is_draining: false };
@@ -96,6 +97,14 @@ fn find_store(engine: &Engine, name: &str) -> Result<NodeId> {
     let routes = engine.membership.get_routes();
     let store = routes.map.stores.iter().find(|(_, info)| info.name == name);
     store.map(|(id, _)| *id).ok_or_else(|| Error::not_found(format!("no store node is named {name:?}")))
+}
+
+async fn get_store_status(engine: &Engine, name: &str) -> Result<Response> {
+    let node = find_store(engine, name)?;
+    let address = engine.membership.get_routes().map.stores.get(&node).map(|info| info.address.clone());
+    let address = address.ok_or_else(|| Error::not_found(format!("store node {name:?} was removed")))?;
+    let held_replica_count = engine.store.count_replicas(address).await?;
+    Ok(build_json_response(&json!({"name": name, "held_replica_count": held_replica_count})))
 }
 
 async fn get_cluster_status(engine: &Engine) -> Result<Response> {

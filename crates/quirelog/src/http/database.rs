@@ -104,9 +104,9 @@ impl Export {
     }
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
-struct CloneOptions {
+pub struct CloneOptions {
     target: String,
 }
 

@@ -19,8 +19,8 @@ pub fn build_raw_json_response(json: Vec<u8>) -> Response {
     response
 }
 
-#[derive(Serialize)]
-struct Problem<'a> {
+#[derive(Serialize, schemars::JsonSchema)]
+pub struct Problem<'a> {
     title: &'a str,
     status: u16,
     code: ErrorCode,
@@ -31,6 +31,7 @@ struct Problem<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     statement_index: Option<usize>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schemars(skip)]
     is_ownership_lost: bool,
 }
 

@@ -16,6 +16,7 @@ use serde_json::json;
 use super::body::{discard_body, read_body};
 use super::budget::{RequestBudget, Reservation};
 use super::forward::{ASSIGNMENT_VERSION, IDEMPOTENCY_KEY};
+use super::openapi::{OPENAPI_PATH, build_document};
 use super::request::{SESSIONS_PREFIX, decode_segment, parse_body, parse_session_id, reject_method};
 use super::response::build_problem_response;
 use super::{Response, SessionRequest, build_json_response, cluster, database};
@@ -139,7 +140,8 @@ impl Service {
                 response.headers_mut().insert(http::header::CONTENT_TYPE, content_type);
                 Ok(response)
             }
-            (method, "/healthz" | "/readyz" | "/metrics") => Err(reject_method(method, &parts.uri)),
+            (&Method::GET, OPENAPI_PATH) => Ok(build_json_response(&build_document())),
+            (method, "/healthz" | "/readyz" | "/metrics" | OPENAPI_PATH) => Err(reject_method(method, &parts.uri)),
             (method, path) => {
                 let mut reservation = self.budget.create_reservation(SlotId(0));
                 let body = self.read_body(body, &mut reservation).await?;

@@ -59,9 +59,9 @@ fn describe_session(engine: &Engine, status: &SessionStatus) -> Value {
     })
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
-struct ListQuery {
+pub struct ListQuery {
     #[serde(default)]
     prefix: String,
     #[serde(default)]
@@ -70,7 +70,7 @@ struct ListQuery {
     workflows: Option<WorkflowFilter>,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, schemars::JsonSchema)]
 #[serde(rename_all = "snake_case")]
 enum WorkflowFilter {
     Paused,
@@ -111,9 +111,9 @@ pub async fn delete_session(engine: &Arc<Engine>, request: &SessionRequest) -> R
     Ok(build_json_response(&json!({})))
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
-struct MoveOptions {
+pub struct MoveOptions {
     server: String,
 }
 

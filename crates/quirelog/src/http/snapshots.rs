@@ -37,9 +37,9 @@ impl SnapshotExecutors {
     }
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
-struct SnapshotOptions {
+pub struct SnapshotOptions {
     ttl_ms: Option<u64>,
 }
 

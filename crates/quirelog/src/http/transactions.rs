@@ -68,9 +68,9 @@ pub fn execute_query(step: &mut Step<'_>, list: &StatementList<'_>) -> Result<Re
     Ok(finish_reply(reply))
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
-struct JournalQuery {
+pub struct JournalQuery {
     #[serde(default)]
     cursor: String,
     limit: Option<u32>,

@@ -5,7 +5,7 @@ use http::request::Parts;
 
 use super::Scope;
 use crate::error::{Error, Result};
-use crate::http::{ASSIGNMENT_VERSION, COPY_ROUTE, FAULT_POINTS_PATH, SESSIONS_PREFIX, decode_segment};
+use crate::http::{ASSIGNMENT_VERSION, COPY_ROUTE, FAULT_POINTS_PATH, OPENAPI_PATH, SESSIONS_PREFIX, decode_segment};
 use crate::workflow::MESSAGES_SEGMENT;
 
 /// The start of every session id that a client may use. The default is empty and allows all.
@@ -37,8 +37,8 @@ impl SessionPrefix {
 
 pub enum Requirement<'a> {
     Public,
-    /// Any token. The handler restricts the result to the token's prefix.
-    Listing,
+    /// A handler that lists sessions restricts its result to the token's prefix.
+    AnyToken,
     Session {
         scope: Scope,
         encoded_id: &'a str,
@@ -56,7 +56,7 @@ pub fn get_requirement(parts: &Parts) -> Requirement<'_> {
         return match (&parts.method, parts.uri.path()) {
             (_, FAULT_POINTS_PATH) => Requirement::Peer,
             (&Method::GET, "/healthz" | "/readyz") => Requirement::Public,
-            (&Method::GET, "/v1/sessions") => Requirement::Listing,
+            (&Method::GET, "/v1/sessions" | OPENAPI_PATH) => Requirement::AnyToken,
             (&Method::GET, "/v1/cluster" | "/metrics") => Requirement::Cluster(Scope::Read),
             _ => Requirement::Cluster(Scope::Admin),
         };
@@ -76,10 +76,21 @@ pub fn get_requirement(parts: &Parts) -> Requirement<'_> {
     Requirement::Session { scope, encoded_id }
 }
 
+/// Returns a sentence for the API's documentation, or `None` for a public route.
+pub fn describe_requirement(parts: &Parts) -> Option<String> {
+    Some(match get_requirement(parts) {
+        Requirement::Public => return None,
+        Requirement::AnyToken => "Needs any token.".into(),
+        Requirement::Session { scope, .. } => format!("Needs the scope `{}` for the session.", scope.as_str()),
+        Requirement::Cluster(scope) => format!("Needs the scope `{}`, without a prefix.", scope.as_str()),
+        Requirement::Peer => "Needs a node certificate.".into(),
+    })
+}
+
 impl Requirement<'_> {
     pub fn check_grant(self, granted_scope: Scope, prefix: SessionPrefix) -> Result<SessionPrefix> {
         let required_scope = match self {
-            Self::Public | Self::Listing => Scope::Read,
+            Self::Public | Self::AnyToken => Scope::Read,
             Self::Session { scope, encoded_id } => {
                 prefix.check_session(&decode_segment(encoded_id)?).map(|()| scope)?
             }

@@ -6,3 +6,4 @@ mod value;
 
 pub use execute::{execute_statements, restore_results, shorten_results};
 pub use statement::{Statement, StatementList};
+pub use value::Value as SqlValue;

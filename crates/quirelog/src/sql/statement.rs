@@ -14,14 +14,14 @@ use crate::error::{Error, ErrorCode, Result};
 const MAX_STATEMENT_COUNT: usize = 100_000;
 
 /// The body of a transaction or a query.
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StatementList<'a> {
     #[serde(borrow)]
     pub statements: Vec<Statement<'a>>,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Statement<'a> {
     #[serde(borrow)]
@@ -30,7 +30,8 @@ pub struct Statement<'a> {
     params: Parameters<'a>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, schemars::JsonSchema)]
+#[schemars(untagged)]
 enum Parameters<'a> {
     Positional(Vec<Value<'a>>),
     Named(BTreeMap<String, Value<'a>>),

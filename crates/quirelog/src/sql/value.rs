@@ -20,11 +20,22 @@ pub enum Value<'a> {
     Blob(Vec<u8>),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct EncodedBlob<'a> {
     #[serde(rename = "$base64", borrow)]
     base64: Cow<'a, str>,
+}
+
+impl schemars::JsonSchema for Value<'_> {
+    fn schema_name() -> Cow<'static, str> {
+        "SqlValue".into()
+    }
+
+    fn json_schema(generator: &mut schemars::SchemaGenerator) -> schemars::Schema {
+        let scalar = serde_json::json!({"type": ["null", "boolean", "integer", "number", "string"]});
+        schemars::json_schema!({"anyOf": [scalar, generator.subschema_for::<EncodedBlob>()]})
+    }
 }
 
 impl<'a> Value<'a> {

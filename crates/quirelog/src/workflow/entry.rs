@@ -15,7 +15,7 @@ use super::Error;
 pub const MAX_VALUE_BYTES: usize = 16 << 20;
 
 /// What a journal entry records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EntryKind {
     /// The result of a SQL transaction.

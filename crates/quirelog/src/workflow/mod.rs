@@ -23,7 +23,7 @@ pub(crate) use context::{convert_to_ms, convert_to_timestamp};
 pub use entry::EntryKind;
 pub use error::{Error, Result};
 pub(crate) use registry::Registry;
-pub(crate) use routes::handle_request;
+pub(crate) use routes::{Parameters as RouteParameters, StartBody, handle_request};
 pub use run::{Attempt, RetryPolicy};
 pub(crate) use runtime::MESSAGES_SEGMENT;
 pub(crate) use runtime::{SessionState, wake_session};

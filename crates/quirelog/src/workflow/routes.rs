@@ -29,16 +29,16 @@ const DEFAULT_CANCEL_WAIT: Duration = Duration::from_secs(1);
 const MAX_BUFFERED_SIGNAL_COUNT: u32 = 10_000;
 const MAX_PAGE_ROW_COUNT: u32 = 10_000;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
-struct StartBody<'a> {
+pub struct StartBody<'a> {
     name: String,
     #[serde(borrow)]
     input: Option<&'a RawValue>,
 }
 
-#[derive(Deserialize)]
-struct Parameters {
+#[derive(Deserialize, schemars::JsonSchema)]
+pub struct Parameters {
     wait_ms: Option<u64>,
     #[serde(default)]
     force: bool,

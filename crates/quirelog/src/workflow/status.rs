@@ -9,7 +9,7 @@ use serde_json::value::RawValue;
 use super::EntryKind;
 
 /// The stage of a workflow's life cycle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
     /// It has a step to take or an external call in progress.
@@ -45,7 +45,7 @@ impl fmt::Display for Status {
 }
 
 /// The state of one workflow.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, schemars::JsonSchema)]
 pub struct WorkflowInfo {
     /// Unique in the session.
     pub id: String,
@@ -60,13 +60,15 @@ pub struct WorkflowInfo {
     /// Whether a client has asked to cancel it.
     pub is_cancel_requested: bool,
     /// When it was started.
+    #[schemars(with = "String", extend("format" = "date-time"))]
     pub created_at: Timestamp,
     /// The next deadline of a waiting workflow.
+    #[schemars(with = "Option<String>", extend("format" = "date-time"))]
     pub wake_at: Option<Timestamp>,
 }
 
 /// One entry of a workflow's journal.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, schemars::JsonSchema)]
 pub struct JournalEntry {
     /// The position in the journal, from 0.
     pub index: u32,
@@ -79,16 +81,17 @@ pub struct JournalEntry {
     /// The step's error, if it failed.
     pub error: Option<String>,
     /// The time of the transaction that wrote the entry.
+    #[schemars(with = "String", extend("format" = "date-time"))]
     pub committed_at: Timestamp,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, schemars::JsonSchema)]
 pub struct WorkflowPage {
     pub workflows: Vec<WorkflowInfo>,
     pub next_cursor: Option<String>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, schemars::JsonSchema)]
 pub struct JournalPage {
     pub entries: Vec<JournalEntry>,
     pub next_cursor: Option<String>,

@@ -7,6 +7,7 @@ mod databases;
 mod failover;
 mod harness;
 mod isolation;
+mod openapi;
 mod security;
 mod snapshots;
 mod transactions;

@@ -57,6 +57,7 @@ const CLUSTER_ROUTES: &[Route] = &[
     ("GET", "/v1/%73essions", "", Scope::Admin, 200),
     ("POST", "/v1/sessions/acme%2Fbooks/move", r#"{"server": "server-0"}"#, Scope::Admin, 200),
     ("PUT", "/v1/cluster/hot_budget", r#"{"hot_budget_bytes": 4000000000}"#, Scope::Admin, 200),
+    ("GET", "/v1/cluster/stores/absent", "", Scope::Admin, 404),
     ("PUT", "/v1/cluster/stores/absent", "{}", Scope::Admin, 400),
     ("POST", "/v1/cluster/stores/absent/drain", "", Scope::Admin, 404),
     ("DELETE", "/v1/cluster/stores/absent", "", Scope::Admin, 404),

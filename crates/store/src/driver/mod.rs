@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use quirelog_format::ClusterId;
 use quirelog_protocol::codec::decode_message;
 use quirelog_protocol::control::NodeId;
-use quirelog_protocol::envelope::RequestBody;
+use quirelog_protocol::envelope::{RequestBody, ResponseBody};
 use quirelog_protocol::net::{ConnectionHandler, ConnectionId, Identity, Responder, Transport};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -120,6 +120,14 @@ impl ConnectionHandler for Driver {
     }
 
     async fn handle_request(&self, body: RequestBody, responder: Responder) {
+        if body == RequestBody::CountReplicas {
+            let status = self.get_status();
+            return responder.respond(match status.replicas.len() {
+                // The status is also empty before the partitions have first published theirs.
+                0 if !status.is_ready => ResponseBody::Failed("the store node is not ready".to_owned()),
+                count => ResponseBody::ReplicaCount(count as u32),
+            });
+        }
         let (partition, connection) =
             (self.config.get_partition(get_request_group(&body)), responder.get_connection_id());
         let responder = Box::new(|response| responder.respond(response));

@@ -1,0 +1,122 @@
+//! `quirelog cluster`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use quirelog_client::{Client, Method, Request, encode_path_segment};
+use quirelog_process::{parse_duration, parse_size_bytes};
+use serde_json::{Value, json};
+
+use super::connection::Connection;
+use super::output::{format_items, format_object, start_progress};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const STATUS_FIELDS: &[&str] = &[
+    "cluster_id",
+    "session_count",
+    "hot_bytes",
+    "hot_budget_bytes",
+    "bulk_bytes",
+    "promotion_backlog_bytes",
+    "shard_count",
+    "unavailable_shards",
+];
+
+#[derive(clap::Subcommand)]
+pub enum ClusterCommand {
+    /// Show the nodes and the use of both tiers
+    Status,
+    /// Move a store node's replicas, or a serving process's slots, to the other nodes
+    Drain {
+        name: String,
+        /// Wait until the node holds nothing, and fail after this long
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        wait: Option<Duration>,
+    },
+    /// Remove a store node or a serving process
+    Remove { name: String },
+    /// Change the hot tier's budget for the whole cluster, counting one replica
+    HotBudget {
+        #[arg(value_parser = parse_size_bytes)]
+        size: u64,
+    },
+}
+
+pub async fn run_command(command: ClusterCommand, Connection { client, output }: &Connection) -> anyhow::Result<()> {
+    let (reply, text) = match command {
+        ClusterCommand::Status => {
+            let status = client.get_cluster().await?;
+            let text = format_status(&status);
+            (status, text)
+        }
+        ClusterCommand::Drain { name, wait } => {
+            let path = format!("{}/drain", fetch_node_path(client, &name).await?);
+            let reply = client.call(Request::new(Method::POST, path)).await?;
+            match wait {
+                Some(timeout) => (wait_until_drained(client, &name, timeout).await?, format!("drained {name}")),
+                None => (reply, format!("draining {name}")),
+            }
+        }
+        ClusterCommand::Remove { name } => {
+            let request = Request::new(Method::DELETE, fetch_node_path(client, &name).await?);
+            (client.call(request).await?, format!("removed {name}"))
+        }
+        ClusterCommand::HotBudget { size } => {
+            let request = Request::new(Method::PUT, "/v1/cluster/hot_budget");
+            let reply = client.call(request.with_body(json!({"hot_budget_bytes": size}))).await?;
+            (reply, format!("the hot budget is {}", ByteSize(size)))
+        }
+    };
+    output.print_message(&reply, text)
+}
+
+fn list_nodes(status: &Value) -> impl Iterator<Item = &Value> {
+    status["nodes"].as_array().into_iter().flatten()
+}
+
+fn format_status(status: &Value) -> String {
+    let format_role = |role, fields| format_items(list_nodes(status).filter(|node| node["role"] == role), fields);
+    let servers = format_role("server", &["name", "role", "url", "slot_count", "is_draining"][..]);
+    let stores = format_role("store", &["name", "role", "id", "address", "zone", "replica_count", "is_draining"]);
+    [format_object(status, STATUS_FIELDS), servers, stores].join("\n\n")
+}
+
+fn find_node<'a>(status: &'a Value, name: &str) -> anyhow::Result<&'a Value> {
+    let mut matches = list_nodes(status).filter(|node| node["name"] == name);
+    let node = matches.next().with_context(|| format!("no node is named {name:?}; see `quirelog cluster status`"))?;
+    ensure!(
+        matches.all(|other| other["role"] == node["role"]),
+        "{name:?} names both a store node and a serving process"
+    );
+    Ok(node)
+}
+
+async fn fetch_node_path(client: &Client, name: &str) -> anyhow::Result<String> {
+    let is_store = find_node(&client.get_cluster().await?, name)?["role"] == "store";
+    Ok(format!("/v1/cluster/{}/{}", if is_store { "stores" } else { "servers" }, encode_path_segment(name)))
+}
+
+async fn wait_until_drained(client: &Client, name: &str, timeout: Duration) -> anyhow::Result<Value> {
+    let (progress, started_at) = (start_progress("draining", None), Instant::now());
+    loop {
+        let status = client.get_cluster().await?;
+        let node = find_node(&status, name)?;
+        let (count, unit) = match node["role"] == "store" {
+            true => {
+                let request = Request::new(Method::GET, format!("/v1/cluster/stores/{}", encode_path_segment(name)));
+                (client.call::<Value>(request).await?["held_replica_count"].take(), "replicas")
+            }
+            false => (node["slot_count"].clone(), "slots"),
+        };
+        if count == 0 {
+            return Ok(status);
+        }
+        ensure!(
+            started_at.elapsed() < timeout,
+            "{name} still holds {count} {unit} after {timeout:?}; the drain continues if another node can take them"
+        );
+        progress.set_message(format!("draining, {count} {unit} left"));
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,168 @@
+//! `quirelog session`.
+
+use std::io::{IsTerminal, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use futures::TryStreamExt;
+use quirelog_client::{Body, Method, Request, Session, encode_path_segment};
+use serde_json::{Value, json};
+use tokio_util::io::ReaderStream;
+
+use super::connection::{Connection, ListLimit};
+use super::output::{format_items, format_object, run_with_spinner, start_progress};
+
+const UPLOAD_CHUNK_BYTES: usize = 1 << 20;
+const LIST_FIELDS: &[&str] = &["id", "owner", "lsn", "size_bytes", "hot_bytes", "bulk_bytes"];
+const STATUS_FIELDS: &[&str] = &[
+    "id",
+    "owner",
+    "epoch",
+    "lsn",
+    "checkpoint_lsn",
+    "size_bytes",
+    "slot",
+    "shard",
+    "wake_at",
+    "paused_workflow_count",
+    "failed_workflow_count",
+];
+
+#[derive(clap::Subcommand)]
+pub enum SessionCommand {
+    /// List sessions in id order
+    List {
+        /// Only sessions whose id starts with this text
+        #[arg(long)]
+        prefix: Option<String>,
+        /// Only sessions that have such workflows
+        #[arg(long, value_parser = ["paused", "failed"])]
+        workflows: Option<String>,
+        #[command(flatten)]
+        limit: ListLimit,
+    },
+    /// Show a session's owner, size and tier layout
+    Status { session: String },
+    /// Create a session from a SQLite file
+    Import { session: String, file: PathBuf },
+    /// Write one committed state of a session to a new SQLite file
+    Export { session: String, file: PathBuf },
+    /// Create the session TARGET as an independent copy
+    Clone { session: String, target: String },
+    /// Reread every page from the durable tiers, and fail if there is a problem
+    Verify { session: String },
+    /// Delete a session
+    Delete {
+        session: String,
+        /// Do not ask for confirmation
+        #[arg(long)]
+        yes: bool,
+    },
+}
+
+pub async fn run_command(command: SessionCommand, connection: &Connection) -> anyhow::Result<()> {
+    let Connection { client, output } = connection;
+    let print_lsn = |text: String, lsn: u64| output.print_message(&json!({"lsn": lsn}), format!("{text} at LSN {lsn}"));
+    match command {
+        SessionCommand::List { prefix, workflows, limit } => {
+            let filter = workflows.map(|filter| format!("&workflows={filter}")).unwrap_or_default();
+            let path = format!("/v1/sessions?prefix={}{filter}", encode_path_segment(&prefix.unwrap_or_default()));
+            output.print_items(
+                &connection.fetch_items(Request::new(Method::GET, path), "sessions", limit).await?,
+                LIST_FIELDS,
+            )
+        }
+        SessionCommand::Status { session } => {
+            let status = client.call(client.session(session).build_request(Method::GET, "")?).await?;
+            output.print_message(
+                &status,
+                format!("{}\n\n{}", format_object(&status, STATUS_FIELDS), format_tiers(&status)),
+            )
+        }
+        SessionCommand::Import { session, file } => {
+            let lsn = import_file(&client.session(&session), &file).await?;
+            print_lsn(format!("created {session}"), lsn)
+        }
+        SessionCommand::Export { session, file } => {
+            let lsn = export_file(&client.session(&session), &file).await?;
+            print_lsn(format!("exported {session} to {}", file.display()), lsn)
+        }
+        SessionCommand::Clone { session, target } => {
+            let lsn = run_with_spinner("cloning", client.session(session).clone_to(&target)).await?;
+            print_lsn(format!("created {target}"), lsn)
+        }
+        SessionCommand::Verify { session } => {
+            let result = run_with_spinner("verifying", client.session(&session).verify()).await?;
+            let problems: String = result.problems.iter().map(|problem| format!("\n{problem}")).collect();
+            let text = format!("{} problems at LSN {}{problems}", result.problems.len(), result.lsn);
+            output.print_message(&json!(result), text)?;
+            ensure!(result.ok, "session {session:?} failed verification");
+            Ok(())
+        }
+        SessionCommand::Delete { session, yes } => {
+            if !yes {
+                confirm_delete(&session)?;
+            }
+            client.session(&session).delete().await?;
+            output.print_message(&json!({}), format!("deleted {session}"))
+        }
+    }
+}
+
+fn format_tiers(status: &Value) -> String {
+    let tiers = [
+        json!({"tier": "hot", "packs": status["hot_pack_count"], "bytes": status["hot_bytes"], "tail_bytes": status["tail_bytes"]}),
+        json!({"tier": "bulk", "packs": status["bulk_pack_count"], "bytes": status["bulk_bytes"]}),
+    ];
+    format_items(&tiers, &["tier", "packs", "bytes", "tail_bytes"])
+}
+
+async fn import_file(session: &Session, path: &Path) -> anyhow::Result<u64> {
+    let describe_failure = || format!("cannot read {}", path.display());
+    let file = tokio::fs::File::open(path).await.with_context(describe_failure)?;
+    let metadata = file.metadata().await.with_context(describe_failure)?;
+    ensure!(metadata.is_file(), "{} is not a regular file", path.display());
+    // SQLite keeps the log beside the target of a symbolic link.
+    let mut wal_path = path.canonicalize().with_context(describe_failure)?.into_os_string();
+    wal_path.push("-wal");
+    ensure!(
+        !std::fs::metadata(&wal_path).is_ok_and(|metadata| metadata.len() > 0),
+        "{} may hold commits that the database file lacks; import a copy made with `VACUUM INTO`",
+        wal_path.display()
+    );
+    let progress = start_progress("importing", Some(metadata.len()));
+    let upload_progress = progress.clone();
+    let chunks = ReaderStream::with_capacity(file, UPLOAD_CHUNK_BYTES);
+    let chunks = chunks.inspect_ok(move |chunk| upload_progress.inc(chunk.len() as u64));
+    let result = session.import(Body::wrap_stream(chunks)).await;
+    progress.finish_and_clear();
+    Ok(result?)
+}
+
+/// The file gets its name only once it is complete.
+async fn export_file(session: &Session, path: &Path) -> anyhow::Result<u64> {
+    ensure!(!path.exists(), "{} already exists", path.display());
+    let describe_failure = || format!("cannot write {}", path.display());
+    let directory = path.parent().with_context(describe_failure)?;
+    let mut file = tempfile::NamedTempFile::new_in(directory).with_context(describe_failure)?;
+    let mut response = session.export().await?;
+    let lsn = response.headers().get("quirelog-lsn").and_then(|value| value.to_str().ok()?.parse().ok());
+    let lsn = lsn.context("the reply has no valid Quirelog-Lsn header")?;
+    let progress = start_progress("exporting", response.content_length());
+    while let Some(chunk) = response.chunk().await.context("the export ended early")? {
+        file.write_all(&chunk).with_context(describe_failure)?;
+        progress.inc(chunk.len() as u64);
+    }
+    file.as_file().sync_all().with_context(describe_failure)?;
+    file.persist_noclobber(path).with_context(describe_failure)?;
+    Ok(lsn)
+}
+
+fn confirm_delete(session: &str) -> anyhow::Result<()> {
+    ensure!(std::io::stdin().is_terminal(), "a delete cannot be undone; pass --yes to confirm it");
+    eprint!("A delete cannot be undone. Type the session id to confirm: ");
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    ensure!(answer.trim_end_matches(['\r', '\n']) == session, "the id does not match, so nothing was deleted");
+    Ok(())
+}

@@ -1,0 +1,139 @@
+//! `quirelog workflow`.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use quirelog_client::{Client, Method, Request, encode_path_segment};
+use quirelog_process::parse_duration;
+use serde_json::{Value, json};
+
+use super::connection::{Connection, ListLimit};
+use super::output::run_with_spinner;
+
+const STATUS_FIELDS: &[&str] = &["id", "name", "status", "created_at", "wake_at", "output", "error"];
+const LIST_FIELDS: &[&str] = &["id", "name", "status", "created_at", "wake_at", "error"];
+const JOURNAL_FIELDS: &[&str] = &["index", "name", "kind", "committed_at", "output", "error"];
+
+#[derive(clap::Args)]
+pub struct WorkflowReference {
+    session: String,
+    /// The workflow's id in the session
+    id: String,
+}
+
+#[derive(clap::Args)]
+pub struct WaitOption {
+    /// Wait up to this long for the workflow to finish or pause (at most 10m)
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    wait: Option<Duration>,
+}
+
+#[derive(clap::Subcommand)]
+pub enum WorkflowCommand {
+    /// Start a workflow. Repeating the command with the same id starts nothing
+    Start {
+        #[command(flatten)]
+        workflow: WorkflowReference,
+        /// The name that the workflow is registered under, such as sql_script
+        name: String,
+        /// JSON, or @FILE
+        #[arg(value_parser = parse_json, default_value = "null")]
+        input: Value,
+        #[command(flatten)]
+        wait: WaitOption,
+    },
+    /// List a session's workflows
+    List {
+        session: String,
+        #[arg(long, value_parser = ["running", "waiting", "paused", "completed", "failed", "cancelled"])]
+        status: Option<String>,
+        #[command(flatten)]
+        limit: ListLimit,
+    },
+    /// Show a workflow's status and output
+    Status {
+        #[command(flatten)]
+        workflow: WorkflowReference,
+        #[command(flatten)]
+        wait: WaitOption,
+    },
+    /// Show a workflow's committed steps
+    Journal {
+        #[command(flatten)]
+        workflow: WorkflowReference,
+        #[command(flatten)]
+        limit: ListLimit,
+    },
+    /// Send a signal, which is buffered until the workflow waits for it
+    Signal {
+        #[command(flatten)]
+        workflow: WorkflowReference,
+        name: String,
+        /// JSON, or @FILE
+        #[arg(value_parser = parse_json, default_value = "null")]
+        payload: Value,
+        /// Idempotency key, which makes repeating this command safe
+        #[arg(long)]
+        key: Option<String>,
+    },
+    /// Ask a workflow to stop
+    Cancel {
+        #[command(flatten)]
+        workflow: WorkflowReference,
+        /// End it at once, without running any more of its code
+        #[arg(long)]
+        force: bool,
+    },
+    /// Run a paused workflow again
+    Resume(WorkflowReference),
+}
+
+pub async fn run_command(command: WorkflowCommand, connection: &Connection) -> anyhow::Result<()> {
+    let Connection { client, output } = connection;
+    let request = match command {
+        WorkflowCommand::List { session, status, limit } => {
+            let filter = status.map(|status| format!("?status={status}")).unwrap_or_default();
+            let request = client.session(session).build_request(Method::GET, &format!("/workflows{filter}"))?;
+            return output.print_items(&connection.fetch_items(request, "workflows", limit).await?, LIST_FIELDS);
+        }
+        WorkflowCommand::Journal { workflow, limit } => {
+            let request = workflow.build_request(client, Method::GET, "/journal")?;
+            return output.print_items(&connection.fetch_items(request, "entries", limit).await?, JOURNAL_FIELDS);
+        }
+        WorkflowCommand::Start { workflow, name, input, wait } => wait
+            .apply_to(workflow.build_request(client, Method::PUT, "")?)
+            .with_body(json!({"name": name, "input": input})),
+        WorkflowCommand::Status { workflow, wait } => wait.apply_to(workflow.build_request(client, Method::GET, "")?),
+        WorkflowCommand::Signal { workflow, name, payload, key } => {
+            let request =
+                workflow.build_request(client, Method::POST, &format!("/signals/{}", encode_path_segment(&name)))?;
+            request.with_key(&key.unwrap_or_else(|| uuid::Uuid::now_v7().to_string())).with_body(payload)
+        }
+        WorkflowCommand::Cancel { workflow, force } => {
+            workflow.build_request(client, Method::POST, &format!("/cancel?force={force}"))?
+        }
+        WorkflowCommand::Resume(workflow) => workflow.build_request(client, Method::POST, "/resume")?,
+    };
+    output.print_object(&run_with_spinner("waiting for the workflow", client.call(request)).await?, STATUS_FIELDS)
+}
+
+impl WorkflowReference {
+    fn build_request(&self, client: &Client, method: Method, path: &str) -> anyhow::Result<Request> {
+        Ok(client.session(&self.session).build_workflow_request(method, &self.id, path)?)
+    }
+}
+
+impl WaitOption {
+    fn apply_to(self, request: Request) -> Request {
+        let Some(wait) = self.wait else { return request };
+        Request { path: format!("{}?wait_ms={}", request.path, wait.as_millis()), ..request.without_timeout() }
+    }
+}
+
+fn parse_json(argument: &str) -> Result<Value, String> {
+    let parse = || match argument.strip_prefix('@') {
+        Some(path) => serde_json::from_slice(&std::fs::read(path)?).context("the file is not JSON"),
+        None => serde_json::from_str(argument).context("not JSON"),
+    };
+    parse().map_err(|error| format!("{error:#}"))
+}

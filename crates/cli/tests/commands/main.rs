@@ -1,0 +1,8 @@
+//! The command line, run as a process against clusters of real processes.
+
+mod cli;
+mod cluster;
+mod security;
+mod session;
+mod sql;
+mod workflow;

@@ -1,0 +1,67 @@
+use quirelog_testkit::Role;
+use tokio::process::Command;
+
+use crate::cli::{Cli, start_cluster};
+
+const TLS_ARGUMENTS: [&str; 3] = ["--tls-ca=tls/ca.crt", "--tls-cert=tls/node.crt", "--tls-key=tls/node.key"];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_runs_with_the_created_certificates_and_tokens() {
+    let (mut cluster, cli) = start_cluster(1).await;
+    cli.expect_text(&["certificates", "--dir=tls", "spare"]);
+    cli.expect_text(&["certificates", "--dir=tls", "node=localhost,127.0.0.1"]);
+    cli.expect_error(&["certificates", "--dir=tls", "node"], "node.key");
+    let create_token =
+        |arguments: &[&str]| cli.expect_text(&[&["token", "create", "--tokens=tokens.toml"], arguments].concat());
+    let admin_token = create_token(&["--name=ops", "--scope=admin"]);
+    let read_token = create_token(&["--name=report", "--scope=read", "--prefix=acme/"]);
+    std::fs::write(cluster.directory().join("ops.token"), format!("{admin_token}\r\n")).unwrap();
+
+    let nodes: Vec<_> = cluster.nodes().iter().filter(|node| node.role != Role::S3).cloned().collect();
+    nodes.iter().for_each(|node| cluster.kill_node(&node.name).unwrap());
+    let spawn_node = |node: &quirelog_testkit::Node| {
+        let mut command = Command::new(&node.command[0]);
+        command
+            .args(&node.command[1..])
+            .args(TLS_ARGUMENTS)
+            .envs([("QUIRELOG_TOKENS", "tokens.toml"), ("QUIRELOG_LOG", "debug")]);
+        let log_file = std::fs::File::create(&node.log_file).unwrap();
+        command.current_dir(cluster.directory()).stderr(log_file).kill_on_drop(true).spawn().unwrap()
+    };
+    let _processes: Vec<_> = nodes.iter().map(spawn_node).collect();
+
+    for node in cluster.list_nodes(Role::Server) {
+        let cli = cli
+            .with_variable("QUIRELOG_URL", &node.url.replace("http:", "https:"))
+            .with_variable("QUIRELOG_CA_FILE", "tls/ca.crt");
+        cli.expect_text(&[
+            "sql",
+            "acme/books",
+            "CREATE TABLE IF NOT EXISTS item AS SELECT 7 AS value",
+            "--token-file=ops.token",
+        ]);
+        cli.expect_error(&["session", "list"], "unauthenticated");
+        let reader = cli.with_variable("QUIRELOG_TOKEN", &read_token);
+        assert_eq!(reader.expect_text(&["sql", "acme/books", "SELECT value FROM item"]), "value\n7");
+        reader.expect_error(&["sql", "acme/books", "DELETE FROM item"], "needs the scope write");
+        reader.expect_error(&["sql", "other", "SELECT 1"], "prefix \"acme/\"");
+        assert!(!reader.expect_text(&["sql", "--help"]).contains(&read_token));
+    }
+    for node in &nodes {
+        let log = std::fs::read_to_string(&node.log_file).unwrap();
+        assert!(!log.is_empty() && !log.contains(&admin_token) && !log.contains(&read_token));
+    }
+}
+
+#[test]
+fn a_serving_process_refuses_another_address_without_tls_and_tokens() {
+    let directory = tempfile::tempdir().unwrap();
+    let cli = Cli::new(directory.path());
+    cli.expect_text(&["certificates", "--dir=tls", "node"]);
+    cli.expect_text(&["token", "create", "--tokens=tokens.toml", "--name=ops", "--scope=read"]);
+    let store = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let serve = ["serve", "--listen=0.0.0.0:0", &format!("--stores={}", store.local_addr().unwrap())];
+    cli.expect_error(&serve, "is not loopback");
+    cli.expect_error(&[&serve[..], &TLS_ARGUMENTS].concat(), "--tokens are required");
+    cli.expect_error(&[&serve[..], &["--tokens=tokens.toml"]].concat(), "--tokens requires --tls-ca");
+}

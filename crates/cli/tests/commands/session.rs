@@ -1,0 +1,39 @@
+use rusqlite::Connection;
+
+use crate::cli::start_cluster;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_is_imported_cloned_exported_and_deleted() {
+    let (cluster, cli) = start_cluster(1).await;
+    let source = Connection::open(cluster.directory().join("source.db")).unwrap();
+    source
+        .execute_batch("PRAGMA journal_mode = WAL; CREATE TABLE item AS SELECT randomblob(3000000) AS value")
+        .unwrap();
+    let read_value =
+        |db: Connection| db.query_row("SELECT value FROM item", [], |row| row.get::<_, Vec<u8>>(0)).unwrap();
+    cli.expect_error(&["session", "import", "acme/a b", "source.db"], "source.db-wal may hold commits");
+    let expected_value = read_value(source);
+    cli.expect_text(&["session", "import", "acme/a b", "source.db"]);
+    cli.expect_error(&["session", "import", "acme/a b", "source.db"], "already_exists");
+    cli.expect_error(&["session", "import", "other", "cluster.json"], "invalid_database");
+    cli.expect_error(&["session", "import", "other", "absent.db"], "cannot read absent.db");
+
+    cli.expect_text(&["session", "clone", "acme/a b", "copy"]);
+    assert_eq!(cli.expect_json(&["session", "verify", "copy"])["ok"], true);
+    cli.expect_text(&["session", "export", "copy", "copy.db"]);
+    assert!(read_value(Connection::open(cluster.directory().join("copy.db")).unwrap()) == expected_value);
+    cli.expect_error(&["session", "export", "acme/a b", "copy.db"], "copy.db already exists");
+    cli.expect_error(&["session", "export", "absent", "absent.db"], "not_found");
+    assert!(!cluster.directory().join("absent.db").exists());
+
+    let status = cli.expect_text(&["session", "status", "copy"]);
+    assert!(status.contains("size 2.9 MiB") && status.contains("TIER PACKS BYTES TAIL\nhot "), "{status}");
+    assert!(cli.expect_text(&["session", "list", "--prefix", "acme/"]).contains("\nacme/a b server-"));
+    assert_eq!(cli.expect_json(&["session", "list"]).as_array().unwrap().len(), 2);
+    let output = cli.run(&["session", "list", "--limit", "1"]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("raise --limit"));
+
+    cli.expect_error(&["session", "delete", "copy"], "--yes");
+    cli.expect_text(&["session", "delete", "copy", "--yes"]);
+    cli.expect_error(&["session", "status", "copy"], "not_found");
+}
