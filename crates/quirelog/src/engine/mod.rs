@@ -31,6 +31,8 @@ use crate::workflow::{self, Registry};
 
 /// Bounds each stage of a graceful stop, since the store may be stopping too.
 const STOP_STAGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long an open may wait behind failing opens of the same session.
+const OPEN_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Engine {
     pub config: EngineConfig,
@@ -99,8 +101,8 @@ impl Engine {
         let queued_at = Instant::now();
         let open = async {
             // Opens of one session run in turn. Without this, each waiter would add a store timeout to those behind it.
-            if queued_at.elapsed() >= self.config.failover_timeout {
-                let detail = format!("earlier opens of the session failed for {:?}", self.config.failover_timeout);
+            if queued_at.elapsed() >= OPEN_QUEUE_TIMEOUT {
+                let detail = format!("earlier opens of the session failed for {OPEN_QUEUE_TIMEOUT:?}");
                 return Err(Error::unavailable(detail));
             }
             let owned = self.pages.open_session(id.clone(), version, create).await.map_err(|error| match error {
