@@ -33,6 +33,10 @@ cluster (`flipped_bit_in_the_only_copy_stops_the_store`). The membership was rea
 load, so the replica did not know that it was the only copy. It cleared its log and waited forever for peers. The in-memory
 scenario had passed because it damaged the state after the load. The log's own record now holds the membership too.
 
+The cache file's test timed out in one of nine runs on a shared machine, waiting for the disk cache to serve a repeated scan.
+Reading the code showed a path that explains it: only an inline miss started prefetch, so a query that moved to a blocking
+thread before its first miss read bulk storage every time. A blocking source's first miss now starts prefetch too.
+
 Two wrong guesses in the tests themselves:
 
 - A flipped bit inside a log entry was expected to cut the log at recovery and show as a stale stamp. raft-engine recovered

@@ -1,6 +1,6 @@
 //! A page source that waits for misses, for long statements on blocking threads.
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ pub struct BlockingSource {
     view: View,
     runtime: Handle,
     reader: Mutex<ScanReader>,
+    first_miss: Once,
     // These have their own locks, so that reading them does not wait for a fetch.
     error: Mutex<Option<Error>>,
     wait_time: Mutex<Duration>,
@@ -27,6 +28,7 @@ impl View {
             view: self.clone(),
             runtime: Handle::current(),
             reader: Mutex::new(ScanReader::new(self.0.packs.clone())),
+            first_miss: Once::new(),
             error: Mutex::default(),
             wait_time: Mutex::default(),
         })
@@ -50,6 +52,8 @@ impl BlockingSource {
         }
         let mut reader = self.reader.lock();
         self.runtime.block_on(async {
+            // This starts prefetch. The other pages of a scan are no candidates for the warm set.
+            self.first_miss.call_once(|| self.view.record_misses(&[number]));
             let started_at = Instant::now();
             let stored = self.view.check_read(reader.read_page(number).await).await;
             *self.wait_time.lock() += started_at.elapsed();

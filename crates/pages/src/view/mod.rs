@@ -103,12 +103,16 @@ impl View {
 
     /// Brings pages into memory, in parallel, for this view and later ones. The cache may evict them again.
     pub async fn fetch_pages(&self, numbers: &[PageNumber]) -> Result<()> {
+        self.record_misses(numbers);
+        self.load_pages(numbers, Priority::Demand).await.map(drop)
+    }
+
+    fn record_misses(&self, numbers: &[PageNumber]) {
         if let Retention::Owner { session, .. } = &*self.0.retention
             && let Some(session) = session.upgrade()
         {
             session.record_misses(&self.0, numbers);
         }
-        self.load_pages(numbers, Priority::Demand).await.map(drop)
     }
 
     /// Returns the pages in the order of `numbers`.
