@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::ShardMachine;
 
-/// Above this use the promotion threshold falls, and sessions that a merge would shrink are due.
+/// Above this use the promotion threshold falls, and sessions that a merge would shrink are due. Use includes unspent
+/// credit, as it does for the limits, or steps could be refused while no maintenance is due.
 const PRESSURE_PERCENT: u64 = 50;
 /// The promotion threshold reaches its floor at this use.
 const FLOOR_PERCENT: u64 = 75;
@@ -141,7 +142,7 @@ impl Budget {
     }
 
     pub fn is_under_pressure(&self, hot_bytes: u64) -> bool {
-        hot_bytes > take_percent(self.get_share_bytes(), PRESSURE_PERCENT)
+        hot_bytes + self.credit_bytes > take_percent(self.get_share_bytes(), PRESSURE_PERCENT)
     }
 
     pub fn get_promotion_threshold_bytes(&self, hot_bytes: u64) -> u64 {
@@ -151,7 +152,7 @@ impl Budget {
         let floor_bytes = THRESHOLD_FLOOR_BYTES.min(configured_bytes / 4).min(share_bytes / 32);
         let start_bytes = take_percent(share_bytes, PRESSURE_PERCENT);
         let span_bytes = (take_percent(share_bytes, FLOOR_PERCENT) - start_bytes).max(1);
-        let excess_bytes = hot_bytes.saturating_sub(start_bytes).min(span_bytes);
+        let excess_bytes = (hot_bytes + self.credit_bytes).saturating_sub(start_bytes).min(span_bytes);
         let reduction = u128::from(configured_bytes - floor_bytes) * u128::from(excess_bytes) / u128::from(span_bytes);
         configured_bytes - reduction as u64
     }

@@ -30,6 +30,17 @@ fn small_sessions_keep_running_after_large_ones_are_refused() {
 }
 
 #[test]
+fn promotion_threshold_is_at_its_floor_when_unspent_credit_causes_refusals() {
+    let mut shard = Shard::with_settings(TIGHT_SETTINGS);
+    let mut large = shard.create_session("large", LARGE_PAGE_COUNT);
+    assert_eq!(request_credit(&mut shard, 2, CreditClass::Large, 4_000_000), 4_000_000);
+    assert!(fill_shard(&mut shard, &mut large) < 50);
+    let usage = shard.machine.get_usage();
+    assert_eq!(usage.promotion_threshold_bytes, BUDGET_BYTES / 32);
+    assert!(usage.promotion_backlog_bytes > 0);
+}
+
+#[test]
 fn granted_credit_is_honored_in_a_full_and_shrunken_shard() {
     let mut shard = Shard::with_settings(TIGHT_SETTINGS);
     let mut credited = Owner { page_count: LARGE_PAGE_COUNT, ..shard.open_session("credited", 2) };
