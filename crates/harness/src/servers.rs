@@ -52,12 +52,12 @@ impl<'a> Servers<'a> {
         Ok(Self { clients, retry_timeout, report })
     }
 
-    /// Makes one attempt. An error that is not retryable is a violation unless its code is `expected_code`.
+    /// Makes one attempt. An error that is not retryable is a violation unless its code is in `expected_codes`.
     pub async fn attempt<T, F: Future<Output = Result<T, Error>>>(
         &self,
         route: Route,
         description: &str,
-        expected_code: Option<&str>,
+        expected_codes: &[&str],
         send: impl FnOnce(Client) -> F,
     ) -> Result<T, Failure> {
         let server_count = self.clients.len();
@@ -79,7 +79,7 @@ impl<'a> Servers<'a> {
         };
         if let Err(Failure { code, detail, is_retryable, .. }) = &result {
             self.report.add_count(&format!("errors.{code}"), 1);
-            if !is_retryable && expected_code != Some(code) {
+            if !is_retryable && !expected_codes.contains(&&**code) {
                 self.report.add_violation(Rule::UnexpectedError, format!("{description} on server {index}: {detail}"));
             }
         }
@@ -90,16 +90,16 @@ impl<'a> Servers<'a> {
         &self,
         route: Route,
         request: &Request,
-        expected_code: Option<&str>,
+        expected_codes: &[&str],
     ) -> Result<T, Failure> {
         let description = format!("{} {}", request.method, request.path);
-        self.attempt(route, &description, expected_code, |client| async move { client.call(request.clone()).await })
+        self.attempt(route, &description, expected_codes, |client| async move { client.call(request.clone()).await })
             .await
     }
 
     /// Retries `request` until it succeeds. `None` means that a violation was reported.
     pub async fn call<T: DeserializeOwned>(&self, route: Route, request: &Request) -> Option<T> {
-        self.retry(&request.path, async || self.call_once(route, request, None).await).await
+        self.retry(&request.path, async || self.call_once(route, request, &[]).await).await
     }
 
     /// Repeats `attempt` until it succeeds or fails with an error that is not retryable.

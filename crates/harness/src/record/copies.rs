@@ -29,7 +29,7 @@ impl Ledger<'_> {
 
     pub async fn scan_snapshot(&self, route: Route, snapshot: &mut OpenSnapshot) -> Option<()> {
         let request = build_sql_request(&self.id, &format!("{}/query", snapshot.path), &Probe::Scan.build_statements());
-        let attempt = async || self.servers.call_once(route, &request, Some("snapshot_expired")).await;
+        let attempt = async || self.servers.call_once(route, &request, &["snapshot_expired"]).await;
         let Some(StepReply { lsn, results }) = self.servers.retry(&request.path, attempt).await else {
             let age_ms = (get_time_us() - snapshot.read.interval.start_us) / 1000;
             if age_ms < SNAPSHOT_TTL_MS {
@@ -55,7 +55,7 @@ impl Ledger<'_> {
         let copy_id = self.allocate_id(&self.id);
         let request = build_request(Method::POST, &self.id, "/clone").with_body(json!({ "target": copy_id }));
         let start_us = get_time_us();
-        let result = self.servers.call_once::<IgnoredAny>(Route::Any, &request, None).await;
+        let result = self.servers.call_once::<IgnoredAny>(Route::Any, &request, &[]).await;
         self.check_copy("clone", copy_id, Interval::end_now(start_us), result.map(drop)).await
     }
 
@@ -67,7 +67,7 @@ impl Ledger<'_> {
         let interval = Interval::end_now(start_us);
         let id = &copy_id;
         let import =
-            self.servers.attempt(Route::Any, id, None, |client| async move { client.session(id).import(file).await });
+            self.servers.attempt(Route::Any, id, &[], |client| async move { client.session(id).import(file).await });
         let result = import.await;
         self.check_copy("import", copy_id, interval, result.map(drop)).await
     }
@@ -77,7 +77,7 @@ impl Ledger<'_> {
             let response = client.send(build_request(Method::GET, &self.id, "/database")).await?;
             Ok::<_, Error>(response.bytes().await?.into())
         };
-        self.servers.retry("export", async || self.servers.attempt(Route::Any, "export", None, download).await).await
+        self.servers.retry("export", async || self.servers.attempt(Route::Any, "export", &[], download).await).await
     }
 
     async fn check_copy(
@@ -116,8 +116,7 @@ impl Ledger<'_> {
     /// Sends a request without a body to a session, and returns whether the session existed.
     pub(super) async fn call_if_present(&self, method: Method, session_id: &str) -> Option<bool> {
         let request = build_request(method, session_id, "");
-        let attempt = async || match self.servers.call_once::<IgnoredAny>(Route::Any, &request, Some("not_found")).await
-        {
+        let attempt = async || match self.servers.call_once::<IgnoredAny>(Route::Any, &request, &["not_found"]).await {
             Err(failure) if failure.code == "not_found" => Ok(false),
             result => result.map(|_| true),
         };

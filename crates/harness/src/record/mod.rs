@@ -74,9 +74,9 @@ impl<'a> Ledger<'a> {
         let step = &write.step;
         let request = build_sql_request(&self.id, "/transactions", &step.build_statements());
         let request = Request { idempotency_key: write.has_key.then(|| step.id.clone()), ..request };
-        let expected_code = matches!(step.kind, StepKind::ViolateConstraint).then_some("sql_error");
+        let expected_codes = if matches!(step.kind, StepKind::ViolateConstraint) { &["sql_error"][..] } else { &[] };
         let start_us = get_time_us();
-        let (outcome, count_name, result) = match self.servers.call_once(route, &request, expected_code).await {
+        let (outcome, count_name, result) = match self.servers.call_once(route, &request, expected_codes).await {
             Ok(reply) => (AttemptOutcome::Committed(reply), "attempts.committed", Ok(())),
             Err(failure) => match (failure.outcome, &*failure.code) {
                 (Outcome::NotCommitted, "no_reply") => {
@@ -130,7 +130,7 @@ impl<'a> Ledger<'a> {
     pub async fn attempt_query(&self, route: Route, probe: Probe) -> Result<(), Failure> {
         let request = build_sql_request(&self.id, "/query", &probe.build_statements());
         let start_us = get_time_us();
-        let StepReply { lsn, results } = self.servers.call_once(route, &request, None).await?;
+        let StepReply { lsn, results } = self.servers.call_once(route, &request, &[]).await?;
         let observations = vec![Observation { probe, results }];
         self.record_read(Read { kind: "query", interval: Interval::end_now(start_us), lsn: Some(lsn), observations });
         Ok(())
@@ -148,7 +148,7 @@ impl<'a> Ledger<'a> {
     /// `operation` is `checkpoint`, `promote`, `compact`, `cleanup` or `vacuum`.
     pub async fn attempt_maintenance(&self, route: Route, operation: &str) -> Result<(), Failure> {
         let request = build_request(Method::POST, &self.id, &format!("/{operation}"));
-        self.servers.call_once::<IgnoredAny>(route, &request, None).await?;
+        self.servers.call_once::<IgnoredAny>(route, &request, &[]).await?;
         self.servers.report.add_count(&format!("maintenance.{operation}"), 1);
         Ok(())
     }
@@ -163,8 +163,9 @@ impl<'a> Ledger<'a> {
 
     pub async fn move_to(&self, route: Route, server_name: &str) -> Option<()> {
         let request = build_request(Method::POST, &self.id, "/move").with_body(json!({ "server": server_name }));
-        // A serving process that is down is not found.
-        let attempt = async || self.servers.call_once::<IgnoredAny>(route, &request, Some("not_found")).await;
+        // A serving process that is down or draining is refused.
+        let attempt =
+            async || self.servers.call_once::<IgnoredAny>(route, &request, &["not_found", "invalid_request"]).await;
         self.servers.retry(&request.path, attempt).await?;
         self.servers.report.add_count("moves", 1);
         Some(())
