@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use quirelog_protocol::net::TcpTransport;
 use quirelog_protocol::{Store, StoreClient, StoreClientConfig};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpSocket;
 use tokio::runtime::{Builder, Handle};
 
@@ -47,6 +48,7 @@ impl App {
     pub fn serve_with(self, options: ServeOptions) -> ExitCode {
         quirelog_process::init_logging();
         quirelog_process::install_metrics();
+        raise_open_file_limit();
         quirelog_process::report_exit(self.run_runtimes(&options))
     }
 
@@ -90,6 +92,14 @@ impl App {
         tracing::info!("handing sessions over");
         server.stop().await;
         Ok(())
+    }
+}
+
+/// The usual soft limit of 1,024 is far below `--max-connections`, so connections would leave no descriptor for files.
+fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }
 
