@@ -43,6 +43,7 @@ Details that turned out to matter:
 - A removed replica keeps the last membership that it knew. Otherwise an old disk and two emptied former members would
   revive the former group (`old_disk_does_not_revive_a_former_membership`).
 - A floor may come from an entry that is never committed, so a replica without a leader keeps asking and may lower it.
+- Only the logs of voters set the floor, since a learner cannot campaign; simulator.md has the failure and the exceptions.
 - A sole voter has nobody to ask. If the witness proves a loss, it refuses to start.
 
 ## The leader's stale progress

@@ -3,8 +3,8 @@
 //! Such a replica may have forgotten a vote or an acknowledged entry, but another voter still holds each: a candidate
 //! stores its term before it asks for votes, and a committed entry is on a majority. So the replica asks all other
 //! voters for their status, and takes no part in Raft until they have answered. It then adopts the highest term, with
-//! its vote spent, and treats the most advanced log as a *vote floor*: it votes only for logs that reach the floor,
-//! and campaigns only when its own does.
+//! its vote spent, and treats the voters' most advanced log as a *vote floor*: it votes only for logs that reach the
+//! floor, and campaigns only when its own does.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +20,8 @@ pub struct ReplicaReport {
     pub membership: Membership,
     /// Whether the log holds a membership change that `membership` does not reflect.
     pub has_unapplied_change: bool,
+    /// Whether the replica knows such a change to be committed.
+    pub has_committed_change: bool,
     /// Whether the replica is verified and its log reaches its vote floor.
     pub is_caught_up: bool,
 }
@@ -46,9 +48,17 @@ pub fn verify_replica(node: NodeId, reports: &BTreeMap<NodeId, ReplicaReport>) -
     let intact_count =
         membership.voters.iter().filter(|voter| reports.get(voter).is_some_and(|report| report.is_caught_up)).count();
     let has_majority_without_node = !possible_voters.contains(&node) && intact_count > membership.voters.len() / 2;
+    // A node that cannot campaign must not set a floor that no voter reaches. With three voters, a quorum has two of
+    // them even after one promotion, and a node that took part in a later change knows that the first is committed.
+    let voter_reports = reports.iter().filter(|(reporter, report)| {
+        **reporter == node
+            || membership.voters.contains(reporter)
+            || membership.voters.len() < 3
+            || report.has_committed_change
+    });
     (membership.index > 0 && (have_all_answered || has_majority_without_node)).then(|| Verification {
         term: reports.values().map(|report| report.term).max().unwrap_or_default(),
-        vote_floor: reports.values().map(|report| report.last_position).max().unwrap_or_default(),
+        vote_floor: voter_reports.map(|(_, report)| report.last_position).max().unwrap_or_default(),
         is_sole_voter: membership.voters == [node],
     })
 }

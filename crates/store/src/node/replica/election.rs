@@ -114,11 +114,13 @@ impl Replica {
         let log = self.raft.store();
         let unstable_entries = self.raft.raft.raft_log.unstable_entries();
         let mut unapplied_entries = log.list_entries_after(self.applied.index).chain(unstable_entries);
+        let change = unapplied_entries.find(|entry| entry.entry_type != EntryType::EntryNormal);
         ReplicaReport {
             term: self.raft.raft.term,
             last_position: self.get_last_position().max(log.record.discarded_position),
             membership: self.get_newest_membership().clone(),
-            has_unapplied_change: unapplied_entries.any(|entry| entry.entry_type != EntryType::EntryNormal),
+            has_unapplied_change: change.is_some(),
+            has_committed_change: change.is_some_and(|entry| entry.index <= self.raft.raft.raft_log.committed),
             is_caught_up: self.is_caught_up(),
         }
     }

@@ -124,3 +124,29 @@ fn sole_voter_resumes_after_a_power_loss_beside_a_learner() {
     cluster.start_node(1);
     cluster.assert_nothing_lost();
 }
+
+#[test]
+fn learner_with_the_longest_log_does_not_block_the_election_after_a_power_loss() {
+    let mut cluster = Cluster::create(4);
+    let [leader, follower, replaced] = cluster.get_roles();
+    let learner = (1..=4).find(|node| ![leader, follower, replaced].contains(node)).unwrap();
+    cluster.cut_power(replaced);
+    cluster.change_cluster(ControlCommand::SetStoreLost { node: NodeId(replaced), is_lost: true });
+    cluster.wait_until(|cluster| cluster.get_replica(learner, SHARD).is_some_and(|replica| replica.is_caught_up));
+    cluster.commit_records(1);
+
+    cluster.stalled_logs.insert(leader);
+    cluster.partitioned_pairs = [[leader, follower]].into();
+    cluster.send_request(leader, cluster.create_commit_request());
+    cluster.run_ticks(1);
+    let [learner_replica, follower_replica] = [learner, follower].map(|node| cluster.get_replica(node, SHARD).unwrap());
+    assert_eq!(learner_replica.membership.learners, [NodeId(learner)]);
+    assert!(learner_replica.last_index > follower_replica.last_index);
+
+    [leader, follower].into_iter().for_each(|node| cluster.cut_power(node));
+    cluster.partitioned_pairs.clear();
+    [leader, follower].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.run_ticks(20);
+    cluster.start_node(replaced);
+    cluster.assert_nothing_lost();
+}
