@@ -5,9 +5,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use quirelog_format::{DatabaseState, Page, PageNumber, Tier};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::BuiltPack;
+use super::btree::{find_rightmost_child, is_index_interior_page, list_children};
 use super::merge::{MergeInput, find_live_pages};
 use crate::session::Session;
 use crate::{Error, Result, View};
@@ -18,6 +19,8 @@ const USAGE_CAPACITY_FACTOR: usize = 16;
 const INTERIOR_CAPACITY_FACTOR: usize = 48;
 /// Added to the score of a page of the previous warm set, which is all that a new owner knows about past use.
 const INCUMBENT_SCORE: u32 = 2;
+/// SQLite's limit. It ends the walk over pages that only look like a B-tree.
+const MAX_TREE_DEPTH: usize = 20;
 
 /// How often each page was written or missed. Halving the counts bounds the map and forgets old use.
 #[derive(Default)]
@@ -32,13 +35,6 @@ impl PageUsage {
     }
 }
 
-/// Returns the rightmost child if `page` looks like an interior page of a SQLite B-tree.
-fn find_rightmost_child(page: &Page) -> Option<PageNumber> {
-    const INTERIOR_PAGE_TYPES: [u8; 2] = [0x02, 0x05];
-    let header = page.bytes().first_chunk::<12>().filter(|header| INTERIOR_PAGE_TYPES.contains(&header[0]))?;
-    Some(PageNumber(u32::from_be_bytes(*header.last_chunk()?)))
-}
-
 /// Chooses a warm set from a stream of pages, in bounded memory. Each page must be offered at most once.
 pub(crate) struct WarmSetBuilder<'a> {
     session: &'a Session,
@@ -49,13 +45,16 @@ pub(crate) struct WarmSetBuilder<'a> {
     interior_pages: BTreeMap<PageNumber, (Page, u32)>,
     /// Best first. Among equal scores, low page numbers win: they hold the schema and the small tables.
     leaf_pages: BTreeMap<(Reverse<u32>, PageNumber), Page>,
+    /// The rightmost child of each interior page, with its score if it turned out to be a leaf later in the stream.
+    rightmost_children: BTreeMap<PageNumber, Option<(Page, u32)>>,
 }
 
 impl<'a> WarmSetBuilder<'a> {
     pub fn new(session: &'a Session, page_size: u32) -> Self {
         let use_counts = session.page_usage.lock().0.clone();
         let capacity = session.get_warm_set_capacity(page_size);
-        Self { session, page_size, capacity, use_counts, interior_pages: BTreeMap::new(), leaf_pages: BTreeMap::new() }
+        let (interior_pages, leaf_pages, rightmost_children) = Default::default();
+        Self { session, page_size, capacity, use_counts, interior_pages, leaf_pages, rightmost_children }
     }
 
     pub fn list_used_pages(&self) -> Vec<PageNumber> {
@@ -68,11 +67,13 @@ impl<'a> WarmSetBuilder<'a> {
         let score = use_count.saturating_add(if is_incumbent { INCUMBENT_SCORE } else { 0 });
         if number == PageNumber(1) {
             self.interior_pages.insert(number, (page.clone(), u32::MAX));
-        } else if find_rightmost_child(page).is_some()
+        } else if let Some(child) = find_rightmost_child(page)
             && self.interior_pages.len() < self.capacity * INTERIOR_CAPACITY_FACTOR
         {
             self.interior_pages.insert(number, (page.clone(), score));
+            self.rightmost_children.entry(child).or_default();
         } else {
+            self.rightmost_children.entry(number).and_modify(|child| *child = Some((page.clone(), score)));
             self.leaf_pages.insert((Reverse(score), number), page.clone());
             if self.leaf_pages.len() > self.capacity {
                 self.leaf_pages.pop_last();
@@ -80,13 +81,36 @@ impl<'a> WarmSetBuilder<'a> {
         }
     }
 
-    pub async fn build_packs(self) -> Result<Vec<BuiltPack>> {
+    /// Counts one use for each page on the path from a root to its last leaf. Every append needs those pages, and an
+    /// import has no use counts to say so.
+    fn score_rightmost_paths(&mut self) {
+        let children: FxHashSet<_> = (self.interior_pages.values().flat_map(|(page, _)| list_children(page)))
+            .filter(|child| self.interior_pages.contains_key(child))
+            .collect();
+        let roots: Vec<_> = self.interior_pages.keys().copied().filter(|number| !children.contains(number)).collect();
+        for mut number in roots {
+            for _ in 0..MAX_TREE_DEPTH {
+                let Some((page, score)) = self.interior_pages.get_mut(&number) else { break };
+                *score = score.saturating_add(1);
+                number = find_rightmost_child(page).unwrap_or(PageNumber(0));
+            }
+            if let Some((page, score)) = self.rightmost_children.remove(&number).flatten() {
+                self.leaf_pages.remove(&(Reverse(score), number));
+                self.leaf_pages.insert((Reverse(score.saturating_add(1)), number), page);
+            }
+        }
+    }
+
+    pub async fn build_packs(mut self) -> Result<Vec<BuiltPack>> {
+        self.score_rightmost_paths();
         let is_upper_level = |page: &Page| {
             page.number() == PageNumber(1)
                 || find_rightmost_child(page).is_some_and(|child| self.interior_pages.contains_key(&child))
         };
         let mut interior_pages: Vec<_> = self.interior_pages.values().collect();
-        interior_pages.sort_by_cached_key(|(page, score)| (Reverse(is_upper_level(page)), Reverse(*score)));
+        // Inserts land anywhere in an index, but only at the end of a table.
+        interior_pages
+            .sort_by_cached_key(|(page, score)| Reverse((is_upper_level(page), *score, is_index_interior_page(page))));
         // A large ledger has more interior pages than fit, and every step also needs the few leaves that all steps use.
         let leaf_count = self.leaf_pages.len().min(self.capacity / 4);
         let interior_pages = interior_pages.into_iter().map(|(page, _)| page).take(self.capacity - leaf_count);

@@ -1,12 +1,14 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use quirelog_format::{Lsn, Tier, WorkflowSummary};
+use quirelog_format::{
+    Checksum, Lsn, Page, PageNumber, PageSource, PageWrite, Tier, WorkflowSummary, WriteSet, WrittenPages,
+};
 use quirelog_pages::{Error, Outcome};
 
 use crate::faulty_store::{Delivery, is_edit};
 use crate::fixture::*;
-use crate::model::{Model, spill, start_commit};
+use crate::model::{Model, PAGE_SIZE, spill, start_commit};
 
 #[tokio::test(start_paused = true)]
 async fn import_goes_to_the_tier_that_fits_its_size() {
@@ -19,6 +21,39 @@ async fn import_goes_to_the_tier_that_fits_its_size() {
         model.update_random_pages(&session, 2).await;
         model.assert_session_matches(&cluster.open_session("a").await).await;
     }
+}
+
+/// A table whose root is page 2. Its children are every 20th page and, last, page 590. Page N of those ends at N + 5.
+fn build_table_page(number: u32) -> Page {
+    let mut bytes = vec![0; PAGE_SIZE as usize];
+    let (left_children, rightmost_child): (Vec<u32>, _) = match number {
+        2 => ((20..600).step_by(20).collect(), 590),
+        _ => (Vec::new(), number + 5),
+    };
+    bytes[0] = if number == 2 || number == 590 || number.is_multiple_of(20) { 0x05 } else { 0x0d };
+    bytes[4] = left_children.len() as u8;
+    bytes[8..12].copy_from_slice(&rightmost_child.to_be_bytes());
+    for (index, child) in left_children.into_iter().enumerate() {
+        let offset = 200 + 4 * index;
+        bytes[12 + 2 * index..][..2].copy_from_slice(&(offset as u16).to_be_bytes());
+        bytes[offset..][..4].copy_from_slice(&child.to_be_bytes());
+    }
+    Page::new(PageNumber(number), bytes.into())
+}
+
+#[tokio::test(start_paused = true)]
+async fn import_keeps_the_path_to_the_last_leaf_in_the_warm_set() {
+    let writes: Vec<_> = (1..600).map(|number| PageWrite { before: None, after: build_table_page(number) }).collect();
+    let checksum = writes.iter().fold(Checksum::default(), |checksum, write| checksum ^ write.after.hash());
+    let write_set = WriteSet { page_size: PAGE_SIZE, page_count: 599, checksum, pages: WrittenPages::Memory(writes) };
+    let cluster = Cluster::new();
+    start_commit(&cluster.open_session("a").await, spill(write_set, None)).await.unwrap().await.unwrap();
+
+    let view = cluster.open_session("a").await.get_view().await.unwrap();
+    for number in [2, 590, 595] {
+        assert_eq!(view.read_page(PageNumber(number)), Ok(build_table_page(number)));
+    }
+    assert!(view.read_page(PageNumber(585)).is_err(), "the last leaf of another subtree stays in bulk storage");
 }
 
 #[tokio::test(start_paused = true)]
