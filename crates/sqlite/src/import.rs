@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, OnceLock};
+use std::thread::Builder;
 
 use quirelog_format::{Checksum, DatabaseState, Page, PageNumber, PageReadError, PageSource, WriteSet, WrittenPages};
 use roaring::RoaringBitmap;
@@ -17,6 +18,8 @@ use crate::schema::{HEADER_SIZE_BYTES, decode_integer};
 use crate::{ConnectionPool, Error, LimitExceeded, Limits, Transaction};
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
+const MAX_CHECKSUM_THREAD_COUNT: u32 = 4;
+const MIN_PAGES_PER_THREAD: u32 = 64;
 
 impl ConnectionPool {
     /// Validates the SQLite database in `file` (readable and writable; modified in place), runs `body` on it as a
@@ -79,14 +82,29 @@ impl ImportedFile {
                 }
             }
         }
-        let mut checksum = Checksum::default();
-        for number in 1..=page_count {
-            checksum ^= self.load_page(PageNumber(number))?.hash();
-        }
+        let checksum = self.compute_checksum(page_count)?;
         let mut numbers = RoaringBitmap::new();
         numbers.insert_range(1..=page_count);
         let pages = FilePages::create_spilled(self.file.try_clone()?, numbers, page_size);
         Ok(WriteSet { page_size, page_count, checksum, pages })
+    }
+
+    /// Nothing is uploaded until this pass over the whole file ends, so it uses several threads.
+    fn compute_checksum(&self, page_count: u32) -> io::Result<Checksum> {
+        let pages_per_thread = page_count.div_ceil(MAX_CHECKSUM_THREAD_COUNT).max(MIN_PAGES_PER_THREAD) as usize;
+        let hash_pages = |first_page: u32| {
+            let mut numbers = (first_page..=page_count).take(pages_per_thread).map(PageNumber);
+            numbers.try_fold(Checksum::default(), |checksum, number| Ok(checksum ^ self.load_page(number)?.hash()))
+        };
+        std::thread::scope(|scope| {
+            let spawn_thread = |first_page| Builder::new().spawn_scoped(scope, move || hash_pages(first_page));
+            let threads =
+                (1..=page_count).step_by(pages_per_thread).map(spawn_thread).collect::<io::Result<Vec<_>>>()?;
+            threads.into_iter().try_fold(Checksum::default(), |checksum, thread| {
+                let part: io::Result<Checksum> = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+                Ok(checksum ^ part?)
+            })
+        })
     }
 
     fn load_page(&self, number: PageNumber) -> io::Result<Page> {

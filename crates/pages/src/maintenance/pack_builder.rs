@@ -6,8 +6,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::RemoteHandle;
 use quirelog_format::{PackId, PackInfo, PackOptions, PackWriter, Page, Tier};
 
+use crate::bulk::spawn_cancellable;
 use crate::holds::PackHold;
 use crate::read::BulkPackWriter;
 use crate::session::Session;
@@ -47,13 +49,15 @@ pub(crate) struct PackBuilder<'a> {
     tier: Tier,
     page_size: u32,
     writer: Option<Writer>,
+    /// The previous bulk pack, whose upload completes while the next one is compressed.
+    finishing_pack: Option<RemoteHandle<Result<BuiltPack>>>,
     packs: Vec<BuiltPack>,
     page_count: u32,
 }
 
 impl<'a> PackBuilder<'a> {
     pub fn new(session: &'a Session, tier: Tier, page_size: u32) -> Self {
-        Self { session, tier, page_size, writer: None, packs: Vec::new(), page_count: 0 }
+        Self { session, tier, page_size, writer: None, finishing_pack: None, packs: Vec::new(), page_count: 0 }
     }
 
     pub async fn add_page(&mut self, page: Page, should_cache: bool) -> Result<()> {
@@ -89,6 +93,7 @@ impl<'a> PackBuilder<'a> {
 
     pub async fn finish(mut self) -> Result<Vec<BuiltPack>> {
         self.finish_pack().await?;
+        self.wait_for_upload().await?;
         let packed_count: u32 = self.packs.iter().map(|pack| pack.info.page_count).sum();
         if packed_count != self.page_count {
             return Err(Error::Corrupt(format!("packs hold {packed_count} pages, expected {}", self.page_count)));
@@ -97,20 +102,33 @@ impl<'a> PackBuilder<'a> {
     }
 
     async fn finish_pack(&mut self) -> Result<()> {
-        let (pack, tier_label) = match self.writer.take() {
-            None => return Ok(()),
+        match self.writer.take() {
+            None => {}
             Some(Writer::Hot { writer, cached_pages }) => {
                 let pack = writer.finish(PackId::default(), Tier::Hot)?;
-                (BuiltPack { cached_pages, ..BuiltPack::new(pack.info, pack.bytes, None) }, "hot")
+                self.add_pack(BuiltPack { cached_pages, ..BuiltPack::new(pack.info, pack.bytes, None) }, "hot");
             }
             Some(Writer::Bulk { writer, hold }) => {
-                let (info, index) = writer.finish().await?;
-                (BuiltPack::new(info, index, Some(hold)), "bulk")
+                self.wait_for_upload().await?;
+                self.finishing_pack = Some(spawn_cancellable(async move {
+                    let (info, index) = writer.finish().await?;
+                    Ok(BuiltPack::new(info, index, Some(hold)))
+                }));
             }
-        };
+        }
+        Ok(())
+    }
+
+    async fn wait_for_upload(&mut self) -> Result<()> {
+        if let Some(pack) = self.finishing_pack.take() {
+            self.add_pack(pack.await?, "bulk");
+        }
+        Ok(())
+    }
+
+    fn add_pack(&mut self, pack: BuiltPack, tier_label: &'static str) {
         metrics::counter!("quirelog_pack_bytes_written_total", "tier" => tier_label).increment(pack.info.size_bytes);
         self.packs.push(pack);
-        Ok(())
     }
 }
 

@@ -10,7 +10,7 @@ use super::{PackError, PackStore};
 use crate::bulk::Upload;
 
 const BLOCKS_PER_BATCH: usize = 16;
-const MAX_CONCURRENT_BATCHES: usize = 4;
+const MAX_CONCURRENT_BATCHES: usize = 8;
 
 /// Takes pages in strictly ascending order. After an error or a cancelled call, drop it, which aborts the upload.
 pub struct BulkPackWriter {

@@ -44,6 +44,15 @@ impl PackSet {
         selection: PageSelection,
         filter: Option<RoaringBitmap>,
     ) -> BoxStream<'static, Result<Page, PackError>> {
+        self.stream_segments(selection, filter).map_ok(|pages| stream::iter(pages).map(Ok)).try_flatten().boxed()
+    }
+
+    /// Yields the same pages in segments, which are decompressed in parallel ahead of the consumer.
+    pub(super) fn stream_segments(
+        &self,
+        selection: PageSelection,
+        filter: Option<RoaringBitmap>,
+    ) -> BoxStream<'static, Result<Vec<Page>, PackError>> {
         let (set, store) = (self.clone(), self.0.store.clone());
         let segments = async move {
             let read_ahead = ReadAhead::start(&set, &selection, filter).await?;
@@ -57,8 +66,8 @@ impl PackSet {
         });
         let until_error =
             stream::try_unfold(decoded.buffered(MAX_CONCURRENT_DECODES).boxed(), |mut decoded| async move {
-                Ok::<_, PackError>(decoded.try_next().await?.map(|pages| (stream::iter(pages).map(Ok), decoded)))
+                Ok(decoded.try_next().await?.map(|pages| (pages, decoded)))
             });
-        until_error.try_flatten().boxed()
+        until_error.fuse().boxed()
     }
 }

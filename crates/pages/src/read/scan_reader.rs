@@ -5,9 +5,10 @@
 
 use std::collections::VecDeque;
 
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
 use quirelog_format::{Page, PageNumber};
 
-use super::read_ahead::{ReadAhead, StoredPage};
 use super::{PackError, PackSet, PageSelection};
 use crate::bulk::Priority;
 
@@ -31,14 +32,14 @@ struct Sequence {
     /// The highest page that was missed, or taken from `read_ahead`.
     last_page: u32,
     length: u32,
-    read_ahead: Option<ReadAhead>,
-    segments: VecDeque<Vec<StoredPage>>,
+    read_ahead: Option<BoxStream<'static, Result<Vec<Page>, PackError>>>,
+    segments: VecDeque<Vec<Page>>,
 }
 
 impl Sequence {
-    fn find_page(&self, number: PageNumber) -> Option<&StoredPage> {
+    fn find_page(&self, number: PageNumber) -> Option<&Page> {
         let mut segments = self.segments.iter().rev();
-        segments.find_map(|pages| Some(&pages[pages.binary_search_by_key(&number, |page| page.number).ok()?]))
+        segments.find_map(|pages| Some(&pages[pages.binary_search_by_key(&number, Page::number).ok()?]))
     }
 }
 
@@ -54,7 +55,7 @@ impl ScanReader {
             return Ok(page);
         }
         if let Some(page) = self.sequences.iter().find_map(|sequence| sequence.find_page(number)) {
-            return page.decode();
+            return Ok(page.clone());
         }
         let mut sequence = self.take_sequence(number);
         sequence.length += 1;
@@ -91,18 +92,18 @@ impl ScanReader {
             empty => {
                 let pages = number.0..=self.set.manifest().state.page_count;
                 let selection = PageSelection { packs: None, pages, priority: Priority::Scan, bypass_caches: false };
-                empty.insert(ReadAhead::start(&self.set, &selection, None).await?)
+                empty.insert(self.set.stream_segments(selection, None))
             }
         };
         while sequence.last_page < number.0
-            && let Some(pages) = read_ahead.read_next_segment().await?
+            && let Some(pages) = read_ahead.try_next().await?
         {
-            sequence.last_page = pages.last().map_or(sequence.last_page, |page| page.number.0);
+            sequence.last_page = pages.last().map_or(sequence.last_page, |page| page.number().0);
             if sequence.segments.len() == KEPT_SEGMENT_COUNT {
                 sequence.segments.pop_front();
             }
             sequence.segments.push_back(pages);
         }
-        sequence.find_page(number).map(StoredPage::decode).transpose()
+        Ok(sequence.find_page(number).cloned())
     }
 }
