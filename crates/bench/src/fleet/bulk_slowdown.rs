@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use quirelog_client::Request;
+use quirelog_client::{Client, Request};
 use quirelog_process::parse_duration;
 use quirelog_testkit::FaultSettings;
 use reqwest::Method;
@@ -15,6 +15,8 @@ use super::run::{Fleet, FleetOptions};
 
 const SLOW_LATENCY_MS: f64 = 2_000.0;
 const SLOW_BANDWIDTH_SHARE: f64 = 0.1;
+const BUDGET_STEP_COUNT: u32 = 5;
+const AUDIT_BUDGET_BYTES: u64 = 1 << 40;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
@@ -27,6 +29,9 @@ pub struct BulkSlowdownOptions {
     /// Duration of the healthy load. The second half gives the baseline and the needed bandwidth
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "5m")]
     warm_up: Duration,
+    /// Duration of the healthy load while the budget is lowered in steps
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "30s")]
+    settle: Duration,
     /// How long bulk storage has 2 s of latency and a tenth of the needed bandwidth
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "10m")]
     slowdown: Duration,
@@ -55,8 +60,13 @@ pub async fn run_scenario(options: BulkSlowdownOptions) -> anyhow::Result<()> {
         println!(
             "healthy: {hot_mib:.0} MiB hot, {needed_mib_per_s:.2} MiB/s of bulk traffic; budget {budget_mib:.0} MiB"
         );
-        let request = Request::new(Method::PUT, "/v1/cluster/hot_budget");
-        cluster.client.send(request.with_body(json!({ "hot_budget_bytes": hot_budget_bytes }))).await?;
+        let limited_at_s = fleet.record_event("budget");
+        // A budget that was configured from the start would never have been below the use of any shard.
+        for step in (0..BUDGET_STEP_COUNT).rev() {
+            let excess_bytes = last.usage.hot_bytes / 2 * u64::from(step) / u64::from(BUDGET_STEP_COUNT);
+            set_hot_budget(&cluster.client, hot_budget_bytes + excess_bytes).await?;
+            sleep(options.settle / BUDGET_STEP_COUNT).await;
+        }
 
         let bandwidth_bytes_per_s = needed_bytes_per_s * SLOW_BANDWIDTH_SHARE;
         let slow_settings =
@@ -68,12 +78,12 @@ pub async fn run_scenario(options: BulkSlowdownOptions) -> anyhow::Result<()> {
         fleet.record_event("down");
         sleep(options.outage).await;
         cluster.bulk.set_faults(build_normal_bulk_settings()).await?;
-        Ok((slowed_at_s, fleet.record_event("healthy")))
+        Ok((limited_at_s, slowed_at_s, fleet.record_event("healthy")))
     };
-    let duration = options.warm_up + options.slowdown + options.outage + options.recovery;
-    let (slowed_at_s, restored_at_s) = fleet.run_load(duration, script).await?;
+    let duration = options.warm_up + options.settle + options.slowdown + options.outage + options.recovery;
+    let (limited_at_s, slowed_at_s, restored_at_s) = fleet.run_load(duration, script).await?;
 
-    fleet.print_latency("baseline", slowed_at_s / 2.0..slowed_at_s, |_| true);
+    fleet.print_latency("baseline", limited_at_s / 2.0..limited_at_s, |_| true);
     fleet.print_latency("slowdown and outage", slowed_at_s..restored_at_s, |_| true);
     fleet
         .print_latency("second half of the recovery", restored_at_s + options.recovery.as_secs_f64() / 2.0.., |_| true);
@@ -81,8 +91,16 @@ pub async fn run_scenario(options: BulkSlowdownOptions) -> anyhow::Result<()> {
         println!("{series}: {}", fleet.sum_metric(series).await?);
     }
     let peak_usage = print_hot_tier_usage(&fleet, restored_at_s);
+    // The audit waits for workflows, which a tier that stayed full would block.
+    set_hot_budget(&cluster.client, AUDIT_BUDGET_BYTES).await?;
     fleet.finish().await?;
     ensure!(peak_usage <= 1.0, "the hot tier reached {:.1}% of its budget", 100.0 * peak_usage);
+    Ok(())
+}
+
+async fn set_hot_budget(client: &Client, hot_budget_bytes: u64) -> anyhow::Result<()> {
+    let request = Request::new(Method::PUT, "/v1/cluster/hot_budget");
+    client.send(request.with_body(json!({ "hot_budget_bytes": hot_budget_bytes }))).await?;
     Ok(())
 }
 

@@ -65,8 +65,6 @@ pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<(
             moved_indexes.len(),
             read_memory_mib(victim, "VmHWM")?
         );
-        let miss_count = fleet.sum_metric("quirelog_transactions_with_page_miss_total").await?;
-        println!("transactions with a page miss in either tier before the failure: {miss_count}");
 
         let stats_before = cluster.bulk.get_stats().await?;
         let failed_at_s = fleet.record_event(signal_name);

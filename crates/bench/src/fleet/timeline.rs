@@ -28,11 +28,16 @@ pub fn draw_timeline(path: &Path, recording: &Recording, ledgers: &[Ledger]) -> 
     let build_series = |label, get_value: fn(&ClusterSample) -> f64| -> Series {
         (label, samples.iter().map(|sample| (sample.time_s, get_value(sample))).collect())
     };
-    let hot_series = vec![
+    let mut hot_series = vec![
         build_series("hot bytes", |sample| sample.usage.hot_bytes as f64 / BYTES_PER_MIB),
-        build_series("budget", |sample| sample.usage.hot_budget_bytes as f64 / BYTES_PER_MIB),
         build_series("promotion backlog", |sample| sample.usage.promotion_backlog_bytes as f64 / BYTES_PER_MIB),
     ];
+    // A budget far above the use would flatten the other lines.
+    let max_hot_mib = hot_series[0].1.iter().map(|point| point.1).fold(0.0, f64::max);
+    let (label, mut budget_points) =
+        build_series("budget", |sample| sample.usage.hot_budget_bytes as f64 / BYTES_PER_MIB);
+    budget_points.retain(|point| point.1 < 2.0 * max_hot_mib);
+    hot_series.extend((!budget_points.is_empty()).then_some((label, budget_points)));
     let bulk_series = vec![
         differentiate_series(build_series("GET", |sample| sample.bulk.get_count as f64)),
         differentiate_series(build_series("PUT", |sample| sample.bulk.put_count as f64)),
