@@ -20,6 +20,9 @@ const MAX_DUE_LIMIT: u32 = 65_536;
 /// Sessions of all shards that are being opened for a wake-up, and being maintained.
 const WAKE_CONCURRENCY: usize = 128;
 const MAINTENANCE_CONCURRENCY: usize = 32;
+/// After this, a session's maintenance continues in its own task and frees its permit. Otherwise promotions that wait
+/// for slow bulk storage would hold up the merges of other sessions, which free hot bytes without it.
+const MAINTENANCE_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 const EVICTION_TICK: Duration = Duration::from_secs(2);
 const MAX_IDLE_TICKS: u64 = 300;
@@ -113,7 +116,11 @@ async fn maintain_sessions(engine: Arc<Engine>, ids: Vec<SessionId>) {
     let engine = &engine;
     let jobs = stream::iter(ids).for_each_concurrent(MAINTENANCE_CONCURRENCY, |id| async move {
         let _permit = engine.pacing.maintenance_permits.acquire().await;
-        let job = async { Ok::<_, Error>(engine.open_session(&id, false).await?.pages().run_maintenance().await?) };
+        let job = async {
+            let session = engine.open_session(&id, false).await?;
+            let result = timeout(MAINTENANCE_WAIT_TIMEOUT, session.pages().run_maintenance()).await;
+            Ok::<_, Error>(result.unwrap_or(Ok(()))?)
+        };
         if let Err(error) = job.await {
             tracing::debug!(session = %id, %error, "maintenance failed; the shard lists the session again");
         }
