@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use quirelog_format::Tier;
-use quirelog_protocol::shard::{Query, Reply};
+use quirelog_protocol::shard::{Query, Reply, is_tail_reclaimable};
 
 use super::Job;
 use super::policy::MergeGoal;
@@ -80,12 +80,12 @@ impl Session {
     async fn reduce_stored_bytes(self: &Arc<Self>) -> Result<()> {
         expect_reply!(Reply::Usage(usage) = self.send_query(Query::GetUsage).await?);
         let threshold_bytes = usage.promotion_threshold_bytes;
-        let (size_bytes, unpromoted_bytes) = {
+        let (size_bytes, tail_bytes, unpromoted_bytes) = {
             let state = self.state.lock();
-            (state.current.size_bytes(), state.tail_bytes + state.get_hot_pack_bytes())
+            (state.current.size_bytes(), state.tail_bytes, state.tail_bytes + state.get_hot_pack_bytes())
         };
         // Background jobs may have done the work since the shard made its list.
-        if unpromoted_bytes > threshold_bytes.min(size_bytes) {
+        if unpromoted_bytes > threshold_bytes.min(size_bytes) || is_tail_reclaimable(tail_bytes, size_bytes) {
             // Promoting or merging the packs that exist frees the room that a refused checkpoint needs.
             let checkpoint_result = self.force_checkpoint().await;
             if size_bytes > threshold_bytes {

@@ -55,3 +55,29 @@ async fn bulk_outage_throttles_then_refuses_large_sessions_while_small_ones_run(
     large_model.assert_session_matches(&large).await;
     small_model.assert_session_matches(&small).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn nearly_full_shard_reclaims_the_tails_of_small_sessions() {
+    let cluster = Cluster::with_budget(BUDGET_BYTES);
+    let server = cluster.start_server(create_manual_config());
+    let mut sessions = Vec::new();
+    while cluster.get_usage().await.hot_bytes < BUDGET_BYTES * 7 / 10 {
+        if cluster.get_usage().await.hot_bytes < BUDGET_BYTES * 6 / 10 {
+            assert!(!cluster.needs_maintenance("session-0").await);
+        }
+        let name = format!("session-{}", sessions.len());
+        let (session, mut model) = (server.open_session(&name).await, Model::new(1));
+        model.resize(&session, 8).await;
+        while cluster.get_status(&name).await.tail_bytes < 40 << 10 {
+            model.update_random_pages(&session, 10).await;
+        }
+        sessions.push((session, model));
+    }
+
+    assert!(cluster.needs_maintenance("session-0").await);
+    let (session, model) = &sessions[0];
+    session.run_maintenance().await.unwrap();
+    assert_eq!(cluster.get_status("session-0").await.tail_bytes, 0);
+    assert!(!cluster.needs_maintenance("session-0").await);
+    model.assert_session_matches(session).await;
+}

@@ -15,6 +15,8 @@ use super::ShardMachine;
 /// Above this use the promotion threshold falls, and sessions that a merge would shrink are due. Use includes unspent
 /// credit, as it does for the limits, or steps could be refused while no maintenance is due.
 const PRESSURE_PERCENT: u64 = 50;
+/// Above this use, sessions with a long tail are due too. It is below the limit for the steps of large sessions.
+const NEARLY_FULL_PERCENT: u64 = 66;
 /// The promotion threshold reaches its floor at this use.
 const FLOOR_PERCENT: u64 = 75;
 const THRESHOLD_FLOOR_BYTES: u64 = 2 << 20;
@@ -139,6 +141,10 @@ impl Budget {
             self.credit_bytes -= account.balance_bytes;
             self.accounts.remove(&key);
         }
+    }
+
+    pub fn is_nearly_full(&self, hot_bytes: u64) -> bool {
+        hot_bytes > take_percent(self.get_share_bytes(), NEARLY_FULL_PERCENT)
     }
 
     pub fn is_under_pressure(&self, hot_bytes: u64) -> bool {

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use quirelog_format::{SessionId, SessionUid, SlotId};
+use quirelog_protocol::shard::is_tail_reclaimable;
 use rustc_hash::FxHashMap;
 
 use super::session::Session;
@@ -26,6 +27,7 @@ pub struct IndexEntry {
     has_failed_workflows: bool,
     needs_compaction: bool,
     is_mergeable: bool,
+    has_reclaimable_tail: bool,
     has_epoch_resources: bool,
 }
 
@@ -46,6 +48,7 @@ impl Session {
             has_failed_workflows: self.summary.failed_count > 0,
             needs_compaction: self.bytes.bulk_page_count > 2 * u64::from(self.state.page_count),
             is_mergeable: self.get_unpromoted_bytes() > 2 * self.state.size_bytes() + MERGE_SLACK_BYTES,
+            has_reclaimable_tail: is_tail_reclaimable(self.bytes.tail, self.state.size_bytes()),
             has_epoch_resources: self.owner.is_some() && (!self.is_visible() || self.bytes.epoch_pack_count > 0),
         }
     }
@@ -68,6 +71,7 @@ pub struct SessionIndex {
     pub needing_compaction: BTreeSet<(SlotId, SessionUid)>,
     /// Sessions that a checkpoint and a merge of hot packs would at least halve.
     pub mergeable: BTreeSet<(SlotId, SessionUid)>,
+    pub with_reclaimable_tail: BTreeSet<(SlotId, SessionUid)>,
     /// Sessions with a placeholder, reservation or hold, which would leak if the epoch never ended.
     pub with_epoch_resources: BTreeSet<SessionUid>,
 }
@@ -94,6 +98,9 @@ impl SessionIndex {
         toggle_key(&mut self.failed, old.has_failed_workflows, new.has_failed_workflows, || id.clone());
         toggle_key(&mut self.needing_compaction, old.needs_compaction, new.needs_compaction, || (id.slot(), uid));
         toggle_key(&mut self.mergeable, old.is_mergeable, new.is_mergeable, || (id.slot(), uid));
+        toggle_key(&mut self.with_reclaimable_tail, old.has_reclaimable_tail, new.has_reclaimable_tail, || {
+            (id.slot(), uid)
+        });
         toggle_key(&mut self.with_epoch_resources, old.has_epoch_resources, new.has_epoch_resources, || uid);
     }
 

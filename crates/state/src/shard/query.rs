@@ -129,9 +129,10 @@ impl ShardMachine {
         let budget = &self.header.budget;
         let threshold_bytes = budget.get_promotion_threshold_bytes(self.index.hot_bytes);
         let mergeable = budget.is_under_pressure(self.index.hot_bytes).then_some(&self.index.mergeable);
+        let reclaimable = budget.is_nearly_full(self.index.hot_bytes).then_some(&self.index.with_reclaimable_tail);
         self.iterate_over_threshold(threshold_bytes)
             .map(|session| (session.id.slot(), session.uid))
-            .chain(mergeable.into_iter().flatten().copied())
+            .chain(mergeable.into_iter().chain(reclaimable).flatten().copied())
             .chain(self.index.needing_compaction.iter().copied())
     }
 
