@@ -23,6 +23,8 @@ const MAINTENANCE_CONCURRENCY: usize = 32;
 /// After this, a session's maintenance continues in its own task and frees its permit. Otherwise promotions that wait
 /// for slow bulk storage would hold up the merges of other sessions, which free hot bytes without it.
 const MAINTENANCE_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Workflows that may be in the runtime's run queues, about to be loaded.
+const MAX_RUNNABLE_LOAD_COUNT: usize = 16;
 
 const EVICTION_TICK: Duration = Duration::from_secs(2);
 const MAX_IDLE_TICKS: u64 = 300;
@@ -32,6 +34,7 @@ const MAX_IDLE_TICKS_IF_ABSENT: u64 = 2;
 pub struct Pacing {
     wake_permits: Semaphore,
     maintenance_permits: Semaphore,
+    load_permits: Semaphore,
 }
 
 impl Pacing {
@@ -39,11 +42,19 @@ impl Pacing {
         Self {
             wake_permits: Semaphore::new(WAKE_CONCURRENCY),
             maintenance_permits: Semaphore::new(MAINTENANCE_CONCURRENCY),
+            load_permits: Semaphore::new(MAX_RUNNABLE_LOAD_COUNT),
         }
     }
 }
 
 impl Engine {
+    /// Keeps a burst of due workflows out of the run queues, where requests and replies from the store would wait
+    /// behind all of it. The permit spans one yield and no I/O, so a session that waits for storage holds up no other.
+    pub(crate) async fn pace_workflow_load(&self) {
+        let _permit = self.pacing.load_permits.acquire().await;
+        tokio::task::yield_now().await;
+    }
+
     /// Opens and wakes the sessions that are due now. A background task does the same periodically.
     pub async fn wake_due_sessions(self: &Arc<Self>) -> Result<()> {
         for shard in self.list_shards() {

@@ -25,6 +25,7 @@ pub struct LoadedWorkflow {
 
 /// Returns `None` if the workflow is not due, or if this process lacks its code.
 pub async fn load_workflow(engine: &Engine, session: &Session, key: i64) -> Result<Option<LoadedWorkflow>> {
+    engine.pace_workflow_load().await;
     let read = session.read(|step| {
         let db = step.engine();
         let is_due = |wake_at_ms| wake_at_ms <= step.now_ms();
