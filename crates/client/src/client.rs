@@ -138,7 +138,8 @@ impl Client {
 
     /// Sends a streamed body, once: a stream cannot be read again.
     pub(crate) async fn upload(&self, request: Request, content_type: &str, body: Body) -> Result<Response, Error> {
-        let builder = self.build_attempt(&request).header(CONTENT_TYPE, content_type).body(body);
+        let builder =
+            self.build_attempt(&request, &self.choose_url(&request, &[])).header(CONTENT_TYPE, content_type).body(body);
         self.send_attempt(&request, builder).await.map_err(|(error, _)| error)
     }
 
@@ -151,8 +152,10 @@ impl Client {
         let mut attempt_timeout = self.0.options.attempt_timeout;
         let mut backoff = INITIAL_BACKOFF;
         let mut may_have_committed = false;
+        let mut failed_urls = Vec::new();
         loop {
-            let mut builder = self.build_attempt(&request);
+            let url = self.choose_url(&request, &failed_urls);
+            let mut builder = self.build_attempt(&request, &url);
             if !request.is_long_running {
                 builder = builder.timeout(attempt_timeout);
             }
@@ -167,6 +170,7 @@ impl Client {
             if let Error::Transport { source, .. } = &error {
                 attempt_timeout *= if source.is_timeout() { 2 } else { 1 };
                 request.session.as_ref().and_then(|session| self.0.owner_urls.remove(session));
+                failed_urls.push(url);
             }
             let delay = retry_after.unwrap_or_default().max(backoff);
             let is_retry_safe = request.is_idempotent || !may_have_committed;
@@ -178,11 +182,19 @@ impl Client {
         }
     }
 
-    fn build_attempt(&self, request: &Request) -> RequestBuilder {
+    /// Avoids `failed_urls` while there is another choice: a paused process costs a whole timeout on every attempt.
+    fn choose_url(&self, request: &Request, failed_urls: &[Arc<str>]) -> Arc<str> {
         let state = &self.0;
-        let url = request.session.as_ref().and_then(|session| state.owner_urls.get(session)).unwrap_or_else(|| {
-            state.urls[state.next_url_index.fetch_add(1, Ordering::Relaxed) % state.urls.len()].clone()
-        });
+        let owner_url = request.session.as_ref().and_then(|session| state.owner_urls.get(session));
+        owner_url.filter(|url| !failed_urls.contains(url)).unwrap_or_else(|| {
+            let first_index = state.next_url_index.fetch_add(1, Ordering::Relaxed) % state.urls.len();
+            let mut urls = state.urls[first_index..].iter().chain(&state.urls[..first_index]);
+            urls.find(|url| !failed_urls.contains(url)).unwrap_or(&state.urls[first_index]).clone()
+        })
+    }
+
+    fn build_attempt(&self, request: &Request, url: &str) -> RequestBuilder {
+        let state = &self.0;
         let mut builder = state.http.request(request.method.clone(), format!("{url}{}", request.path));
         if let Some(token) = &state.options.token {
             builder = builder.bearer_auth(token);

@@ -1,0 +1,38 @@
+//! The choice of a serving process for a retry.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use quirelog_client::Client;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
+
+const UNAVAILABLE: (&str, &str) = ("503 Unavailable", r#"{"code":"unavailable","detail":"","retryable":true}"#);
+const SUCCESS: (&str, &str) = ("200 OK", "{}");
+
+/// Sends `replies` in order, and then closes connections without a reply. Returns its URL and its request count.
+async fn start_server(replies: Vec<(&'static str, &'static str)>) -> (String, Arc<AtomicUsize>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = request_count.clone();
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            let mut lines = BufReader::new(&mut stream).lines();
+            while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+            if let Some((status, body)) = replies.get(counter.fetch_add(1, Ordering::Relaxed)) {
+                let head = format!("HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: {}", body.len());
+                stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await.unwrap();
+            }
+        }
+    });
+    (url, request_count)
+}
+
+#[tokio::test]
+async fn retries_avoid_a_process_that_did_not_reply() {
+    let (broken_url, broken_request_count) = start_server(Vec::new()).await;
+    let (working_url, _) = start_server(vec![UNAVAILABLE, UNAVAILABLE, SUCCESS]).await;
+    Client::new([broken_url, working_url]).unwrap().get_cluster().await.unwrap();
+    assert_eq!(broken_request_count.load(Ordering::Relaxed), 1);
+}
