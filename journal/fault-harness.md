@@ -75,7 +75,7 @@ The unanswered attempts are checked by the same rule.
 | Defect | First caught in cycle | How |
 | --- | --- | --- |
 | `no_epoch_check_on_read` | 1; nine stale reads in ten cycles | `Linearizability` |
-| `no_epoch_check_on_commit` | 3 | `corrupt_data`: the shard refused the rightful owner's next record |
+| `no_epoch_check_on_commit` | 2 | `corrupt_data`: the shard refused the rightful owner's next record |
 | `no_epoch_check_on_publish` | 14 | `corrupt_data`: a checksum mismatch, then a missing pack |
 | `cleanup_ignores_pins` | 1 | `corrupt_data`: a snapshot's pack was gone |
 
@@ -87,7 +87,7 @@ No run showed a wrong answer or a lost step. Two runs failed, both through a wro
 
 - Three objects outlived their sessions by 120 s. The harness then asked for snapshots with a ten-minute timeout, and a
   snapshot whose reply is lost cannot be released, so that is the likely holder; it was not confirmed in that run. With
-  the default of 60 s and a wait of 150 s, the bucket has emptied in every run since.
+  the default of 60 s and a wait of 150 s, the bucket has emptied in every later run that reached that check.
 - `/move` to a serving process that was stopping returned `invalid_request`, which was undocumented and which the
   harness took for a violation. The refusal is right. It is now documented, and expected for that route only. The
   histories of that run (two ledgers, 21,931 steps) passed.
