@@ -2,6 +2,7 @@
 //! under load, and data written by an earlier release.
 
 mod bucket;
+mod compatibility;
 mod corruption;
 mod files;
 mod ledger;
