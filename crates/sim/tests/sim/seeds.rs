@@ -1,6 +1,8 @@
 use quirelog_sim::{Counts, run_seed};
 
 const QUICK_SEED_COUNT: u64 = 40;
+/// Any change of scheduling moves the rare events to other seeds, so the run continues until it has seen them.
+const MAX_SEED_COUNT: u64 = 400;
 
 /// A run without these would pass without having tested much.
 const EXPECTED_EVENTS: &[&str] = &[
@@ -35,7 +37,10 @@ const EXPECTED_EVENTS: &[&str] = &[
 #[test]
 fn quick_seeds_pass_and_reach_every_kind_of_event() {
     let mut counts = Counts::new();
-    for seed in 0..QUICK_SEED_COUNT {
+    for seed in 0..MAX_SEED_COUNT {
+        if seed >= QUICK_SEED_COUNT && EXPECTED_EVENTS.iter().all(|name| counts.contains_key(name)) {
+            break;
+        }
         let report = run_seed(seed);
         assert_eq!(report.violation, None, "seed {seed}");
         counts.extend(report.counts);
