@@ -50,17 +50,17 @@ The other checks were tried once, with temporary edits of the production code:
 | Write a truncated object first | 39 | `ImmutableObjects` |
 | The sweeper deletes nothing | 11 | `NoLeaks` |
 | Never ask for credit again after a denial | 12 | `Progress` |
+| Lose the garbage list on load (later workload) | 14 | `ReplicaAgreement` |
 | Do not enforce the budget | 0 | none |
 
 The last row showed a flaw in the workload: promotion kept it under the budget by itself. With a promotion threshold of
-half the share in some seeds, the same edit fails `HotBudget` in 9 of 100 seeds. `ReplicaAgreement` has not been shown to
-fail.
+half the share in some seeds, the same edit fails `HotBudget` in 9 of 100 seeds.
 
 ## Bugs found
 
 Both stop progress for good. Neither gives a wrong answer.
 
-**A learner's log blocked every election** (seed 14339, one of about 25,000). During a replica move, the leader sent
+**A learner's log blocked every election** (seed 14339, 1 of 20,000). During a replica move, the leader sent
 entries to the learner and crashed before its own fsync. One other voter had lost power and the third was rolled back.
 Both took the most advanced reported log, the learner's, as their vote floor. No voter reached it, and a learner cannot
 campaign. Now only voters' logs set the floor. That is safe with three or more voters: after one promotion a quorum still
