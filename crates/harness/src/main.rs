@@ -18,7 +18,7 @@ use quirelog_process::{parse_duration, report_exit, wait_for_shutdown_signal};
 /// Records what clients send and receive while nodes fail, and checks that history
 #[derive(Parser)]
 enum Command {
-    /// Load and check a running cluster whose faults come from outside
+    /// Load and check a running cluster whose faults come from outside. QUIRELOG_TOKEN holds an admin token
     Check(CheckOptions),
     /// Pause an owner at a fault point, take its ledger over, rewrite it, clean up and resume the old owner
     F1(PausedOwnerOptions),
@@ -36,9 +36,6 @@ struct CheckOptions {
     /// Base URLs of the serving processes
     #[arg(long, required = true, value_delimiter = ',')]
     urls: Vec<String>,
-    /// Bearer token
-    #[arg(long, env = "QUIRELOG_TOKEN", hide_env_values = true)]
-    token: Option<String>,
     /// PEM certificates to trust
     #[arg(long, value_name = "PATH")]
     ca_file: Option<PathBuf>,
@@ -55,7 +52,7 @@ struct CheckOptions {
 async fn run_check(options: CheckOptions, report: &Report) -> anyhow::Result<()> {
     let read_file = |path: PathBuf| std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()));
     let client_options = ClientOptions {
-        token: options.token,
+        token: std::env::var("QUIRELOG_TOKEN").ok(),
         ca_certificates: options.ca_file.map(read_file).transpose()?,
         retry_timeout: options.retry_timeout,
         ..ClientOptions::default()
