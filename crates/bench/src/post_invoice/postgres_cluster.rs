@@ -43,10 +43,10 @@ pub struct PostgresOptions {
     pub postgres_bin: Option<PathBuf>,
     /// As --rates, for PostgreSQL
     #[arg(long, value_name = "RATES", value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..),
-        default_value = "4000,6000,8000,10000,12000,14000,17000,20000")]
+        default_value = "8000,11000,14000,17000,20000,24000")]
     pub postgres_rates: Vec<u32>,
     /// Size of the connection pool
-    #[arg(long, value_name = "COUNT", default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..=500))]
+    #[arg(long, value_name = "COUNT", default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=500))]
     pub postgres_connections: u16,
     /// An extra line for postgresql.conf; may be repeated
     #[arg(long = "postgres-setting", value_name = "LINE")]

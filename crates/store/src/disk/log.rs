@@ -50,9 +50,17 @@ impl EngineLog {
             target_file_size: ReadableSize(config.log_file_bytes),
             purge_threshold: ReadableSize(config.log_purge_threshold_bytes),
             enable_log_recycle: true,
+            prefill_for_recycle: config.log_preallocation_bytes > 0,
+            // The engine prefills 1.5 times its limit.
+            prefill_limit: Some(ReadableSize(config.log_preallocation_bytes / 3 * 2)),
             ..Config::default()
         };
+        let is_preallocated = config.prefill_for_recycle;
         let engine = catch_panic(DiskError::Io, || Engine::open(config).map_err(classify_read_error))?;
+        if is_preallocated {
+            // The engine leaves the zeros in the page cache, where the first commit to each file would wait for them.
+            sync_files(path).map_err(|error| describe_io_error(path, error))?;
+        }
         let log = Self { engine, write_failure: OnceLock::new(), _directory: directory };
         // Recovery may have read batches that a killed process never synced. `Engine::sync` does nothing, because
         // the engine skips an empty batch, so write one key.
@@ -124,6 +132,10 @@ impl LogStorage for EngineLog {
         metrics::gauge!("quirelog_store_log_disk_bytes").set(self.engine.get_used_size() as f64);
         Ok(regions.into_iter().filter_map(convert_region).collect())
     }
+}
+
+fn sync_files(directory: &Path) -> std::io::Result<()> {
+    std::fs::read_dir(directory)?.try_for_each(|entry| std::fs::File::open(entry?.path())?.sync_all())
 }
 
 fn convert_region(region: u64) -> Option<GroupId> {

@@ -24,6 +24,8 @@ pub struct DiskConfig {
     pub log_file_bytes: u64,
     /// Log size above which old files are purged and recycled.
     pub log_purge_threshold_bytes: u64,
+    /// Size of the zero-filled log files to keep ready at a start.
+    pub log_preallocation_bytes: u64,
     /// Block and value cache of the applied state, shared by all groups.
     pub cache_bytes: u64,
 }
@@ -33,7 +35,7 @@ impl Default for DiskConfig {
         // The cache has four shards per core, and a shard below 1 MiB cannot hold a large filter block.
         let core_count = std::thread::available_parallelism().map_or(1, usize::from).next_power_of_two() as u64;
         let cache_bytes = (4 * core_count).clamp(64, 256) << 20;
-        Self { log_file_bytes: 64 << 20, log_purge_threshold_bytes: 1 << 30, cache_bytes }
+        Self { log_file_bytes: 64 << 20, log_purge_threshold_bytes: 1 << 30, log_preallocation_bytes: 0, cache_bytes }
     }
 }
 

@@ -13,8 +13,12 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::{TempDir, tempdir};
 
 const GROUP: GroupId = GroupId(1);
-const CONFIG: DiskConfig =
-    DiskConfig { log_file_bytes: 16 << 10, log_purge_threshold_bytes: 64 << 10, cache_bytes: 1 << 20 };
+const CONFIG: DiskConfig = DiskConfig {
+    log_file_bytes: 16 << 10,
+    log_purge_threshold_bytes: 64 << 10,
+    log_preallocation_bytes: 48 << 10,
+    cache_bytes: 1 << 20,
+};
 
 type Model = BTreeMap<Bytes, Bytes>;
 
