@@ -54,7 +54,7 @@ impl Service {
     pub async fn handle_request(&self, request: Request<Incoming>, has_node_certificate: bool) -> Response {
         let (parts, body) = request.into_parts();
         let is_forwarded = parts.headers.contains_key(ASSIGNMENT_VERSION);
-        let is_write = parts.method != Method::GET && !parts.uri.path().ends_with("/query");
+        let is_write = parts.method != Method::GET && !is_query_path(parts.uri.path());
         let build_error_response = |mut error: Error| {
             counter!("quirelog_request_errors_total", "code" => json!(error.code).as_str().unwrap_or("").to_owned())
                 .increment(1);
@@ -161,6 +161,15 @@ impl Service {
     fn require_engine(&self) -> Result<&Arc<Engine>> {
         self.engine.get().ok_or_else(|| Error::unavailable("this process has not joined the cluster yet"))
     }
+}
+
+/// Matches whole routes, because a session or a signal can also be named `query`.
+fn is_query_path(path: &str) -> bool {
+    let mut route = path.strip_prefix(SESSIONS_PREFIX).unwrap_or_default().split('/').skip(1);
+    matches!(
+        [route.next(), route.next(), route.next(), route.next()],
+        [Some("query"), None, ..] | [Some("snapshots"), _, Some("query"), None]
+    )
 }
 
 /// A generated key deduplicates the engine's own retries. It is a version 7 UUID, which the journal indexes cheaply.

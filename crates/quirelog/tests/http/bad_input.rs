@@ -161,3 +161,19 @@ async fn unknown_route_method_or_field_gets_a_problem() {
     }
     assert_unchanged(&cluster).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_error_has_an_outcome_when_its_path_ends_in_query() {
+    let cluster = Cluster::start(1).await;
+    let cases = [
+        ("DELETE", "/v1/sessions/query", Some("not_committed")),
+        ("POST", "/v1/sessions/a/workflows/w/signals/query", Some("not_committed")),
+        ("POST", "/v1/sessions/a/query", None),
+        ("POST", "/v1/sessions/a/snapshots/x/query", None),
+    ];
+    for (method, path, expected_outcome) in cases {
+        let reply = cluster.api(0).send(method, path, None, "").await;
+        assert_ne!(reply.status, 200, "{method} {path}");
+        assert_eq!(reply.json()["outcome"].as_str(), expected_outcome, "{method} {path}");
+    }
+}
