@@ -49,6 +49,8 @@ impl Reader<'_> {
                 // Page size and reserved bytes; then schema cookie, schema format, auto-vacuum and text encoding.
                 self.contents.extend_from_slice(get_slice(&page, 16, 8)?);
                 self.contents.extend_from_slice(get_slice(&page, 40, 20)?);
+                // The incremental-vacuum flag: `PRAGMA auto_vacuum` compiles in the value that the connection last read.
+                self.contents.extend_from_slice(get_slice(&page, 64, 4)?);
                 usable_size = page.len() - usize::from(page[20]);
                 header_offset = HEADER_SIZE_BYTES;
             }

@@ -106,3 +106,39 @@ async fn vacuum_shrinks_the_database_and_keeps_rows_and_keys() {
     assert_eq!(api.query_value("a", DIGEST).await, digest);
     assert_eq!(api.transact_with_key("a", "k", &delete).await.expect_ok(), deletion);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn vacuum_removes_the_source_journal_from_the_free_pages_of_a_clone() {
+    const KEY: &str = "key-of-the-source-session";
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    api.transact_with_key("a", KEY, &["CREATE TABLE items(value)"]).await.expect_ok();
+    api.transact_with_key("a", "large", &[&format!("SELECT '{KEY}' || hex(zeroblob(9000)) || '{KEY}'")])
+        .await
+        .expect_ok();
+    api.post("/v1/sessions/a/clone", json!({"target": "b"})).await.expect_ok();
+    let export_contains_key = async || {
+        let export = api.get("/v1/sessions/b/database").await;
+        assert_eq!(export.status, 200);
+        export.body.windows(KEY.len()).any(|window| window == KEY.as_bytes())
+    };
+    assert!(export_contains_key().await, "docs/security.md states that free pages are copied");
+    api.run_maintenance("b", "vacuum").await;
+    assert!(!export_contains_key().await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn sessions_with_one_schema_report_their_own_auto_vacuum_mode() {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    let directory = tempfile::tempdir().unwrap();
+    for mode in [1, 2] {
+        let path = directory.path().join(mode.to_string());
+        let sql = format!("PRAGMA auto_vacuum = {mode}; CREATE TABLE items(value)");
+        rusqlite::Connection::open(&path).unwrap().execute_batch(&sql).unwrap();
+        api.send("PUT", &format!("/v1/sessions/{mode}/database"), None, std::fs::read(path).unwrap()).await.expect_ok();
+    }
+    for mode in [1, 2, 1, 2] {
+        assert_eq!(api.query_value(&mode.to_string(), "PRAGMA auto_vacuum").await, mode);
+    }
+}
