@@ -66,6 +66,9 @@ pub enum RequestBody {
     Ping,
     /// Answered by any node with `ReplicaCount`, or with `Failed` while it starts.
     CountReplicas,
+    /// A connection's first request, which asks the listener to connect it to this other node. After `Done`, every
+    /// frame goes to that node and comes from it. Any other answer is a failure.
+    Relay(NodeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

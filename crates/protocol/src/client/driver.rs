@@ -14,10 +14,10 @@ use tokio::time::{Instant, MissedTickBehavior};
 use super::StoreClientConfig;
 use super::call::Call;
 use super::lane::{Lane, LaneKey, LaneKind};
-use super::link::{Link, LinkKey, Purpose, TrafficClass};
+use super::link::{Destination, Link, LinkKey, Purpose, TrafficClass};
 use crate::control::{ClusterMap, NodeId};
 use crate::envelope::{GroupId, RequestBody, Response, ResponseBody};
-use crate::net::{FrameSender, Identity, Transport};
+use crate::net::{FrameSender, Transport};
 use crate::shard::Rejection;
 
 const MAX_EVENTS_PER_TURN: usize = 4096;
@@ -71,10 +71,8 @@ impl Links {
     /// Returns the link if it is connected, and otherwise starts to connect it.
     fn get_or_open(&mut self, key: LinkKey) -> Option<&mut Link> {
         if !self.open.contains_key(&key) && self.may_reopen.get(&key) != Some(&false) {
-            let map = self.map.borrow();
-            let address = map.stores.get(&key.node)?.address.clone();
-            let identity = Identity { cluster_id: Some(map.settings.cluster_id), node: None };
-            self.open.insert(key, Link::open(key, address, identity, self.transport.clone(), self.events.clone()));
+            let destination = Destination::find(&self.map.borrow(), key.node, &self.transport)?;
+            self.open.insert(key, Link::open(key, destination, self.events.clone()));
         }
         self.open.get_mut(&key).filter(|link| link.is_connected())
     }

@@ -6,16 +6,76 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::select_ok;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use super::StoreClientConfig;
 use super::driver::Event;
 use super::lane::LaneKey;
 use crate::codec::decode_message;
-use crate::control::NodeId;
+use crate::control::{ClusterMap, NodeId};
 use crate::envelope::{GroupId, Request, RequestBody};
 use crate::net::{Connection, FrameSender, Identity, Transport};
+
+/// How long a direct connection attempt may hang before the other store nodes are asked to relay.
+const RELAY_DELAY: Duration = Duration::from_secs(1);
+/// How often a relayed link tries the direct path.
+const DIRECT_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_RELAY_COUNT: usize = 3;
+
+/// How to reach a link's node.
+pub(super) struct Destination {
+    node: NodeId,
+    address: String,
+    relay_addresses: Vec<String>,
+    identity: Identity,
+    transport: Arc<dyn Transport>,
+}
+
+impl Destination {
+    /// `None` if `map` does not list `node`.
+    pub fn find(map: &ClusterMap, node: NodeId, transport: &Arc<dyn Transport>) -> Option<Self> {
+        let other_stores = map.stores.range(node..).skip(1).chain(map.stores.range(..node));
+        Some(Self {
+            node,
+            address: map.stores.get(&node)?.address.clone(),
+            relay_addresses: other_stores.take(MAX_RELAY_COUNT).map(|(_, store)| store.address.clone()).collect(),
+            identity: Identity { cluster_id: Some(map.settings.cluster_id), node: None },
+            transport: transport.clone(),
+        })
+    }
+
+    async fn connect_directly(&self) -> io::Result<Connection> {
+        let connection = Connection::open(&*self.transport, &self.address, self.identity).await?;
+        connection.require_node(self.node)
+    }
+
+    /// Never resolves if no node can relay.
+    async fn connect_through_relay(&self) -> Connection {
+        sleep(RELAY_DELAY).await;
+        let attempts = (self.relay_addresses.iter())
+            .map(|address| Box::pin(Connection::open_relayed(&*self.transport, address, self.node, self.identity)));
+        if !self.relay_addresses.is_empty()
+            && let Ok((connection, _)) = select_ok(attempts).await
+        {
+            tracing::warn!(address = self.address, "cannot reach the store node directly; another one relays");
+            metrics::counter!("quirelog_store_client_relayed_connections_total").increment(1);
+            return connection;
+        }
+        std::future::pending().await
+    }
+
+    async fn wait_for_direct_path(&self) {
+        loop {
+            sleep(DIRECT_RETRY_INTERVAL).await;
+            if self.connect_directly().await.is_ok() {
+                return;
+            }
+        }
+    }
+}
 
 /// Each class has its own connection, so a large transfer never queues ahead of a commit or a heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,17 +110,11 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn open(
-        key: LinkKey,
-        address: String,
-        identity: Identity,
-        transport: Arc<dyn Transport>,
-        events: mpsc::UnboundedSender<Event>,
-    ) -> Self {
+    pub fn open(key: LinkKey, destination: Destination, events: mpsc::UnboundedSender<Event>) -> Self {
         let mut task = JoinSet::new();
         task.spawn(async move {
-            if let Err(error) = forward_responses(key, &address, identity, &*transport, &events).await {
-                tracing::debug!(address, class = ?key.class, %error, "store connection failed");
+            if let Err(error) = forward_responses(key, &destination, &events).await {
+                tracing::debug!(address = destination.address, class = ?key.class, %error, "store connection failed");
             }
             let _ = events.send(Event::Closed(key));
         });
@@ -111,20 +165,23 @@ impl Link {
 
 async fn forward_responses(
     key: LinkKey,
-    address: &str,
-    identity: Identity,
-    transport: &dyn Transport,
+    destination: &Destination,
     events: &mpsc::UnboundedSender<Event>,
 ) -> io::Result<()> {
-    let Connection { remote, mut reader, sender } = Connection::open(transport, address, identity).await?;
-    if remote.node != Some(key.node) {
-        return Err(io::Error::other(format!("remote node is {:?}, expected {:?}", remote.node, key.node)));
-    }
+    let (Connection { mut reader, sender, .. }, is_relayed) = tokio::select! {
+        biased;
+        connection = destination.connect_directly() => (connection?, false),
+        connection = destination.connect_through_relay() => (connection, true),
+    };
+    // The control leader would take the end of a heartbeat connection for this process's death.
+    let should_leave_relay = is_relayed && key.class != TrafficClass::Control;
+    let mut direct_path = std::pin::pin!(destination.wait_for_direct_path());
     let _ = events.send(Event::Connected(key, sender.clone()));
     let mut closed = std::pin::pin!(sender.wait_until_closed());
     loop {
         let payload = tokio::select! {
             biased;
+            () = &mut direct_path, if should_leave_relay => None,
             payload = reader.read_frame() => payload?,
             () = &mut closed => None,
         };

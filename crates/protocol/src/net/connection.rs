@@ -35,6 +35,14 @@ impl Connection {
         Self::establish(stream, local).await
     }
 
+    /// Fails unless the remote end is store node `node`.
+    pub fn require_node(self, node: NodeId) -> io::Result<Self> {
+        if self.remote.node != Some(node) {
+            return Err(io::Error::other(format!("remote node is {:?}, expected {node:?}", self.remote.node)));
+        }
+        Ok(self)
+    }
+
     /// Runs the handshake on either end of `stream`. Refuses another protocol version or another cluster id.
     pub async fn establish(stream: Stream, local: Identity) -> io::Result<Self> {
         let (read_half, mut write_half) = tokio::io::split(stream);

@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
 use super::connection::HANDSHAKE_TIMEOUT;
+use super::relay::relay_frames;
 use super::{Connection, FrameReader, FrameSender, Identity, SendError, Stream, TlsOptions, create_invalid_data_error};
 use crate::codec::decode_message;
 use crate::control::NodeId;
@@ -31,6 +32,9 @@ pub trait ConnectionHandler: Send + Sync + 'static {
     fn handle_request(&self, request: RequestBody, responder: Responder) -> impl Future<Output = ()> + Send;
 
     fn handle_peer_message(&self, peer: NodeId, message: Bytes) -> impl Future<Output = ()> + Send;
+
+    /// Opens a client connection to another store node, for [`RequestBody::Relay`].
+    fn connect_relay_target(&self, target: NodeId) -> impl Future<Output = io::Result<Connection>> + Send;
 
     /// The last call for an established connection. `peer` is `None` for a client.
     fn handle_close(&self, connection: ConnectionId, peer: Option<NodeId>) -> impl Future<Output = ()> + Send;
@@ -171,6 +175,11 @@ async fn dispatch_messages(
         let responder = Responder { connection, request_id: id, sender: Some(sender.clone()) };
         match body {
             RequestBody::Ping => responder.respond(ResponseBody::Done),
+            RequestBody::Relay(target) => {
+                let target = handler.connect_relay_target(target).await?;
+                responder.respond(ResponseBody::Done);
+                return relay_frames(reader, sender, target).await;
+            }
             body => handler.handle_request(body, responder).await,
         }
     }

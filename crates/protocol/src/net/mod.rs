@@ -4,6 +4,7 @@ mod certificates;
 mod connection;
 mod frame;
 mod listener;
+mod relay;
 mod sender;
 mod tls;
 mod transport;

@@ -112,6 +112,27 @@ async fn a_killed_or_silent_leader_is_replaced_before_its_connection_times_out()
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_unreachable_leader_is_used_through_a_relay_until_the_direct_path_returns() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    assert_eq!(cluster.lock().relay_count, 0);
+    cluster.lock().unreachable_nodes.insert(NodeId(1));
+    cluster.close_connections(NodeId(1));
+    expect_success(submit_commands(&client, 1..10)).await;
+    assert_ne!(cluster.lock().relay_count, 0);
+
+    cluster.lock().unreachable_nodes.clear();
+    sleep(Duration::from_secs(10)).await;
+    cluster.lock().batch_sizes.clear();
+    // If the batch still went through a relay, closing the relays would cause a resend.
+    cluster.lock().response_delay = Duration::from_millis(100);
+    let replies = submit_commands(&client, 10..11);
+    sleep(Duration::from_millis(50)).await;
+    [2, 3].into_iter().for_each(|node| cluster.close_connections(NodeId(node)));
+    expect_success(replies).await;
+    assert_eq!(cluster.lock().batch_sizes, [1]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_leader_receives_no_resends() {
     let (cluster, client) = start_cluster(create_config()).await;
     cluster.lock().response_delay = Duration::from_secs(5);

@@ -11,7 +11,7 @@ use quirelog_format::{ClusterId, PinId};
 use quirelog_protocol::control::{ClusterMap, ClusterSettings, ControlReply, ControlRequest, NodeId, StoreInfo};
 use quirelog_protocol::envelope::{RequestBody, ResponseBody};
 use quirelog_protocol::net::{
-    ConnectionHandler, ConnectionId, Identity, Responder, Stream, Transport, serve_connection,
+    Connection, ConnectionHandler, ConnectionId, Identity, Responder, Stream, Transport, serve_connection,
 };
 use quirelog_protocol::shard::{Command, Rejection, Reply};
 use quirelog_protocol::{StoreClient, StoreClientConfig};
@@ -27,6 +27,9 @@ pub struct ClusterState {
     /// These stop reading requests.
     pub paused_nodes: BTreeSet<NodeId>,
     pub killed_nodes: BTreeSet<NodeId>,
+    /// A client's connection attempts to these hang. Those of other nodes succeed.
+    pub unreachable_nodes: BTreeSet<NodeId>,
+    pub relay_count: usize,
     /// The leader answers this many batches with `NotLeader`, after the batches that follow them.
     pub dropped_batch_count: usize,
     /// Commands are accepted only in sequence, like commit records.
@@ -101,18 +104,28 @@ impl MockCluster {
     }
 }
 
+impl MockNode {
+    fn accept_stream(self) -> io::Result<Stream> {
+        let cluster = self.1.clone();
+        let mut state = cluster.lock();
+        if state.killed_nodes.contains(&self.0) {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
+        let (client_end, node_end) = tokio::io::duplex(4096);
+        let tasks = state.connections.entry(self.0).or_default();
+        tasks.spawn(async move { serve_connection(Box::new(node_end), ConnectionId(0), &self).await });
+        Ok(Box::new(client_end))
+    }
+}
+
 impl Transport for MockCluster {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(async move {
-            let node = MockNode(NodeId(address.parse().unwrap()), self.clone());
-            let mut state = self.lock();
-            if state.killed_nodes.contains(&node.0) {
-                return Err(io::ErrorKind::ConnectionRefused.into());
+            let node = NodeId(address.parse().unwrap());
+            if self.lock().unreachable_nodes.contains(&node) {
+                std::future::pending::<()>().await;
             }
-            let (client_end, node_end) = tokio::io::duplex(4096);
-            let tasks = state.connections.entry(node.0).or_default();
-            tasks.spawn(async move { serve_connection(Box::new(node_end), ConnectionId(0), &node).await });
-            Ok(Box::new(client_end) as Stream)
+            MockNode(node, self.clone()).accept_stream()
         })
     }
 }
@@ -151,7 +164,7 @@ impl ClusterState {
                 ResponseBody::Control(Ok(ControlReply::Map(create_map(self.map_version))))
             }
             RequestBody::Control(_) => ResponseBody::Control(Ok(ControlReply::Done)),
-            RequestBody::ProbeLeader(_) | RequestBody::Ping => ResponseBody::Done,
+            RequestBody::ProbeLeader(_) | RequestBody::Ping | RequestBody::Relay(_) => ResponseBody::Done,
             RequestBody::CountReplicas => ResponseBody::ReplicaCount(1),
         };
         (body, self.response_delay)
@@ -180,6 +193,12 @@ impl ConnectionHandler for MockNode {
 
     async fn handle_peer_message(&self, _peer: NodeId, _message: Bytes) {
         self.1.lock().accepted_count += 1;
+    }
+
+    async fn connect_relay_target(&self, target: NodeId) -> io::Result<Connection> {
+        self.1.lock().relay_count += 1;
+        let stream = MockNode(target, self.1.clone()).accept_stream()?;
+        Connection::establish(stream, Identity { node: None, ..self.get_identity() }).await
     }
 
     async fn handle_close(&self, _connection: ConnectionId, _peer: Option<NodeId>) {

@@ -1,7 +1,8 @@
 //! The timing decisions of the control group's leader: failure detection and gradual rebalancing.
 //!
 //! Silence is measured only over time in which this leader was running. A new leader, or one that was paused, has
-//! heard nothing for reasons of its own, so it gives everyone a full timeout.
+//! heard nothing for reasons of its own, so it gives everyone a full timeout. So does one that hears no server at all:
+//! it may be the one that is cut off, and there would be no server to give the slots to.
 
 use std::collections::BTreeMap;
 
@@ -48,6 +49,7 @@ struct ServerContact {
 pub struct ControlSupervisor {
     config: SupervisorConfig,
     last_tick_ms: Option<u64>,
+    last_heartbeat_ms: u64,
     servers: BTreeMap<ServerId, ServerContact>,
     /// When each store node's silence began, and whether a message began it.
     stores: BTreeMap<NodeId, (u64, bool)>,
@@ -65,6 +67,7 @@ impl ControlSupervisor {
         Self {
             config,
             last_tick_ms: None,
+            last_heartbeat_ms: 0,
             servers: BTreeMap::new(),
             stores: BTreeMap::new(),
             pin_start_times_ms: BTreeMap::new(),
@@ -76,6 +79,7 @@ impl ControlSupervisor {
     }
 
     pub fn record_heartbeat(&mut self, now_ms: u64, server: ServerId, info: ServerInfo, load: &[(SlotId, u32)]) {
+        self.last_heartbeat_ms = now_ms;
         self.servers.insert(server, ServerContact { heard_at_ms: now_ms, info: Some(info), is_disconnected: false });
         self.load_balancer.record_load(load);
     }
@@ -94,8 +98,10 @@ impl ControlSupervisor {
     /// commands to propose.
     pub fn tick(&mut self, now_ms: u64, machine: &ControlMachine) -> Vec<ControlCommand> {
         let gap_ms = self.last_tick_ms.replace(now_ms).map_or(0, |last_tick_ms| now_ms.saturating_sub(last_tick_ms));
-        if gap_ms > MAX_TICK_GAP_MS {
+        if gap_ms.max(now_ms.saturating_sub(self.last_heartbeat_ms)) > MAX_TICK_GAP_MS {
             self.servers.values_mut().for_each(|contact| contact.heard_at_ms = now_ms);
+        }
+        if gap_ms > MAX_TICK_GAP_MS {
             self.stores
                 .values_mut()
                 .for_each(|(silent_since_ms, _)| *silent_since_ms = now_ms.min(*silent_since_ms + gap_ms));

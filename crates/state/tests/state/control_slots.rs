@@ -130,11 +130,24 @@ fn new_leader_grants_everyone_a_full_timeout() {
     let mut cluster = Cluster::start(3);
     cluster.supervisor = ControlSupervisor::new(SupervisorConfig::default());
     cluster.now_ms += 60_000;
-    cluster.live_servers.clear();
+    cluster.live_servers.retain(|&server, _| server == 0);
     cluster.run_for(800);
     assert_eq!(cluster.get_map().servers.len(), 3);
     cluster.run_for(100);
-    assert!(cluster.get_map().slots.iter().all(|assignment| assignment.server.is_none()));
+    assert_eq!(cluster.get_slots(0).len(), usize::from(SLOT_COUNT));
+}
+
+#[test]
+fn leader_that_hears_no_server_expires_nobody_until_one_returns() {
+    let mut cluster = Cluster::start(3);
+    let map = cluster.get_map();
+    cluster.live_servers.clear();
+    cluster.run_for(5_000);
+    cluster.live_servers.insert(0, create_server_info(0));
+    cluster.run_for(700);
+    assert_eq!(cluster.get_map(), map);
+    cluster.run_for(100);
+    assert_eq!(cluster.get_slots(0).len(), usize::from(SLOT_COUNT));
 }
 
 #[test]

@@ -20,7 +20,7 @@ const REFUSAL_DELAY: Duration = Duration::from_secs(2);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Links {
-    transport: Arc<dyn Transport>,
+    pub transport: Arc<dyn Transport>,
     senders: RwLock<BTreeMap<NodeId, FrameSender>>,
     announcement_times: Mutex<BTreeMap<NodeId, Instant>>,
 }

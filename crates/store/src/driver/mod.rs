@@ -17,7 +17,7 @@ use quirelog_format::ClusterId;
 use quirelog_protocol::codec::decode_message;
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::envelope::{RequestBody, ResponseBody};
-use quirelog_protocol::net::{ConnectionHandler, ConnectionId, Identity, Responder, Transport};
+use quirelog_protocol::net::{Connection, ConnectionHandler, ConnectionId, Identity, Responder, Transport};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -151,6 +151,12 @@ impl ConnectionHandler for Driver {
                 self.send_input(partition, Input::Messages { from, messages }).await;
             }
         }
+    }
+
+    async fn connect_relay_target(&self, target: NodeId) -> std::io::Result<Connection> {
+        let address = self.addresses.borrow().get(&target).cloned().ok_or(std::io::ErrorKind::NotFound)?;
+        let identity = Identity { node: None, ..self.get_identity() };
+        Connection::open(&*self.links.transport, &address, identity).await?.require_node(target)
     }
 
     async fn handle_close(&self, connection: ConnectionId, peer: Option<NodeId>) {

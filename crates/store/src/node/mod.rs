@@ -192,9 +192,11 @@ impl Node {
                 RequestBody::Control(request) => {
                     replica.handle_control_request(context, connection, request, responder)
                 }
-                RequestBody::ProbeLeader(_) | RequestBody::GetMap | RequestBody::Ping | RequestBody::CountReplicas => {
-                    responder(ResponseBody::Done)
-                }
+                RequestBody::ProbeLeader(_)
+                | RequestBody::GetMap
+                | RequestBody::Ping
+                | RequestBody::Relay(_)
+                | RequestBody::CountReplicas => responder(ResponseBody::Done),
             }
         });
     }
