@@ -15,7 +15,7 @@ move as few as it can. The choices below are checked by tests on a simulated clo
 | Uneven load | After ten rounds over 130% of the mean, busy slots are swapped for idle ones until 110% | One-way moves: balancing by count would undo them |
 | One slot dominates | It stays, since it exceeds half the gap to the idlest server | Moving it only moves the overload |
 | A restart under the same name | The new run registers once the old one is removed | Immediate replacement: two live processes with one name would evict each other forever |
-| The leader is new, or saw no tick for 300 ms | Every server gets a full 800 ms timeout | Trusting its clock: it would remove every server whose heartbeats wait in its sockets |
+| The leader is new, or saw no tick or no heartbeat at all for 300 ms | Every server gets a full 800 ms timeout | Trusting its clock: it would remove every server whose heartbeats wait in its sockets |
 
 Replica placement is a local search that moves a replica only if that improves node health, zone spread or balance, in
 that order. In the test that adds a sixth node to five, every move is onto the new node.

@@ -7,14 +7,14 @@ use quirelog_store::storage::GroupId;
 
 use super::cluster::{CONNECTION, Cluster};
 
+fn create_heartbeat(server: u64) -> RequestBody {
+    let info = ServerInfo { name: format!("server-{server}"), url: "http://server".to_owned(), is_draining: false };
+    RequestBody::Control(ControlRequest::Heartbeat { server: ServerId(server), info, load: Vec::new() })
+}
+
 /// Returns the control group's leader.
 fn register_server(cluster: &mut Cluster) -> u64 {
-    let info = ServerInfo { name: "server".to_owned(), url: "http://server".to_owned(), is_draining: false };
-    cluster.call_leader(RequestBody::Control(ControlRequest::Heartbeat {
-        server: ServerId(9),
-        info,
-        load: Vec::new(),
-    }));
+    cluster.call_leader(create_heartbeat(9));
     let leader = cluster.find_leader(GroupId::CONTROL).unwrap();
     cluster.wait_until(|cluster| cluster.get_map(leader).servers.contains_key(&ServerId(9)));
     leader
@@ -34,10 +34,13 @@ fn closed_connection_removes_a_server_and_wakes_watchers_without_a_timeout() {
 }
 
 #[test]
-fn silent_server_is_removed() {
+fn silent_server_is_removed_while_another_is_heard() {
     let mut cluster = Cluster::create(3);
     let leader = register_server(&mut cluster);
-    cluster.wait_until(|cluster| cluster.get_map(leader).servers.is_empty());
+    cluster.wait_until(|cluster| {
+        cluster.send_request(leader, create_heartbeat(10));
+        cluster.get_map(leader).servers.keys().eq([&ServerId(10)])
+    });
 }
 
 #[test]
