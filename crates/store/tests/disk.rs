@@ -1,4 +1,7 @@
 //! The file implementations of the storage traits, against in-memory models.
+//!
+//! These tests have their own binary because they reopen locked directories. A child process of a concurrent test would
+//! inherit the locks and hold them until its `exec`.
 
 use std::collections::BTreeMap;
 use std::fs;
