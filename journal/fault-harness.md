@@ -70,6 +70,11 @@ Three runs of 180 s with 8 ledgers and 32 clients, and one with 40 ledgers, all 
 A server rarely answers `unknown`: it resolves the outcome itself unless the fault outlasts its ten seconds of retries.
 The unanswered attempts are checked by the same rule.
 
+### Repeat after later changes to the store and maintenance
+
+At commit 9ee4526: 400 F1 cycles (87 stale commits and 72 stale edits refused), and two runs of 150 s of random faults,
+one of them with 48 clients on two ledgers (34,466 acknowledged steps and 1,479 workflows in all). No violation.
+
 ### Deliberate defects
 
 | Defect | First caught in cycle | How |

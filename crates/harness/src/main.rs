@@ -83,6 +83,9 @@ async fn main() -> ExitCode {
         result = run => result,
         () = wait_for_shutdown_signal() => Err(anyhow!("interrupted before the check ended")),
     };
+    for directory in report.keep_history_directories() {
+        eprintln!("a failing history is in {}", directory.display());
+    }
     if result.is_ok() || !report.has_passed() {
         println!("{report}");
     }

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::path::PathBuf;
 
 use parking_lot::Mutex;
+use tempfile::TempDir;
 
 const MAX_PRINTED_VIOLATION_COUNT: usize = 30;
 
@@ -53,6 +55,7 @@ pub struct Violation {
 pub struct Report {
     counts: Mutex<BTreeMap<String, u64>>,
     violations: Mutex<Vec<Violation>>,
+    history_directories: Mutex<Vec<TempDir>>,
 }
 
 impl Report {
@@ -72,6 +75,15 @@ impl Report {
 
     pub fn add_violation(&self, rule: Rule, detail: String) {
         self.violations.lock().push(Violation { rule, detail });
+    }
+
+    /// `directory` holds a failing history. It is removed with the report, unless that keeps it.
+    pub fn add_history_directory(&self, directory: TempDir) {
+        self.history_directories.lock().push(directory);
+    }
+
+    pub fn keep_history_directories(&self) -> Vec<PathBuf> {
+        self.history_directories.lock().drain(..).map(TempDir::keep).collect()
     }
 
     pub fn list_broken_rules(&self) -> Vec<Rule> {

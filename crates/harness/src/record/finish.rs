@@ -53,7 +53,7 @@ impl Ledger<'_> {
             return Ok(());
         }
         std::fs::write(directory.path().join("history.json"), serde_json::to_vec(&history)?)?;
-        eprintln!("the history of {} is in {}", self.id, directory.keep().display());
+        report.add_history_directory(directory);
         for violation in violations {
             report.add_violation(violation.rule, format!("{}: {}", self.id, violation.detail));
         }
