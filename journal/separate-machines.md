@@ -23,7 +23,8 @@ systemd were not tried.
 - Prometheus 2.34 scraped the cluster with `deploy/alerts.yml`. All 18 rules evaluated. `RequestsFailing` fired and seven
   others became pending, since most faults were shorter than their `for`.
 
-Each fault below ran once per run. Build A preceded the relay described under "Findings", and B and C have it.
+Each fault below ran once per run. Build A preceded the relay described under "Findings". B has it, and C adds
+the other changes up to 47ebd11.
 
 | Run | Build | Load | Acknowledged steps | Checked reads | Workflows | Result |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -33,6 +34,7 @@ Each fault below ran once per run. Build A preceded the relay described under "F
 | Rolling upgrade, replacements | A to B | 190 s | 59,575 | 24,865 | 2,426 | Pass |
 | Partitions | B | 166 s | 46,013 | 19,303 | 2,014 | **Fail**: 1 unexpected error, finding 3 |
 | Slow disks, clock skew | B | 124 s | 38,440 | 16,214 | 1,638 | Pass |
+| Six partitions, a slow disk, four power losses | C | 150 s | 42,404 | 17,786 | 1,815 | Pass |
 
 No run lost or repeated a step, returned a wrong read or overwrote an object.
 
@@ -70,6 +72,10 @@ closed-loop clients wait up to 30 s on a dead address.
 | One store and one server from the rest | 2.14 s | 2.15 s |
 | Bulk storage from the servers | 0.86 s | under 0.3 s |
 | Every store from every other | 7.42 s | 8.22 s |
+
+With build C, one store was cut off from all servers for 18 s: the longest stall was 2.49 s, and no step was slow after
+the first 4.2 s. The slow disk caused several stalls of up to 1.29 s, and one of 2.83 s came as it ended and another store
+lost power. Their cause was not traced; leadership returning to the slow node whenever it has caught up would fit.
 
 ## Findings
 
