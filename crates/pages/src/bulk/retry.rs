@@ -41,6 +41,8 @@ pub(super) enum AttemptError {
     Corrupt(#[from] FormatError),
     #[error("no response within {0:?}")]
     Timeout(Duration),
+    #[error("the copy returned success, but its target does not exist")]
+    CopyNotApplied,
 }
 
 pub(super) struct RequestRunner {
@@ -108,7 +110,7 @@ impl RequestRunner {
                 }
                 (AttemptError::Corrupt(_), _) => corrupt_count += 1,
                 (AttemptError::Timeout(_), _) => attempt_timeout = attempt_timeout.saturating_mul(2),
-                (AttemptError::Store(_), _) => {}
+                (AttemptError::Store(_) | AttemptError::CopyNotApplied, _) => {}
             }
             if attempt_count - corrupt_count >= self.config.max_attempts {
                 return Err(PackError::BulkUnavailable(describe()));

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use quirelog_format::{Block, FormatError, ObjectKey, PackId, PackIndex, SessionUid};
 use rustc_hash::FxHashMap;
 
-use super::retry::{Request, RequestRunner};
+use super::retry::{AttemptError, Request, RequestRunner};
 use super::{BulkConfig, BulkStore, PackError, Priority};
 
 /// The most keys that S3 returns for one request.
@@ -100,7 +100,15 @@ impl BulkScheduler {
     pub async fn copy_object(&self, source: ObjectKey, target: ObjectKey) -> Result<(), PackError> {
         let request = Request { required_pack: Some(source.pack), ..Request::for_maintenance("copy", target.uid, 0) };
         let (source, target) = (format_path(source), format_path(target));
-        self.runner.run_request(request, || async { Ok(self.store.copy(&source, &target).await?) }).await
+        let send = || async {
+            self.store.copy(&source, &target).await?;
+            // S3 sends status 200 before the copy finishes, and `object_store` accepts a body without a result.
+            match self.store.head(&target).await {
+                Err(object_store::Error::NotFound { .. }) => Err(AttemptError::CopyNotApplied),
+                result => Ok(result.map(drop)?),
+            }
+        };
+        self.runner.run_request(request, send).await
     }
 
     /// Succeeds also if the object does not exist.

@@ -22,6 +22,8 @@ pub enum Fault {
     /// The request is applied, and no response follows.
     LostResponse,
     FlippedBit,
+    /// A copy is not applied, and its response has status 200 and no result.
+    EmptyCopyResult,
 }
 
 #[derive(Debug, Default)]
@@ -128,6 +130,9 @@ impl ObjectStore for MockBulk {
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        if self.state.lock().faults.pop_front_if(|fault| *fault == Fault::EmptyCopyResult).is_some() {
+            return Ok(());
+        }
         self.handle("copy", to, 0, self.objects.copy_opts(from, to, options)).await.map(drop)
     }
 }

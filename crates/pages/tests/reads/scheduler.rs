@@ -100,6 +100,19 @@ async fn upload_survives_a_fault_at_each_request() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn copy_is_repeated_if_a_success_response_left_no_object() {
+    let fixture = build_fixture(BulkConfig::default());
+    let mut info = fixture.write_pack(1, Tier::Bulk, [1]).await;
+    let blobs = [(PackId(2), fixture.store.read_hot_blob(&info).await.unwrap())];
+    fixture.bulk.state.lock().faults.push_back(Fault::EmptyCopyResult);
+    fixture.store.copy_bulk_pack((UID, info.id), (SessionUid(2), PackId(2))).await.unwrap();
+    info.id = PackId(2);
+    let manifest = Manifest { packs: vec![info], ..Manifest::default() };
+    let copy = PackSet::new(&fixture.store, SessionUid(2), manifest, &blobs);
+    assert_eq!(fetch_page(&copy, 1).await, Ok(build_page(1, 1)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn dropped_upload_is_aborted() {
     let fixture = build_fixture(BulkConfig { part_size_bytes: 20_000, ..BulkConfig::default() });
     let mut writer = fixture.store.create_bulk_pack(UID, PackId(1), PAGE_SIZE);
