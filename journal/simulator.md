@@ -84,3 +84,9 @@ All on a shared machine.
 | --- | --- | --- |
 | First version of the workload | 0 to 9,999 | 0 |
 | Before both fixes | 0 to 19,999 | 1 |
+| b9cb999, with both fixes | 20,000 to 69,999 | 0 |
+| 8dc7255, after changes to imports, scans and the budget | 80,000 to 99,999 | 0 |
+
+No single commit has run 100,000 seeds. Twelve threads ran between 70 and 155 seeds a second, depending on the other load.
+The last 20,000 seeds acknowledged 2.6 million steps, refused 115,973 commits and 51,539 edits of ended epochs, and deleted
+600,463 objects.
