@@ -1,0 +1,55 @@
+//! Tests of the benchmark's statistics and checks, and a short run of it.
+
+use std::process::Command;
+use std::time::Duration;
+
+use quirelog_bench::load::{Completion, LatencyStats};
+use quirelog_bench::post_invoice::{Backend, Invoice, LedgerTotals, WorkloadOptions, measure_rates};
+
+#[test]
+fn failed_requests_count_as_infinitely_slow() {
+    let mut stats = LatencyStats::default();
+    for index in 0..100 {
+        stats.record(Duration::from_millis(1), Completion { is_success: index >= 2, retry_count: 0 });
+    }
+    assert_eq!(stats.get_quantile_ms(0.97), 1.0);
+    assert_eq!(stats.get_quantile_ms(0.99), f64::INFINITY);
+}
+
+/// Acknowledges every step and stores none.
+struct LossyBackend;
+
+impl Backend for LossyBackend {
+    const NAME: &str = "lossy";
+
+    async fn post_invoice(&self, _invoice: &Invoice) -> (anyhow::Result<()>, u32) {
+        (Ok(()), 0)
+    }
+
+    async fn read_totals(&self) -> anyhow::Result<Vec<LedgerTotals>> {
+        Ok(vec![LedgerTotals::default()])
+    }
+
+    fn list_processes(&self) -> Vec<quirelog_bench::cpu::RoleProcess> {
+        Vec::new()
+    }
+}
+
+#[tokio::test]
+async fn lost_step_voids_the_figures() {
+    let options = WorkloadOptions { ledgers: 1, duration: Duration::from_millis(10), warmup: Duration::ZERO };
+    let error = measure_rates(LossyBackend, &options, &[1000]).await.err().expect("the check must fail");
+    assert!(format!("{error:#}").contains("figures are void: ledger 0: expected"), "{error:#}");
+}
+
+#[test]
+fn post_invoice_checks_every_ledger_of_a_real_cluster() {
+    let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
+        .args("post-invoice --ledgers 50 --rates 200 --duration 500ms --warmup 0s --server-threads 1".split(' '))
+        .args(["--log-preallocation=0", "--parent-dir", env!("CARGO_TARGET_TMPDIR")])
+        .output()
+        .unwrap();
+    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success() && stderr.contains("all 50 ledgers match"), "{stderr}");
+    assert!(stdout.starts_with("quirelog 200/s"), "{stdout}");
+}
