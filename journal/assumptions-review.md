@@ -20,7 +20,7 @@ is not a test result. Nothing ran against Amazon S3, and its limits are quoted f
 | Any path that ended in `/query` counted as a read | An error from deleting the session `query`, or from a signal or workflow of that name, had no `outcome`. Both clients read a missing outcome as `not_committed`, even where it was `unknown` | Whole routes are matched. Test: `write_error_has_an_outcome_when_its_path_ends_in_query` |
 | The schema fingerprint omitted the header's incremental-vacuum flag | `PRAGMA auto_vacuum` returned the mode of the session that last used the pooled connection | The flag is in the fingerprint, which is not stored. Test: `sessions_with_one_schema_report_their_own_auto_vacuum_mode` |
 | S3 sends status 200 before a copy finishes, and `object_store` accepts any body that is not an `<Error>`, even an empty one | A clone could publish a pack whose object does not exist. Shown with a mock; how often S3 does this is unknown | A HEAD of the target follows each copy, and a missing target is retried. Test: `copy_is_repeated_if_a_success_response_left_no_object` |
-| A clone drops the engine tables but copies their pages as free pages | The clone's export holds the source's stored replies | Documented in `security.md`, not fixed. `secure_delete` during the drop would miss pages that were freed earlier, and an implicit vacuum would download the whole database. A test shows the bytes, and that a vacuum removes them |
+| A clone drops the engine tables but copies their pages as free pages | The clone's export holds the source's stored replies | Every connection now runs with `secure_delete`. Setting it only for the drop would miss pages that were freed earlier, and an implicit vacuum would download the whole database. Deletes, and a clone's drop of the journal, now write the pages that they free; that cost was not measured |
 | `guarantees.md` said that only timers depend on a clock | Pruning of idempotency keys uses the owner's clock too | The text is corrected |
 
 Found by reading, without a test or a fix:

@@ -108,23 +108,22 @@ async fn vacuum_shrinks_the_database_and_keeps_rows_and_keys() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn vacuum_removes_the_source_journal_from_the_free_pages_of_a_clone() {
-    const KEY: &str = "key-of-the-source-session";
+async fn clone_holds_neither_the_journal_nor_the_deleted_rows_of_its_source() {
+    const SECRET: &str = "secret-of-the-source-session";
     let cluster = Cluster::start(1).await;
     let api = cluster.api(0);
-    api.transact_with_key("a", KEY, &["CREATE TABLE items(value)"]).await.expect_ok();
-    api.transact_with_key("a", "large", &[&format!("SELECT '{KEY}' || hex(zeroblob(9000)) || '{KEY}'")])
-        .await
-        .expect_ok();
+    let large_text = format!("'{SECRET}' || hex(zeroblob(9000)) || '{SECRET}'");
+    api.transact_with_key("a", SECRET, &["CREATE TABLE items(value)"]).await.expect_ok();
+    api.transact_with_key("a", "reply", &[&format!("SELECT {large_text}")]).await.expect_ok();
+    let insert = format!("INSERT INTO items VALUES ('{SECRET}'), ({large_text}), ('kept')");
+    api.transact_with_key("a", "insert", &[&insert]).await.expect_ok();
+    api.transact_with_key("a", "delete", &["DELETE FROM items WHERE value != 'kept'"]).await.expect_ok();
     api.post("/v1/sessions/a/clone", json!({"target": "b"})).await.expect_ok();
-    let export_contains_key = async || {
-        let export = api.get("/v1/sessions/b/database").await;
+    for (session, is_secret_expected) in [("a", true), ("b", false)] {
+        let export = api.get(&format!("/v1/sessions/{session}/database")).await;
         assert_eq!(export.status, 200);
-        export.body.windows(KEY.len()).any(|window| window == KEY.as_bytes())
-    };
-    assert!(export_contains_key().await, "docs/security.md states that free pages are copied");
-    api.run_maintenance("b", "vacuum").await;
-    assert!(!export_contains_key().await);
+        assert_eq!(export.body.windows(SECRET.len()).any(|window| window == SECRET.as_bytes()), is_secret_expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
