@@ -86,7 +86,9 @@ All on a shared machine.
 | Before both fixes | 0 to 19,999 | 1 |
 | b9cb999, with both fixes | 20,000 to 69,999 | 0 |
 | 8dc7255, after changes to imports, scans and the budget | 80,000 to 99,999 | 0 |
+| 86d6a93, with the check of bulk copies | 0 to 99,999 | 0 |
 | 0470583, with the relay around partial partitions | 0 to 99,999 | 0 |
+| 86d6a93, with the check of bulk copies | 0 to 99,999 | 0 |
 
-The last run took 351 s on 30 threads. It acknowledged 13.2 million steps, refused 577,339 commits and 257,902 edits of
+The run at 0470583 took 351 s on 30 threads. It acknowledged 13.2 million steps, refused 577,339 commits and 257,902 edits of
 ended epochs, and included 266,326 crashes, 133,739 power losses and 87,631 disk rollbacks.
