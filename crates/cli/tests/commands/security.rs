@@ -6,7 +6,7 @@ use crate::cli::{Cli, start_cluster};
 const TLS_ARGUMENTS: [&str; 3] = ["--tls-ca=tls/ca.crt", "--tls-cert=tls/node.crt", "--tls-key=tls/node.key"];
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cluster_runs_with_the_created_certificates_and_tokens() {
+async fn the_created_certificates_and_tokens_secure_a_cluster() {
     let (mut cluster, cli) = start_cluster(1).await;
     cli.expect_text(&["certificates", "--dir=tls", "spare"]);
     cli.expect_text(&["certificates", "--dir=tls", "node=localhost,127.0.0.1"]);

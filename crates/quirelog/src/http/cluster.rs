@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use http::{Method, Uri};
+use http::Uri;
 use quirelog_protocol::StoreError;
 use quirelog_protocol::control::{
     ClusterMap, ControlCommand, ControlReply, ControlRequest, NodeId, ServerId, StoreInfo,
@@ -13,8 +13,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::request::{decode_segment, parse_body, reject_method, reject_path};
-use super::{Response, build_json_response, sessions};
+use super::request::parse_body;
+use super::{Response, Route, build_json_response, sessions};
 use crate::engine::Engine;
 use crate::error::{Error, Outcome, Result};
 use crate::security::SessionPrefix;
@@ -39,38 +39,29 @@ pub struct HotBudget {
 
 pub async fn handle_request(
     engine: &Engine,
-    method: &Method,
+    route: Route,
     uri: &Uri,
     body: &[u8],
     prefix: SessionPrefix,
 ) -> Result<Response> {
-    let segments = uri.path().split('/').skip(1).map(decode_segment).collect::<Result<Vec<_>>>()?;
-    let segments: Vec<&str> = segments.iter().map(AsRef::as_ref).collect();
-    let route = match (method, segments.as_slice()) {
-        (&Method::GET, ["v1", "sessions"]) => return sessions::list_sessions(engine, uri, prefix).await,
-        (&Method::GET, ["v1", "cluster"]) => return get_cluster_status(engine).await,
-        (_, ["v1", "sessions" | "cluster"]) => return Err(reject_method(method, uri)),
-        (_, ["v1", "cluster", route @ ..]) => route,
-        _ => return Err(reject_path(uri)),
-    };
-    let command = match (method, route) {
-        (&Method::PUT, ["hot_budget"]) => {
+    let decode_name = || route.decode_parameter(uri.path(), "{name}");
+    let command = match route {
+        Route::ListSessions => return sessions::list_sessions(engine, uri, prefix).await,
+        Route::GetCluster => return get_cluster_status(engine).await,
+        Route::GetStore => return get_store_status(engine, &decode_name()?).await,
+        Route::SetHotBudget => {
             ControlCommand::SetHotBudget { hot_budget_bytes: parse_body::<HotBudget>(body)?.hot_budget_bytes.get() }
         }
-        (&Method::GET, ["stores", name]) => return get_store_status(engine, name).await,
-        (&Method::PUT, ["stores", name]) => {
+        Route::AddStore => {
             let NewStore { id, address, zone } = parse_body(body)?;
-            let info = StoreInfo { name: (*name).to_owned(), address, zone, is_draining: false };
+            let info = StoreInfo { name: decode_name()?.into_owned(), address, zone, is_draining: false };
             ControlCommand::AddStore { node: NodeId(id.get()), info }
         }
-        (&Method::POST, ["stores", name, "drain"]) => ControlCommand::DrainStore(find_store(engine, name)?),
-        (&Method::DELETE, ["stores", name]) => ControlCommand::RemoveStore(find_store(engine, name)?),
-        (&Method::POST, ["servers", name, "drain"]) => ControlCommand::DrainServer(find_server(engine, name)?),
-        (&Method::DELETE, ["servers", name]) => ControlCommand::RemoveServer(find_server(engine, name)?),
-        (_, ["hot_budget"] | ["stores" | "servers", _] | ["stores" | "servers", _, "drain"]) => {
-            return Err(reject_method(method, uri));
-        }
-        _ => return Err(reject_path(uri)),
+        Route::DrainStore => ControlCommand::DrainStore(find_store(engine, &decode_name()?)?),
+        Route::RemoveStore => ControlCommand::RemoveStore(find_store(engine, &decode_name()?)?),
+        Route::DrainServer => ControlCommand::DrainServer(find_server(engine, &decode_name()?)?),
+        Route::RemoveServer => ControlCommand::RemoveServer(find_server(engine, &decode_name()?)?),
+        _ => return Err(route.reject_dispatch()),
     };
     change_cluster(engine, command).await?;
     Ok(build_json_response(&describe_map(&engine.membership.get_routes().map)))

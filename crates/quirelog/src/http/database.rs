@@ -23,9 +23,6 @@ use crate::engine::Engine;
 use crate::error::{Error, Result};
 use crate::task::run_to_completion;
 
-/// The internal route by which a clone reaches the owner of its target. The body is the source's id.
-pub const COPY_ROUTE: &str = "/_copy";
-
 const CHUNK_BYTES: usize = 1 << 20;
 
 pub async fn import_database(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
@@ -117,7 +114,7 @@ pub fn parse_clone_target(clone: &SessionRequest) -> Result<SessionId> {
 pub fn build_copy_request(clone: &SessionRequest) -> Result<SessionRequest> {
     let target = parse_clone_target(clone)?;
     let source = json!(clone.session).to_string().into();
-    SessionRequest::new(target, Method::PUT, &[&COPY_ROUTE[1..]], clone.idempotency_key.clone(), source)
+    SessionRequest::new(target, Method::PUT, &["_copy"], clone.idempotency_key.clone(), source)
 }
 
 pub async fn copy_database(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {

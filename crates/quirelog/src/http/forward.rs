@@ -74,7 +74,7 @@ impl Forwarder {
         self.request_counter.increment(1);
         let path = request.uri.path_and_query().map_or("", |path| path.as_str());
         let forwarded = Request::builder()
-            .method(&request.method)
+            .method(request.route.method())
             .uri(format!("{owner_url}{path}"))
             .header(IDEMPOTENCY_KEY, request.idempotency_key.as_bytes())
             .header(ASSIGNMENT_VERSION, assignment_version)

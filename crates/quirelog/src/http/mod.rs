@@ -1,5 +1,5 @@
-//! The HTTP API. A request passes `service` (authorization, limits, parsing of the path), then `routing` (to the session's owner),
-//! then one handler.
+//! The HTTP API. A request passes `service` (its `route`, authorization, limits), then `routing` (to the session's
+//! owner), then one handler.
 
 mod body;
 mod budget;
@@ -10,17 +10,17 @@ mod listener;
 mod openapi;
 mod request;
 mod response;
+mod route;
 mod routing;
 mod service;
 mod sessions;
 mod snapshots;
 mod transactions;
 
-pub use database::COPY_ROUTE;
 pub use forward::{ASSIGNMENT_VERSION, Forwarder};
 pub use listener::serve_connections;
-pub use openapi::OPENAPI_PATH;
-pub use request::{SESSIONS_PREFIX, SessionRequest, decode_segment, reject_path};
+pub use request::SessionRequest;
 pub use response::{Response, build_json_response, build_raw_json_response};
-pub use service::{FAULT_POINTS_PATH, Service};
+pub use route::Route;
+pub use service::Service;
 pub use snapshots::SnapshotExecutors;

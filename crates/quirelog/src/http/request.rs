@@ -6,14 +6,13 @@ use axum::body::Body;
 use bytes::Bytes;
 use http::{Method, Uri};
 use parking_lot::Mutex;
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use quirelog_format::SessionId;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use super::route::{Route, SESSIONS_PREFIX};
 use crate::error::{Error, Result};
-
-pub const SESSIONS_PREFIX: &str = "/v1/sessions/";
 
 const ENCODED_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-');
 
@@ -24,7 +23,7 @@ pub struct NoFields {}
 
 pub struct SessionRequest {
     pub session: SessionId,
-    pub method: Method,
+    pub route: Route,
     pub uri: Uri,
     /// The client's `Idempotency-Key`, or the one that the first process to receive the request generated.
     pub idempotency_key: String,
@@ -40,18 +39,12 @@ impl SessionRequest {
         let segments: Vec<_> = [session.as_str()].into_iter().chain(segments.iter().copied()).map(encode).collect();
         let uri = Uri::try_from(format!("{SESSIONS_PREFIX}{}", segments.join("/")))
             .map_err(|error| Error::invalid_request(format!("invalid path: {error}")))?;
-        Ok(Self { session, method, uri, idempotency_key: key, body, upload: Mutex::default() })
+        let route = Route::resolve(&method, uri.path())?;
+        Ok(Self { session, route, uri, idempotency_key: key, body, upload: Mutex::default() })
     }
 
-    /// The percent-decoded path segments after the session id.
-    pub fn decode_segments(&self) -> Result<Vec<Cow<'_, str>>> {
-        self.uri.path()[SESSIONS_PREFIX.len()..].split('/').skip(1).map(decode_segment).collect()
-    }
-
-    /// The path after the session id, still percent-encoded: empty, or starting with a slash.
-    pub fn get_route(&self) -> &str {
-        let path = &self.uri.path()[SESSIONS_PREFIX.len()..];
-        &path[path.find('/').unwrap_or(path.len())..]
+    pub fn decode_parameter(&self, placeholder: &str) -> Result<Cow<'_, str>> {
+        self.route.decode_parameter(self.uri.path(), placeholder)
     }
 
     pub fn take_upload(&self) -> Option<Body> {
@@ -70,17 +63,6 @@ impl SessionRequest {
     pub fn parse_query<T: DeserializeOwned>(&self) -> Result<T> {
         parse_query(&self.uri)
     }
-
-    /// The error for a known path that does not support the request's method.
-    pub fn reject_method(&self) -> Error {
-        reject_method(&self.method, &self.uri)
-    }
-}
-
-pub fn decode_segment(segment: &str) -> Result<Cow<'_, str>> {
-    percent_decode_str(segment)
-        .decode_utf8()
-        .map_err(|_| Error::invalid_request(format!("path segment {segment:?} is not percent-encoded UTF-8")))
 }
 
 pub fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
@@ -92,14 +74,6 @@ pub fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
 pub fn parse_query<T: DeserializeOwned>(uri: &Uri) -> Result<T> {
     let query = axum::extract::Query::try_from_uri(uri).map_err(|error| Error::invalid_request(error.body_text()))?;
     Ok(query.0)
-}
-
-pub fn reject_method(method: &Method, uri: &Uri) -> Error {
-    Error::new(crate::error::ErrorCode::MethodNotAllowed, format!("{} does not support {method}", uri.path()))
-}
-
-pub fn reject_path(uri: &Uri) -> Error {
-    Error::not_found(format!("no route matches {}", uri.path()))
 }
 
 pub fn parse_session_id(id: &str) -> Result<SessionId> {

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use http::Method;
 use quirelog_protocol::control::SlotAssignment;
 use tokio::time::{Instant, timeout};
 
-use super::{Response, SessionRequest, database, sessions, snapshots, transactions};
+use super::sessions::Maintenance;
+use super::{Response, Route, SessionRequest, database, sessions, snapshots, transactions};
 use crate::engine::Engine;
 use crate::error::{Error, Outcome, Result};
 use crate::workflow;
@@ -27,12 +27,14 @@ impl Engine {
     /// Serves `request` on the session's owner, here or elsewhere, across failovers. An error reply is an `Err`.
     pub async fn call_session(self: &Arc<Self>, request: &SessionRequest) -> Result<Response> {
         // These routes read the shard or a pin, which any process can do.
-        match (&request.method, request.get_route()) {
-            (&Method::GET, "") => sessions::get_status(self, request).boxed().await,
-            (&Method::GET, "/database") => database::export_database(self, request).boxed().await,
-            (&Method::POST, "/move") => sessions::move_session(self, request).boxed().await,
-            (&Method::POST, "/clone") => self.route_to_owner(&database::build_copy_request(request)?).boxed().await,
-            (_, route) if route.starts_with("/snapshots") => snapshots::handle_request(self, request).boxed().await,
+        match request.route {
+            Route::GetSession => sessions::get_status(self, request).boxed().await,
+            Route::ExportDatabase => database::export_database(self, request).boxed().await,
+            Route::MoveSession => sessions::move_session(self, request).boxed().await,
+            Route::CloneSession => self.route_to_owner(&database::build_copy_request(request)?).boxed().await,
+            Route::CreateSnapshot => snapshots::create_snapshot(self, request).boxed().await,
+            Route::QuerySnapshot => snapshots::query_snapshot(self, request).boxed().await,
+            Route::ReleaseSnapshot => snapshots::release_snapshot(self, request).boxed().await,
             _ => self.route_to_owner(request).await,
         }
     }
@@ -96,29 +98,31 @@ impl Engine {
 
     /// Every route but the first is boxed, to keep the future of a transaction small.
     async fn serve_on_owner(self: &Arc<Self>, request: &SessionRequest) -> Result<Response> {
-        match (&request.method, request.get_route()) {
-            (&Method::POST, "/transactions") => transactions::run_transaction(self, request).await,
-            (&Method::POST, "/query") => transactions::run_query(self, request).boxed().await,
-            (&Method::GET, "/journal") => transactions::list_journal(self, request).boxed().await,
-            (&Method::PUT, "/database") => database::import_database(self, request).boxed().await,
-            (&Method::PUT, database::COPY_ROUTE) => database::copy_database(self, request).boxed().await,
-            (&Method::DELETE, "") => sessions::delete_session(self, request).boxed().await,
-            (_, "" | "/transactions" | "/query" | "/journal" | "/database" | "/clone" | "/move") => {
-                Err(request.reject_method())
-            }
-            (_, route) => match sessions::Maintenance::from_route(route) {
-                Some(maintenance) => sessions::run_maintenance(self, request, maintenance).boxed().await,
-                None => workflow::handle_request(self, request).boxed().await,
-            },
-        }
+        let run_maintenance = |maintenance| sessions::run_maintenance(self, request, maintenance).boxed();
+        let handler = match request.route {
+            Route::Transact => return transactions::run_transaction(self, request).await,
+            Route::Query => transactions::run_query(self, request).boxed(),
+            Route::ListJournal => transactions::list_journal(self, request).boxed(),
+            Route::ImportDatabase => database::import_database(self, request).boxed(),
+            Route::CopyDatabase => database::copy_database(self, request).boxed(),
+            Route::DeleteSession => sessions::delete_session(self, request).boxed(),
+            Route::CheckpointSession => run_maintenance(Maintenance::Checkpoint),
+            Route::PromoteSession => run_maintenance(Maintenance::Promote),
+            Route::CompactSession => run_maintenance(Maintenance::Compact),
+            Route::CleanUpSession => run_maintenance(Maintenance::Cleanup),
+            Route::VacuumSession => run_maintenance(Maintenance::Vacuum),
+            Route::VerifySession => run_maintenance(Maintenance::Verify),
+            _ => workflow::handle_request(self, request).boxed(),
+        };
+        handler.await
     }
 }
 
 /// A delete, an import and a clone have no idempotency record, so a second attempt could misreport the first.
 fn can_retry(request: &SessionRequest, outcome: Outcome) -> bool {
-    match (&request.method, request.get_route()) {
-        (&Method::PUT, "/database") => request.upload.lock().is_some(),
-        (&Method::DELETE, "") | (&Method::PUT, database::COPY_ROUTE) => outcome == Outcome::NotCommitted,
+    match request.route {
+        Route::ImportDatabase => request.upload.lock().is_some(),
+        Route::DeleteSession | Route::CopyDatabase => outcome == Outcome::NotCommitted,
         _ => true,
     }
 }

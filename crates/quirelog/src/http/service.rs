@@ -6,7 +6,7 @@ use std::time::Instant;
 use axum::body::Body;
 use bytes::Bytes;
 use http::request::Parts;
-use http::{HeaderMap, HeaderName, HeaderValue, Method, Request};
+use http::{HeaderMap, HeaderName, HeaderValue, Request};
 use hyper::body::Incoming;
 use metrics::{Histogram, counter, histogram};
 use parking_lot::Mutex;
@@ -16,15 +16,13 @@ use serde_json::json;
 use super::body::{discard_body, read_body};
 use super::budget::{RequestBudget, Reservation};
 use super::forward::{ASSIGNMENT_VERSION, IDEMPOTENCY_KEY};
-use super::openapi::{OPENAPI_PATH, build_document};
-use super::request::{SESSIONS_PREFIX, decode_segment, parse_body, parse_session_id, reject_method};
+use super::openapi::build_document;
+use super::request::{parse_body, parse_session_id};
 use super::response::build_problem_response;
-use super::{Response, SessionRequest, build_json_response, cluster, database};
+use super::{Response, Route, SessionRequest, build_json_response, cluster, database};
 use crate::engine::{Engine, Limits};
 use crate::error::{Error, Result};
 use crate::security::{Security, SessionPrefix};
-
-pub const FAULT_POINTS_PATH: &str = "/_fault_points";
 
 const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
 const MAX_KEY_BYTES: usize = 256;
@@ -54,31 +52,37 @@ impl Service {
     pub async fn handle_request(&self, request: Request<Incoming>, has_node_certificate: bool) -> Response {
         let (parts, body) = request.into_parts();
         let is_forwarded = parts.headers.contains_key(ASSIGNMENT_VERSION);
-        let is_write = parts.method != Method::GET && !is_query_path(parts.uri.path());
+        let route = Route::resolve(&parts.method, parts.uri.path());
+        let is_write = route.as_ref().map_or(parts.method != http::Method::GET, |route| route.is_write());
         let build_error_response = |mut error: Error| {
             counter!("quirelog_request_errors_total", "code" => json!(error.code).as_str().unwrap_or("").to_owned())
                 .increment(1);
             error.is_ownership_lost &= is_forwarded;
             build_problem_response(&error, is_write)
         };
-        let prefix = match self.security.authorize_request(&parts, has_node_certificate) {
-            Ok(prefix) => prefix,
+        let (route, prefix) = match self.security.authorize_request(route, &parts, has_node_certificate) {
+            Ok(grant) => grant,
             Err(error) => {
                 discard_body(body);
-                return build_error_response(error);
+                let mut response = build_error_response(error);
+                if response.status() == http::StatusCode::METHOD_NOT_ALLOWED
+                    && let Ok(methods) = Route::list_methods(parts.uri.path()).join(", ").try_into()
+                {
+                    response.headers_mut().insert(http::header::ALLOW, methods);
+                }
+                return response;
             }
         };
-        let Some(path) = parts.uri.path().strip_prefix(SESSIONS_PREFIX) else {
-            return Box::pin(self.serve_process_request(parts, body, prefix))
+        if !route.is_session_route() {
+            return Box::pin(self.serve_process_request(route, parts, body, prefix))
                 .await
                 .unwrap_or_else(build_error_response);
-        };
-        let encoded_id = path.split_once('/').map_or(path, |(encoded_id, _)| encoded_id);
-        let session = match decode_segment(encoded_id).and_then(|id| parse_session_id(&id)) {
+        }
+        let session = match route.decode_parameter(parts.uri.path(), "{session}").and_then(|id| parse_session_id(&id)) {
             Ok(session) => session,
             Err(error) => return build_error_response(error),
         };
-        let result = self.serve_session_request(session.clone(), parts, body, prefix).await;
+        let result = self.serve_session_request(route, session.clone(), parts, body, prefix).await;
         let mut response = result.unwrap_or_else(build_error_response);
         if let Some(engine) = self.engine.get()
             && let Some(url) = engine.membership.get_routes().find_owner_url(&session)
@@ -90,6 +94,7 @@ impl Service {
 
     async fn serve_session_request(
         &self,
+        route: Route,
         session: SessionId,
         parts: Parts,
         body: Incoming,
@@ -101,12 +106,12 @@ impl Service {
         let mut request = SessionRequest {
             idempotency_key: read_or_generate_key(&parts.headers, engine)?,
             session,
-            method: parts.method,
+            route,
             uri: parts.uri,
             body: Bytes::new(),
             upload: Mutex::default(),
         };
-        if request.method == Method::PUT && request.get_route() == "/database" {
+        if route == Route::ImportDatabase {
             reservation.cover_body(self.limits.max_request_bytes / 4)?;
             *request.upload.get_mut() = Some(Body::new(body));
         } else {
@@ -115,41 +120,49 @@ impl Service {
         if let Some(version) = parts.headers.get(ASSIGNMENT_VERSION) {
             return engine.serve_forwarded(&request, parse_version(version)?).await;
         }
-        if request.method == Method::POST && request.get_route() == "/clone" {
+        if route == Route::CloneSession {
             prefix.check_session(database::parse_clone_target(&request)?.as_str())?;
         }
         let result = engine.call_session(&request).await;
-        match request.get_route() {
-            "/transactions" => self.transaction_durations.record(started_at.elapsed()),
-            "/query" => self.query_durations.record(started_at.elapsed()),
+        match route {
+            Route::Transact => self.transaction_durations.record(started_at.elapsed()),
+            Route::Query => self.query_durations.record(started_at.elapsed()),
             _ => {}
         }
         result
     }
 
-    async fn serve_process_request(&self, parts: Parts, body: Incoming, prefix: SessionPrefix) -> Result<Response> {
-        match (&parts.method, parts.uri.path()) {
-            (&Method::GET, "/healthz") => Ok(build_json_response(&json!({"status": "ok"}))),
-            (&Method::GET, "/readyz") => match self.require_engine()?.membership.is_ready() {
+    async fn serve_process_request(
+        &self,
+        route: Route,
+        parts: Parts,
+        body: Incoming,
+        prefix: SessionPrefix,
+    ) -> Result<Response> {
+        match route {
+            Route::CheckHealth => Ok(build_json_response(&json!({"status": "ok"}))),
+            Route::CheckReadiness => match self.require_engine()?.membership.is_ready() {
                 true => Ok(build_json_response(&json!({"status": "ready"}))),
                 false => Err(Error::unavailable("this process is draining or is not a member of the cluster")),
             },
-            (&Method::GET, "/metrics") => {
+            Route::GetMetrics => {
                 let mut response = Response::new(quirelog_process::install_metrics().render().into());
                 let content_type = HeaderValue::from_static("text/plain; version=0.0.4");
                 response.headers_mut().insert(http::header::CONTENT_TYPE, content_type);
                 Ok(response)
             }
-            (&Method::GET, OPENAPI_PATH) => Ok(build_json_response(&build_document())),
-            (method, "/healthz" | "/readyz" | "/metrics" | OPENAPI_PATH) => Err(reject_method(method, &parts.uri)),
-            (method, path) => {
+            Route::GetOpenapiDocument => Ok(build_json_response(&build_document())),
+            Route::ArmFaultPoints if !quirelog_faults::IS_ENABLED => {
+                Err(Error::not_found("this build has no fault points"))
+            }
+            _ => {
                 let mut reservation = self.budget.create_reservation(SlotId(0));
                 let body = self.read_body(body, &mut reservation).await?;
-                if quirelog_faults::IS_ENABLED && method == Method::PUT && path == FAULT_POINTS_PATH {
+                if route == Route::ArmFaultPoints {
                     quirelog_faults::arm_points(parse_body(&body)?);
                     return Ok(build_json_response(&json!({})));
                 }
-                cluster::handle_request(self.require_engine()?, method, &parts.uri, &body, prefix).await
+                cluster::handle_request(self.require_engine()?, route, &parts.uri, &body, prefix).await
             }
         }
     }
@@ -161,15 +174,6 @@ impl Service {
     fn require_engine(&self) -> Result<&Arc<Engine>> {
         self.engine.get().ok_or_else(|| Error::unavailable("this process has not joined the cluster yet"))
     }
-}
-
-/// Matches whole routes, because a session or a signal can also be named `query`.
-fn is_query_path(path: &str) -> bool {
-    let mut route = path.strip_prefix(SESSIONS_PREFIX).unwrap_or_default().split('/').skip(1);
-    matches!(
-        [route.next(), route.next(), route.next(), route.next()],
-        [Some("query"), None, ..] | [Some("snapshots"), _, Some("query"), None]
-    )
 }
 
 /// A generated key deduplicates the engine's own retries. It is a version 7 UUID, which the journal indexes cheaply.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use base64::Engine as _;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use futures::future::try_join_all;
-use http::{Method, Uri};
+use http::Uri;
 use quirelog_format::{Lsn, SessionId, Tier};
 use quirelog_protocol::control::ControlCommand;
 use quirelog_protocol::shard::{Query, Reply, SessionFilter, SessionStatus};
@@ -136,18 +136,6 @@ pub enum Maintenance {
 }
 
 impl Maintenance {
-    pub fn from_route(route: &str) -> Option<Self> {
-        Some(match route {
-            "/checkpoint" => Self::Checkpoint,
-            "/promote" => Self::Promote,
-            "/compact" => Self::Compact,
-            "/cleanup" => Self::Cleanup,
-            "/vacuum" => Self::Vacuum,
-            "/verify" => Self::Verify,
-            _ => return None,
-        })
-    }
-
     async fn run(self, session: Arc<Session>) -> Result<Value> {
         let (mut lsn, pages) = (session.require_present().await?, session.pages());
         match self {
@@ -170,9 +158,6 @@ pub async fn run_maintenance(
     request: &SessionRequest,
     maintenance: Maintenance,
 ) -> Result<Response> {
-    if request.method != Method::POST {
-        return Err(request.reject_method());
-    }
     request.parse_optional_body::<NoFields>()?;
     let session = engine.open_session(&request.session, false).await?;
     Ok(build_json_response(&run_to_completion(maintenance.run(session)).await??))

@@ -3,7 +3,6 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use http::Method;
 use parking_lot::Mutex;
 use quirelog_format::{PageSource, PinId, SessionId, WorkflowSummary};
 use quirelog_pages::View;
@@ -11,7 +10,6 @@ use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::request::reject_path;
 use super::transactions::{execute_query, parse_statements};
 use super::{Response, SessionRequest, build_json_response};
 use crate::engine::Engine;
@@ -43,19 +41,7 @@ pub struct SnapshotOptions {
     ttl_ms: Option<u64>,
 }
 
-pub async fn handle_request(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
-    let segments = request.decode_segments()?;
-    let segments: Vec<&str> = segments.iter().map(AsRef::as_ref).collect();
-    match (&request.method, segments.as_slice()) {
-        (&Method::POST, ["snapshots"]) => create_snapshot(engine, request).await,
-        (&Method::POST, ["snapshots", id, "query"]) => query_snapshot(engine, request, id).await,
-        (&Method::DELETE, ["snapshots", id]) => release_snapshot(engine, request, id).await,
-        (_, ["snapshots"] | ["snapshots", _] | ["snapshots", _, "query"]) => Err(request.reject_method()),
-        _ => Err(reject_path(&request.uri)),
-    }
-}
-
-async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Response> {
+pub async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Response> {
     let ttl_ms = request.parse_optional_body::<SnapshotOptions>()?.ttl_ms.unwrap_or(DEFAULT_TTL_MS);
     if !(1..=MAX_TTL_MS).contains(&ttl_ms) {
         return Err(Error::invalid_request(format!("ttl_ms must be 1 to {MAX_TTL_MS}, but is {ttl_ms}")));
@@ -64,16 +50,16 @@ async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Re
     Ok(build_json_response(&json!({"snapshot_id": format!("{:016x}", pin.0), "lsn": view.state().lsn})))
 }
 
-async fn query_snapshot(engine: &Engine, request: &SessionRequest, id: &str) -> Result<Response> {
+pub async fn query_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Response> {
     let list = parse_statements(request)?;
-    let view = engine.pages.open_pin(&request.session, parse_snapshot_id(engine, request, id)?).await?;
+    let view = engine.pages.open_pin(&request.session, parse_snapshot_id(engine, request)?).await?;
     let executor = engine.snapshot_executors.get_executor(engine, &request.session);
     executor.read(&view, WorkflowSummary::default(), |step| execute_query(step, &list)).await?
 }
 
 /// Succeeds if the snapshot is already gone, so that a client can retry.
-async fn release_snapshot(engine: &Engine, request: &SessionRequest, id: &str) -> Result<Response> {
-    let pin = parse_snapshot_id(engine, request, id)?;
+pub async fn release_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Response> {
+    let pin = parse_snapshot_id(engine, request)?;
     // Opening the pin proves that it belongs to this session.
     match engine.pages.open_pin(&request.session, pin).await.map_err(Error::from) {
         Ok(_) => engine.pages.release_pin(pin).await?,
@@ -83,8 +69,9 @@ async fn release_snapshot(engine: &Engine, request: &SessionRequest, id: &str) -
     Ok(build_json_response(&json!({})))
 }
 
-fn parse_snapshot_id(engine: &Engine, request: &SessionRequest, id: &str) -> Result<PinId> {
-    let pin = u64::from_str_radix(id, 16).ok().map(PinId);
+fn parse_snapshot_id(engine: &Engine, request: &SessionRequest) -> Result<PinId> {
+    let id = request.decode_parameter("{snapshot_id}")?;
+    let pin = u64::from_str_radix(&id, 16).ok().map(PinId);
     pin.filter(|pin| pin.shard() == engine.find_shard(&request.session))
         .ok_or_else(|| Error::not_found(format!("{id:?} is not a snapshot id of this session")))
 }

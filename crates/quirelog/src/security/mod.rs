@@ -15,14 +15,14 @@ use std::sync::Arc;
 use anyhow::ensure;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
-use policy::{Requirement, get_requirement};
-pub(crate) use policy::{SessionPrefix, describe_requirement};
+pub(crate) use policy::{Access, SessionPrefix};
 use quirelog_protocol::net::TlsOptions;
 use tokens::TokenFile;
 pub use tokens::{Scope, create_token};
 use tokio_rustls::TlsAcceptor;
 
 use crate::error::{Error, ErrorCode, Result};
+use crate::http::{ASSIGNMENT_VERSION, Route};
 
 /// The TLS configuration and the tokens of a listener. The default has neither, and serves only loopback.
 #[derive(Clone, Default)]
@@ -55,28 +55,37 @@ impl Security {
     }
 
     /// Checks the method, path and headers. The handler must check any other session id against the returned prefix.
-    pub(crate) fn authorize_request(&self, parts: &Parts, has_node_certificate: bool) -> Result<SessionPrefix> {
-        if has_node_certificate {
-            return Ok(SessionPrefix::default());
-        }
-        let Some(tokens) = &self.tokens else {
+    /// Only an authenticated client gets the error of `route`.
+    pub(crate) fn authorize_request(
+        &self,
+        route: Result<Route>,
+        parts: &Parts,
+        has_node_certificate: bool,
+    ) -> Result<(Route, SessionPrefix)> {
+        if self.tokens.is_none() && !has_node_certificate {
             browser::check_local_request(parts)?;
-            if self.tls_acceptor.is_none() {
-                return Ok(SessionPrefix::default());
-            }
-            return get_requirement(parts).check_grant(Scope::Admin, SessionPrefix::default());
-        };
-        let requirement = get_requirement(parts);
-        if matches!(requirement, Requirement::Public) {
-            return Ok(SessionPrefix::default());
         }
-        let reject = |detail| Error::new(ErrorCode::Unauthenticated, detail);
-        let token =
-            find_bearer_token(parts).ok_or_else(|| reject("the request has no `Authorization: Bearer` header"))?;
-        let (scope, prefix) =
-            tokens.find_grant(token).ok_or_else(|| reject("the bearer token is unknown or revoked"))?;
-        requirement.check_grant(scope, SessionPrefix::new(prefix))
+        if has_node_certificate || self.tls_acceptor.is_none() {
+            return Ok((route?, SessionPrefix::default()));
+        }
+        let access = match parts.headers.contains_key(ASSIGNMENT_VERSION) {
+            true => Access::Peer,
+            false => route.as_ref().map_or(Access::AnyToken, |route| route.access()),
+        };
+        let (scope, prefix) = match &self.tokens {
+            Some(tokens) if access != Access::Public => authenticate_request(tokens, parts)?,
+            _ => (Scope::Admin, String::new()),
+        };
+        let (route, prefix) = (route?, SessionPrefix::new(prefix));
+        access.check_grant(route, parts.uri.path(), scope, &prefix)?;
+        Ok((route, prefix))
     }
+}
+
+fn authenticate_request(tokens: &TokenFile, parts: &Parts) -> Result<(Scope, String)> {
+    let reject = |detail| Error::new(ErrorCode::Unauthenticated, detail);
+    let token = find_bearer_token(parts).ok_or_else(|| reject("the request has no `Authorization: Bearer` header"))?;
+    tokens.find_grant(token).ok_or_else(|| reject("the bearer token is unknown or revoked"))
 }
 
 fn find_bearer_token(parts: &Parts) -> Option<&str> {

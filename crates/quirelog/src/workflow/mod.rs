@@ -25,7 +25,6 @@ pub use error::{Error, Result};
 pub(crate) use registry::Registry;
 pub(crate) use routes::{Parameters as RouteParameters, StartBody, handle_request};
 pub use run::{Attempt, RetryPolicy};
-pub(crate) use runtime::MESSAGES_SEGMENT;
 pub(crate) use runtime::{SessionState, wake_session};
 pub use schedule::Schedule;
 pub use status::{JournalEntry, Status, WorkflowInfo};

@@ -1,10 +1,8 @@
 //! The HTTP routes for workflows. The engine may serve a request again after a failover, so each one is idempotent.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::Method;
 use rusqlite::Connection;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -13,14 +11,14 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::context::convert_to_ms;
 use super::entry::MAX_VALUE_BYTES;
 use super::message::{MAX_PAYLOAD_BYTES, format_signal_inbox_name};
-use super::runtime::{MESSAGES_SEGMENT, Task, receive_messages, wake_task};
+use super::runtime::{Task, receive_messages, wake_task};
 use super::status::WorkflowPage;
 use super::tables::lifecycle::{self, Cancellation, NewWorkflow, WorkflowRow};
 use super::tables::{self, inbox, listing};
 use super::{Status, WorkflowInfo, check_name};
 use crate::engine::Engine;
 use crate::error::{Error, ErrorCode, Outcome, Result};
-use crate::http::{Response, SessionRequest, build_json_response, reject_path};
+use crate::http::{Response, Route, SessionRequest, build_json_response};
 use crate::session::{Session, Step};
 
 const MAX_WAIT: Duration = Duration::from_secs(600);
@@ -53,31 +51,23 @@ struct Handler<'a> {
     parameters: Parameters,
 }
 
-/// Serves a session route that the engine does not know, on the session's owner.
+/// Serves a workflow route on the session's owner.
 pub async fn handle_request(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
-    let segments = request.decode_segments()?;
-    let segments: Vec<&str> = segments.iter().map(Cow::as_ref).collect();
     let handler = Handler { engine, request, parameters: request.parse_query()? };
-    match (&request.method, segments.as_slice()) {
-        (&Method::GET, ["workflows"]) => handler.list_workflows().await,
-        (&Method::PUT, ["workflows", id]) => handler.start_workflow(id).await,
-        (&Method::GET, ["workflows", id]) => handler.get_workflow(id).await,
-        (&Method::GET, ["workflows", id, "journal"]) => handler.get_journal(id).await,
-        (&Method::POST, ["workflows", id, "signals", name]) => handler.send_signal(id, name).await,
-        (&Method::POST, ["workflows", id, "cancel"]) => handler.cancel_workflow(id).await,
-        (&Method::POST, ["workflows", id, "resume"]) => handler.resume_workflow(id).await,
-        (&Method::POST, [MESSAGES_SEGMENT]) => {
+    let decode_id = || request.decode_parameter("{id}");
+    match request.route {
+        Route::ListWorkflows => handler.list_workflows().await,
+        Route::StartWorkflow => handler.start_workflow(&decode_id()?).await,
+        Route::GetWorkflow => handler.get_workflow(&decode_id()?).await,
+        Route::ListWorkflowJournal => handler.get_journal(&decode_id()?).await,
+        Route::SignalWorkflow => handler.send_signal(&decode_id()?, &request.decode_parameter("{name}")?).await,
+        Route::CancelWorkflow => handler.cancel_workflow(&decode_id()?).await,
+        Route::ResumeWorkflow => handler.resume_workflow(&decode_id()?).await,
+        Route::DeliverMessages => {
             receive_messages(engine, &request.session, &request.parse_body()?).await?;
             Ok(build_json_response(&()))
         }
-        (
-            _,
-            ["workflows"]
-            | ["workflows", _]
-            | ["workflows", _, "journal" | "cancel" | "resume"]
-            | ["workflows", _, "signals", _],
-        ) => Err(request.reject_method()),
-        _ => Err(reject_path(&request.uri)),
+        route => Err(route.reject_dispatch()),
     }
 }
 

@@ -54,16 +54,18 @@ const SESSION_ROUTES: &[Route] = &[
 const CLUSTER_ROUTES: &[Route] = &[
     ("GET", "/metrics", "", Scope::Read, 200),
     ("GET", "/v1/cluster", "", Scope::Read, 200),
-    ("GET", "/v1/%73essions", "", Scope::Admin, 200),
+    ("GET", "/v1/%63luster/stores/absent", "", Scope::Admin, 404),
     ("POST", "/v1/sessions/acme%2Fbooks/move", r#"{"server": "server-0"}"#, Scope::Admin, 200),
     ("PUT", "/v1/cluster/hot_budget", r#"{"hot_budget_bytes": 4000000000}"#, Scope::Admin, 200),
-    ("GET", "/v1/cluster/stores/absent", "", Scope::Admin, 404),
     ("PUT", "/v1/cluster/stores/absent", "{}", Scope::Admin, 400),
     ("POST", "/v1/cluster/stores/absent/drain", "", Scope::Admin, 404),
     ("DELETE", "/v1/cluster/stores/absent", "", Scope::Admin, 404),
     ("POST", "/v1/cluster/servers/absent/drain", "", Scope::Admin, 404),
     ("DELETE", "/v1/cluster/servers/absent", "", Scope::Admin, 404),
 ];
+
+const ANY_TOKEN_PATHS: [&str; 2] = ["/v1/sessions", "/openapi.json"];
+const PUBLIC_PATHS: [&str; 2] = ["/healthz", "/readyz"];
 
 const BOOKS: &str = "/v1/sessions/acme%2Fbooks";
 const SCOPES: [Scope; 3] = [Scope::Read, Scope::Write, Scope::Admin];
@@ -180,6 +182,11 @@ impl SecureCluster {
 #[tokio::test(flavor = "multi_thread")]
 async fn every_route_refuses_a_missing_token_a_lower_scope_and_another_prefix() {
     let cluster = SecureCluster::start().await;
+    let document = cluster.send(&cluster.foreign_token, "GET", "/openapi.json", "").await.expect_ok();
+    let operation_count: usize =
+        document["paths"].as_object().unwrap().values().map(|operations| operations.as_object().unwrap().len()).sum();
+    let tested_count = SESSION_ROUTES.len() + CLUSTER_ROUTES.len() + ANY_TOKEN_PATHS.len() + PUBLIC_PATHS.len();
+    assert_eq!(tested_count, operation_count, "every route needs a row in this test");
     for node_index in 0..2 {
         cluster.create_session(BOOKS).await;
         let status = cluster.send(&cluster.admin_token, "GET", BOOKS, "").await;
@@ -190,12 +197,13 @@ async fn every_route_refuses_a_missing_token_a_lower_scope_and_another_prefix() 
         for route in SESSION_ROUTES {
             cluster.check_route(node_index, BOOKS, route).await;
         }
-        send_request(cluster.build_request(node_index, "GET", "/v1/sessions", ""))
-            .await
-            .expect_error(401, "unauthenticated");
-        send_request(cluster.build_request(node_index, "GET", "/healthz", "")).await.expect_ok();
-        wait_until(async || send_request(cluster.build_request(node_index, "GET", "/readyz", "")).await.status == 200)
-            .await;
+        let get_status = async |path| send_request(cluster.build_request(node_index, "GET", path, "")).await.status;
+        for path in ANY_TOKEN_PATHS.into_iter().chain(["/absent"]) {
+            assert_eq!(get_status(path).await, 401, "{path}");
+        }
+        for path in PUBLIC_PATHS {
+            wait_until(async || get_status(path).await == 200).await;
+        }
     }
 }
 
@@ -213,7 +221,7 @@ async fn a_prefix_limits_listings_clone_targets_and_snapshots() {
     clone("acme/copy").await.expect_ok();
 
     let list_ids = async |query: &str| -> Value {
-        let page = cluster.send(token, "GET", &format!("/v1/sessions?{query}"), "").await.expect_ok();
+        let page = cluster.send(token, "GET", &format!("/v1/%73essions?{query}"), "").await.expect_ok();
         page["sessions"].as_array().unwrap().iter().map(|session| session["id"].clone()).collect()
     };
     // The cursor `YQ` is the id `a`, which sorts before the prefix.

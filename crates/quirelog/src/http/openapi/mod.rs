@@ -1,27 +1,27 @@
-//! The OpenAPI document at `/openapi.json`. Schemas are derived from the types that handlers parse and serialize, and
-//! each operation's scope comes from the access policy.
+//! The OpenAPI document at `/openapi.json`. Paths, methods and scopes come from the route table, and schemas from the
+//! types that handlers parse and serialize.
 
 mod operations;
 
-use http::{Method, Request};
-use operations::{Body, Operation, list_operations};
+use operations::{Body, Operation, get_operation};
 use schemars::SchemaGenerator;
 use schemars::generate::SchemaSettings;
 use serde_json::{Value, json};
 
+use super::Route;
 use super::response::Problem;
-use crate::security::describe_requirement;
-
-pub const OPENAPI_PATH: &str = "/openapi.json";
+use crate::security::Access;
 
 pub fn build_document() -> Value {
     let settings =
         SchemaSettings::draft2020_12().with(|settings| settings.definitions_path = "/components/schemas".into());
     let mut generator = settings.into_generator();
     let mut paths = json!({});
-    for operation in list_operations() {
-        let method = operation.method.as_str().to_lowercase();
-        paths[&operation.path][method] = describe_operation(&operation, &mut generator);
+    for &route in Route::ALL {
+        if let Some(operation) = get_operation(route) {
+            let method = route.method().as_str().to_lowercase();
+            paths[route.path()][method] = describe_operation(route, &operation, &mut generator);
+        }
     }
     json!({
         "openapi": "3.1.0",
@@ -34,15 +34,14 @@ pub fn build_document() -> Value {
     })
 }
 
-fn describe_operation(operation: &Operation, generator: &mut SchemaGenerator) -> Value {
-    let requirement = find_requirement(&operation.method, &operation.path);
+fn describe_operation(route: Route, operation: &Operation, generator: &mut SchemaGenerator) -> Value {
     let problem = json!({"application/problem+json": {"schema": generator.subschema_for::<Problem>()}});
     let mut description = json!({
-        "operationId": operation.id,
+        "operationId": route,
         "summary": operation.summary,
-        "security": if requirement.is_some() { json!([{"token": []}, {}]) } else { json!([]) },
-        "description": requirement.unwrap_or_else(|| "Needs no token.".into()),
-        "parameters": list_parameters(operation, generator),
+        "security": if route.access() == Access::Public { json!([]) } else { json!([{"token": []}, {}]) },
+        "description": route.access().describe(),
+        "parameters": list_parameters(route, operation, generator),
         "responses": {
             "200": {"description": "Success", "content": describe_content(&operation.reply, generator)},
             "default": {"description": "An error", "content": problem},
@@ -55,14 +54,9 @@ fn describe_operation(operation: &Operation, generator: &mut SchemaGenerator) ->
     description
 }
 
-fn find_requirement(method: &Method, path: &str) -> Option<String> {
-    let request = Request::builder().method(method).uri(path.replace(['{', '}'], "")).body(());
-    describe_requirement(&request.expect("the paths of operations are valid").into_parts().0)
-}
-
-fn list_parameters(operation: &Operation, generator: &mut SchemaGenerator) -> Vec<Value> {
+fn list_parameters(route: Route, operation: &Operation, generator: &mut SchemaGenerator) -> Vec<Value> {
     let id_schema = json!({"type": "string", "minLength": 1, "maxLength": 256});
-    let path_names = operation.path.split('/').filter_map(|segment| segment.strip_prefix('{')?.strip_suffix('}'));
+    let path_names = route.path().split('/').filter_map(|segment| segment.strip_prefix('{')?.strip_suffix('}'));
     let mut parameters: Vec<_> =
         path_names.map(|name| json!({"name": name, "in": "path", "required": true, "schema": id_schema})).collect();
     if let Some((build_schema, names)) = operation.query {

@@ -20,7 +20,7 @@ use crate::workflow::tables::lifecycle::{self, NewWorkflow};
 use crate::workflow::tables::{self, inbox, outbox};
 
 /// The internal route, under the receiving session.
-pub const MESSAGES_SEGMENT: &str = "workflow-messages";
+const MESSAGES_SEGMENT: &str = "workflow-messages";
 
 pub async fn deliver_messages(engine: &Arc<Engine>, session: &Arc<Session>, target: &SessionId) -> Result<()> {
     loop {

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-pub use delivery::{MESSAGES_SEGMENT, receive_messages};
+pub use delivery::receive_messages;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use quirelog_format::SessionId;
