@@ -1,5 +1,5 @@
 //! Named fault points and deliberate defects for tests. Without `debug_assertions`, as in a release build, `reach`
-//! is empty and `has_defect` is the constant `false`.
+//! is empty, `has_defect` is the constant `false`, and the clock has no offset.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -47,6 +47,17 @@ pub fn reach(point: &str) {
         Action::Crash => Signal::KILL,
     };
     kill_process(getpid(), signal).expect("a process can signal itself");
+}
+
+static CLOCK_OFFSET_MS: LazyLock<u64> = LazyLock::new(|| {
+    let text = std::env::var("QUIRELOG_CLOCK_OFFSET_MS");
+    text.map_or(0, |text| text.parse().expect("QUIRELOG_CLOCK_OFFSET_MS is a number of milliseconds"))
+});
+
+/// How far `QUIRELOG_CLOCK_OFFSET_MS` sets this process's wall clock ahead, so that a test can let weeks pass.
+#[inline]
+pub fn get_clock_offset_ms() -> u64 {
+    if IS_ENABLED { *CLOCK_OFFSET_MS } else { 0 }
 }
 
 /// A safety rule that a test disables, to show that the checkers notice.

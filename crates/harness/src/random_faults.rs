@@ -63,7 +63,7 @@ pub async fn run_random_faults(
 }
 
 /// Applies every kind of fault once per round, in random order. A third of them overlap the next one.
-async fn inject_faults(cluster: &mut TestCluster, duration: Duration, report: &Report) -> anyhow::Result<()> {
+pub async fn inject_faults(cluster: &mut TestCluster, duration: Duration, report: &Report) -> anyhow::Result<()> {
     let deadline = Instant::now() + duration;
     let mut round = Vec::new();
     while Instant::now() < deadline && report.has_passed() {

@@ -25,6 +25,7 @@ pub struct SystemClock;
 impl Clock for SystemClock {
     fn now_ms(&self) -> u64 {
         SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+            + quirelog_faults::get_clock_offset_ms()
     }
 
     fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()> {
