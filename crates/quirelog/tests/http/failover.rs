@@ -1,7 +1,7 @@
 use futures::future::join_all;
 use serde_json::json;
 
-use crate::harness::{Api, Cluster, build_bulk_insert, wait_until};
+use crate::harness::{Api, Cluster, HttpReply, build_bulk_insert, wait_until};
 
 const INSERT: &str = "INSERT INTO items VALUES (1)";
 const COUNT: &str = "SELECT count(*) FROM items";
@@ -18,6 +18,18 @@ async fn insert_concurrently(api: Api, step_count: u64) {
 
 async fn wait_for_lsn(api: &Api, lsn: u64) {
     wait_until(async || api.get_status("a").await["lsn"].as_u64().unwrap() >= lsn).await;
+}
+
+/// Sends a step through server 0 to server 1, which crashes once the step is durable. Returns the reply of server 0.
+async fn commit_and_crash_owner_before_reply(cluster: &mut Cluster) -> HttpReply {
+    cluster.create_ledger("a", 1).await;
+    let (api, owner_link) = (cluster.api(0), cluster.nodes[1].link.clone());
+    owner_link.are_replies_held.send_replace(true);
+    let crash = async {
+        wait_for_lsn(&api, 2).await;
+        cluster.crash_node(1);
+    };
+    tokio::join!(api.transact("a", &[INSERT]), crash).0
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -49,29 +61,15 @@ async fn steps_commit_exactly_once_while_the_session_moves() {
 #[tokio::test(flavor = "multi_thread")]
 async fn step_without_key_commits_once_when_its_owner_dies_before_replying() {
     let mut cluster = Cluster::start(2).await;
-    cluster.create_ledger("a", 1).await;
-    let (api, owner_link) = (cluster.api(0), cluster.nodes[1].link.clone());
-    owner_link.are_replies_held.send_replace(true);
-    let crash = async {
-        wait_for_lsn(&api, 2).await;
-        cluster.crash_node(1);
-    };
-    let (reply, ()) = tokio::join!(api.transact("a", &[INSERT]), crash);
+    let reply = commit_and_crash_owner_before_reply(&mut cluster).await;
     assert_eq!(reply.expect_ok()["lsn"], 2);
-    assert_eq!(api.query_value("a", COUNT).await, 1);
+    assert_eq!(cluster.api(0).query_value("a", COUNT).await, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_reply_has_unknown_outcome_when_no_retry_is_left() {
     let mut cluster = Cluster::start_with(2, |config| config.failover_timeout = std::time::Duration::ZERO).await;
-    cluster.create_ledger("a", 1).await;
-    let (api, owner_link) = (cluster.api(0), cluster.nodes[1].link.clone());
-    owner_link.are_replies_held.send_replace(true);
-    let crash = async {
-        wait_for_lsn(&api, 2).await;
-        cluster.crash_node(1);
-    };
-    let (reply, ()) = tokio::join!(api.transact("a", &[INSERT]), crash);
+    let reply = commit_and_crash_owner_before_reply(&mut cluster).await;
     assert_eq!(reply.expect_error(503, "unavailable")["outcome"], "unknown");
 }
 
