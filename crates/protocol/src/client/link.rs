@@ -168,7 +168,7 @@ async fn forward_responses(
     destination: &Destination,
     events: &mpsc::UnboundedSender<Event>,
 ) -> io::Result<()> {
-    let (Connection { mut reader, sender, .. }, is_relayed) = tokio::select! {
+    let (mut connection, is_relayed) = tokio::select! {
         biased;
         connection = destination.connect_directly() => (connection?, false),
         connection = destination.connect_through_relay() => (connection, true),
@@ -176,14 +176,12 @@ async fn forward_responses(
     // The control leader would take the end of a heartbeat connection for this process's death.
     let should_leave_relay = is_relayed && key.class != TrafficClass::Control;
     let mut direct_path = std::pin::pin!(destination.wait_for_direct_path());
-    let _ = events.send(Event::Connected(key, sender.clone()));
-    let mut closed = std::pin::pin!(sender.wait_until_closed());
+    let _ = events.send(Event::Connected(key, connection.sender.clone()));
     loop {
         let payload = tokio::select! {
             biased;
             () = &mut direct_path, if should_leave_relay => None,
-            payload = reader.read_frame() => payload?,
-            () = &mut closed => None,
+            payload = connection.read_frame() => payload?,
         };
         let Some(payload) = payload else { return Ok(()) };
         let _ = events.send(Event::Response(key, decode_message(&payload).map_err(io::Error::other)?));

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use bytes::Bytes;
 use quirelog_format::ClusterId;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
@@ -41,6 +42,16 @@ impl Connection {
             return Err(io::Error::other(format!("remote node is {:?}, expected {node:?}", self.remote.node)));
         }
         Ok(self)
+    }
+
+    /// Returns the next payload, or `None` once either side has closed the connection or a write has failed.
+    /// Cancel safe.
+    pub async fn read_frame(&mut self) -> io::Result<Option<Bytes>> {
+        tokio::select! {
+            biased;
+            payload = self.reader.read_frame() => payload,
+            () = self.sender.wait_until_closed() => Ok(None),
+        }
     }
 
     /// Runs the handshake on either end of `stream`. Refuses another protocol version or another cluster id.

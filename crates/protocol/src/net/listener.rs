@@ -12,7 +12,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::connection::HANDSHAKE_TIMEOUT;
 use super::relay::relay_frames;
-use super::{Connection, FrameReader, FrameSender, Identity, SendError, Stream, TlsOptions, create_invalid_data_error};
+use super::{Connection, FrameSender, Identity, SendError, Stream, TlsOptions, create_invalid_data_error};
 use crate::codec::decode_message;
 use crate::control::NodeId;
 use crate::envelope::{Request, RequestBody, Response, ResponseBody};
@@ -145,42 +145,34 @@ async fn accept_stream(stream: TcpStream, acceptor: Option<TlsAcceptor>) -> io::
 
 /// Serves one accepted stream until it closes. A simulation calls this in place of `Listener::serve`.
 pub async fn serve_connection(stream: Stream, id: ConnectionId, handler: &impl ConnectionHandler) -> io::Result<()> {
-    let Connection { remote, reader, sender } = Connection::establish(stream, handler.get_identity()).await?;
-    let result = dispatch_messages(reader, &sender, id, remote.node, handler).await;
-    sender.close();
-    handler.handle_close(id, remote.node).await;
+    let mut connection = Connection::establish(stream, handler.get_identity()).await?;
+    let result = dispatch_messages(&mut connection, id, handler).await;
+    connection.sender.close();
+    handler.handle_close(id, connection.remote.node).await;
     result
 }
 
 async fn dispatch_messages(
-    mut reader: FrameReader,
-    sender: &FrameSender,
-    connection: ConnectionId,
-    peer: Option<NodeId>,
+    connection: &mut Connection,
+    id: ConnectionId,
     handler: &impl ConnectionHandler,
 ) -> io::Result<()> {
-    let mut closed = std::pin::pin!(sender.wait_until_closed());
-    loop {
-        let payload = tokio::select! {
-            biased;
-            payload = reader.read_frame() => payload?,
-            () = &mut closed => None,
-        };
-        let Some(payload) = payload else { return Ok(()) };
-        if let Some(peer) = peer {
+    while let Some(payload) = connection.read_frame().await? {
+        if let Some(peer) = connection.remote.node {
             handler.handle_peer_message(peer, payload).await;
             continue;
         }
-        let Request { id, body } = decode_message(&payload).map_err(create_invalid_data_error)?;
-        let responder = Responder { connection, request_id: id, sender: Some(sender.clone()) };
+        let Request { id: request_id, body } = decode_message(&payload).map_err(create_invalid_data_error)?;
+        let responder = Responder { connection: id, request_id, sender: Some(connection.sender.clone()) };
         match body {
             RequestBody::Ping => responder.respond(ResponseBody::Done),
             RequestBody::Relay(target) => {
                 let target = handler.connect_relay_target(target).await?;
                 responder.respond(ResponseBody::Done);
-                return relay_frames(reader, sender, target).await;
+                return relay_frames(connection, target).await;
             }
             body => handler.handle_request(body, responder).await,
         }
     }
+    Ok(())
 }

@@ -34,15 +34,15 @@ impl Connection {
 }
 
 /// Copies frames between a client and `target` until either side closes or overruns the other's send queue.
-pub(super) async fn relay_frames(reader: FrameReader, sender: &FrameSender, target: Connection) -> io::Result<()> {
+pub(super) async fn relay_frames(client: &mut Connection, mut target: Connection) -> io::Result<()> {
     tokio::select! {
         biased;
-        result = copy_frames(reader, &target.sender) => result,
-        result = copy_frames(target.reader, sender) => result,
+        result = copy_frames(&mut client.reader, &target.sender) => result,
+        result = copy_frames(&mut target.reader, &client.sender) => result,
     }
 }
 
-async fn copy_frames(mut reader: FrameReader, sender: &FrameSender) -> io::Result<()> {
+async fn copy_frames(reader: &mut FrameReader, sender: &FrameSender) -> io::Result<()> {
     while let Some(payload) = reader.read_frame().await? {
         sender.send_frame(payload).map_err(io::Error::other)?;
     }

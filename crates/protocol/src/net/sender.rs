@@ -81,7 +81,7 @@ impl FrameSender {
     }
 
     /// Resolves after `close` or a failed write.
-    pub async fn wait_until_closed(&self) {
+    pub(super) async fn wait_until_closed(&self) {
         self.0.payloads.closed().await;
     }
 }

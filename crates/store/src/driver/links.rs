@@ -87,16 +87,15 @@ impl Drop for Registration<'_> {
 async fn run_link(driver: Arc<Driver>, peer: NodeId, address: String) {
     let links = &driver.links;
     loop {
-        let Connection { mut reader, sender, .. } = links.connect(&address, Some(peer), || driver.get_identity()).await;
-        links.senders.write().insert(peer, sender.clone());
+        let mut connection = links.connect(&address, Some(peer), || driver.get_identity()).await;
+        links.senders.write().insert(peer, connection.sender.clone());
         let registration = Registration(links, peer);
         tokio::select! {
             biased;
-            _ = reader.read_frame() => {}
-            () = sender.wait_until_closed() => {}
+            _ = connection.read_frame() => {}
             () = links.wait_until_silent(peer) => {}
         }
-        drop((registration, reader, sender));
+        drop((registration, connection));
         sleep(RECONNECT_DELAY).await;
     }
 }
