@@ -47,6 +47,9 @@ pub enum DiskError {
     /// A read, write or fsync failed, or the disk is full. The node stops.
     #[error("disk I/O failed: {0}")]
     Io(String),
+    /// Stored data is intact, but this release cannot read it. The node stops and discards nothing.
+    #[error("stored data was written by an incompatible release: {0}")]
+    Incompatible(String),
 }
 
 pub type DiskResult<T> = Result<T, DiskError>;

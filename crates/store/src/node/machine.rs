@@ -4,20 +4,43 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quirelog_format::ShardId;
-use quirelog_protocol::control::{ClusterSettings, NodeId, StoreInfo};
-use quirelog_state::{ControlMachine, ShardMachine, StateChanges};
+use quirelog_protocol::codec::decode_message;
+use quirelog_protocol::control::{ClusterSettings, ControlReply, NodeId, StoreInfo};
+use quirelog_protocol::envelope::CommandBatch;
+use quirelog_protocol::shard::Rejection;
+use quirelog_state::{Answer, ControlMachine, ShardMachine, StateChanges};
 
 use super::record::{APPLIED_RECORD_KEY, AppliedRecord, LogPosition, LogRecord, Membership, decode_record};
 use super::state_view::{StateView, create_flush_batch};
 use super::writer::FORMATTED_STAMP;
-use crate::storage::{AppliedView, DiskError, DiskResult, Disks, GroupId};
+use crate::storage::{AppliedView, DiskError, DiskResult, Disks, Entry, GroupId};
 
 pub enum Machine {
     Shard(Box<ShardMachine>),
     Control(Box<ControlMachine>),
 }
 
+pub enum EntryResult {
+    Shard(Vec<Result<Answer, Rejection>>),
+    Control(Result<ControlReply, Rejection>),
+}
+
 impl Machine {
+    /// An entry that does not decode stops the node: another replica may have applied it, so skipping it could diverge.
+    pub fn apply_entry(&mut self, group: GroupId, entry: &Entry) -> DiskResult<EntryResult> {
+        let result = match self {
+            Self::Shard(machine) => CommandBatch(entry.data.clone()).decode().map(|commands| {
+                EntryResult::Shard(commands.into_iter().map(|command| machine.apply(command)).collect())
+            }),
+            Self::Control(machine) => {
+                decode_message(&entry.data).map(|command| EntryResult::Control(machine.apply(command)))
+            }
+        };
+        result.map_err(|error| {
+            DiskError::Incompatible(format!("cannot decode entry {} of {group}: {error}", entry.index))
+        })
+    }
+
     pub fn flush(&mut self) -> StateChanges {
         match self {
             Self::Shard(machine) => machine.flush(),

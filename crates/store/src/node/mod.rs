@@ -187,7 +187,7 @@ impl Node {
         self.update_replica(get_request_group(&body), |replica, context| {
             let Some(responder) = replica.admit_request(context, responder) else { return };
             match body {
-                RequestBody::Commands { batch, .. } => replica.propose_entry(context, batch.0, responder),
+                RequestBody::Commands { batch, .. } => replica.propose_commands(context, batch, responder),
                 RequestBody::Queries { queries, .. } => replica.handle_queries(context, queries, responder),
                 RequestBody::Control(request) => {
                     replica.handle_control_request(context, connection, request, responder)

@@ -96,8 +96,7 @@ pub fn decode_record<T: DeserializeOwned>(bytes: &[u8]) -> DiskResult<T> {
         Some((&FORMAT_VERSION, body)) => {
             decode_message(body).map_err(|error| DiskError::Corrupt(format!("Raft record: {error}")))
         }
-        // Not `Corrupt`: the data of a newer release must not be discarded.
-        other => Err(DiskError::Io(format!(
+        other => Err(DiskError::Incompatible(format!(
             "Raft record has format version {:?}, but this release reads version {FORMAT_VERSION}",
             other.map(|(version, _)| version)
         ))),

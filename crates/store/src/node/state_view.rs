@@ -75,7 +75,7 @@ impl From<DiskError> for StorageError {
     fn from(error: DiskError) -> Self {
         match error {
             DiskError::Corrupt(message) => Self::Corrupt(message),
-            DiskError::Io(message) => Self::Io(message),
+            DiskError::Io(message) | DiskError::Incompatible(message) => Self::Io(message),
         }
     }
 }

@@ -49,11 +49,12 @@ pub fn verify_replica(node: NodeId, reports: &BTreeMap<NodeId, ReplicaReport>) -
         membership.voters.iter().filter(|voter| reports.get(voter).is_some_and(|report| report.is_caught_up)).count();
     let has_majority_without_node = !possible_voters.contains(&node) && intact_count > membership.voters.len() / 2;
     // A node that cannot campaign must not set a floor that no voter reaches. With three voters, a quorum has two of
-    // them even after one promotion, and a node that took part in a later change knows that the first is committed.
+    // them even after one promotion. A node that took part in a later change, or in a quorum with one of two voters,
+    // knows that the promotion is committed. A sole voter sends a learner only durable entries.
     let voter_reports = reports.iter().filter(|(reporter, report)| {
         **reporter == node
             || membership.voters.contains(reporter)
-            || membership.voters.len() < 3
+            || membership.voters.len() == 1
             || report.has_committed_change
     });
     (membership.index > 0 && (have_all_answered || has_majority_without_node)).then(|| Verification {

@@ -110,6 +110,13 @@ impl Replica {
         std::cmp::max_by_key(&log.record.known_membership, &log.membership, |membership| membership.index)
     }
 
+    /// While this holds, a leader proposes nothing. The promotion makes one old voter and the learner a quorum, and
+    /// `verification` counts the learner's log only if it knows of that, which every later append tells it.
+    pub(super) fn may_be_promoting_third_voter(&self) -> bool {
+        let membership = &self.raft.store().membership;
+        membership.voters.len() == 2 && !membership.learners.is_empty() && self.raft.raft.has_pending_conf()
+    }
+
     pub(super) fn create_report(&self) -> ReplicaReport {
         let log = self.raft.store();
         let unstable_entries = self.raft.raft.raft_log.unstable_entries();

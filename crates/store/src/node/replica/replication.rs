@@ -173,7 +173,7 @@ impl Replica {
                 self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
             }
         } else if !entry.data.is_empty() {
-            self.apply_commands(context, entry);
+            self.apply_commands(context, entry)?;
         }
         self.applied = LogPosition { term: entry.term, index: entry.index };
         self.flush.count_entry(entry);

@@ -5,7 +5,6 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use quirelog_protocol::codec::decode_message;
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::envelope::{CommandBatch, ResponseBody};
 use quirelog_protocol::shard::{Query, Rejection, ShardUsage};
@@ -20,7 +19,7 @@ use super::snapshot::Upload;
 use crate::node::Responder;
 use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
-use crate::node::machine::Machine;
+use crate::node::machine::{EntryResult, Machine};
 use crate::node::state_view::StateView;
 use crate::storage::{DiskResult, Entry, GroupId};
 
@@ -110,8 +109,16 @@ impl Replica {
         None
     }
 
+    /// A replica stops at an entry that it cannot decode, so such a batch must not reach the log.
+    pub fn propose_commands(&mut self, context: &Context, batch: CommandBatch, responder: Responder) {
+        match batch.decode() {
+            Ok(_) => self.propose_entry(context, batch.0, responder),
+            Err(error) => responder(ResponseBody::Failed(error.to_string())),
+        }
+    }
+
     /// `data` becomes one log entry unchanged. An empty entry is never applied, so it is answered here.
-    pub fn propose_entry(&mut self, context: &Context, data: Bytes, responder: Responder) {
+    pub(super) fn propose_entry(&mut self, context: &Context, data: Bytes, responder: Responder) {
         let leader = self.get_leader();
         let Some(leadership) = &mut self.leadership else { return };
         if data.is_empty() {
@@ -143,7 +150,9 @@ impl Replica {
 
     /// Hands raft-rs all queued entries as one proposal, and all queued queries as one read index request.
     pub(super) fn submit_requests(&mut self, context: &Context) {
-        let is_blocked = self.raft.raft.lead_transferee.is_some() || self.is_flush_overdue(context);
+        let is_blocked = self.raft.raft.lead_transferee.is_some()
+            || self.is_flush_overdue(context)
+            || self.may_be_promoting_third_voter();
         let Some(leadership) = &mut self.leadership else { return };
         if !leadership.queued_entries.is_empty() && !is_blocked {
             let indexes = self.raft.raft.raft_log.last_index() + 1..;
@@ -164,37 +173,27 @@ impl Replica {
         }
     }
 
-    pub(super) fn apply_commands(&mut self, context: &mut Context, entry: &Entry) {
+    pub(super) fn apply_commands(&mut self, context: &mut Context, entry: &Entry) -> DiskResult<()> {
         let responder = self.leadership.as_mut().and_then(|leadership| {
             let (_, responder) = leadership.proposed_entries.pop_front_if(|(index, _)| *index == entry.index)?;
             leadership.proposal_bytes -= entry.data.len();
             responder
         });
-        // A malformed entry has no effect, on every replica alike.
         let (machine, _) = self.state.as_mut().expect("a replica with entries has a state machine");
-        let response = match machine {
-            Machine::Shard(machine) => match CommandBatch(entry.data.clone()).decode() {
-                Ok(commands) => {
-                    context.applied_command_count += commands.len() as u64;
-                    let answers = commands.into_iter().map(|command| machine.apply(command));
-                    match responder {
-                        Some(responder) => {
-                            let answers = answers.collect();
-                            return self.send_answers(context, answers, responder);
-                        }
-                        None => return answers.for_each(drop),
-                    }
+        match machine.apply_entry(self.group, entry)? {
+            EntryResult::Shard(answers) => {
+                context.applied_command_count += answers.len() as u64;
+                if let Some(responder) = responder {
+                    self.send_answers(context, answers, responder);
                 }
-                Err(error) => ResponseBody::Failed(error.to_string()),
-            },
-            Machine::Control(machine) => match decode_message(&entry.data) {
-                Ok(command) => ResponseBody::Control(machine.apply(command)),
-                Err(error) => ResponseBody::Failed(error.to_string()),
-            },
-        };
-        if let Some(responder) = responder {
-            responder(response);
+            }
+            EntryResult::Control(reply) => {
+                if let Some(responder) = responder {
+                    responder(ResponseBody::Control(reply));
+                }
+            }
         }
+        Ok(())
     }
 
     pub(super) fn answer_reads(&mut self, context: &mut Context, read_states: Vec<ReadState>) {

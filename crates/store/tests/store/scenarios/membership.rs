@@ -150,3 +150,64 @@ fn learner_with_the_longest_log_does_not_block_the_election_after_a_power_loss()
     cluster.start_node(replaced);
     cluster.assert_nothing_lost();
 }
+
+/// Starts two founders and a third node, and returns the leader and the follower once that node is their learner.
+fn create_two_voters_and_learner() -> (Cluster, [u64; 2]) {
+    let mut cluster = Cluster::create(2);
+    cluster.start_node(3);
+    cluster.wait_until(|cluster| cluster.get_replica(3, SHARD).is_some_and(|replica| replica.is_caught_up));
+    cluster.commit_records(1);
+    assert_eq!(cluster.get_replica(3, SHARD).unwrap().membership.learners, [NodeId(3)]);
+    let leader = cluster.find_leader(SHARD).unwrap();
+    (cluster, [leader, 3 - leader])
+}
+
+#[test]
+fn learner_with_the_longest_log_does_not_block_the_election_of_two_voters() {
+    for is_leader_rolled_back in [false, true] {
+        let (mut cluster, [leader, follower]) = create_two_voters_and_learner();
+        let backup = cluster.copy_disk(leader);
+        cluster.stalled_logs.extend(Some(leader).filter(|_| !is_leader_rolled_back));
+        cluster.partitioned_pairs = [[leader, follower]].into();
+        cluster.send_request(leader, cluster.create_commit_request());
+        cluster.run_ticks(1);
+        let last_indexes = [3, follower].map(|node| cluster.get_replica(node, SHARD).unwrap().last_index);
+        assert!(last_indexes[0] > last_indexes[1]);
+
+        [leader, follower].into_iter().for_each(|node| cluster.cut_power(node));
+        cluster.partitioned_pairs.clear();
+        cluster.restore_node(leader, backup);
+        cluster.run_ticks(20);
+        cluster.start_node(follower);
+        cluster.assert_nothing_lost();
+    }
+}
+
+/// The promotion makes the leader and the learner a quorum, while the learner does not know that it is committed.
+#[test]
+fn record_proposed_during_the_promotion_of_a_third_voter_survives_a_rollback_of_the_leader() {
+    let (mut cluster, [leader, follower]) = create_two_voters_and_learner();
+    let (backup, last_index) = (cluster.copy_disk(leader), cluster.get_replica(leader, SHARD).unwrap().last_index);
+    cluster.stalled_logs.insert(follower);
+    cluster.wait_until(|cluster| cluster.get_replica(follower, SHARD).unwrap().last_index > last_index);
+    cluster.partitioned_pairs = [[leader, follower]].into();
+    let pending = cluster.send_request(leader, cluster.create_commit_request());
+    while cluster.run_round() {}
+    cluster.partitioned_pairs = [[leader, 3]].into();
+    cluster.stalled_logs.clear();
+    while cluster.get_replica(leader, SHARD).unwrap().membership.voters.len() < 3 {
+        assert!(cluster.run_round(), "the promotion is not committed");
+        if cluster.get_replica(leader, SHARD).unwrap().commit_index > last_index {
+            cluster.isolated_nodes.insert(leader);
+        }
+    }
+    while cluster.run_round() {}
+    if let Some(response) = pending.poll_response() {
+        cluster.record_acknowledgement(response);
+    }
+
+    cluster.restore_node(leader, backup);
+    cluster.run_ticks(1);
+    (cluster.isolated_nodes, cluster.partitioned_pairs) = Default::default();
+    cluster.assert_nothing_lost();
+}

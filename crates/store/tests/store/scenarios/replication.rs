@@ -5,6 +5,7 @@ use quirelog_format::ShardId;
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::envelope::{CommandBatch, RequestBody, ResponseBody};
 use quirelog_store::node::Input;
+use quirelog_store::storage::LogWrite;
 
 use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD};
 
@@ -116,10 +117,35 @@ fn proposals_beyond_the_limit_are_refused() {
 fn malformed_batch_fails_without_stopping_a_replica() {
     let mut cluster = Cluster::create(3);
     let batch = CommandBatch(Bytes::from_static(&[0xff; 9]));
+    let [leader, ..] = cluster.get_roles();
+    let last_index = cluster.get_replica(leader, SHARD).unwrap().last_index;
     let response = cluster.call_leader(RequestBody::Commands { shard: ShardId(0), batch });
     assert!(matches!(response, ResponseBody::Failed(message) if message.contains("malformed")));
+    assert_eq!(cluster.get_replica(leader, SHARD).unwrap().last_index, last_index);
     cluster.assert_nothing_lost();
     assert!(cluster.fatal_errors.is_empty());
+}
+
+#[test]
+fn replica_stops_at_a_committed_entry_that_it_cannot_decode() {
+    let mut cluster = Cluster::create(3);
+    let [_, follower, _] = cluster.get_roles();
+    cluster.commit_records(1);
+    let index = cluster.get_replica(follower, SHARD).unwrap().last_index;
+    cluster.kill_node(follower);
+    let log = cluster.get_disk(follower).to_disks().log;
+    let mut entries = log.read_entries(SHARD, index..index + 1, usize::MAX).unwrap();
+    // The tag of a command that a later release could add.
+    entries[0].data = Bytes::from_static(&[0x7f]);
+    let (_, record) = log.read_records().unwrap().into_iter().find(|(group, _)| *group == SHARD).unwrap();
+    let write = LogWrite { group: SHARD, clear: false, entries, truncate_before: None, record };
+    log.write(log.read_stamp().unwrap().unwrap(), &[write]).unwrap();
+
+    cluster.start_node(follower);
+    cluster.wait_until(|cluster| cluster.fatal_errors.contains_key(&follower));
+    let message = cluster.fatal_errors[&follower].to_string();
+    assert!(message.contains(&format!("cannot decode entry {index} of shard-0")), "{message}");
+    cluster.assert_nothing_lost();
 }
 
 #[test]
