@@ -22,5 +22,5 @@ mod view;
 pub use config::PagesConfig;
 pub use error::{CommitError, Error, Outcome, Result};
 pub use pages::Pages;
-pub use session::{Gate, OwnedSession, Verification};
+pub use session::{Gate, ImportWriter, OwnedSession, StagedImport, Verification};
 pub use view::{BlockingSource, View};

@@ -99,14 +99,14 @@ impl Comparison<'_> {
     }
 }
 
-pub(crate) fn read_file_page(file: &File, number: u32, page_size: u32) -> io::Result<Vec<u8>> {
+fn read_file_page(file: &File, number: u32, page_size: u32) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; page_size as usize];
     file.read_exact_at(&mut bytes, get_page_offset(number, page_size))?;
     Ok(bytes)
 }
 
 /// Selected pages of a file that has the layout of a database.
-pub(crate) struct FilePages {
+struct FilePages {
     file: File,
     page_size: u32,
     page_count: u32,
@@ -114,7 +114,7 @@ pub(crate) struct FilePages {
 }
 
 impl FilePages {
-    pub fn create_spilled(file: File, numbers: RoaringBitmap, page_size: u32) -> WrittenPages {
+    fn create_spilled(file: File, numbers: RoaringBitmap, page_size: u32) -> WrittenPages {
         let page_count = numbers.len() as u32;
         WrittenPages::Spilled(Box::new(Self { file, page_size, page_count, remaining_numbers: numbers.into_iter() }))
     }

@@ -19,6 +19,19 @@ impl Session {
         write_set: Option<WriteSet>,
         summary: WorkflowSummary,
     ) -> Result<Lsn, CommitError> {
+        let infos = source.0.packs.manifest().packs.clone();
+        let copies = stream::iter(infos).map(|info| self.copy_pack(source, info));
+        self.commit_first_state(source, copies.buffered(MAX_CONCURRENT_COPIES).try_collect(), write_set, summary).await
+    }
+
+    /// Commits `source` with `write_set` on top as LSN 1. `base_packs` hold the pages of its manifest.
+    pub(super) async fn commit_first_state(
+        self: &Arc<Self>,
+        source: &View,
+        base_packs: impl Future<Output = Result<Vec<BuiltPack>>>,
+        write_set: Option<WriteSet>,
+        summary: WorkflowSummary,
+    ) -> Result<Lsn, CommitError> {
         let base = DatabaseState::default();
         if self.state.lock().current != base {
             return Err(CommitError::not_committed(Error::AlreadyExists));
@@ -28,9 +41,7 @@ impl Session {
             (state.page_count, state.checksum) = (write_set.page_count, write_set.checksum);
         }
         let packs = async {
-            let infos = source.0.packs.manifest().packs.clone();
-            let copies = stream::iter(infos).map(|info| self.copy_pack(source, info));
-            let mut packs: Vec<_> = copies.buffered(MAX_CONCURRENT_COPIES).try_collect().await?;
+            let mut packs = base_packs.await?;
             packs.extend(self.build_packs(Tier::Hot, state.page_size, load_tail_pages(source).await?).await?);
             if let Some(write_set) = write_set {
                 packs.extend(self.write_packs(&state, write_set.pages).await?);

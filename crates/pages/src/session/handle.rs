@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quirelog_format::{DatabaseState, Epoch, Lsn, SessionId, SessionUid, WorkflowSummary, WriteSet};
 use quirelog_protocol::shard::Command;
 
-use super::{Gate, Session, Verification};
+use super::{Gate, ImportWriter, Session, StagedImport, Verification};
 use crate::{CommitError, Error, Result, View};
 
 /// One epoch of one session. Clones share it. Dropping the last clone frees its memory and sends nothing.
@@ -65,7 +65,7 @@ impl OwnedSession {
     /// Appends `write_set`, made on `view`, as the next LSN. The next `get_view` includes it, and the gate opens when
     /// it is durable. The caller serializes commits. An ordinary write set completes without yielding, and is fastest
     /// if no clone of `view` is left. A spilled or oversized one is staged, and dropping the future then may lose the
-    /// session. An import is a spilled write set on the empty view.
+    /// session.
     pub async fn commit(&self, view: View, write_set: WriteSet, summary: WorkflowSummary) -> Result<Gate, CommitError> {
         self.0.commit(view, write_set, summary).await
     }
@@ -90,6 +90,20 @@ impl OwnedSession {
         summary: WorkflowSummary,
     ) -> Result<Lsn, CommitError> {
         self.0.commit_clone(source, write_set, summary).await
+    }
+
+    pub fn start_import(&self) -> ImportWriter<'_> {
+        ImportWriter::new(&self.0)
+    }
+
+    /// As `commit_clone`, for the view of an import that this epoch started.
+    pub async fn commit_import(
+        &self,
+        import: StagedImport,
+        write_set: Option<WriteSet>,
+        summary: WorkflowSummary,
+    ) -> Result<Lsn, CommitError> {
+        self.0.commit_first_state(&import.view, async { Ok(import.packs) }, write_set, summary).await
     }
 
     /// Moves the whole tail into hot packs.

@@ -8,6 +8,7 @@ mod clone;
 mod commit;
 mod gate;
 mod handle;
+mod import;
 mod pipeline;
 mod residency;
 mod staged;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 pub use gate::Gate;
 pub use handle::OwnedSession;
+pub use import::{ImportWriter, StagedImport};
 use parking_lot::Mutex;
 use pipeline::Pipeline;
 pub(crate) use pipeline::ReplyQueues;

@@ -1,7 +1,5 @@
 //! Whole databases: streamed import and export, and clone.
 
-use std::fs::File;
-use std::io::Seek;
 use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
@@ -13,7 +11,6 @@ use http::{HeaderValue, Method};
 use quirelog_format::{Page, PageSource, SessionId};
 use serde::Deserialize;
 use serde_json::json;
-use tokio::io::{AsyncWriteExt, BufWriter};
 
 use super::body::{check_body_size, discard_body, read_chunk};
 use super::request::parse_session_id;
@@ -27,38 +24,27 @@ const CHUNK_BYTES: usize = 1 << 20;
 
 pub async fn import_database(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
     // A session that exists is refused before the upload, and again when the import commits.
-    let precheck = async { engine.open_session(&request.session, true).await?.require_absent().await };
-    if let Err(error) = precheck.await {
+    let open = async {
+        let session = engine.open_session(&request.session, true).await?;
+        session.require_absent().await.map(|()| session)
+    };
+    let session = open.await.inspect_err(|error| {
         if !error.is_ownership_lost
             && let Some(upload) = request.take_upload()
         {
             discard_body(upload);
         }
-        return Err(error);
-    }
+    })?;
     let mut upload = request.take_upload().ok_or_else(|| Error::invalid_request("an import needs a body"))?;
-    let file = spool_upload(engine, &mut upload).await.inspect_err(|_| discard_body(upload))?;
-    let session = engine.open_session(&request.session, true).await?;
-    let lsn = run_to_completion(async move { session.import(file).await }).await??;
+    let staging = async {
+        check_body_size(upload.size_hint().lower(), engine.config.limits.sqlite.max_database_size_bytes)?;
+        let chunks =
+            stream::try_unfold(&mut upload, async |upload| Ok(read_chunk(upload).await?.map(|chunk| (chunk, upload))));
+        session.stage_import(chunks).await
+    };
+    let import = staging.await.inspect_err(|_| discard_body(upload))?;
+    let lsn = run_to_completion(async move { session.commit_import(import).await }).await??;
     Ok(build_json_response(&json!({"lsn": lsn})))
-}
-
-/// The file has no name, so a failure or a crash leaves nothing behind.
-async fn spool_upload(engine: &Engine, upload: &mut Body) -> Result<File> {
-    let max_bytes = engine.config.limits.sqlite.max_database_size_bytes;
-    check_body_size(upload.size_hint().lower(), max_bytes)?;
-    let file = tempfile::tempfile_in(&engine.config.pool.temporary_directory)?;
-    let mut writer = BufWriter::with_capacity(CHUNK_BYTES, tokio::fs::File::from_std(file));
-    let mut size_bytes = 0;
-    while let Some(chunk) = read_chunk(upload).await? {
-        size_bytes += chunk.len() as u64;
-        check_body_size(size_bytes, max_bytes)?;
-        writer.write_all(&chunk).await?;
-    }
-    writer.flush().await?;
-    let mut file = writer.into_inner().into_std().await;
-    file.rewind()?;
-    Ok(file)
 }
 
 /// Reads from a pin, so the export survives a failover of the session.

@@ -2,13 +2,14 @@
 //!
 //! Callers run each one in a task of its own, because dropping one halfway may end the epoch.
 
-use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
 use quirelog_format::{Lsn, PageSource, WorkflowSummary};
-use quirelog_pages::{BlockingSource, OwnedSession, View};
-use quirelog_sqlite::{Error as SqliteError, Limits};
+use quirelog_pages::{BlockingSource, OwnedSession, StagedImport, View};
+use quirelog_sqlite::{Error as SqliteError, FileSplitter, Limits};
 
 use super::Session;
 use super::runner::classify_result;
@@ -40,19 +41,38 @@ impl Session {
         Err(Error::new(ErrorCode::AlreadyExists, format!("session {:?} already exists", self.id().as_str())))
     }
 
-    /// Creates the session from the SQLite database in `file`, which is modified in place.
-    pub async fn import(self: &Arc<Self>, file: File) -> Result<Lsn> {
-        let import = move |session: &Self, limits: &Limits| {
-            session.executor.runner.pool.import(file, limits, |transaction| drop_engine_tables(transaction.engine()))
+    /// Uploads the SQLite database in `chunks` as packs. Unlike the other operations, it may be dropped at any point.
+    pub async fn stage_import(&self, chunks: impl Stream<Item = Result<Bytes>>) -> Result<StagedImport> {
+        let runner = &self.executor.runner;
+        let _permit = runner.import_permits.acquire().await;
+        let mut chunks = std::pin::pin!(chunks);
+        let (mut splitter, mut writer) = (FileSplitter::new(&runner.limits.sqlite), self.owned.start_import());
+        while let Some(chunk) = chunks.try_next().await? {
+            let pages = self.convert_blocking_result(splitter.split_chunk::<Error>(&chunk), None)?;
+            writer.add_pages(pages).await.map_err(|error| self.convert_error(error))?;
+        }
+        self.convert_blocking_result(splitter.check_complete::<Error>(), None)?;
+        writer.finish().await.map_err(|error| self.convert_error(error))
+    }
+
+    /// Creates the session from `import`, without the engine's tables.
+    pub async fn commit_import(self: &Arc<Self>, import: StagedImport) -> Result<Lsn> {
+        let pages = import.view().create_blocking_source();
+        let reset_tables = {
+            let pages = pages.clone();
+            move |session: &Self, limits: &Limits| {
+                let pool = &session.executor.runner.pool;
+                pool.import(pages, limits, |transaction| drop_engine_tables(transaction.engine()))
+            }
         };
-        let ((), write_set) = self.run_blocking(None, import).await.map_err(|error| match error.code {
+        let ((), write_set) = self.run_blocking(&pages, reset_tables).await.map_err(|error| match error.code {
             ErrorCode::SqlError | ErrorCode::CorruptData => Error { code: ErrorCode::InvalidDatabase, ..error },
             _ => error,
         })?;
-        let lock = self.admit_and_lock().await?;
+        let _lock = self.admit_and_lock().await?;
         self.require_absent().await?;
-        let gate = self.commit(lock, self.get_view().await?, write_set, WorkflowSummary::default()).await?;
-        super::Gated::new(gate.lsn(), gate).wait().await
+        let result = self.owned.commit_import(import, write_set, WorkflowSummary::default()).await;
+        result.map_err(|error| self.convert_error(error))
     }
 
     /// Creates the session as a copy of the pinned view `source`, without the engine's tables.
@@ -64,7 +84,7 @@ impl Session {
                 session.executor.database.write(pages, limits, |transaction| drop_engine_tables(transaction.engine()))
             }
         };
-        let ((), write_set) = self.run_blocking(Some(&pages), reset_tables).await?;
+        let ((), write_set) = self.run_blocking(&pages, reset_tables).await?;
         let _lock = self.admit_and_lock().await?;
         self.require_absent().await?;
         let result = self.owned.commit_clone(source, write_set, WorkflowSummary::default()).await;
@@ -80,7 +100,7 @@ impl Session {
             let pages = pages.clone();
             move |session: &Self, limits: &Limits| session.executor.database.vacuum(pages, limits)
         };
-        let Some(write_set) = self.run_blocking(Some(&pages), vacuum).await? else {
+        let Some(write_set) = self.run_blocking(&pages, vacuum).await? else {
             return self.gate_on_view(view.state().lsn, &view).wait().await;
         };
         drop(pages);
@@ -115,7 +135,7 @@ impl Session {
 
     async fn run_blocking<T: Send + 'static, E: Into<Error> + Send + 'static>(
         self: &Arc<Self>,
-        source: Option<&BlockingSource>,
+        source: &BlockingSource,
         operation: impl FnOnce(&Self, &Limits) -> Result<T, SqliteError<E>> + Send + 'static,
     ) -> Result<T> {
         let runner = &self.executor.runner;
@@ -124,6 +144,14 @@ impl Session {
         let session = self.clone();
         let result = tokio::task::spawn_blocking(move || operation(&session, &limits)).await;
         let result = result.map_err(|error| Error::unavailable(format!("operation aborted: {error}")))?;
+        self.convert_blocking_result(result, Some(source))
+    }
+
+    fn convert_blocking_result<T, E: Into<Error>>(
+        &self,
+        result: Result<T, SqliteError<E>>,
+        source: Option<&BlockingSource>,
+    ) -> Result<T> {
         let attempt = classify_result(result, source, Into::into).map_err(|error| self.convert_error(error))?;
         attempt.unwrap_or_else(|_| Err(Error::unavailable("a blocking transaction asked to run again")))
     }

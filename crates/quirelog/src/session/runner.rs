@@ -26,6 +26,8 @@ const MAX_INLINE_MISS_COUNT: u32 = 16;
 const MAX_MISS_COUNT: u32 = 100_000;
 /// Queries of one session that run at once inline, and the same number on blocking threads.
 const QUERY_CONCURRENCY: usize = 4;
+/// Imports that receive their file at once. Each buffers up to about 150 MiB.
+const IMPORT_CONCURRENCY: usize = 8;
 
 /// What the transactions of all sessions share.
 pub struct Runner {
@@ -35,6 +37,7 @@ pub struct Runner {
     pub step_counts: Box<[AtomicU32]>,
     pub(super) pool: ConnectionPool,
     pub(super) blocking_permits: Semaphore,
+    pub(super) import_permits: Semaphore,
     /// False on a current-thread runtime.
     can_block: bool,
     miss_counter: Counter,
@@ -49,6 +52,7 @@ impl Runner {
             step_counts: (0..SLOT_COUNT).map(|_| AtomicU32::new(0)).collect(),
             pool,
             blocking_permits: Semaphore::new(limits.max_blocking_steps),
+            import_permits: Semaphore::new(IMPORT_CONCURRENCY),
             limits,
             can_block: Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread,
             miss_counter: counter!("quirelog_transaction_page_misses_total"),

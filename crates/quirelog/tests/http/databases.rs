@@ -65,6 +65,28 @@ async fn invalid_file_leaves_nothing_behind() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn large_file_is_uploaded_in_packs_that_are_deleted_if_it_is_invalid() {
+    let cluster = Cluster::start_with(1, |config| config.pages.max_bulk_pack_bytes = 1 << 20).await;
+    let api = cluster.api(0);
+    let journal_sql = "CREATE TABLE _quirelog_journal AS SELECT zeroblob(12000000) AS reply";
+    let (file, digest) = create_database_file(journal_sql);
+    let mut malformed_file = file.clone();
+    malformed_file[100] = 0;
+    for body in [file[..file.len() - 1].to_vec(), malformed_file] {
+        api.send("PUT", "/v1/sessions/a/database", None, body).await.expect_error(400, "invalid_database");
+        api.get("/v1/sessions/a").await.expect_error(404, "not_found");
+    }
+    wait_until(async || cluster.bulk.list(None).count().await == 0).await;
+    wait_until(async || api.get("/v1/cluster").await.expect_ok()["hot_bytes"] == 0).await;
+
+    api.send("PUT", "/v1/sessions/a/database", None, file).await.expect_ok();
+    assert!(cluster.bulk.list(None).count().await > 10);
+    assert_eq!(api.query_value("a", DIGEST).await, digest);
+    assert_eq!(api.query_value("a", "SELECT count(*) FROM sqlite_schema").await, 1);
+    assert_eq!(api.run_maintenance("a", "verify").await["ok"], true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn clone_is_independent_and_delete_reclaims_bulk_storage() {
     let cluster = Cluster::start(2).await;
     let api = cluster.api(1);

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use quirelog_format::{Lsn, PageSource, SessionId};
-use quirelog_pages::{CommitError, OwnedSession, Result, View};
+use quirelog_pages::{CommitError, Outcome, OwnedSession, Result, View};
 use tokio::time::Instant;
 
 use super::Server;
@@ -55,6 +55,9 @@ impl Server {
         if session.get_state().lsn == Lsn(0) && self.world.draw_chance(40) {
             return self.clone_session(&session).await;
         }
+        if session.get_state().lsn == Lsn(0) && self.world.draw_chance(40) {
+            return self.import_session(&session).await;
+        }
         match self.world.draw_number(0..100) {
             0..48 => {
                 for _ in 0..self.world.draw_item(&[1, 1, 2, 5]) {
@@ -75,7 +78,7 @@ impl Server {
         Ok(())
     }
 
-    /// Does not wait for durability. A spilled step at LSN 0 is an import.
+    /// Does not wait for durability.
     async fn commit_step(self: &Arc<Self>, session: &OwnedSession, is_spilled: bool) -> Result<()> {
         let admission_start = Instant::now();
         session.admit_step().await?;
@@ -99,6 +102,26 @@ impl Server {
         self.record_outcome(&step, session.commit_clone(&source, Some(write_set), step.summary).await.map(drop))?;
         self.world.count_event("sessions.cloned");
         self.pages.release_pin(pin).await
+    }
+
+    async fn import_session(&self, session: &OwnedSession) -> Result<()> {
+        let view = session.get_view().await?;
+        let (step, _) =
+            Transaction::generate(&self.scenario, &view, true).record_attempt(&self.scenario, session, view.state());
+        let staging = async {
+            let mut writer = session.start_import();
+            for pages in step.pages.chunks(self.world.draw_item(&[1, 7, 1000])) {
+                writer.add_pages(pages.to_vec()).await?;
+            }
+            writer.finish().await
+        };
+        let result = match staging.await {
+            Ok(import) => session.commit_import(import, None, step.summary).await.map(drop),
+            Err(cause) => Err(CommitError { outcome: Outcome::NotCommitted, cause }),
+        };
+        self.record_outcome(&step, result)?;
+        self.world.count_event("sessions.imported");
+        Ok(())
     }
 
     async fn delete_session(&self, session: &OwnedSession) -> Result<()> {

@@ -28,6 +28,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "reads.confirmed",
     "reads.pinned",
     "sessions.cloned",
+    "sessions.imported",
     "sessions.deleted",
     "steps.acknowledged_in_bulk_outage",
     "steps.not_committed",

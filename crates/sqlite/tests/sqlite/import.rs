@@ -1,9 +1,10 @@
 //! Files as users save them.
 
-use std::io::Write;
+use std::sync::Arc;
 
+use quirelog_format::Lsn;
 use quirelog_sqlite::rusqlite::Connection;
-use quirelog_sqlite::{ConnectionPool, Error, LimitExceeded, Limits};
+use quirelog_sqlite::{ConnectionPool, Error, FileSplitter, LimitExceeded, Limits};
 
 use crate::fixture::*;
 
@@ -17,12 +18,22 @@ pub fn create_file(sql: &str) -> Vec<u8> {
 }
 
 pub fn import_file(pool: &ConnectionPool, contents: &[u8], limits: &Limits) -> StepResult<TestDatabase> {
-    let mut file = tempfile::tempfile().unwrap();
-    file.write_all(contents).unwrap();
+    let (mut splitter, mut snapshot) = (FileSplitter::new(limits), Snapshot::default());
+    // The first chunks split the header, and the others are aligned to no page size.
+    let (start, rest) = contents.split_at(contents.len().min(150));
+    for chunk in start.chunks(7).chain(rest.chunks(10_007)) {
+        snapshot.pages.extend(splitter.split_chunk(chunk)?);
+    }
+    splitter.check_complete()?;
+    for page in &snapshot.pages {
+        let state = &mut snapshot.state;
+        (state.lsn, state.page_size, state.page_count) = (Lsn(1), page.bytes().len() as u32, page.number().0);
+        state.checksum ^= page.hash();
+    }
     let reset_sql = "DROP TABLE IF EXISTS _quirelog_journal; CREATE TABLE _quirelog_journal (entry)";
-    let ((), write_set) = pool.import(file, limits, |transaction| transaction.engine().execute_batch(reset_sql))?;
-    let mut snapshot = Snapshot::default();
-    snapshot.apply(write_set);
+    let source = Arc::new(snapshot.clone());
+    let ((), write_set) = pool.import(source, limits, |transaction| transaction.engine().execute_batch(reset_sql))?;
+    snapshot.apply(write_set.unwrap());
     Ok(TestDatabase::open(pool, snapshot))
 }
 
