@@ -3,10 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use quirelog_client::ClientOptions;
 use quirelog_dev::{DevOptions, LocalCluster, Role, find_quirelog_binary};
 use tempfile::TempDir;
 
 use crate::cpu::RoleProcess;
+use crate::credentials::CredentialOptions;
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Cluster")]
@@ -14,6 +16,8 @@ pub struct ClusterOptions {
     /// Use these serving processes, separated by commas, instead of starting a cluster
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     pub urls: Vec<String>,
+    #[command(flatten)]
+    pub credentials: CredentialOptions,
     /// Cores for the system under test, as for `taskset -c`
     #[arg(long, value_name = "LIST")]
     pub cpus: Option<String>,
@@ -61,6 +65,8 @@ impl ClusterOptions {
 /// Dropping it stops the processes that it started and removes their data.
 pub struct BenchCluster {
     pub urls: Vec<String>,
+    /// Holds the credentials.
+    pub client_options: ClientOptions,
     /// `None` with `--urls`. The processes come first, so that they end before their files are removed.
     pub local: Option<(LocalCluster, TempDir)>,
 }
@@ -68,8 +74,9 @@ pub struct BenchCluster {
 impl BenchCluster {
     /// `configure` can change the options of a cluster that is started.
     pub async fn start(options: &ClusterOptions, configure: impl FnOnce(&mut DevOptions)) -> anyhow::Result<Self> {
+        let client_options = options.credentials.load_client_options()?;
         if !options.urls.is_empty() {
-            return Ok(Self { urls: options.urls.clone(), local: None });
+            return Ok(Self { urls: options.urls.clone(), client_options, local: None });
         }
         let directory = options.create_data_directory()?;
         let mut dev_options = DevOptions {
@@ -91,7 +98,7 @@ impl BenchCluster {
         let cluster = LocalCluster::start(&dev_options, &find_quirelog_binary()?).await?;
         eprintln!("started a cluster; its nodes are listed in {}/cluster.json", directory.path().display());
         let urls = cluster.list_nodes(Role::Server).into_iter().map(|node| node.url).collect();
-        Ok(Self { urls, local: Some((cluster, directory)) })
+        Ok(Self { urls, client_options, local: Some((cluster, directory)) })
     }
 
     pub fn list_processes(&self) -> Vec<RoleProcess> {

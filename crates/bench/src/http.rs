@@ -8,9 +8,16 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use parking_lot::Mutex;
+use quirelog_client::ClientOptions;
+use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_util::either::Either;
+
+use crate::credentials::build_tls_connector;
 
 const MAX_CONNECTIONS_PER_SERVER: usize = 512;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -24,10 +31,41 @@ pub struct HttpPool {
     servers: Vec<Server>,
 }
 
+type Connection = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
 struct Server {
     address: String,
+    /// The `Host` and `Authorization` lines.
+    headers: String,
+    tls: Option<(TlsConnector, ServerName<'static>)>,
     permits: Semaphore,
-    idle_connections: Mutex<Vec<TcpStream>>,
+    idle_connections: Mutex<Vec<Connection>>,
+}
+
+impl Server {
+    fn new(url: &str, options: &ClientOptions) -> anyhow::Result<Self> {
+        let address = parse_address(url).with_context(|| format!("expected http[s]://HOST:PORT, found {url}"))?;
+        let tls = match address.rsplit_once(':').filter(|_| url.starts_with("https://")) {
+            Some((host, _)) => Some((build_tls_connector(options)?, ServerName::try_from(host.to_owned())?)),
+            None => None,
+        };
+        let mut headers = format!("Host: {address}\r\n");
+        headers.extend(options.token.iter().map(|token| format!("Authorization: Bearer {token}\r\n")));
+        let permits = Semaphore::new(MAX_CONNECTIONS_PER_SERVER);
+        Ok(Self { address: address.into(), headers, tls, permits, idle_connections: Mutex::default() })
+    }
+
+    async fn connect(&self) -> anyhow::Result<Connection> {
+        let stream = TcpStream::connect(&self.address).await?;
+        stream.set_nodelay(true)?;
+        Ok(match &self.tls {
+            // Boxed, so that the handshake's state does not enlarge the future of every request.
+            Some((connector, name)) => {
+                Either::Right(Box::new(Box::pin(connector.connect(name.clone(), stream)).await?))
+            }
+            None => Either::Left(stream),
+        })
+    }
 }
 
 pub struct Reply {
@@ -42,7 +80,7 @@ struct Response {
     body: Vec<u8>,
 }
 
-/// `path` must already be percent-encoded. The pool adds `Host`, which depends on the server of each attempt.
+/// `path` must already be percent-encoded. The pool adds `Host` and `Authorization`.
 pub fn encode_request(method: &str, path: &str, idempotency_key: Option<uuid::Uuid>, json_body: &str) -> Vec<u8> {
     let mut request = Vec::with_capacity(256 + json_body.len());
     // Writing to a `Vec` cannot fail.
@@ -55,14 +93,10 @@ pub fn encode_request(method: &str, path: &str, idempotency_key: Option<uuid::Uu
 }
 
 impl HttpPool {
-    pub fn new(urls: &[String]) -> anyhow::Result<Self> {
+    /// Takes the credentials from `options`.
+    pub fn new(urls: &[String], options: &ClientOptions) -> anyhow::Result<Self> {
         ensure!(!urls.is_empty(), "at least one URL is required");
-        let create_server = |url: &String| {
-            let address = parse_address(url).with_context(|| format!("expected http://HOST:PORT, found {url}"))?;
-            let permits = Semaphore::new(MAX_CONNECTIONS_PER_SERVER);
-            anyhow::Ok(Server { address: address.into(), permits, idle_connections: Mutex::default() })
-        };
-        Ok(Self { servers: urls.iter().map(create_server).collect::<Result<_, _>>()? })
+        Ok(Self { servers: urls.iter().map(|url| Server::new(url, options)).collect::<Result<_, _>>()? })
     }
 
     /// `request` must be safe to repeat. Any value of `owner` is valid; replies update it.
@@ -99,16 +133,13 @@ impl HttpPool {
         let idle_connection = server.idle_connections.lock().pop();
         let mut connection = match idle_connection {
             Some(connection) => connection,
-            None => {
-                let connection = TcpStream::connect(&server.address).await?;
-                connection.set_nodelay(true)?;
-                connection
-            }
+            None => server.connect().await?,
         };
         let request_line_length = request.iter().position(|&byte| byte == b'\n').context("no request line")? + 1;
         let (request_line, remainder) = request.split_at(request_line_length);
-        let mut buffer = [request_line, b"Host: ", server.address.as_bytes(), b"\r\n", remainder].concat();
+        let mut buffer = [request_line, server.headers.as_bytes(), remainder].concat();
         connection.write_all(&buffer).await?;
+        connection.flush().await?;
         buffer.clear();
         loop {
             buffer.reserve(READ_SIZE_BYTES);
@@ -141,5 +172,6 @@ impl HttpPool {
 }
 
 fn parse_address(url: &str) -> Option<&str> {
-    url.trim_end_matches('/').strip_prefix("http://").filter(|address| address.contains(':'))
+    let (scheme, address) = url.trim_end_matches('/').split_once("://")?;
+    (matches!(scheme, "http" | "https") && address.contains(':')).then_some(address)
 }

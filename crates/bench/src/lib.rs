@@ -2,6 +2,7 @@
 
 pub mod cluster;
 pub mod cpu;
+pub mod credentials;
 pub mod fleet;
 pub mod http;
 pub mod load;

@@ -86,11 +86,12 @@ impl fmt::Display for LatencyStats {
 
 /// Runs `plan`, waits for the requests in flight, and returns the statistics of each request class.
 ///
-/// `create_request` returns a class index below `CLASS_COUNT` and a future that sends the request. The future must
-/// have its own timeout, and must have no effect before it is polled, because an overloaded run drops it.
+/// `create_request` takes the intended send time, and returns a class index below `CLASS_COUNT` and a future that sends
+/// the request. The future must have its own timeout, and must have no effect before it is polled, because an
+/// overloaded run drops it.
 pub async fn run_open_loop<const CLASS_COUNT: usize, Request>(
     plan: LoadPlan,
-    mut create_request: impl FnMut(&mut SmallRng) -> (usize, Request) + Send + 'static,
+    mut create_request: impl FnMut(&mut SmallRng, Instant) -> (usize, Request) + Send + 'static,
 ) -> anyhow::Result<[LatencyStats; CLASS_COUNT]>
 where
     Request: Future<Output = Completion> + Send + 'static,
@@ -111,7 +112,7 @@ where
                 && let Some(stats) = stats.upgrade()
             {
                 std::thread::sleep(send_time.saturating_duration_since(Instant::now()));
-                let (class, request) = create_request(&mut rng);
+                let (class, request) = create_request(&mut rng, send_time);
                 match permits.clone().try_acquire_owned() {
                     Ok(permit) => drop(tokio::spawn(async move {
                         let completion = request.await;

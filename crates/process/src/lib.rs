@@ -1,6 +1,7 @@
 //! What every Quirelog process shares: options, logging, metrics and signals.
 
 mod options;
+mod resources;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;
@@ -38,6 +39,7 @@ pub fn install_metrics() -> &'static PrometheusHandle {
         let upkeep_handle = handle.clone();
         std::thread::spawn(move || {
             loop {
+                resources::record_resource_usage();
                 std::thread::sleep(METRICS_UPKEEP_INTERVAL);
                 upkeep_handle.run_upkeep();
             }

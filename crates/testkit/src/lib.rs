@@ -6,7 +6,7 @@ mod probes;
 mod wait;
 
 pub use cluster::TestCluster;
-pub use probes::{BulkProbe, read_metric};
+pub use probes::{BulkProbe, read_metric, sum_samples};
 pub use quirelog_dev::{DevOptions, Node, Role, Signal};
 pub use quirelog_s3::{FaultSettings, Stats};
 pub use wait::wait_until;

@@ -25,9 +25,14 @@ impl BulkProbe {
     }
 }
 
-/// Sums the samples of the node at `url` whose name is `series`, or whose name and labels are exactly `series`.
+/// Returns `sum_samples` of the metrics of the node at `url`.
 pub async fn read_metric(url: &str, series: &str) -> anyhow::Result<f64> {
     let text = build_http_client()?.get(format!("{url}/metrics")).send().await?.error_for_status()?.text().await?;
+    sum_samples(&text, series)
+}
+
+/// Sums the samples in Prometheus `text` whose name is `series`, or whose name and labels are exactly `series`.
+pub fn sum_samples(text: &str, series: &str) -> anyhow::Result<f64> {
     let samples = text.lines().filter_map(|line| line.strip_prefix(series)).filter(|rest| rest.starts_with([' ', '{']));
     samples.map(|rest| Ok(rest.rsplit(' ').next().unwrap_or_default().parse::<f64>()?)).sum()
 }

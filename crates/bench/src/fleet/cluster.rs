@@ -1,4 +1,4 @@
-//! A local cluster in a temporary directory, with the probes that the scenarios read.
+//! The cluster under test, local or at `--urls`, with the probes that the scenarios read.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -9,7 +9,6 @@ use quirelog_dev::{DevOptions, LocalCluster, Node, Role};
 use quirelog_testkit::{BulkProbe, FaultSettings};
 use reqwest::Method;
 use serde_json::Value;
-use tempfile::TempDir;
 use tokio_util::io::ReaderStream;
 
 use super::ledger_file::LedgerFile;
@@ -23,11 +22,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_SLOT_SHARE: f64 = 0.9;
 
 #[derive(Clone, clap::Args)]
-// The scenarios control their own processes, and measure memory with the caches of `quirelog serve`.
-#[command(mut_arg("urls", |arg| arg.hide(true)), mut_arg("tail_memory", |arg| arg.default_value("384MiB")))]
+// The scenarios measure memory with the caches of `quirelog serve`.
+#[command(mut_arg("tail_memory", |arg| arg.default_value("384MiB")))]
 pub struct FleetClusterOptions {
     #[command(flatten)]
     pub common: ClusterOptions,
+    /// The bulk storage stand-in of the cluster at --urls
+    #[arg(long, value_name = "URL", requires = "urls", help_heading = "Cluster")]
+    bulk_url: Option<String>,
     /// Holds the generated ledger files, which later runs reuse
     #[arg(long, value_name = "DIR", default_value = "target/fleet", help_heading = "Scenario")]
     pub ledger_dir: PathBuf,
@@ -46,25 +48,41 @@ pub fn build_normal_bulk_settings() -> FaultSettings {
 }
 
 pub struct FleetCluster {
-    // Declared before `_directory`, so that the processes end before their files are removed.
-    pub processes: LocalCluster,
-    _directory: TempDir,
+    pub base: BenchCluster,
     pub client: Client,
     pub bulk: BulkProbe,
 }
 
 impl FleetCluster {
     pub async fn start(options: &FleetClusterOptions, configure: impl FnOnce(&mut DevOptions)) -> anyhow::Result<Self> {
-        let cluster = BenchCluster::start(&options.common, configure).await?;
-        let (processes, directory) = cluster.local.context("this scenario starts its own cluster; omit --urls")?;
-        let client = Client::new(&cluster.urls)?;
-        let bulk = BulkProbe(processes.find_node("s3")?.url.clone());
-        Ok(Self { processes, _directory: directory, client, bulk })
+        let base = BenchCluster::start(&options.common, configure).await?;
+        let client = Client::with_options(&base.urls, base.client_options.clone())?;
+        let bulk_url = match &base.local {
+            Some((processes, _)) => processes.find_node("s3")?.url.clone(),
+            None => options.bulk_url.clone().context("--urls needs --bulk-url")?,
+        };
+        Ok(Self { base, client, bulk: BulkProbe(bulk_url) })
     }
 
-    pub fn create_client(&self, attempt_timeout: Duration, retry_timeout: Duration) -> anyhow::Result<Client> {
-        let options = ClientOptions { attempt_timeout, retry_timeout, ..ClientOptions::default() };
-        Ok(Client::with_options(self.processes.list_nodes(Role::Server).iter().map(|node| &node.url), options)?)
+    pub fn get_processes(&mut self) -> anyhow::Result<&mut LocalCluster> {
+        let (processes, _) = self.base.local.as_mut().context("this scenario starts its own cluster; omit --urls")?;
+        Ok(processes)
+    }
+
+    pub fn create_client(
+        &self,
+        urls: &[String],
+        attempt_timeout: Duration,
+        retry_timeout: Duration,
+    ) -> anyhow::Result<Client> {
+        let options = ClientOptions { attempt_timeout, retry_timeout, ..self.base.client_options.clone() };
+        Ok(Client::with_options(urls, options)?)
+    }
+
+    pub async fn find_server_name(&self, url: &str) -> anyhow::Result<String> {
+        let status = self.client.get_cluster().await?;
+        let node = status["nodes"].as_array().into_iter().flatten().find(|node| node["url"] == url);
+        Ok(node.and_then(|node| node["name"].as_str()).with_context(|| format!("no server advertises {url}"))?.into())
     }
 
     pub async fn import_ledger(&self, session_id: &str, file: &LedgerFile) -> anyhow::Result<()> {
@@ -78,13 +96,18 @@ impl FleetCluster {
 
     /// Restarts every serving process with empty caches.
     pub async fn restart_servers(&mut self) -> anyhow::Result<()> {
-        for node in self.processes.list_nodes(Role::Server) {
-            self.processes.kill_node(&node.name)?;
+        let processes = self.get_processes()?;
+        for node in processes.list_nodes(Role::Server) {
+            processes.kill_node(&node.name)?;
             node.cache_dir.map(std::fs::remove_dir_all).transpose()?;
         }
-        self.processes.start_stopped_nodes()?;
-        self.processes.wait_until_ready().await?;
-        // The first process to join may get every slot, and the others get theirs gradually.
+        processes.start_stopped_nodes()?;
+        processes.wait_until_ready().await?;
+        self.wait_until_balanced().await
+    }
+
+    /// The first process to join may get every slot, and the others get theirs gradually.
+    pub async fn wait_until_balanced(&self) -> anyhow::Result<()> {
         let deadline = Instant::now() + BALANCE_TIMEOUT;
         while !self.is_balanced().await? {
             ensure!(Instant::now() < deadline, "the slots are not balanced after {BALANCE_TIMEOUT:?}");
@@ -102,8 +125,8 @@ impl FleetCluster {
     }
 
     /// Returns the name of the store node that leads the most Raft groups.
-    pub async fn find_busiest_leader(&self) -> anyhow::Result<String> {
-        let stores = self.processes.list_nodes(Role::Store);
+    pub async fn find_busiest_leader(&mut self) -> anyhow::Result<String> {
+        let stores = self.get_processes()?.list_nodes(Role::Store);
         let store_client = Client::new(stores.iter().map(|node| &node.url))?;
         let status: Value = store_client.call(Request::new(Method::GET, "/status")).await?;
         let replicas = status["replicas"].as_array().context("the store status has no replicas")?;

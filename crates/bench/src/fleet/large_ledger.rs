@@ -42,7 +42,8 @@ pub async fn run_scenario(options: LargeLedgerOptions) -> anyhow::Result<()> {
     .await?;
     let bandwidth_bytes_per_s = options.bulk_bandwidth as f64;
     cluster.bulk.set_faults(FaultSettings { bandwidth_bytes_per_s, ..build_normal_bulk_settings() }).await?;
-    let session = cluster.create_client(OPERATION_TIMEOUT, Duration::from_secs(10))?.session(SESSION_ID);
+    let session =
+        cluster.create_client(&cluster.base.urls, OPERATION_TIMEOUT, Duration::from_secs(10))?.session(SESSION_ID);
     println!("ledger: {:.0} MiB, {} invoices", file.size_bytes as f64 / BYTES_PER_MIB, file.invoice_count);
 
     measure_operation("import", &mut cluster, &file, async |cluster| cluster.import_ledger(SESSION_ID, &file).await)
@@ -66,7 +67,7 @@ async fn measure_operation(
     operation: impl AsyncFnOnce(&FleetCluster) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     cluster.restart_servers().await?;
-    let servers = cluster.processes.list_nodes(Role::Server);
+    let servers = cluster.get_processes()?.list_nodes(Role::Server);
     let idle_mib = servers.iter().map(|node| read_memory_mib(node, "VmRSS")).collect::<Result<Vec<_>, _>>()?;
     let stats_before = cluster.bulk.get_stats().await?;
     let started_at = Instant::now();

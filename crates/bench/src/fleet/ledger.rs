@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use quirelog_client::{Client, Outcome, Statement, StatementResult};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use uuid::Uuid;
 
@@ -13,10 +14,11 @@ use super::ledger_file::{LedgerFile, RECEIVABLE_ACCOUNT, compute_invoice_amount}
 use super::step::{Invoice, Operation, RequestBody};
 
 const WORKFLOW_TIMEOUT: Duration = Duration::from_secs(120);
+const CONCURRENT_WORKFLOW_COUNT: usize = 4;
 
 /// What the acknowledged requests did.
-#[derive(Default)]
-struct History {
+#[derive(Default, Serialize, Deserialize)]
+pub struct History {
     invoice_count: i64,
     invoice_id_sum: i64,
     max_invoice_id: i64,
@@ -27,14 +29,16 @@ struct History {
     workflows: Vec<(Uuid, Operation)>,
     /// Requests with an unknown outcome, which the audit repeats under the same key.
     unresolved_requests: Vec<(Uuid, Operation)>,
-    first_wrong_answer: Option<anyhow::Error>,
+    first_wrong_answer: Option<String>,
 }
 
+#[derive(Serialize, Deserialize)]
 pub struct Ledger {
     pub session_id: String,
     /// The file that it is a clone of.
     pub file: LedgerFile,
     pub is_large: bool,
+    #[serde(skip)]
     history: Mutex<History>,
 }
 
@@ -46,6 +50,42 @@ struct ScriptOutput {
 impl Ledger {
     pub fn new(session_id: String, file: LedgerFile, is_large: bool) -> Self {
         Self { session_id, file, is_large, history: Mutex::default() }
+    }
+
+    /// Makes the steps of earlier runs the start of the history.
+    pub async fn load_history(&self, client: &Client) -> anyhow::Result<()> {
+        let [invoice_count, invoice_id_sum, invoiced_amount, posting_count, receivable, ..] =
+            self.read_totals(client).await?;
+        *self.history.lock() = History {
+            invoice_count,
+            invoice_id_sum,
+            invoiced_amount,
+            payment_count: (posting_count - 3 * invoice_count) / 2,
+            paid_amount: self.file.receivable_balance + invoiced_amount - receivable,
+            ..History::default()
+        };
+        Ok(())
+    }
+
+    /// Keeps the newest invoice id, which later replies are checked against.
+    pub fn take_history(&self) -> History {
+        let mut history = self.history.lock();
+        let remainder = History { max_invoice_id: history.max_invoice_id, ..History::default() };
+        std::mem::replace(&mut history, remainder)
+    }
+
+    /// Adds the requests that another process sent to this ledger.
+    pub fn merge_history(&self, other: History) {
+        let mut history = self.history.lock();
+        history.invoice_count += other.invoice_count;
+        history.invoice_id_sum += other.invoice_id_sum;
+        history.max_invoice_id = history.max_invoice_id.max(other.max_invoice_id);
+        history.invoiced_amount += other.invoiced_amount;
+        history.payment_count += other.payment_count;
+        history.paid_amount += other.paid_amount;
+        history.workflows.extend(other.workflows);
+        history.unresolved_requests.extend(other.unresolved_requests);
+        history.first_wrong_answer = history.first_wrong_answer.take().or(other.first_wrong_answer);
     }
 
     /// A wrong answer is not an error here; it fails the audit.
@@ -76,7 +116,7 @@ impl Ledger {
             }
         };
         if let Err(error) = self.record_reply(operation, &reply.results, known_invoice_id) {
-            self.history.lock().first_wrong_answer.get_or_insert(error.context(format!("{operation:?}")));
+            self.history.lock().first_wrong_answer.get_or_insert(format!("{operation:?}: {error:#}"));
         }
         Ok(())
     }
@@ -126,17 +166,9 @@ impl Ledger {
             self.send_with_key(client, key, operation).await?;
         }
         let timer_delays = self.finish_workflows(client).await?;
-        let sql = "SELECT count(*), coalesce(sum(id), 0), coalesce(sum(amount), 0),
-                (SELECT count(*) FROM posting WHERE id > 3 * ?1),
-                (SELECT balance FROM account WHERE id = ?2),
-                (SELECT sum(amount) FROM invoice INDEXED BY open_invoice WHERE NOT is_paid),
-                (SELECT sum(balance) FROM account)
-            FROM invoice WHERE id > ?1";
-        let statement = Statement::new(sql).bind(self.file.invoice_count).bind(RECEIVABLE_ACCOUNT);
-        let actual: [i64; 7] = parse_first_row(&client.session(&self.session_id).query(&[statement]).await?.results)?;
-
+        let actual = self.read_totals(client).await?;
         let mut history = self.history.lock();
-        history.first_wrong_answer.take().map_or(Ok(()), Err)?;
+        history.first_wrong_answer.take().map_or(Ok(()), |message| Err(anyhow::Error::msg(message)))?;
         let History { invoice_count, invoice_id_sum, invoiced_amount, .. } = *history;
         let posting_count = 3 * invoice_count + 2 * history.payment_count;
         let receivable = self.file.receivable_balance + invoiced_amount - history.paid_amount;
@@ -145,12 +177,28 @@ impl Ledger {
         Ok(timer_delays)
     }
 
+    async fn read_totals(&self, client: &Client) -> anyhow::Result<[i64; 7]> {
+        let sql = "SELECT count(*), coalesce(sum(id), 0), coalesce(sum(amount), 0),
+                (SELECT count(*) FROM posting WHERE id > 3 * ?1),
+                (SELECT balance FROM account WHERE id = ?2),
+                (SELECT sum(amount) FROM invoice INDEXED BY open_invoice WHERE NOT is_paid),
+                (SELECT sum(balance) FROM account)
+            FROM invoice WHERE id > ?1";
+        let statement = Statement::new(sql).bind(self.file.invoice_count).bind(RECEIVABLE_ACCOUNT);
+        parse_first_row(&client.session(&self.session_id).query(&[statement]).await?.results)
+    }
+
     async fn finish_workflows(&self, client: &Client) -> anyhow::Result<Vec<Duration>> {
         let workflows = std::mem::take(&mut self.history.lock().workflows);
         let mut timer_delays = Vec::new();
-        for (key, operation) in workflows {
-            let workflow =
-                client.session(&self.session_id).wait_for_workflow(&key.to_string(), WORKFLOW_TIMEOUT).await?;
+        let session = client.session(&self.session_id);
+        let mut replies = stream::iter(workflows)
+            .map(async |(key, operation)| {
+                (key, operation, session.wait_for_workflow(&key.to_string(), WORKFLOW_TIMEOUT).await)
+            })
+            .buffer_unordered(CONCURRENT_WORKFLOW_COUNT);
+        while let Some((key, operation, reply)) = replies.next().await {
+            let workflow = reply?;
             ensure!(workflow.status == "completed", "workflow {key} is {}: {}", workflow.status, workflow.error);
             for results in serde_json::from_value::<ScriptOutput>(workflow.output)?.results {
                 self.record_reply(operation, &results, 0)?;

@@ -19,7 +19,7 @@ const BYTES_PER_INVOICE: u64 = 530;
 const EMPTY_FILE_BYTES: u64 = 32 << 10;
 const MAX_OPEN_INVOICE_COUNT: i64 = 1_000;
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct LedgerFile {
     pub path: PathBuf,
     pub size_bytes: u64,

@@ -3,12 +3,15 @@
 
 mod bulk_slowdown;
 mod cluster;
+mod generator;
 mod large_ledger;
 mod ledger;
 mod ledger_file;
 mod monitor;
 mod node_failure;
+mod remote_generator;
 mod run;
+mod steady;
 mod step;
 mod timeline;
 mod timers;
@@ -17,6 +20,8 @@ mod timers;
 pub enum FleetCommand {
     /// Import, export, scan and index one large ledger
     LargeLedger(large_ledger::LargeLedgerOptions),
+    /// Apply the fleet workload without faults, at one or more rates
+    Steady(steady::SteadyOptions),
     /// Kill a serving process under the fleet workload, and time the next commit on each of its ledgers
     F2(node_failure::NodeFailureOptions),
     /// Kill the store node that leads the most groups under the fleet workload
@@ -25,11 +30,15 @@ pub enum FleetCommand {
     F3(bulk_slowdown::BulkSlowdownOptions),
     /// Make many timers due in the same second under the fleet workload
     Timers(timers::TimersOptions),
+    /// Generate a part of the load of a fleet scenario that was started with --generators
+    Generator(remote_generator::GeneratorOptions),
 }
 
 pub async fn run_fleet_command(command: FleetCommand) -> anyhow::Result<()> {
     match command {
         FleetCommand::LargeLedger(options) => large_ledger::run_scenario(options).await,
+        FleetCommand::Steady(options) => steady::run_scenario(options).await,
+        FleetCommand::Generator(options) => remote_generator::run_generator(options).await,
         FleetCommand::F2(options) => node_failure::run_server_failure(options).await,
         FleetCommand::StoreKill(options) => node_failure::run_store_failure(options).await,
         FleetCommand::F3(options) => bulk_slowdown::run_scenario(options).await,

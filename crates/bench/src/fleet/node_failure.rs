@@ -1,4 +1,7 @@
 //! Scenarios in which one process fails under load: a serving process, or a store node.
+//!
+//! With `--urls` the fault comes from outside, at `--start-at` plus `--before`. The serving process that fails must be
+//! the first of `--urls`.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -9,9 +12,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_client::Client;
 use quirelog_dev::Signal;
 use quirelog_process::parse_duration;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
-use super::cluster::{BYTES_PER_MIB, read_memory_mib};
+use super::cluster::BYTES_PER_MIB;
 use super::run::{Fleet, FleetOptions, format_stats};
 use super::step::{Invoice, Operation};
 use crate::load::{Completion, LatencyStats};
@@ -21,7 +24,10 @@ const RECOVERY_S: f64 = 10.0;
 /// A paused process accepts connections and never answers, so only a timeout sends the client elsewhere.
 const SILENT_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
-const CONCURRENT_STATUS_COUNT: usize = 32;
+/// Between this machine and the one that injects a fault from outside.
+const MAX_CLOCK_OFFSET: Duration = Duration::from_millis(50);
+const PROBE_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+const CONCURRENT_STATUS_COUNT: usize = 128;
 
 #[derive(clap::Args)]
 pub struct NodeFailureOptions {
@@ -46,30 +52,33 @@ impl NodeFailureOptions {
 
 pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<()> {
     let attempt_timeout = if options.silent { SILENT_ATTEMPT_TIMEOUT } else { ATTEMPT_TIMEOUT };
-    ensure!(options.fleet.cluster.common.servers >= 2, "--servers must be at least 2");
     let (mut cluster, fleet) = Fleet::create("f2", &options.fleet, attempt_timeout).await?;
-    let (victim, survivors) = (&fleet.monitor.servers[0], &fleet.monitor.servers[1..]);
-    let probe_client = Client::new(survivors.iter().map(|node| &node.url))?;
+    let failure_time = tokio::time::Instant::from_std(fleet.monitor.started_at) + options.before;
+    ensure!(cluster.base.urls.len() >= 2, "this scenario needs at least 2 serving processes");
+    let victim_name = cluster.find_server_name(&cluster.base.urls[0]).await?;
+    let probe_client = cluster.create_client(&cluster.base.urls[1..], ATTEMPT_TIMEOUT, PROBE_RETRY_TIMEOUT)?;
     let (signal, signal_name) = options.get_signal();
 
     let script = async {
         sleep(options.before / 4).await;
-        let (moved_indexes, ()) = tokio::join!(list_owned_ledgers(&fleet, &victim.name), sleep(options.before * 3 / 4));
-        let moved_indexes = moved_indexes?;
+        let moved_indexes = list_owned_ledgers(&fleet, &victim_name).await?;
         let moved_ledgers = || moved_indexes.iter().map(|&index| &fleet.ledgers[index]);
         let large_count = moved_ledgers().filter(|ledger| ledger.is_large).count();
         let moved_mib = moved_ledgers().map(|ledger| ledger.file.size_bytes as f64).sum::<f64>() / BYTES_PER_MIB;
-        println!(
-            "{}: {} ledgers, {large_count} of them large, {moved_mib:.0} MiB; peak resident memory {:.0} MiB",
-            victim.name,
-            moved_indexes.len(),
-            read_memory_mib(victim, "VmHWM")?
-        );
+        println!("{victim_name}: {} ledgers, {large_count} of them large, {moved_mib:.0} MiB", moved_indexes.len());
+        ensure!(tokio::time::Instant::now() < failure_time, "listing the ledgers took too long; raise --before");
 
+        sleep_until(failure_time).await;
         let stats_before = cluster.bulk.get_stats().await?;
         let failed_at_s = fleet.record_event(signal_name);
-        let failed_at = Instant::now();
-        cluster.processes.signal_node(&victim.name, signal)?;
+        let mut failed_at = failure_time.into_std();
+        if let Some((processes, _)) = &mut cluster.base.local {
+            failed_at = Instant::now();
+            processes.signal_node(&victim_name, signal)?;
+        } else {
+            // A probe that arrived before the signal would commit on the old owner.
+            sleep(MAX_CLOCK_OFFSET).await;
+        }
         probe_ledgers(&fleet, &probe_client, &moved_indexes, failed_at).await?;
         let stats = cluster.bulk.get_stats().await?;
         let fetched_mib = (stats.get_bytes - stats_before.get_bytes) as f64 / BYTES_PER_MIB;
@@ -89,13 +98,15 @@ pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<(
     fleet.print_latency("not moved, first 10 s", failed_at_s..recovered_at_s, |index| !is_moved(index));
     fleet.print_latency("moved, after 10 s", recovered_at_s.., is_moved);
     // A paused owner resumes, fenced, before the audit.
-    cluster.processes.signal_node(&victim.name, Signal::CONT)?;
+    if let Some((processes, _)) = &mut cluster.base.local {
+        processes.signal_node(&victim_name, Signal::CONT)?;
+    }
     fleet.finish().await.map(drop)
 }
 
 async fn list_owned_ledgers(fleet: &Fleet, server_name: &str) -> anyhow::Result<BTreeSet<usize>> {
-    let requests =
-        stream::iter(&fleet.ledgers).map(async |ledger| fleet.client.session(&ledger.session_id).get_status().await);
+    let requests = stream::iter(fleet.ledgers.iter())
+        .map(async |ledger| fleet.client.session(&ledger.session_id).get_status().await);
     let statuses: Vec<_> = requests.buffered(CONCURRENT_STATUS_COUNT).try_collect().await?;
     Ok((0..statuses.len()).filter(|&index| statuses[index].owner.as_deref() == Some(server_name)).collect())
 }
@@ -134,10 +145,11 @@ pub async fn run_store_failure(options: NodeFailureOptions) -> anyhow::Result<()
     let (signal, signal_name) = options.get_signal();
     let script = async {
         sleep(options.before).await;
-        let victim = cluster.find_busiest_leader().await?;
-        let failed_at_s = fleet.record_event(signal_name);
-        cluster.processes.signal_node(&victim, signal)?;
-        Ok(failed_at_s)
+        if cluster.base.local.is_some() {
+            let victim = cluster.find_busiest_leader().await?;
+            cluster.get_processes()?.signal_node(&victim, signal)?;
+        }
+        Ok(fleet.record_event(signal_name))
     };
     let failed_at_s = fleet.run_load(options.before + options.after, script).await?;
     fleet.print_latency("baseline", failed_at_s / 2.0..failed_at_s - 1.0, |_| true);

@@ -8,27 +8,24 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use jiff::Timestamp;
 use parking_lot::Mutex;
 use quirelog_client::Client;
-use quirelog_dev::Role;
 use quirelog_process::parse_size_bytes;
-use quirelog_testkit::read_metric;
-use rand::RngExt;
-use rand_distr::{Distribution, Zipf};
+use quirelog_testkit::FaultSettings;
 
 use super::cluster::{BYTES_PER_MIB, FleetCluster, FleetClusterOptions, build_normal_bulk_settings};
+use super::generator::{Generator, LoadPhase, LoadReport, MAX_IN_FLIGHT_COUNT, StepSample};
 use super::ledger::Ledger;
 use super::monitor::{ClusterSample, Monitor, SAMPLE_INTERVAL};
-use super::step::{Operation, REQUESTS_PER_100_STEPS};
+use super::remote_generator::{FleetDescription, RemoteGenerators};
 use super::timeline::draw_timeline;
-use crate::load::{Completion, LatencyStats, LoadPlan, run_open_loop};
+use crate::load::LatencyStats;
 
 /// The midpoints of five equal parts of the log-uniform range from 64 KiB to 2 MiB.
 const SMALL_SIZES_BYTES: [u64; 5] = [91 << 10, 181 << 10, 362 << 10, 724 << 10, 1448 << 10];
-const LARGE_STEP_SHARE: f64 = 0.2;
-const ZIPF_EXPONENT: f64 = 0.8;
-const MAX_IN_FLIGHT_COUNT: u32 = 16_000;
-const CONCURRENT_LEDGER_COUNT: usize = 64;
+const CONCURRENT_LEDGERS_PER_SERVER: usize = 16;
+const METRICS_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -47,18 +44,19 @@ pub struct FleetOptions {
     large_sizes: Vec<u64>,
     /// Steps per second
     #[arg(long, default_value_t = 1_000.0)]
-    rate: f64,
+    pub rate: f64,
+    /// Number of `quirelog-bench generator` processes that share the load. With 0, this process generates it
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    generators: usize,
+    /// The address that the generators connect to
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7430")]
+    listen: String,
+    /// Start the load at this time, such as 2030-01-31T12:00:00Z, so that faults from outside can be timed against it
+    #[arg(long, value_name = "TIME")]
+    start_at: Option<Timestamp>,
     /// Where to write the timeline [default: SCENARIO.svg in --ledger-dir]
     #[arg(long, value_name = "FILE")]
     plot: Option<PathBuf>,
-}
-
-/// A request other than a query. Times are seconds since the start of the run.
-pub struct StepSample {
-    pub sent_at_s: f64,
-    pub latency: Duration,
-    pub ledger_index: usize,
-    pub is_success: bool,
 }
 
 /// What a run has recorded. Its size is proportional to the run's duration.
@@ -70,12 +68,18 @@ pub struct Recording {
     pub error_counts: BTreeMap<String, u64>,
 }
 
+enum LoadSource {
+    Local(Arc<Generator>),
+    Remote(tokio::sync::Mutex<RemoteGenerators>),
+}
+
 pub struct Fleet {
     /// The small ledgers, then the large ones, each from the most to the least active.
-    pub ledgers: Vec<Ledger>,
+    pub ledgers: Arc<[Ledger]>,
     pub client: Client,
     pub monitor: Monitor,
     pub recording: Mutex<Recording>,
+    load_source: LoadSource,
     rate_per_s: f64,
     plot_path: PathBuf,
 }
@@ -88,9 +92,13 @@ impl Fleet {
         attempt_timeout: Duration,
     ) -> anyhow::Result<(FleetCluster, Arc<Self>)> {
         let mut cluster = FleetCluster::start(&options.cluster, |_| {}).await?;
+        cluster.bulk.set_faults(FaultSettings::default()).await?;
         let mut ledgers = create_ledgers(&cluster, options, false).await?;
         ledgers.extend(create_ledgers(&cluster, options, true).await?);
-        cluster.restart_servers().await?;
+        match cluster.base.local {
+            Some(_) => cluster.restart_servers().await?,
+            None => cluster.wait_until_balanced().await?,
+        }
         cluster.bulk.set_faults(build_normal_bulk_settings()).await?;
         let total_gib =
             ledgers.iter().map(|ledger| ledger.file.size_bytes as f64).sum::<f64>() / BYTES_PER_MIB / 1024.0;
@@ -99,19 +107,42 @@ impl Fleet {
             options.small_ledgers, options.large_ledgers
         );
 
-        // Opens every ledger, and lets the client learn its owner.
-        let client = cluster.create_client(attempt_timeout, RETRY_TIMEOUT)?;
-        let requests = stream::iter(&ledgers).map(|ledger| ledger.send_request(&client, Operation::PayInvoice));
-        requests.buffer_unordered(CONCURRENT_LEDGER_COUNT).try_collect::<()>().await.context("cannot open a ledger")?;
+        let urls = cluster.base.urls.clone();
+        let description =
+            FleetDescription { urls, attempt_timeout, retry_timeout: RETRY_TIMEOUT, ledgers: ledgers.into() };
+        let generator = description.create_generator(0, 1, cluster.base.client_options.clone())?;
+        let (ledgers, client) = (generator.ledgers.clone(), generator.client.clone());
+        let load_source = match options.generators {
+            0 => generator.open_ledgers().await.map(|()| LoadSource::Local(Arc::new(generator)))?,
+            count => LoadSource::Remote(RemoteGenerators::accept(&options.listen, count, &description).await?.into()),
+        };
+        if let Some(start_at) = options.start_at {
+            let delay = Duration::try_from(Timestamp::now().duration_until(start_at));
+            tokio::time::sleep(delay.ok().with_context(|| format!("the setup ended after --start-at {start_at}"))?)
+                .await;
+        }
 
-        let servers = cluster.processes.list_nodes(Role::Server);
-        // Scenarios stop the first serving process, so the monitor asks the last.
-        let monitor_client = Client::new(servers.last().map(|node| &node.url))?;
-        let monitor =
-            Monitor { client: monitor_client, bulk: cluster.bulk.clone(), servers, started_at: Instant::now() };
+        let create_server_client = |url| cluster.create_client(url, METRICS_TIMEOUT, Duration::ZERO);
+        let server_clients: Vec<_> = description.urls.chunks(1).map(create_server_client).collect::<Result<_, _>>()?;
+        let monitor = Monitor {
+            // Scenarios stop the first serving process, so the monitor asks the last.
+            client: server_clients.last().context("the cluster has no serving process")?.clone(),
+            bulk: cluster.bulk.clone(),
+            server_clients,
+            started_at: Instant::now(),
+            resident_mib: Mutex::default(),
+        };
         let default_plot_path = options.cluster.ledger_dir.join(format!("{scenario_name}.svg"));
         let plot_path = options.plot.clone().unwrap_or(default_plot_path);
-        let fleet = Self { ledgers, client, monitor, recording: Mutex::default(), rate_per_s: options.rate, plot_path };
+        let fleet = Self {
+            ledgers,
+            client,
+            monitor,
+            recording: Mutex::default(),
+            load_source,
+            rate_per_s: options.rate,
+            plot_path,
+        };
         Ok((cluster, Arc::new(fleet)))
     }
 
@@ -128,52 +159,47 @@ impl Fleet {
 
     /// Applies the workload for `duration`, and samples the cluster, while `script` injects the scenario's faults.
     pub async fn run_load<T>(
-        self: &Arc<Self>,
+        &self,
         duration: Duration,
         script: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {
-        let small_count = self.ledgers.partition_point(|ledger| !ledger.is_large);
-        let small_ranks = Zipf::new(small_count as f64, ZIPF_EXPONENT)?;
-        let large_ranks = Zipf::new((self.ledgers.len() - small_count) as f64, ZIPF_EXPONENT)?;
-        let rate_per_s = self.rate_per_s * f64::from(REQUESTS_PER_100_STEPS) / 100.0;
-        let fleet = self.clone();
-        let plan = LoadPlan { rate_per_s, duration, max_in_flight_count: MAX_IN_FLIGHT_COUNT };
-        let load = run_open_loop::<1, _>(plan, move |rng| {
-            let (first_index, ranks) =
-                if rng.random_bool(LARGE_STEP_SHARE) { (small_count, large_ranks) } else { (0, small_ranks) };
-            let ledger_index = first_index + ranks.sample(rng) as usize - 1;
-            let operation = Operation::generate(rng, fleet.ledgers[ledger_index].file.invoice_count);
-            (0, fleet.clone().send_and_record(ledger_index, operation, Instant::now()))
-        });
-        let ([stats], value) = tokio::select! {
-            result = async { tokio::try_join!(load, script) } => result?,
-            never = self.sample_cluster() => match never {},
-        };
-        let error_counts = &self.recording.lock().error_counts;
-        println!("all requests: {} succeeded, {stats}; errors by code: {error_counts:?}", stats.get_success_count());
-        // The load engine drops requests above its limit, and the recording would not show them as failures.
-        let dropped_count = stats.error_count - error_counts.values().sum::<u64>();
+        let (value, dropped_count) = self.run_load_at_rate(self.rate_per_s, duration, script).await?;
         ensure!(dropped_count == 0, "{dropped_count} requests exceeded the limit of {MAX_IN_FLIGHT_COUNT} in flight");
         Ok(value)
     }
 
-    async fn send_and_record(
-        self: Arc<Self>,
-        ledger_index: usize,
-        operation: Operation,
-        sent_at: Instant,
-    ) -> Completion {
-        let result = self.ledgers[ledger_index].send_request(&self.client, operation).await;
-        let (latency, is_success) = (sent_at.elapsed(), result.is_ok());
+    /// Also returns the number of requests that the generators dropped, which the recording does not show as failures.
+    pub async fn run_load_at_rate<T>(
+        &self,
+        steps_per_s: f64,
+        duration: Duration,
+        script: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<(T, u64)> {
+        let phase = LoadPhase { start_time_s: self.get_time_s(), duration, steps_per_s };
+        let load = async {
+            match &self.load_source {
+                LoadSource::Local(generator) => Ok(vec![generator.apply_load(phase).await?]),
+                LoadSource::Remote(generators) => generators.lock().await.apply_load(phase, &self.ledgers).await,
+            }
+        };
+        let (reports, value) = tokio::select! {
+            result = async { tokio::try_join!(load, script) } => result?,
+            never = self.sample_cluster() => match never {},
+            never = self.monitor.track_resident_memory() => match never {},
+        };
+        let success_count: u64 = reports.iter().map(|report| report.success_count).sum();
+        let dropped_count = reports.iter().map(|report| report.dropped_count).sum();
         let mut recording = self.recording.lock();
-        if let Err(error) = result {
-            *recording.error_counts.entry(error.code().unwrap_or("transport").to_owned()).or_default() += 1;
+        for LoadReport { steps, error_counts, .. } in reports {
+            recording.steps.extend(steps);
+            for (code, count) in error_counts {
+                *recording.error_counts.entry(code).or_default() += count;
+            }
         }
-        if !matches!(operation, Operation::QueryBalance) {
-            let sent_at_s = (sent_at - self.monitor.started_at).as_secs_f64();
-            recording.steps.push(StepSample { sent_at_s, latency, ledger_index, is_success });
-        }
-        Completion { is_success, retry_count: 0 }
+        let max_resident_mib = recording.cluster_samples.iter().map(|sample| sample.resident_mib).fold(0.0, f64::max);
+        println!("all requests: {success_count} succeeded; errors by code: {:?}", recording.error_counts);
+        println!("largest serving process: {max_resident_mib:.0} MiB resident");
+        Ok((value, dropped_count))
     }
 
     async fn sample_cluster(&self) -> std::convert::Infallible {
@@ -201,28 +227,22 @@ impl Fleet {
 
     /// Sums a metric over the serving processes, which must all be running.
     pub async fn sum_metric(&self, series: &str) -> anyhow::Result<f64> {
-        let requests = self.monitor.servers.iter().map(|node| read_metric(&node.url, series));
-        Ok(futures::future::try_join_all(requests).await?.into_iter().sum())
+        Ok(self.monitor.sum_metrics([series]).await?[0])
     }
 
     /// Draws the timeline and audits every ledger. Returns the lateness of each scheduled invoice.
     pub async fn finish(&self) -> anyhow::Result<Vec<Duration>> {
         draw_timeline(&self.plot_path, &self.recording.lock(), &self.ledgers)?;
         println!("timeline: {}", self.plot_path.display());
-        let audits = stream::iter(&self.ledgers).map(async |ledger| {
+        let audits = stream::iter(self.ledgers.iter()).map(async |ledger| {
             ledger.audit(&self.client).await.with_context(|| format!("audit of {} failed", ledger.session_id))
         });
-        let timer_delays = audits.buffer_unordered(CONCURRENT_LEDGER_COUNT).try_concat().await?;
+        let concurrency = CONCURRENT_LEDGERS_PER_SERVER * self.monitor.server_clients.len();
+        let timer_delays = audits.buffer_unordered(concurrency).try_concat().await?;
         let overwrite_count = self.monitor.bulk.get_stats().await?.overwrite_count;
         ensure!(overwrite_count == 0, "{overwrite_count} bulk objects were overwritten");
         println!("audit: all {} ledgers match their acknowledged steps", self.ledgers.len());
         Ok(timer_delays)
-    }
-}
-
-impl StepSample {
-    pub fn add_to(&self, stats: &mut LatencyStats) {
-        stats.record(self.latency, Completion { is_success: self.is_success, retry_count: 0 });
     }
 }
 
@@ -232,7 +252,7 @@ pub fn format_stats(stats: &LatencyStats) -> String {
     format!("p50 {p50:.1}, p99 {p99:.1}, max {max:.0} ms; {success_count} succeeded, {error_count} failed")
 }
 
-/// Imports one file per size and clones it.
+/// Imports one file per size and clones it. Ledgers that an earlier run created, with the same options, are reused.
 async fn create_ledgers(cluster: &FleetCluster, options: &FleetOptions, is_large: bool) -> anyhow::Result<Vec<Ledger>> {
     let (class, ledger_count, sizes_bytes) = match is_large {
         true => ("large", options.large_ledgers, &options.large_sizes[..]),
@@ -242,15 +262,27 @@ async fn create_ledgers(cluster: &FleetCluster, options: &FleetOptions, is_large
     let imports = sizes_bytes.iter().enumerate().map(async |(index, &size_bytes)| {
         let (session_id, file) =
             (format!("{class}-template-{index}"), options.cluster.prepare_ledger_file(size_bytes).await?);
-        cluster.import_ledger(&session_id, &file).await?;
+        if !has_session(cluster, &session_id).await? {
+            cluster.import_ledger(&session_id, &file).await?;
+        }
         anyhow::Ok((cluster.client.session(session_id), file))
     });
     let templates = futures::future::try_join_all(imports).await?;
     let clones =
         stream::iter((0..ledger_count).zip(templates.iter().cycle())).map(async |(index, (template, file))| {
-            let session_id = format!("{class}-{index}");
-            template.clone_to(&session_id).await.with_context(|| format!("cannot create {session_id}"))?;
-            Ok(Ledger::new(session_id, file.clone(), is_large))
+            let ledger = Ledger::new(format!("{class}-{index}"), file.clone(), is_large);
+            let result = match has_session(cluster, &ledger.session_id).await? {
+                true => ledger.load_history(&cluster.client).await,
+                false => template.clone_to(&ledger.session_id).await.map(drop).map_err(Into::into),
+            };
+            result.with_context(|| format!("cannot create {}", ledger.session_id)).map(|()| ledger)
         });
-    clones.buffered(CONCURRENT_LEDGER_COUNT).try_collect().await
+    clones.buffered(CONCURRENT_LEDGERS_PER_SERVER * cluster.base.urls.len()).try_collect().await
+}
+
+async fn has_session(cluster: &FleetCluster, session_id: &str) -> anyhow::Result<bool> {
+    match cluster.client.session(session_id).get_status().await {
+        Err(error) if error.code() == Some("not_found") => Ok(false),
+        result => Ok(result.map(|_| true)?),
+    }
 }

@@ -6,6 +6,7 @@ use jiff::Timestamp;
 use quirelog_client::Statement;
 use rand::RngExt;
 use rand::rngs::SmallRng;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::ledger_file::{
@@ -17,7 +18,7 @@ pub const REQUESTS_PER_100_STEPS: u32 = 105;
 const WORKFLOW_SLEEP: Duration = Duration::from_secs(1);
 const OLDEST_OPEN_INVOICE: &str = "FROM invoice INDEXED BY open_invoice WHERE NOT is_paid ORDER BY id LIMIT 1";
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Invoice {
     pub amount: i64,
     customer_id: i64,
@@ -54,7 +55,7 @@ impl Invoice {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Operation {
     PostInvoice(Invoice),
     PayInvoice,

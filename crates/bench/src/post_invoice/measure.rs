@@ -104,7 +104,7 @@ impl<B: Backend> Run<B> {
         let (run, generate_invoice) = (self.clone(), create_invoice_generator(self.ledger_count)?);
         let cpu_before = CpuSample::take(self.backend.list_processes());
         let start = Instant::now();
-        let [stats] = run_open_loop(plan, move |rng| {
+        let [stats] = run_open_loop(plan, move |rng, _| {
             (0, run.clone().post_invoice(generate_invoice(rng, run.next_invoice_id.fetch_add(1, Relaxed))))
         })
         .await?;

@@ -34,7 +34,7 @@ pub struct QuirelogBackend {
 impl QuirelogBackend {
     pub async fn create_ledgers(cluster: &BenchCluster, ledger_count: usize) -> anyhow::Result<Self> {
         let backend = Self {
-            pool: HttpPool::new(&cluster.urls)?,
+            pool: HttpPool::new(&cluster.urls, &cluster.client_options)?,
             run_id: rand::random(),
             owners: (0..ledger_count).map(OwnerHint::new).collect(),
             processes: cluster.list_processes(),

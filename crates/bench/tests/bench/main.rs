@@ -1,6 +1,7 @@
 //! Tests of the benchmark's statistics and checks, and a short run of it.
 
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use quirelog_bench::load::{Completion, LatencyStats};
@@ -40,6 +41,29 @@ async fn lost_step_voids_the_figures() {
     let options = WorkloadOptions { ledgers: 1, duration: Duration::from_millis(10), warmup: Duration::ZERO };
     let error = measure_rates(LossyBackend, &options, &[1000]).await.err().expect("the check must fail");
     assert!(format!("{error:#}").contains("figures are void: ledger 0: expected"), "{error:#}");
+}
+
+#[test]
+fn histories_of_two_generators_add_up_to_the_ledgers() {
+    let create_command = || Command::new(env!("CARGO_BIN_EXE_quirelog-bench"));
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut scenario = create_command()
+        .args("steady --small-ledgers 10 --large-ledgers 2 --large-sizes 1MiB --rate 200".split(' '))
+        .args("--warm-up 0s --duration 1s --servers 1 --stores 1 --generators 2 --listen 127.0.0.1:0".split(' '))
+        .args(["--parent-dir".as_ref(), directory.path(), "--ledger-dir".as_ref(), directory.path()])
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut log_lines = BufReader::new(scenario.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let address = log_lines.find_map(|line| line.strip_prefix("waiting for 2 generators on ").map(String::from));
+    let arguments = ["generator", "--scenario-address", &address.unwrap()];
+    let generators = [(); 2].map(|()| create_command().args(arguments).spawn().unwrap());
+    let log: Vec<_> = log_lines.collect();
+    let stdout = String::from_utf8(scenario.wait_with_output().unwrap().stdout).unwrap();
+    assert!(stdout.contains("audit: all 12 ledgers match"), "{stdout} {log:?}");
+    assert!(!stdout.contains(" 0 succeeded"), "{stdout}");
+    assert!(generators.into_iter().all(|mut generator| generator.wait().unwrap().success()));
 }
 
 #[test]
