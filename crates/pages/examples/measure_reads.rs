@@ -32,7 +32,7 @@ async fn main() {
     for id in 2..10 {
         packs.push(fixture.write_pack(id, Tier::Bulk, (id as u32..=PAGE_COUNT).step_by(251)).await);
     }
-    for read_ahead_mib in [8, 32, 64, 128] {
+    for read_ahead_mib in [8, 32, 64, 96] {
         let config = ReadConfig { scan_read_ahead_bytes: read_ahead_mib << 20, ..build_config() };
         let (set, started_at) = (reopen_packs(&mut fixture, &packs, config), Instant::now());
         set.stream_pages(select_all(false)).try_for_each(async |_| Ok(())).await.unwrap();

@@ -1,11 +1,13 @@
 //! Uploads one object as a stream of parts, in bounded memory. The object appears only when `finish` succeeds, or
 //! after a `finish` whose outcome is unknown.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::RemoteHandle;
+use futures::future::{RemoteHandle, Shared};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, TryStreamExt};
 use object_store::multipart::PartId;
 use object_store::{MultipartId, ObjectStoreExt};
 use quirelog_format::ObjectKey;
@@ -22,9 +24,10 @@ pub(crate) struct Upload {
     scheduler: Arc<BulkScheduler>,
     key: ObjectKey,
     /// Present from the first part until the upload is complete.
-    multipart_id: Option<MultipartId>,
-    finished_parts: Vec<PartId>,
-    parts_in_flight: VecDeque<RemoteHandle<Result<PartId, PackError>>>,
+    multipart_id: Option<Shared<RemoteHandle<Result<MultipartId, PackError>>>>,
+    /// By index. Parts finish in any order, so that a slow one does not stop the others.
+    finished_parts: BTreeMap<usize, PartId>,
+    parts_in_flight: FuturesUnordered<RemoteHandle<Result<(usize, PartId), PackError>>>,
     size_bytes: u64,
 }
 
@@ -37,21 +40,24 @@ impl Upload {
     /// Starts to upload the next part, first waiting for an earlier one if too many are in flight.
     pub async fn add_part(&mut self, bytes: Bytes) -> Result<(), PackError> {
         let (scheduler, path) = (self.scheduler.clone(), format_path(self.key));
-        let id = match &self.multipart_id {
-            Some(id) => id.clone(),
-            None => {
-                let request = Request::for_maintenance("create_multipart", self.key.uid, 0);
+        let start_multipart = || {
+            let (scheduler, path) = (scheduler.clone(), path.clone());
+            let request = Request::for_maintenance("create_multipart", self.key.uid, 0);
+            let creation = spawn_cancellable(async move {
                 let send = || async { Ok(scheduler.store.create_multipart(&path).await?) };
-                self.multipart_id.insert(scheduler.runner.run_request(request, send).await?).clone()
-            }
+                scheduler.runner.run_request(request, send).await
+            });
+            creation.shared()
         };
+        let id = self.multipart_id.get_or_insert_with(start_multipart).clone();
         self.wait_for_parts(MAX_PARTS_IN_FLIGHT - 1).await?;
         let part_index = self.finished_parts.len() + self.parts_in_flight.len();
         let request = Request::for_maintenance("put_part", self.key.uid, bytes.len());
         self.size_bytes += request.size_bytes;
-        self.parts_in_flight.push_back(spawn_cancellable(async move {
+        self.parts_in_flight.push(spawn_cancellable(async move {
+            let id = id.await?;
             let send = || async { Ok(scheduler.store.put_part(&path, &id, part_index, bytes.clone().into()).await?) };
-            scheduler.runner.run_request(request, send).await
+            Ok((part_index, scheduler.runner.run_request(request, send).await?))
         }));
         Ok(())
     }
@@ -68,8 +74,10 @@ impl Upload {
         };
         self.add_part(bytes).await?;
         self.wait_for_parts(0).await?;
+        let id = id.await?;
         let send = || async {
-            let Err(error) = scheduler.store.complete_multipart(&path, &id, self.finished_parts.clone()).await else {
+            let parts = self.finished_parts.values().cloned().collect();
+            let Err(error) = scheduler.store.complete_multipart(&path, &id, parts).await else {
                 return Ok(());
             };
             // An earlier attempt may have completed the upload and lost its response. Nothing else writes this key.
@@ -86,9 +94,9 @@ impl Upload {
 
     async fn wait_for_parts(&mut self, max_in_flight: usize) -> Result<(), PackError> {
         while self.parts_in_flight.len() > max_in_flight
-            && let Some(part) = self.parts_in_flight.pop_front()
+            && let Some((part_index, part)) = self.parts_in_flight.try_next().await?
         {
-            self.finished_parts.push(part.await?);
+            self.finished_parts.insert(part_index, part);
         }
         Ok(())
     }
@@ -99,6 +107,7 @@ impl Drop for Upload {
         let (Some(id), Ok(runtime)) = (self.multipart_id.take(), tokio::runtime::Handle::try_current()) else { return };
         let (scheduler, key) = (self.scheduler.clone(), self.key);
         runtime.spawn(async move {
+            let Ok(id) = id.await else { return };
             let path = format_path(key);
             let send = || async { Ok(scheduler.store.abort_multipart(&path, &id).await?) };
             let request = Request::for_maintenance("abort_multipart", key.uid, 0);

@@ -3,6 +3,7 @@
 //! The writers decode every block and index that they encode and compare it with the input, so a finished pack has
 //! been checked against the pages that went in.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,6 +21,7 @@ const SLICE_BYTES: u32 = 64 << 10;
 /// Upper bounds on the index bytes of a pack, and on the index bytes and compression overhead of one page.
 const PACK_OVERHEAD_BYTES: u64 = 128;
 const PAGE_OVERHEAD_BYTES: u64 = 32;
+const MAX_FINISHING_PACK_COUNT: usize = 3;
 
 /// A pack that no manifest names yet. Dropping it gives up its reservation.
 pub(crate) struct BuiltPack {
@@ -49,15 +51,23 @@ pub(crate) struct PackBuilder<'a> {
     tier: Tier,
     page_size: u32,
     writer: Option<Writer>,
-    /// The previous bulk pack, whose upload completes while the next one is compressed.
-    finishing_pack: Option<RemoteHandle<Result<BuiltPack>>>,
+    /// The previous bulk packs, whose uploads complete while the next one is compressed.
+    finishing_packs: VecDeque<RemoteHandle<Result<BuiltPack>>>,
     packs: Vec<BuiltPack>,
     page_count: u32,
 }
 
 impl<'a> PackBuilder<'a> {
     pub fn new(session: &'a Session, tier: Tier, page_size: u32) -> Self {
-        Self { session, tier, page_size, writer: None, finishing_pack: None, packs: Vec::new(), page_count: 0 }
+        Self {
+            session,
+            tier,
+            page_size,
+            writer: None,
+            finishing_packs: VecDeque::new(),
+            packs: Vec::new(),
+            page_count: 0,
+        }
     }
 
     pub async fn add_page(&mut self, page: Page, should_cache: bool) -> Result<()> {
@@ -93,7 +103,7 @@ impl<'a> PackBuilder<'a> {
 
     pub async fn finish(mut self) -> Result<Vec<BuiltPack>> {
         self.finish_pack().await?;
-        self.wait_for_upload().await?;
+        self.wait_for_uploads(0).await?;
         let packed_count: u32 = self.packs.iter().map(|pack| pack.info.page_count).sum();
         if packed_count != self.page_count {
             return Err(Error::Corrupt(format!("packs hold {packed_count} pages, expected {}", self.page_count)));
@@ -109,8 +119,8 @@ impl<'a> PackBuilder<'a> {
                 self.add_pack(BuiltPack { cached_pages, ..BuiltPack::new(pack.info, pack.bytes, None) }, "hot");
             }
             Some(Writer::Bulk { writer, hold }) => {
-                self.wait_for_upload().await?;
-                self.finishing_pack = Some(spawn_cancellable(async move {
+                self.wait_for_uploads(MAX_FINISHING_PACK_COUNT - 1).await?;
+                self.finishing_packs.push_back(spawn_cancellable(async move {
                     let (info, index) = writer.finish().await?;
                     Ok(BuiltPack::new(info, index, Some(hold)))
                 }));
@@ -119,8 +129,10 @@ impl<'a> PackBuilder<'a> {
         Ok(())
     }
 
-    async fn wait_for_upload(&mut self) -> Result<()> {
-        if let Some(pack) = self.finishing_pack.take() {
+    async fn wait_for_uploads(&mut self, max_remaining: usize) -> Result<()> {
+        while self.finishing_packs.len() > max_remaining
+            && let Some(pack) = self.finishing_packs.pop_front()
+        {
             self.add_pack(pack.await?, "bulk");
         }
         Ok(())

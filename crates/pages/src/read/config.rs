@@ -16,7 +16,7 @@ pub struct ReadConfig {
     pub hot_read_bytes: u32,
     /// Limit on one request of a scan, a merge or a prefetch. Also the uncompressed size of a unit of read-ahead.
     pub scan_request_bytes: u32,
-    /// Limit on the uncompressed bytes that one scan has requested and not yet consumed.
+    /// Limit on the stored bytes that one scan has requested and not yet consumed.
     pub scan_read_ahead_bytes: u64,
     /// The same limit for all scans together. Each scan may also hold two units that do not count against it.
     pub total_read_ahead_bytes: u64,
@@ -36,8 +36,8 @@ impl Default for ReadConfig {
             bulk_block_bytes: quirelog_format::PackOptions::BULK.block_size_bytes,
             hot_read_bytes: 128 << 10,
             scan_request_bytes: 1 << 20,
-            scan_read_ahead_bytes: 128 << 20,
-            total_read_ahead_bytes: 256 << 20,
+            scan_read_ahead_bytes: 96 << 20,
+            total_read_ahead_bytes: 192 << 20,
             prefetch_session_bytes: 256 << 20,
             prefetch_bytes_per_s: 4 << 20,
             bulk: BulkConfig::default(),

@@ -31,7 +31,7 @@ pub(crate) struct Shared {
     pub(super) config: ReadConfig,
     pub(super) memory: MemoryCache,
     pub(super) disk: Option<Arc<DiskCache>>,
-    /// One permit per unit of read-ahead.
+    /// One permit per byte.
     pub(super) read_ahead_budget: Arc<Semaphore>,
     pub(super) prefetch_budget: PrefetchBudget,
 }
@@ -44,14 +44,13 @@ impl PackStore {
         cluster: ClusterId,
         config: ReadConfig,
     ) -> io::Result<Self> {
-        let read_ahead_units = config.total_read_ahead_bytes / u64::from(config.scan_request_bytes.max(1));
         Ok(Self(Arc::new(Shared {
             store,
             bulk: BulkScheduler::new(bulk_store, config.bulk.clone()),
             cluster,
             memory: MemoryCache::new(config.memory_cache_bytes),
             disk: config.disk_cache.as_ref().map(DiskCache::create).transpose()?,
-            read_ahead_budget: Arc::new(Semaphore::new(read_ahead_units as usize)),
+            read_ahead_budget: Arc::new(Semaphore::new(config.total_read_ahead_bytes as usize)),
             prefetch_budget: PrefetchBudget::new(&config),
             config,
         })))

@@ -24,6 +24,8 @@ const MIN_SEGMENT_COUNT: usize = 2;
 const MAX_GAP_BLOCKS: u32 = 4;
 /// Bounds the work of planning one run when pages compress to almost nothing.
 const MAX_RUN_BLOCKS: u32 = 256;
+/// Bounds the number of segments in that case.
+const MAX_COMPRESSION_RATIO: u64 = 8;
 
 /// A page that has been read and verified, but not yet decompressed.
 pub(super) struct StoredPage {
@@ -66,6 +68,8 @@ pub(super) struct ReadAhead {
     /// The union of the cursors' pages.
     unplanned_pages: RoaringBitmap,
     pages_per_segment: u32,
+    /// Estimated from the compression of the packs.
+    stored_segment_bytes: u32,
     segments: VecDeque<Segment>,
     segment_limit: usize,
 }
@@ -94,6 +98,7 @@ impl ReadAhead {
             .collect();
 
         let (mut cursors, mut unplanned_pages, mut page_size) = (Vec::new(), RoaringBitmap::new(), 1);
+        let mut stored_bytes = 0;
         for (pack, index) in try_join_all(newest_first).await? {
             let mut pages = index.pages() - &unplanned_pages;
             pages.remove_range(..*range.start());
@@ -105,15 +110,20 @@ impl ReadAhead {
             }
             unplanned_pages |= &pages;
             page_size = index.page_size();
+            stored_bytes += pages.len() * (pack.info.size_bytes / u64::from(pack.info.page_count.max(1)));
             cursors.push(PackCursor { pack, index, pages, run: None });
         }
+        let pages_per_segment = (set.0.store.0.config.scan_request_bytes / page_size).max(1);
+        let stored_page_bytes =
+            (stored_bytes / unplanned_pages.len().max(1)).max(u64::from(page_size).div_ceil(MAX_COMPRESSION_RATIO));
         Ok(Self {
             store: set.0.store.clone(),
             priority: *priority,
             bypass_caches: *bypass_caches,
             cursors,
             unplanned_pages,
-            pages_per_segment: (set.0.store.0.config.scan_request_bytes / page_size).max(1),
+            pages_per_segment,
+            stored_segment_bytes: pages_per_segment * stored_page_bytes as u32,
             segments: VecDeque::new(),
             segment_limit: MIN_SEGMENT_COUNT,
         })
@@ -134,8 +144,7 @@ impl ReadAhead {
         }
         pages.sort_by_key(|page| page.number);
         self.segments.pop_front();
-        let config = &self.store.0.config;
-        let max_segment_count = config.scan_read_ahead_bytes / u64::from(config.scan_request_bytes.max(1));
+        let max_segment_count = self.store.0.config.scan_read_ahead_bytes / u64::from(self.stored_segment_bytes);
         self.segment_limit = (self.segment_limit + 1).min(max_segment_count as usize).max(MIN_SEGMENT_COUNT);
         Ok(Some(pages))
     }
@@ -144,7 +153,7 @@ impl ReadAhead {
         while self.segments.len() < self.segment_limit {
             let unplanned = &self.unplanned_pages;
             let Some(last_page) = unplanned.select(self.pages_per_segment - 1).or(unplanned.max()) else { return };
-            let budget = self.store.0.read_ahead_budget.clone().try_acquire_owned().ok();
+            let budget = self.store.0.read_ahead_budget.clone().try_acquire_many_owned(self.stored_segment_bytes).ok();
             if budget.is_none() && self.segments.len() >= MIN_SEGMENT_COUNT {
                 return;
             }
