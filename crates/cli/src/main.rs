@@ -13,7 +13,7 @@ use quirelog_s3::{S3Options, S3Server};
 use quirelog_store::{InitOptions, StoreOptions, initialize_store, run_store_node};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: quirelog::Allocator = quirelog::Allocator;
 
 /// A durable execution engine in which every session owns a SQLite database.
 #[derive(Parser)]

@@ -22,3 +22,4 @@ pub use app::App;
 pub use options::ServeOptions;
 pub use workflow::{Context, Error, Result};
 pub use {jiff, rusqlite};
+pub use quirelog_allocator::Allocator;

@@ -1,0 +1,162 @@
+//! mimalloc behind a bounded, thread-local stack of freed blocks for each size class.
+//!
+//! mimalloc hands out a page's whole free list before it reuses a block that was just freed. In a heap that holds
+//! thousands of sessions those blocks are scattered, so each short-lived allocation misses the CPU's caches. A stack
+//! returns the block that is still in them. journal/step-roofline.md has the measurements.
+//!
+//! Invariant: every block whose layout has a size class was allocated with that class's layout, so it can serve any
+//! other layout of the class.
+
+#![allow(unsafe_code)]
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
+use std::ptr;
+
+use mimalloc::MiMalloc;
+
+const ALIGNMENT_BYTES: usize = 16;
+const MAX_CLASS_SIZE_BYTES: usize = 16 << 10;
+const CLASS_COUNT: usize = compute_class_index(MAX_CLASS_SIZE_BYTES) + 1;
+/// With these two, a thread keeps at most 1.3 MiB.
+const MAX_STACK_BLOCK_COUNT: usize = 63;
+const MAX_STACK_SIZE_BYTES: usize = 64 << 10;
+
+/// The global allocator of the `quirelog` binary, recommended for every serving process.
+///
+/// ```
+/// #[global_allocator]
+/// static ALLOCATOR: quirelog_allocator::Allocator = quirelog_allocator::Allocator;
+/// ```
+pub struct Allocator;
+
+/// Multiples of 16 bytes up to 64, then four classes per power of two, like mimalloc's own.
+const fn compute_class_index(size_bytes: usize) -> usize {
+    let last_offset = size_bytes - 1;
+    let shift = (last_offset | 64).ilog2() as usize - 2;
+    (shift - 4) * 4 + (last_offset >> shift)
+}
+
+const fn compute_class_size(class_index: usize) -> usize {
+    match class_index {
+        0..4 => (class_index + 1) << 4,
+        _ => (class_index % 4 + 5) << (class_index / 4 + 3),
+    }
+}
+
+#[inline]
+fn find_class_index(layout: Layout) -> Option<usize> {
+    let has_class = (1..=MAX_CLASS_SIZE_BYTES).contains(&layout.size()) && layout.align() <= ALIGNMENT_BYTES;
+    has_class.then(|| compute_class_index(layout.size()))
+}
+
+#[inline]
+fn get_class_layout(class_index: usize) -> Layout {
+    // SAFETY: the alignment is a power of two, and a class's size is at most `MAX_CLASS_SIZE_BYTES`.
+    unsafe { Layout::from_size_align_unchecked(compute_class_size(class_index), ALIGNMENT_BYTES) }
+}
+
+/// The blocks are listed here rather than linked, so that neither a push nor a pop touches a block's memory.
+struct Stack {
+    block_count: Cell<usize>,
+    blocks: [Cell<*mut u8>; MAX_STACK_BLOCK_COUNT],
+}
+
+impl Stack {
+    #[inline]
+    fn pop_block(&self) -> Option<*mut u8> {
+        let index = self.block_count.get().checked_sub(1)?;
+        self.block_count.set(index);
+        self.blocks.get(index).map(Cell::get)
+    }
+
+    /// Returns false if the stack is full.
+    #[inline]
+    fn push_block(&self, block: *mut u8, size_bytes: usize) -> bool {
+        let index = self.block_count.get();
+        let has_room = index < MAX_STACK_BLOCK_COUNT && index * size_bytes < MAX_STACK_SIZE_BYTES;
+        if has_room {
+            self.blocks[index].set(block);
+            self.block_count.set(index + 1);
+        }
+        has_room
+    }
+}
+
+struct ThreadCache([Stack; CLASS_COUNT]);
+
+impl Drop for ThreadCache {
+    fn drop(&mut self) {
+        for (class_index, stack) in self.0.iter().enumerate() {
+            while let Some(block) = stack.pop_block() {
+                // SAFETY: the stack owned `block`, which mimalloc allocated with this layout.
+                unsafe { MiMalloc.dealloc(block, get_class_layout(class_index)) };
+            }
+        }
+    }
+}
+
+thread_local! {
+    static CACHE: ThreadCache = const {
+        ThreadCache([const {
+            Stack { block_count: Cell::new(0), blocks: [const { Cell::new(ptr::null_mut()) }; MAX_STACK_BLOCK_COUNT] }
+        }; CLASS_COUNT])
+    };
+}
+
+// SAFETY: a block is in at most one stack, and only while it is free. Its size and alignment cover every layout of its
+// class. The cache never allocates, and calls made after its destructor has run go straight to mimalloc.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let class_index = find_class_index(layout);
+        let block = class_index.and_then(|index| CACHE.try_with(|cache| cache.0[index].pop_block()).ok()?);
+        // SAFETY: both layouts have a size above zero.
+        block.unwrap_or_else(|| unsafe { MiMalloc.alloc(class_index.map_or(layout, get_class_layout)) })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        let class_index = find_class_index(layout);
+        let push_block = |index: usize| CACHE.try_with(|cache| cache.0[index].push_block(block, layout.size())).ok();
+        if class_index.and_then(push_block) != Some(true) {
+            // SAFETY: mimalloc allocated `block` with this layout.
+            unsafe { MiMalloc.dealloc(block, class_index.map_or(layout, get_class_layout)) };
+        }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller guarantees a size above zero, and a block that is not null has that many bytes.
+        unsafe {
+            if find_class_index(layout).is_none() {
+                return MiMalloc.alloc_zeroed(layout);
+            }
+            let block = self.alloc(layout);
+            if !block.is_null() {
+                block.write_bytes(0, layout.size());
+            }
+            block
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size_bytes: usize) -> *mut u8 {
+        // SAFETY: the caller guarantees that `block` has `layout`, and that the new size is valid for its alignment.
+        unsafe {
+            let new_layout = Layout::from_size_align_unchecked(new_size_bytes, layout.align());
+            match (find_class_index(layout), find_class_index(new_layout)) {
+                (None, None) => MiMalloc.realloc(block, layout, new_size_bytes),
+                (class_index, new_class_index) if class_index == new_class_index => block,
+                _ => {
+                    let new_block = self.alloc(new_layout);
+                    if !new_block.is_null() {
+                        new_block.copy_from_nonoverlapping(block, layout.size().min(new_size_bytes));
+                        self.dealloc(block, layout);
+                    }
+                    new_block
+                }
+            }
+        }
+    }
+}
