@@ -35,7 +35,7 @@ fn measure_deltas(ledger: &mut Ledger) {
         let writes = ledger.take_writes();
         // A real step has just read and written these pages, while `take_writes` has flushed the CPU's caches.
         for page in writes.iter().flat_map(|write| write.before.iter().chain([&write.after])) {
-            black_box(Page::new(page.number(), page.bytes().clone()));
+            black_box(Page::new(page.number(), page.to_bytes()));
         }
         let started_at = Instant::now();
         let record = encode_deltas(&writes);

@@ -8,6 +8,7 @@ mod manifest;
 mod object_key;
 mod pack;
 mod page;
+mod page_contents;
 mod write_set;
 
 pub use commit_record::{CommitRecord, DatabaseState, WorkflowSummary};

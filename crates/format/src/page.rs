@@ -5,6 +5,7 @@ use std::ops::{BitXor, BitXorAssign};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::page_contents::PageContents;
 use crate::{DatabaseState, PageNumber};
 
 /// The hash of one page, or the XOR of the hashes of pages `1..=page_count` of a database.
@@ -25,18 +26,23 @@ impl BitXorAssign for Checksum {
     }
 }
 
-/// One immutable version of a page. `hash` always covers `number` and `bytes`. Cloning shares the bytes.
+/// One immutable version of a page. `hash` always covers `number` and the bytes. Cloning shares the bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page {
     number: PageNumber,
     hash: Checksum,
-    bytes: Bytes,
+    contents: PageContents,
 }
 
 impl Page {
     pub fn new(number: PageNumber, bytes: Bytes) -> Self {
-        let hash = Checksum(xxhash_rust::xxh3::xxh3_64_with_seed(&bytes, u64::from(number.0)));
-        Self { number, hash, bytes }
+        let hash = hash_page(number, &bytes);
+        Self { number, hash, contents: PageContents::create_sparse(&bytes).unwrap_or(PageContents::Dense(bytes)) }
+    }
+
+    pub fn copy_from_slice(number: PageNumber, bytes: &[u8]) -> Self {
+        let contents = PageContents::create_sparse(bytes).unwrap_or_else(|| PageContents::Dense(bytes.to_vec().into()));
+        Self { number, hash: hash_page(number, bytes), contents }
     }
 
     pub fn number(&self) -> PageNumber {
@@ -47,9 +53,53 @@ impl Page {
         self.hash
     }
 
-    pub fn bytes(&self) -> &Bytes {
-        &self.bytes
+    pub fn size_bytes(&self) -> usize {
+        let (head, gap_bytes, tail) = self.contents.split_at_gap();
+        head.len() + gap_bytes + tail.len()
     }
+
+    /// The heap memory that the page holds. A size other than the page size is rounded up by an eighth on average.
+    pub fn get_memory_bytes(&self) -> u64 {
+        match &self.contents {
+            PageContents::Dense(bytes) => bytes.len() as u64,
+            PageContents::Sparse { stored, .. } => stored.len() as u64 * 9 / 8,
+        }
+    }
+
+    /// # Panics
+    /// If `buffer` does not have the page's size.
+    pub fn copy_to_slice(&self, buffer: &mut [u8]) {
+        let (head, gap_bytes, tail) = self.contents.split_at_gap();
+        buffer[..head.len()].copy_from_slice(head);
+        buffer[head.len() + gap_bytes..].copy_from_slice(tail);
+        buffer[head.len()..][..gap_bytes].fill(0);
+    }
+
+    /// Returns the page's bytes, in `buffer` unless they are contiguous already.
+    pub fn get_bytes<'a>(&'a self, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        if let PageContents::Dense(bytes) = &self.contents {
+            return bytes;
+        }
+        buffer.resize(self.size_bytes(), 0);
+        self.copy_to_slice(buffer);
+        buffer
+    }
+
+    /// Copies the bytes only if they are not contiguous.
+    pub fn to_bytes(&self) -> Bytes {
+        if let PageContents::Dense(bytes) = &self.contents { bytes.clone() } else { self.to_vec().into() }
+    }
+
+    pub fn to_vec(&self) -> Vec<u8> {
+        let mut bytes = vec![0; self.size_bytes()];
+        self.copy_to_slice(&mut bytes);
+        bytes
+    }
+}
+
+/// This XXH3 selects AVX2 at run time, which `xxhash_rust` cannot.
+fn hash_page(number: PageNumber, bytes: &[u8]) -> Checksum {
+    Checksum(twox_hash::XxHash3_64::oneshot_with_seed(u64::from(number.0), bytes))
 }
 
 /// Why a page could not be returned. A failed read is never replaced by zeros.

@@ -20,6 +20,6 @@ pub mod workflow;
 
 pub use app::App;
 pub use options::ServeOptions;
+pub use quirelog_allocator::Allocator;
 pub use workflow::{Context, Error, Result};
 pub use {jiff, rusqlite};
-pub use quirelog_allocator::Allocator;

@@ -36,11 +36,13 @@ pub(crate) fn capture_write_set(context: &Context) -> Result<Option<WriteSet>, F
     let (is_empty, pages) = match std::mem::take(&mut overlay.pages) {
         OverlayPages::Memory(mut pages) => {
             for number in new_numbers {
-                pages.entry(number).or_insert_with(|| vec![0; page_size as usize]);
+                pages
+                    .entry(number)
+                    .or_insert_with(|| Page::new(PageNumber(number), vec![0; page_size as usize].into()));
             }
             let mut writes = Vec::with_capacity(pages.len());
-            for (number, bytes) in pages {
-                writes.extend(comparison.compare_page(number, bytes)?);
+            for page in pages.into_values() {
+                writes.extend(comparison.compare_page(page)?);
             }
             (writes.is_empty(), WrittenPages::Memory(writes))
         }
@@ -63,23 +65,24 @@ struct Comparison<'a> {
 }
 
 impl Comparison<'_> {
-    fn compare_page(&mut self, number: u32, mut bytes: Vec<u8>) -> Result<Option<PageWrite>, Failure> {
-        let is_in_base = number <= self.base_page_count;
-        let before = is_in_base.then(|| self.context.read_source_page(PageNumber(number))).transpose()?;
+    fn compare_page(&mut self, mut after: Page) -> Result<Option<PageWrite>, Failure> {
+        let number = after.number();
+        let before = (number.0 <= self.base_page_count).then(|| self.context.read_source_page(number)).transpose()?;
         if let Some(before) = &before {
             // Only other processes that share a file need the change counter. Freezing it keeps page 1 out of most
             // write sets.
-            if number == 1 {
+            if number == PageNumber(1) {
+                let (before_bytes, mut bytes) = (before.to_bytes(), after.to_vec());
                 for range in CHANGE_COUNTER_RANGES {
-                    bytes[range.clone()].copy_from_slice(&before.bytes()[range]);
+                    bytes[range.clone()].copy_from_slice(&before_bytes[range]);
                 }
+                after = if bytes == before_bytes { before.clone() } else { Page::new(number, bytes.into()) };
             }
-            if before.bytes()[..] == bytes[..] {
+            if *before == after {
                 return Ok(None);
             }
             self.checksum ^= before.hash();
         }
-        let after = Page::new(PageNumber(number), bytes.into());
         self.checksum ^= after.hash();
         Ok(Some(PageWrite { before, after }))
     }
@@ -89,9 +92,9 @@ impl Comparison<'_> {
         let mut changed_numbers = RoaringBitmap::new();
         for number in numbers {
             let bytes = read_file_page(file, number, page_size).map_err(Failure::Io)?;
-            let Some(write) = self.compare_page(number, bytes)? else { continue };
+            let Some(write) = self.compare_page(Page::new(PageNumber(number), bytes.into()))? else { continue };
             if number == 1 {
-                file.write_all_at(write.after.bytes(), 0).map_err(Failure::Io)?;
+                file.write_all_at(&write.after.to_bytes(), 0).map_err(Failure::Io)?;
             }
             changed_numbers.insert(number);
         }

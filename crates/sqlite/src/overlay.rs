@@ -9,7 +9,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use quirelog_format::{DatabaseState, PageNumber};
+use quirelog_format::{DatabaseState, Page, PageNumber};
 use roaring::RoaringBitmap;
 
 use crate::LimitExceeded;
@@ -20,7 +20,7 @@ use crate::error::Failure;
 const FILE_VERSION_RANGE: Range<usize> = 24..40;
 
 pub(crate) enum OverlayPages {
-    Memory(BTreeMap<u32, Vec<u8>>),
+    Memory(BTreeMap<u32, Page>),
     /// Each page is at its offset in the database.
     Disk {
         file: File,
@@ -83,13 +83,17 @@ impl Overlay {
         if range.end > self.page_size as usize {
             return Err(self.describe_misalignment(buffer.len(), offset));
         }
+        let mut copy_page = |page: &Page| match buffer.len() == page.size_bytes() {
+            true => page.copy_to_slice(buffer),
+            false => buffer.copy_from_slice(&page.to_bytes()[range.clone()]),
+        };
         match &self.pages {
-            OverlayPages::Memory(pages) if let Some(page) = pages.get(&number) => buffer.copy_from_slice(&page[range]),
+            OverlayPages::Memory(pages) if let Some(page) = pages.get(&number) => copy_page(page),
             OverlayPages::Disk { file, numbers } if numbers.contains(number) => {
                 file.read_exact_at(buffer, offset).map_err(Failure::Io)?;
             }
             _ if number <= self.surviving_page_count => {
-                buffer.copy_from_slice(&context.read_source_page(PageNumber(number))?.bytes()[range]);
+                copy_page(&context.read_source_page(PageNumber(number))?);
             }
             _ => buffer.fill(0),
         }
@@ -110,7 +114,7 @@ impl Overlay {
         let number = (offset / page_size) as u32 + 1;
         match &mut self.pages {
             OverlayPages::Memory(pages) => {
-                pages.insert(number, bytes.to_vec());
+                pages.insert(number, Page::copy_from_slice(PageNumber(number), bytes));
             }
             OverlayPages::Disk { file, numbers } => {
                 file.write_all_at(bytes, offset).map_err(Failure::Io)?;
@@ -142,8 +146,8 @@ impl Overlay {
                 > context.options.spill_threshold_bytes
         {
             let file = context.create_temporary_file()?;
-            for (number, bytes) in pages {
-                file.write_all_at(bytes, get_page_offset(*number, self.page_size)).map_err(Failure::Io)?;
+            for (number, page) in pages {
+                file.write_all_at(&page.to_bytes(), get_page_offset(*number, self.page_size)).map_err(Failure::Io)?;
             }
             self.pages = OverlayPages::Disk { file, numbers: pages.keys().collect() };
         }

@@ -103,7 +103,7 @@ impl Reader<'_> {
             return Err(describe_malformed_schema());
         }
         self.remaining_read_count -= 1;
-        Ok(self.source.read_page(PageNumber(number)).map_err(Failure::Page)?.bytes().clone())
+        Ok(self.source.read_page(PageNumber(number)).map_err(Failure::Page)?.to_bytes())
     }
 }
 

@@ -7,6 +7,9 @@ use std::sync::Arc;
 
 use ledger::services::{FlakyBank, LogMailer};
 
+#[global_allocator]
+static ALLOCATOR: quirelog::Allocator = quirelog::Allocator;
+
 fn main() -> anyhow::Result<ExitCode> {
     if std::env::args_os().nth(1).is_some_and(|argument| argument == "demo") {
         return demo::run_demo().map(|()| ExitCode::SUCCESS);

@@ -29,6 +29,10 @@ impl PageDelta {
         self.number
     }
 
+    pub fn page_size(&self) -> u32 {
+        self.page_size
+    }
+
     /// The hash of the resulting page.
     pub fn hash(&self) -> Checksum {
         self.hash
@@ -49,13 +53,15 @@ impl PageDelta {
 pub fn encode_deltas(writes: &[PageWrite]) -> Bytes {
     let mut record = Vec::with_capacity(TYPICAL_RECORD_BYTES);
     let mut operations = Vec::with_capacity(TYPICAL_RECORD_BYTES);
+    let (mut before_buffer, mut after_buffer) = (Vec::new(), Vec::new());
     let mut previous_number = 0;
     record.push(VERSION);
     for PageWrite { before, after } in writes {
         let number = after.number().0;
         assert!(number > previous_number, "page {number} follows page {previous_number} in a write set");
         operations.clear();
-        let needs_base = diff::diff_page(before.as_ref().map(|page| &page.bytes()[..]), after.bytes(), &mut operations);
+        let before_bytes = before.as_ref().map(|page| page.get_bytes(&mut before_buffer));
+        let needs_base = diff::diff_page(before_bytes, after.get_bytes(&mut after_buffer), &mut operations);
         write_varint(&mut record, number - previous_number);
         write_varint(&mut record, (operations.len() as u32) << 1 | u32::from(needs_base));
         record.extend_from_slice(&after.hash().0.to_le_bytes());
@@ -91,7 +97,7 @@ pub fn apply_deltas(base: Option<&Page>, deltas: &[PageDelta]) -> Result<Page, F
     let page_size = last.page_size as usize;
     let (mut current, deltas) = match (deltas.iter().rposition(|delta| !delta.needs_base), base) {
         (Some(start), _) => (vec![0; page_size], &deltas[start..]),
-        (None, Some(base)) if base.bytes().len() == page_size => (base.bytes().to_vec(), deltas),
+        (None, Some(base)) if base.size_bytes() == page_size => (base.to_vec(), deltas),
         (None, _) => {
             let message = format!("delta of page {} needs a base of {page_size} bytes", last.number);
             return Err(FormatError::InvalidArgument(message));

@@ -41,7 +41,7 @@ impl Block {
         let mut decoded = vec![0; self.page_size as usize];
         for page in expected {
             self.compression.decompress_page(read_stored_page(&mut decoder)?, &mut decoded)?;
-            ensure_well_formed!(decoded == page.bytes()[..], "page {} differs from the pack's input", page.number());
+            ensure_well_formed!(decoded == page.to_bytes(), "page {} differs from the pack's input", page.number());
         }
         ensure_well_formed!(decoder.is_empty(), "block holds more than {} pages", expected.len());
         Ok(())
@@ -65,14 +65,14 @@ impl EncodedBlock {
     pub fn encode(pages: &[Page], page_size: u32, compression: Compression) -> Result<Self, FormatError> {
         check_page_size(page_size)?;
         let mut bytes = Vec::with_capacity(pages.len() * page_size as usize);
-        let mut buffer = Vec::new();
+        let (mut page_buffer, mut buffer) = (Vec::new(), Vec::new());
         for page in pages {
-            let (number, size_bytes) = (page.number(), page.bytes().len());
+            let (number, size_bytes) = (page.number(), page.size_bytes());
             if size_bytes != page_size as usize {
                 let message = format!("page {number} has {size_bytes} bytes, but page_size is {page_size}");
                 return Err(FormatError::InvalidArgument(message));
             }
-            let stored = compression.compress_page(page.bytes(), &mut buffer);
+            let stored = compression.compress_page(page.get_bytes(&mut page_buffer), &mut buffer);
             write_varint(&mut bytes, stored.len() as u32);
             bytes.extend_from_slice(stored);
         }

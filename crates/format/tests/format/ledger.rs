@@ -53,7 +53,7 @@ impl Ledger {
         let file = self.connection.serialize(MAIN_DB).unwrap();
         let mut writes = Vec::new();
         for (index, bytes) in file.chunks(PAGE_SIZE as usize).enumerate() {
-            if self.pages.get(index).is_some_and(|page| page.bytes() == bytes) {
+            if self.pages.get(index).is_some_and(|page| page.to_bytes() == bytes) {
                 continue;
             }
             let after = Page::new(PageNumber(index as u32 + 1), Bytes::copy_from_slice(bytes));

@@ -2,6 +2,7 @@ mod delta;
 mod ledger;
 mod object_key;
 mod pack;
+mod page;
 
 use proptest::prelude::*;
 use proptest::sample::Index;

@@ -97,7 +97,7 @@ proptest! {
         prop_assert!(is_index_mutated || decoded.is_ok());
         if let Ok(index) = decoded {
             for page in index.pages().iter().filter_map(|number| read_page(&index, &bytes, PageNumber(number))) {
-                prop_assert_eq!(page.bytes().len(), index.page_size() as usize);
+                prop_assert_eq!(page.size_bytes(), index.page_size() as usize);
             }
         }
     }

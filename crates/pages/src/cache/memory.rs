@@ -31,11 +31,11 @@ struct ByteWeighter;
 
 impl Weighter<Key, Entry> for ByteWeighter {
     fn weight(&self, _: &Key, entry: &Entry) -> u64 {
-        let bytes = match entry {
-            Entry::Page(page) => page.bytes(),
-            Entry::Block(block) => block.bytes(),
+        let size_bytes = match entry {
+            Entry::Page(page) => page.get_memory_bytes(),
+            Entry::Block(block) => block.bytes().len() as u64,
         };
-        bytes.len() as u64 + ENTRY_OVERHEAD_BYTES
+        size_bytes + ENTRY_OVERHEAD_BYTES
     }
 }
 

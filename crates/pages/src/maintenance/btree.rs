@@ -7,12 +7,15 @@ const INDEX_INTERIOR_TYPE: u8 = 0x02;
 const TABLE_INTERIOR_TYPE: u8 = 0x05;
 const HEADER_SIZE_BYTES: usize = 12;
 
-fn get_interior_header(page: &Page) -> Option<&[u8; HEADER_SIZE_BYTES]> {
-    page.bytes().first_chunk().filter(|header| matches!(header[0], INDEX_INTERIOR_TYPE | TABLE_INTERIOR_TYPE))
+fn get_interior_header(page: &Page) -> Option<[u8; HEADER_SIZE_BYTES]> {
+    page.to_bytes()
+        .first_chunk()
+        .copied()
+        .filter(|header| matches!(header[0], INDEX_INTERIOR_TYPE | TABLE_INTERIOR_TYPE))
 }
 
 pub(super) fn is_index_interior_page(page: &Page) -> bool {
-    page.bytes().first() == Some(&INDEX_INTERIOR_TYPE)
+    page.to_bytes().first() == Some(&INDEX_INTERIOR_TYPE)
 }
 
 /// Returns `None` unless `page` looks like an interior page.
@@ -23,10 +26,10 @@ pub(super) fn find_rightmost_child(page: &Page) -> Option<PageNumber> {
 /// Each cell of an interior page starts with the number of its left child.
 pub(super) fn list_children(page: &Page) -> impl Iterator<Item = PageNumber> {
     let cell_count = get_interior_header(page).map_or(0, |header| u16::from_be_bytes([header[3], header[4]]));
-    let (cell_offsets, _) = page.bytes().get(HEADER_SIZE_BYTES..).unwrap_or_default().as_chunks();
-    let left_children = cell_offsets.iter().take(cell_count.into()).filter_map(|offset| {
-        let cell = page.bytes().get(usize::from(u16::from_be_bytes(*offset))..)?;
-        Some(PageNumber(u32::from_be_bytes(*cell.first_chunk()?)))
+    let bytes = page.to_bytes();
+    let left_children = (0..usize::from(cell_count)).filter_map(move |index| {
+        let offset = u16::from_be_bytes(*bytes.get(HEADER_SIZE_BYTES + 2 * index..)?.first_chunk()?);
+        Some(PageNumber(u32::from_be_bytes(*bytes.get(usize::from(offset)..)?.first_chunk()?)))
     });
     left_children.chain(find_rightmost_child(page))
 }

@@ -41,7 +41,7 @@ impl<'a> ImportWriter<'a> {
     pub async fn add_pages(&mut self, pages: Vec<Page>) -> Result<()> {
         let (session, state) = (self.session, &mut self.state);
         for page in &pages {
-            state.page_size = page.bytes().len() as u32;
+            state.page_size = page.size_bytes() as u32;
             state.page_count += 1;
             state.checksum ^= page.hash();
         }

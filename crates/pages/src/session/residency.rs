@@ -62,7 +62,7 @@ impl Session {
     pub fn update_memory_charge(&self, state: &mut State) {
         let size_bytes = state.snapshot.as_ref().map_or(0, |snapshot| {
             let index_bytes: u64 = state.manifest.packs.iter().map(|pack| u64::from(pack.index_size_bytes)).sum();
-            SNAPSHOT_OVERHEAD_BYTES + 2 * index_bytes + snapshot.tail.get_memory_bytes(state.current.page_size)
+            SNAPSHOT_OVERHEAD_BYTES + 2 * index_bytes + snapshot.tail.memory_bytes()
         });
         self.services.memory.update_charge(&mut state.charged_bytes, size_bytes);
     }

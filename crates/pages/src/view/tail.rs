@@ -12,8 +12,8 @@ use quirelog_format::{
 #[derive(Clone, Default)]
 pub(crate) struct Tail {
     pages: OrdMap<PageNumber, TailPage>,
-    /// Memory that the deltas of lazy pages occupy.
-    delta_bytes: u64,
+    /// The sum of the pages' `get_memory_bytes`, plus the deltas that lazy pages were loaded from.
+    memory_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -38,6 +38,15 @@ pub(crate) struct LazyPage {
 }
 
 impl PageVersion {
+    /// Counts a lazy page as if it were resolved, and its entry in the map.
+    fn get_memory_bytes(&self) -> u64 {
+        let page_bytes = match self {
+            Self::Ready(page) => page.get_memory_bytes(),
+            Self::Lazy(lazy) => u64::from(lazy.deltas[0].page_size()),
+        };
+        page_bytes + 2 * size_of::<TailPage>() as u64
+    }
+
     /// Returns the page, or `None` if that takes the manifest's version of it and `get_base` does not have that.
     pub fn resolve_page(&self, get_base: impl FnOnce() -> Option<Page>) -> Result<Option<Page>, FormatError> {
         let lazy = match self {
@@ -81,7 +90,12 @@ impl Tail {
             let version = PageVersion::Lazy(Arc::new(LazyPage { deltas, page: OnceLock::new() }));
             (number, TailPage { version, lsn, write_count })
         });
-        Ok(Self { pages: pages.collect(), delta_bytes })
+        Ok(Self::from_pages(pages.collect(), delta_bytes))
+    }
+
+    fn from_pages(pages: OrdMap<PageNumber, TailPage>, delta_bytes: u64) -> Self {
+        let page_bytes: u64 = pages.values().map(|page| page.version.get_memory_bytes()).sum();
+        Self { pages, memory_bytes: page_bytes + delta_bytes }
     }
 
     pub fn get_version(&self, number: PageNumber) -> Option<&PageVersion> {
@@ -97,23 +111,24 @@ impl Tail {
         self.pages.len() as u64
     }
 
-    /// Counts lazy pages as if they were resolved.
-    pub fn get_memory_bytes(&self, page_size: u32) -> u64 {
-        self.page_count() * (u64::from(page_size) + 2 * size_of::<TailPage>() as u64) + self.delta_bytes
+    pub fn memory_bytes(&self) -> u64 {
+        self.memory_bytes
     }
 
     /// Records the commit that wrote `pages` and produced `state`.
     pub fn apply_commit(&mut self, state: &DatabaseState, pages: impl Iterator<Item = Page>) {
         for page in pages {
             let (number, version) = (page.number(), PageVersion::Ready(page));
+            self.memory_bytes += version.get_memory_bytes();
             if let Some(entry) = self.pages.get_mut(&number) {
+                self.memory_bytes -= entry.version.get_memory_bytes();
                 *entry = TailPage { version, lsn: state.lsn, write_count: entry.write_count.saturating_add(1) };
             } else {
                 self.pages.insert(number, TailPage { version, lsn: state.lsn, write_count: 1 });
             }
         }
         while let Some(&(number, _)) = self.pages.get_max().filter(|(number, _)| number.0 > state.page_count) {
-            self.pages.remove(&number);
+            self.memory_bytes -= self.pages.remove(&number).map_or(0, |page| page.version.get_memory_bytes());
         }
     }
 
@@ -122,6 +137,6 @@ impl Tail {
     pub fn retain_pages_after(&self, lsn: Lsn) -> Self {
         let pages = self.pages.iter().filter(|(_, page)| page.lsn > lsn);
         let pages = pages.map(|(number, page)| (*number, TailPage { write_count: 1, ..page.clone() }));
-        Self { pages: pages.collect(), delta_bytes: 0 }
+        Self::from_pages(pages.collect(), 0)
     }
 }

@@ -36,7 +36,7 @@ impl Model {
         let mut writes = Vec::new();
         for number in numbers {
             let before = self.pages.get(number as usize - 1).cloned();
-            let mut bytes = before.as_ref().map_or(vec![0; PAGE_SIZE as usize], |page| page.bytes().to_vec());
+            let mut bytes = before.as_ref().map_or(vec![0; PAGE_SIZE as usize], |page| page.to_vec());
             let offset = self.random.random_range(12..PAGE_SIZE as usize - 40);
             self.random.fill(if before.is_some() { &mut bytes[offset..offset + 40] } else { &mut bytes[12..] });
             bytes[0] = if number % 16 == 0 { 0x05 } else { 0x0d };

@@ -78,7 +78,7 @@ impl Export {
         while chunk.len() < CHUNK_BYTES {
             let next_page = self.pages.try_next().await?;
             match std::mem::replace(&mut self.next_page, next_page) {
-                Some(page) => chunk.extend_from_slice(page.bytes()),
+                Some(page) => chunk.extend_from_slice(&page.to_bytes()),
                 None if self.next_page.is_none() => break,
                 None => {}
             }

@@ -37,7 +37,7 @@ pub fn draw_page_numbers(world: &World, page_count: u32, count_range: Range<u64>
 
 /// A new page is incompressible.
 fn generate_page(world: &World, number: PageNumber, before: Option<&Page>) -> Page {
-    let mut bytes = before.map_or_else(|| vec![0; PAGE_SIZE as usize], |page| page.bytes().to_vec());
+    let mut bytes = before.map_or_else(|| vec![0; PAGE_SIZE as usize], |page| page.to_vec());
     let offset = world.draw_number(1..u64::from(PAGE_SIZE) - CHANGED_BYTES as u64) as usize;
     world.fill_bytes(if before.is_some() { &mut bytes[offset..offset + CHANGED_BYTES] } else { &mut bytes });
     bytes[0] = if number.0.is_multiple_of(8) { INTERIOR_PAGE_TYPE } else { LEAF_PAGE_TYPE };

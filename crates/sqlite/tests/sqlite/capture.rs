@@ -40,7 +40,7 @@ fn pages_allocated_and_freed_in_one_transaction_are_zeros() {
     let sql = "INSERT INTO t VALUES (randomblob(200000)); DELETE FROM t WHERE rowid = 1";
     database.write(|transaction| transaction.engine().execute_batch(sql)).unwrap();
     let zero_page_count =
-        database.snapshot.pages.iter().filter(|page| page.bytes().iter().all(|byte| *byte == 0)).count();
+        database.snapshot.pages.iter().filter(|page| page.to_bytes().iter().all(|byte| *byte == 0)).count();
     assert!(zero_page_count > 40, "zero_page_count is {zero_page_count}");
     database.snapshot.dump_as_file();
 }
@@ -123,7 +123,7 @@ fn database_crosses_the_lock_byte_page_in_both_directions() {
     let TestDatabase { database, snapshot: Snapshot { mut state, mut pages, .. }, .. } =
         TestDatabase::create(&pool, "CREATE TABLE t (a)");
     state.page_count = LOCK_BYTE_PAGE - 2;
-    let mut first_page = pages[0].bytes().to_vec();
+    let mut first_page = pages[0].to_vec();
     first_page[28..32].copy_from_slice(&state.page_count.to_be_bytes());
     pages[0] = Page::new(PageNumber(1), first_page.into());
     let mut source = PaddedSource { state, pages, zeros: vec![0; 65536].into() };

@@ -48,7 +48,7 @@ impl Snapshot {
         assert!(written_pages.is_sorted_by(|first, second| first.number() < second.number()));
         self.pages.truncate(write_set.page_count as usize);
         for page in written_pages {
-            assert_eq!(page.bytes().len(), write_set.page_size as usize);
+            assert_eq!(page.size_bytes(), write_set.page_size as usize);
             let index = page.number().0 as usize - 1;
             if index == self.pages.len() {
                 self.pages.push(page);
@@ -58,7 +58,7 @@ impl Snapshot {
             }
         }
         assert_eq!(self.pages.len(), write_set.page_count as usize);
-        assert_eq!(self.pages[0].bytes()[28..32], write_set.page_count.to_be_bytes());
+        assert_eq!(self.pages[0].to_bytes()[28..32], write_set.page_count.to_be_bytes());
         let checksum = self.pages.iter().fold(Checksum::default(), |checksum, page| checksum ^ page.hash());
         assert_eq!(write_set.checksum, checksum);
         let WriteSet { page_size, page_count, .. } = write_set;
@@ -68,7 +68,7 @@ impl Snapshot {
     /// Writes the pages to a file, and dumps it with SQLite's own VFS.
     pub fn dump_as_file(&self) -> Vec<Vec<Value>> {
         let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, self.pages.iter().map(|page| &page.bytes()[..]).collect::<Vec<_>>().concat()).unwrap();
+        std::fs::write(&file, self.pages.iter().map(Page::to_vec).collect::<Vec<_>>().concat()).unwrap();
         let connection = Connection::open(&file).unwrap();
         assert_eq!(query_rows(&connection, "PRAGMA integrity_check").unwrap(), [[Value::Text("ok".into())]]);
         dump_database(&connection).unwrap()

@@ -27,7 +27,7 @@ pub fn import_file(pool: &ConnectionPool, contents: &[u8], limits: &Limits) -> S
     splitter.check_complete()?;
     for page in &snapshot.pages {
         let state = &mut snapshot.state;
-        (state.lsn, state.page_size, state.page_count) = (Lsn(1), page.bytes().len() as u32, page.number().0);
+        (state.lsn, state.page_size, state.page_count) = (Lsn(1), page.size_bytes() as u32, page.number().0);
         state.checksum ^= page.hash();
     }
     let reset_sql = "DROP TABLE IF EXISTS _quirelog_journal; CREATE TABLE _quirelog_journal (entry)";
