@@ -1,31 +1,82 @@
 //! Times the post-invoice step on in-memory databases: `cargo bench -p quirelog-sqlite`.
 //!
-//! A step looks up its idempotency key, inserts an invoice and three postings, updates three balances, and appends a
-//! journal row. The time covers `Database::write`, write set included, but not applying the write set.
+//! A step runs the statements of `quirelog-bench post-invoice` and of the engine's journal. The "bare SQLite" cases are
+//! the floor: the same statements on `:memory:` connections. In the others the time covers `Database::write`, write set
+//! included, but not applying the write set.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, WrittenPages};
-use quirelog_sqlite::rusqlite::{self, params};
+use quirelog_sqlite::rusqlite::{self, Connection, params};
 use quirelog_sqlite::{ConnectionPool, Database, Limits, PoolOptions, Transaction};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: quirelog_allocator::Allocator = quirelog_allocator::Allocator;
 
 const LEDGER_COUNT: usize = 50_000;
 const STEPS_PER_THREAD: usize = 150_000;
 const SCHEMA: &str = "
-    CREATE TABLE _quirelog_journal (lsn INTEGER PRIMARY KEY, key BLOB UNIQUE, result INTEGER NOT NULL);
+    CREATE TABLE _quirelog_journal (lsn INTEGER PRIMARY KEY, committed_at_ms, kind, name, request_hash, reply);
+    CREATE TABLE _quirelog_keys (position INTEGER, lsn INTEGER, PRIMARY KEY (position, lsn)) WITHOUT ROWID;
     CREATE TABLE invoice (id INTEGER PRIMARY KEY, customer_id INTEGER NOT NULL, amount INTEGER NOT NULL);
     CREATE INDEX invoice_by_customer ON invoice (customer_id);
     CREATE TABLE posting (account_id INTEGER NOT NULL, invoice_id INTEGER NOT NULL, amount INTEGER NOT NULL);
     CREATE INDEX posting_by_account ON posting (account_id);
     CREATE TABLE account (id INTEGER PRIMARY KEY, balance INTEGER NOT NULL DEFAULT 0);
     INSERT INTO account (id) VALUES (1), (2), (3);";
+
+struct Invoice {
+    id: i64,
+    key: String,
+    customer_id: i64,
+    postings: [i64; 3],
+}
+
+impl Invoice {
+    fn generate(id: usize, random: &mut ChaCha8Rng) -> Self {
+        let net_amount = random.random_range(100..100_000_i64);
+        Self {
+            id: id as i64,
+            key: format!("{:036x}", random.random::<u128>()),
+            customer_id: random.random_range(1..=200),
+            postings: [net_amount + net_amount / 5, -net_amount, -net_amount / 5],
+        }
+    }
+
+    fn check_key(&self, connection: &Connection) -> rusqlite::Result<()> {
+        let sql = "SELECT lsn, request_hash, reply FROM _quirelog_keys CROSS JOIN _quirelog_journal USING (lsn) \
+                   WHERE position = ? AND name = ?";
+        assert!(!connection.prepare_cached(sql)?.exists(params![self.id, self.key])?);
+        Ok(())
+    }
+
+    fn post(&self, connection: &Connection) -> rusqlite::Result<()> {
+        let [gross, revenue, tax] = self.postings;
+        connection.prepare_cached("INSERT INTO invoice VALUES (?, ?, ?)")?.execute([
+            self.id,
+            self.customer_id,
+            gross,
+        ])?;
+        connection
+            .prepare_cached("INSERT INTO posting VALUES (1, ?1, ?2), (2, ?1, ?3), (3, ?1, ?4)")?
+            .execute([self.id, gross, revenue, tax])?;
+        for (account_id, amount) in (1..).zip(self.postings) {
+            let sql = "UPDATE account SET balance = balance + ? WHERE id = ?";
+            connection.prepare_cached(sql)?.execute([amount, account_id])?;
+        }
+        Ok(())
+    }
+
+    fn append_journal(&self, connection: &Connection) -> rusqlite::Result<()> {
+        let sql = "INSERT INTO _quirelog_journal VALUES (?1, ?1 << 22, 'transaction', ?2, ?1 << 44, ?3)";
+        connection.prepare_cached(sql)?.execute(params![self.id, self.key, [1_u8; 21]])?;
+        connection.prepare_cached("INSERT INTO _quirelog_keys VALUES (?1, ?1)")?.execute([self.id]).map(drop)
+    }
+}
 
 #[derive(Default)]
 struct MemorySource(RwLock<(DatabaseState, Vec<Page>)>);
@@ -68,28 +119,12 @@ impl Ledger {
         (duration, changed_page_count)
     }
 
-    fn post_invoice(&mut self, random: &mut ChaCha8Rng) -> (Duration, usize) {
-        let key: [u8; 16] = random.random();
-        let (customer_id, net_amount) = (random.random_range(1..=200), random.random_range(100..100_000_i64));
-        let tax_amount = net_amount / 5;
-        self.expected_receivable += net_amount + tax_amount;
+    fn post_invoice(&mut self, invoice: &Invoice) -> (Duration, usize) {
+        self.expected_receivable += invoice.postings[0];
         self.write(|transaction| {
-            let lookup_sql = "SELECT result FROM _quirelog_journal WHERE key = ?";
-            assert!(!transaction.engine().prepare_cached(lookup_sql)?.exists([key])?);
-            let invoice_id = transaction.user(|db| {
-                let invoice_id = db
-                    .prepare_cached("INSERT INTO invoice (customer_id, amount) VALUES (?, ?)")?
-                    .insert([customer_id, net_amount + tax_amount])?;
-                for (account_id, amount) in [(1, net_amount + tax_amount), (2, -net_amount), (3, -tax_amount)] {
-                    db.prepare_cached("INSERT INTO posting VALUES (?, ?, ?)")?
-                        .execute([account_id, invoice_id, amount])?;
-                    db.prepare_cached("UPDATE account SET balance = balance + ? WHERE id = ?")?
-                        .execute([amount, account_id])?;
-                }
-                Ok::<_, rusqlite::Error>(invoice_id)
-            })?;
-            let append_sql = "INSERT INTO _quirelog_journal (key, result) VALUES (?, ?)";
-            transaction.engine().prepare_cached(append_sql)?.execute(params![key, invoice_id]).map(drop)
+            invoice.check_key(transaction.engine())?;
+            transaction.user(|connection| invoice.post(connection))?;
+            invoice.append_journal(transaction.engine())
         })
     }
 
@@ -110,11 +145,12 @@ fn run_thread(ledger_count: usize, get_pool: &impl Fn() -> ConnectionPool) -> [f
         ledgers.iter().map(|ledger| ledger.write(|transaction| transaction.engine().execute_batch(SCHEMA)).0).sum();
     let mut random = ChaCha8Rng::seed_from_u64(1);
     for ledger in &mut ledgers {
-        ledger.post_invoice(&mut random);
+        ledger.post_invoice(&Invoice::generate(1, &mut random));
     }
     let (mut step_time, mut page_count) = (Duration::ZERO, 0);
-    for _ in 0..STEPS_PER_THREAD {
-        let (duration, changed_page_count) = ledgers[random.random_range(0..ledger_count)].post_invoice(&mut random);
+    for id in 2..STEPS_PER_THREAD + 2 {
+        let invoice = Invoice::generate(id, &mut random);
+        let (duration, changed_page_count) = ledgers[random.random_range(0..ledger_count)].post_invoice(&invoice);
         step_time += duration;
         page_count += changed_page_count;
     }
@@ -127,8 +163,38 @@ fn run_thread(ledger_count: usize, get_pool: &impl Fn() -> ConnectionPool) -> [f
     ]
 }
 
+fn is_selected(name: &str) -> bool {
+    std::env::args().skip(1).all(|filter| filter.starts_with('-') || name.contains(&filter))
+}
+
+fn run_bare_case(name: &str, ledger_count: usize) -> rusqlite::Result<()> {
+    if !is_selected(name) {
+        return Ok(());
+    }
+    let connections = (0..ledger_count).map(|_| Connection::open_in_memory()).collect::<rusqlite::Result<Vec<_>>>()?;
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let run_step = |connection: &Connection, invoice: Invoice| {
+        let started_at = Instant::now();
+        connection.prepare_cached("BEGIN")?.execute([])?;
+        invoice.check_key(connection)?;
+        invoice.post(connection)?;
+        invoice.append_journal(connection)?;
+        connection.prepare_cached("COMMIT")?.execute([]).map(|_| started_at.elapsed())
+    };
+    for connection in &connections {
+        connection.execute_batch(SCHEMA)?;
+        run_step(connection, Invoice::generate(1, &mut random))?;
+    }
+    let mut step_time = Duration::ZERO;
+    for id in 2..STEPS_PER_THREAD + 2 {
+        step_time += run_step(&connections[random.random_range(0..ledger_count)], Invoice::generate(id, &mut random))?;
+    }
+    println!("{name:<32} {:6.1} us/step", step_time.as_secs_f64() * 1e6 / STEPS_PER_THREAD as f64);
+    Ok(())
+}
+
 fn run_case(name: &str, ledger_count: usize, thread_count: usize, get_pool: impl Fn() -> ConnectionPool + Sync) {
-    if std::env::args().skip(1).any(|filter| !filter.starts_with('-') && !name.contains(&filter)) {
+    if !is_selected(name) {
         return;
     }
     let results: Vec<_> = std::thread::scope(|scope| {
@@ -141,14 +207,17 @@ fn run_case(name: &str, ledger_count: usize, thread_count: usize, get_pool: impl
     println!("{name:<32} {step_us:6.1} us/step {page_count:4.1} pages/step {creation_us:6.0} us/creation");
 }
 
-fn main() {
+fn main() -> rusqlite::Result<()> {
     let create_pool =
         |max_idle_connections| ConnectionPool::new(PoolOptions { max_idle_connections, ..PoolOptions::default() });
     let (shared_pool, empty_pool) = (ConnectionPool::new(PoolOptions::default()), create_pool(0));
+    run_bare_case("bare SQLite, one ledger", 1)?;
+    run_bare_case("bare SQLite, rotating", LEDGER_COUNT)?;
     run_case("one ledger", 1, 1, || shared_pool.clone());
     run_case("shared pool, 1 thread", LEDGER_COUNT, 1, || shared_pool.clone());
     run_case("shared pool, 8 threads", LEDGER_COUNT, 8, || shared_pool.clone());
     run_case("connection per step", LEDGER_COUNT, 1, || empty_pool.clone());
     // This case needs 16 GiB. Its pools are leaked, because closing a connection scans SQLite's list of all VFSes.
     run_case("connection per session", LEDGER_COUNT, 1, || Box::leak(Box::new(create_pool(1))).clone());
+    Ok(())
 }
