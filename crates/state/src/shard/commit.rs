@@ -49,11 +49,7 @@ impl ShardMachine {
         session.summary = record.summary;
         session.bytes.hot += charge_bytes;
         session.bytes.tail += charge_bytes;
-        if !session.tail.has_unflushed_records() {
-            self.unflushed.appended_sessions.push(record.uid);
-        }
-        self.unflushed.record_bytes += charge_bytes;
-        session.tail.append_record(record);
+        session.tail.append_record(record, &mut self.unflushed.segments);
         self.index.replace_entry(session, &entry_before, &session.get_index_entry());
         Ok(())
     }

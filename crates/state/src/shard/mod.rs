@@ -151,8 +151,10 @@ impl ShardMachine {
 
         self.collect_dead_packs(&mut session);
         let needed_ranges = session.get_needed_tail_ranges();
-        for first_lsn in session.tail.trim(&needed_ranges, &mut self.unflushed.record_bytes) {
-            self.unflushed.deleted_keys.push(keys::get_segment_key(uid, first_lsn));
+        for first_lsn in session.tail.trim(&needed_ranges) {
+            if !self.unflushed.segments.remove_segment(uid, first_lsn) {
+                self.unflushed.deleted_keys.push(keys::get_segment_key(uid, first_lsn));
+            }
         }
         session.recount_bytes();
         self.index.replace_entry(&session, &entry_before, &session.get_index_entry());

@@ -10,7 +10,7 @@ use quirelog_format::{PackId, SessionUid, SlotId};
 
 use super::index::IndexEntry;
 use super::session::Session;
-use super::tail::{decode_segment, encode_segment};
+use super::tail::{UnflushedSegments, decode_segment};
 use super::{ShardMachine, keys};
 use crate::storage::{
     StateChanges, StateStorage, StorageError, decode_value, encode_parts, encode_value, report_corruption,
@@ -22,9 +22,7 @@ type Totals = (u64, [usize; 3]);
 /// What changed since the last flush.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Unflushed {
-    /// Sessions with unflushed records. It can hold duplicates, and sessions that no longer have any.
-    pub appended_sessions: Vec<SessionUid>,
-    pub record_bytes: u64,
+    pub segments: UnflushedSegments,
     pub blobs: BTreeMap<PackId, Bytes>,
     pub blob_bytes: u64,
     pub changed_sessions: BTreeSet<SessionUid>,
@@ -38,19 +36,12 @@ pub struct Unflushed {
 impl ShardMachine {
     /// The bytes of records and blobs that only memory holds.
     pub fn get_unflushed_bytes(&self) -> u64 {
-        self.unflushed.record_bytes + self.unflushed.blob_bytes
+        self.unflushed.segments.size_bytes + self.unflushed.blob_bytes
     }
 
     /// Returns everything that changed since the last flush.
     pub fn flush(&mut self) -> StateChanges {
         let unflushed = std::mem::take(&mut self.unflushed);
-        let mut segments = Vec::with_capacity(unflushed.appended_sessions.len());
-        for uid in unflushed.appended_sessions {
-            if let Some(session) = self.sessions.get_mut(&uid) {
-                session.tail.take_segments(&mut segments);
-            }
-        }
-
         let mut writes = vec![encode_value(keys::HEADER.to_vec(), &(&self.header, self.get_totals()))];
         if unflushed.has_removed_epochs {
             writes.push(encode_value(keys::REMOVED_EPOCHS.to_vec(), &self.removed_epochs));
@@ -78,7 +69,7 @@ impl ShardMachine {
             let encode_chunk = |(index, chunk)| encode_parts(keys::get_chunk_key(pack, index), &[chunk]);
             blob.chunks(keys::BLOB_CHUNK_BYTES).enumerate().map(encode_chunk).collect::<Vec<_>>()
         });
-        Box::new(writes.into_iter().chain(deletions).chain(chunks).chain(segments.into_iter().map(encode_segment)))
+        Box::new(writes.into_iter().chain(deletions).chain(chunks).chain(unflushed.segments.into_writes()))
     }
 
     /// Returns `None` if `storage` holds no flush.
@@ -131,7 +122,7 @@ impl ShardMachine {
     fn rebuild_indexes(&mut self) {
         for (&uid, session) in &mut self.sessions {
             // A segment can still hold records that a checkpoint dropped.
-            session.tail.trim(&session.get_needed_tail_ranges(), &mut 0);
+            session.tail.trim(&session.get_needed_tail_ranges());
             session.recount_bytes();
             self.index.replace_entry(session, &IndexEntry::default(), &session.get_index_entry());
             self.uids_by_pack.extend(session.packs.keys().map(|&pack| (pack, uid)));

@@ -155,7 +155,7 @@ impl ShardMachine {
         preload_bytes: u32,
         reply: ImageReply,
     ) -> Answer {
-        let (segment_lsns, tail) = session.tail.locate_records(&tail_range);
+        let (segment_lsns, tail) = session.tail.locate_records(session.uid, &tail_range, &self.unflushed.segments);
         let blobs = self.select_preloaded_blobs(manifest, preload_bytes);
         let image = Box::new(SessionImage {
             session: session.id.clone(),

@@ -1,13 +1,15 @@
 //! The commit records that a shard retains for one session.
 //!
-//! Memory holds 24 bytes per record, which is all that a decision needs. The records themselves wait in memory for the
-//! next flush, which writes them as one segment. A record that is checkpointed first is never written.
+//! Memory holds 24 bytes per record, which is all that a decision needs. The records themselves are grouped in segments,
+//! which wait in one map per shard for the next flush. So a flush visits no session, and a segment that is checkpointed
+//! first is never written.
 
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use quirelog_format::{Checksum, CommitRecord, DatabaseState, Lsn};
+use quirelog_format::{Checksum, CommitRecord, DatabaseState, Lsn, SessionUid};
 use quirelog_protocol::shard::get_record_charge;
+use rustc_hash::FxHashMap;
 
 use super::keys::get_segment_key;
 use crate::storage::{StateWrite, StorageError, decode_payload, encode_parts, report_corruption, serialize_value};
@@ -25,22 +27,54 @@ struct Entry {
     charge_bytes: u32,
 }
 
+/// The segments that only memory holds, by session and first LSN.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct UnflushedSegments {
+    segments: FxHashMap<(SessionUid, Lsn), Segment>,
+    pub size_bytes: u64,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct Segment {
+    records: Vec<CommitRecord>,
+    size_bytes: u64,
+}
+
+impl UnflushedSegments {
+    /// Returns whether the segment was unflushed.
+    pub fn remove_segment(&mut self, uid: SessionUid, first_lsn: Lsn) -> bool {
+        self.segments.remove(&(uid, first_lsn)).inspect(|segment| self.size_bytes -= segment.size_bytes).is_some()
+    }
+
+    pub fn into_writes(self) -> impl Iterator<Item = StateWrite> {
+        self.segments.into_values().map(|segment| encode_segment(segment.records))
+    }
+}
+
 /// Each list is in LSN order. Pins can leave gaps below the manifest's LSN.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Tail {
     entries: Vec<Entry>,
+    /// The flushed ones come first.
     segments: Vec<LsnRange>,
-    unflushed_records: Vec<CommitRecord>,
 }
 
 impl Tail {
-    pub fn has_unflushed_records(&self) -> bool {
-        !self.unflushed_records.is_empty()
-    }
-
-    pub fn append_record(&mut self, record: CommitRecord) {
+    pub fn append_record(&mut self, record: CommitRecord, unflushed: &mut UnflushedSegments) {
+        let (uid, lsn, size_bytes) = (record.uid, record.state.lsn, get_record_charge(&record));
         self.append_entry(&record);
-        self.unflushed_records.push(record);
+        unflushed.size_bytes += size_bytes;
+        if let Some(range) = self.segments.last_mut().filter(|range| range.end().next() == lsn)
+            && let Some(segment) = unflushed.segments.get_mut(&(uid, *range.start()))
+            && segment.size_bytes + size_bytes <= SEGMENT_TARGET_BYTES
+        {
+            *range = *range.start()..=lsn;
+            segment.size_bytes += size_bytes;
+            segment.records.push(record);
+        } else {
+            self.segments.push(lsn..=lsn);
+            unflushed.segments.insert((uid, lsn), Segment { records: vec![record], size_bytes });
+        }
     }
 
     pub fn append_segment(&mut self, records: &[CommitRecord]) {
@@ -64,40 +98,33 @@ impl Tail {
     }
 
     /// Drops the records outside `needed_ranges`. Returns the first LSN of each segment that can now be deleted.
-    pub fn trim(&mut self, needed_ranges: &[LsnRange], unflushed_bytes: &mut u64) -> Vec<Lsn> {
+    pub fn trim(&mut self, needed_ranges: &[LsnRange]) -> Vec<Lsn> {
         let is_needed = |lsn: Lsn| needed_ranges.iter().any(|range| range.contains(&lsn));
         self.entries.retain(|entry| is_needed(entry.lsn));
         self.entries.shrink_to(2 * self.entries.len());
-        for record in self.unflushed_records.extract_if(.., |record| !is_needed(record.state.lsn)) {
-            *unflushed_bytes -= get_record_charge(&record);
-        }
         self.segments
             .extract_if(.., |segment| !needed_ranges.iter().any(|range| is_overlapping(range, segment)))
             .map(|segment| *segment.start())
             .collect()
     }
 
-    /// Returns the first LSNs of the segments that hold records of `range`, and the records that follow them.
-    pub fn locate_records(&self, range: &LsnRange) -> (Vec<Lsn>, Vec<CommitRecord>) {
-        let segments = self.segments.iter().filter(|segment| is_overlapping(range, segment));
-        let records = self.unflushed_records.iter().filter(|record| range.contains(&record.state.lsn));
-        (segments.map(|segment| *segment.start()).collect(), records.cloned().collect())
-    }
-
-    /// Moves the unflushed records to `output`, as segments that the caller must write.
-    pub fn take_segments(&mut self, output: &mut Vec<Vec<CommitRecord>>) {
-        let mut records = std::mem::take(&mut self.unflushed_records).into_iter();
-        while records.len() > 0 {
-            let mut size_bytes = 0;
-            let fitting_records = records.as_slice().iter().take_while(|record| {
-                size_bytes += get_record_charge(record);
-                size_bytes <= SEGMENT_TARGET_BYTES
-            });
-            let record_count = fitting_records.count().max(1);
-            let segment: Vec<_> = records.by_ref().take(record_count).collect();
-            self.segments.extend(get_lsn_range(&segment));
-            output.push(segment);
+    /// Returns the first LSNs of the flushed segments that hold records of `range`, and the records that follow them.
+    pub fn locate_records(
+        &self,
+        uid: SessionUid,
+        range: &LsnRange,
+        unflushed: &UnflushedSegments,
+    ) -> (Vec<Lsn>, Vec<CommitRecord>) {
+        let (mut flushed_lsns, mut records) = (Vec::new(), Vec::new());
+        for first_lsn in self.segments.iter().filter(|segment| is_overlapping(range, segment)).map(LsnRange::start) {
+            match unflushed.segments.get(&(uid, *first_lsn)) {
+                Some(segment) => {
+                    records.extend(segment.records.iter().filter(|record| range.contains(&record.state.lsn)).cloned());
+                }
+                None => flushed_lsns.push(*first_lsn),
+            }
         }
+        (flushed_lsns, records)
     }
 }
 
@@ -111,7 +138,7 @@ fn is_overlapping(left: &LsnRange, right: &LsnRange) -> bool {
 
 /// The payload is the records without their deltas, each with its deltas' size, then all the deltas. That lets
 /// decoding share the deltas with the stored value. `records` is not empty.
-pub fn encode_segment(mut records: Vec<CommitRecord>) -> StateWrite {
+fn encode_segment(mut records: Vec<CommitRecord>) -> StateWrite {
     let key = get_segment_key(records[0].uid, records[0].state.lsn);
     let deltas: Vec<Bytes> = records.iter_mut().map(|record| std::mem::take(&mut record.deltas)).collect();
     let headers: Vec<(&CommitRecord, usize)> = records.iter().zip(deltas.iter().map(Bytes::len)).collect();
