@@ -47,11 +47,6 @@ pub struct StoreOptions {
     /// Per shard: log bytes kept after a flush, so that a restarted node can catch up without a snapshot.
     #[arg(long = "log-retention", env = "QUIRELOG_LOG_RETENTION", default_value = "128MiB", value_parser = parse_size_bytes)]
     pub log_retention_bytes: u64,
-    /// Log space to zero-fill at each start, so that commits overwrite files instead of growing them. 1GiB cuts about
-    /// 0.7 ms from a commit on ext4 until the log recycles its own files; set it where latency matters.
-    // Off by default, because it takes that much disk space and start time. See journal/store-tail-latency.md.
-    #[arg(long = "log-preallocation", env = "QUIRELOG_LOG_PREALLOCATION", default_value = "0", value_parser = parse_size_bytes)]
-    pub log_preallocation_bytes: u64,
     #[command(flatten)]
     pub tls: TlsOptions,
 }

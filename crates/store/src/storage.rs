@@ -96,7 +96,7 @@ pub trait LogStorage: Send + Sync {
     fn reclaim_space(&self) -> DiskResult<Vec<GroupId>>;
 }
 
-/// The applied state of all groups: one ordered key-value map per group, initially empty. Keys are not empty.
+/// The applied state of all groups: one ordered key-value map per group, initially empty. A key has 1 to 23 bytes.
 ///
 /// The calls that change one group never overlap.
 pub trait AppliedStorage: Send + Sync {

@@ -16,12 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::{TempDir, tempdir};
 
 const GROUP: GroupId = GroupId(1);
-const CONFIG: DiskConfig = DiskConfig {
-    log_file_bytes: 16 << 10,
-    log_purge_threshold_bytes: 64 << 10,
-    log_preallocation_bytes: 48 << 10,
-    cache_bytes: 1 << 20,
-};
+const CONFIG: DiskConfig = DiskConfig { log_file_bytes: 16 << 10, log_purge_threshold_bytes: 64 << 10 };
 
 type Model = BTreeMap<Bytes, Bytes>;
 
@@ -34,6 +29,17 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
     let mut files: Vec<_> = paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect();
     files.sort();
     files
+}
+
+/// The files as a killed process would leave them.
+fn copy_directory(directory: &Path) -> TempDir {
+    let copy = tempdir().unwrap();
+    for path in list_files(directory) {
+        let copy_path = copy.path().join(path.strip_prefix(directory).unwrap());
+        fs::create_dir_all(copy_path.parent().unwrap()).unwrap();
+        fs::copy(path, copy_path).unwrap();
+    }
+    copy
 }
 
 fn get_total_bytes(directory: &Path) -> u64 {
@@ -157,6 +163,24 @@ fn the_log_matches_a_model_through_overwrites_purges_and_restarts() {
 }
 
 #[test]
+fn padding_of_log_files_is_not_taken_for_damage_after_a_crash() {
+    let (root, mut random) = (tempdir().unwrap(), ChaCha8Rng::seed_from_u64(5));
+    let (disks, mut expected) = (open_node(root.path()).unwrap(), Vec::new());
+    for index in 1..=60 {
+        // The last entries take several writes each.
+        let size_bytes = if index > 58 { 5 << 20 } else { random.random_range(0..9000) };
+        expected.push(Entry { data: vec![index as u8; size_bytes].into(), ..create_entry(index, 1) });
+        disks.log.write(create_stamp(index), &[create_append(GROUP, expected[index as usize - 1..].to_vec())]).unwrap();
+        if index % 5 == 0 {
+            let copy = copy_directory(root.path());
+            let log = open_node(copy.path()).unwrap().log;
+            assert_eq!(log.read_stamp(), Ok(Some(create_stamp(index))));
+            assert!(log.read_entries(GROUP, 1..index + 1, usize::MAX).unwrap() == expected);
+        }
+    }
+}
+
+#[test]
 fn a_torn_tail_loses_only_the_last_write_and_its_stamp() {
     let root = create_log(5);
     let file = fs::File::options().write(true).open(list_append_files(&root).pop().unwrap()).unwrap();
@@ -209,6 +233,42 @@ fn applied_state_and_its_views_match_a_model_through_compactions_and_restarts() 
 }
 
 #[test]
+fn compaction_bounds_garbage_and_never_revives_a_deleted_value() {
+    let (root, mut random) = (tempdir().unwrap(), ChaCha8Rng::seed_from_u64(6));
+    let disks = open_node(root.path()).unwrap();
+    // This file stays nearly full, so it outlives the files that record the deletion of its first value.
+    let mut model = Model::from([("x", 10), ("y", 2 << 20)].map(|(key, size)| (key.into(), vec![7; size].into())));
+    let changes: Vec<_> = model.iter().map(|(key, value)| (key.clone(), Some(value.clone()))).collect();
+    disks.applied.write(GROUP, &changes).unwrap();
+    let old_view = disks.applied.open_view(GROUP);
+    disks.applied.write(GROUP, &[(model.pop_first().unwrap().0, None)]).unwrap();
+    // The view keeps replaced files on disk, as a crash before their removal would.
+    let mut views = vec![old_view];
+    for _ in 0..100 {
+        write_random_changes(&disks, &mut model, &mut random, 200);
+        views.push(disks.applied.open_view(GROUP));
+    }
+    let copy = copy_directory(root.path());
+    drop(views);
+    assert!(read_all_pairs(&*open_node(copy.path()).unwrap().applied.open_view(GROUP), &[]).unwrap() == model);
+    let live_bytes: u64 = model.values().map(|value| value.len() as u64).sum();
+    for root in [root.path(), copy.path()] {
+        assert!(get_total_bytes(&root.join("data/applied")) < 2 * live_bytes + (4 << 20));
+    }
+}
+
+#[test]
+fn applied_state_that_lacks_a_file_is_quarantined() {
+    let (root, mut random) = (tempdir().unwrap(), ChaCha8Rng::seed_from_u64(7));
+    let disks = open_node(root.path()).unwrap();
+    (0..3).for_each(|_| write_random_changes(&disks, &mut Model::new(), &mut random, 30));
+    drop(disks);
+    fs::remove_file(&list_files(&root.path().join("data/applied"))[1]).unwrap();
+    assert_eq!(read_all_pairs(&*open_node(root.path()).unwrap().applied.open_view(GROUP), &[]), Ok(Model::new()));
+    assert!(root.path().join("data/applied/1.corrupt").exists());
+}
+
+#[test]
 fn staged_state_appears_only_when_installed() {
     let (root, mut random) = (tempdir().unwrap(), ChaCha8Rng::seed_from_u64(3));
     let staged = [(Bytes::from("a"), Bytes::from(vec![1; 2 << 20])), (Bytes::from("b"), Bytes::from("small"))];
@@ -250,14 +310,9 @@ fn a_flipped_bit_in_applied_state_is_never_served() {
     let files = list_files(&original.path().join("data/applied"));
     let (mut error_count, mut quarantine_count) = (0, 0);
     for damaged_file in files.iter().filter(|path| path.metadata().unwrap().len() > 0).cycle().take(300) {
-        let root = tempdir().unwrap();
-        let get_copy_path = |path: &Path| root.path().join(path.strip_prefix(original.path()).unwrap());
-        for path in &files {
-            fs::create_dir_all(get_copy_path(path).parent().unwrap()).unwrap();
-            fs::copy(path, get_copy_path(path)).unwrap();
-        }
+        let root = copy_directory(original.path());
         let offset = random.random_range(0..damaged_file.metadata().unwrap().len() as usize);
-        flip_bit(&get_copy_path(damaged_file), offset);
+        flip_bit(&root.path().join(damaged_file.strip_prefix(original.path()).unwrap()), offset);
         match read_all_pairs(&*open_node(root.path()).unwrap().applied.open_view(GROUP), &[]) {
             Ok(pairs) if pairs.is_empty() && root.path().join("data/applied/1.corrupt").exists() => {
                 quarantine_count += 1

@@ -26,9 +26,6 @@ pub struct PostInvoiceOptions {
     #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..),
         default_value = "20000,30000,40000,50000,60000,80000,100000")]
     pub rates: Vec<u32>,
-    /// --log-preallocation of each store node. PostgreSQL's WAL is preallocated too
-    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
-    pub log_preallocation: String,
     #[command(flatten)]
     pub workload: WorkloadOptions,
     #[command(flatten)]
@@ -68,8 +65,7 @@ async fn measure_postgres(options: &PostInvoiceOptions) -> anyhow::Result<Vec<Ra
 }
 
 async fn measure_quirelog(options: &PostInvoiceOptions) -> anyhow::Result<Vec<RateResult>> {
-    let store_argument = format!("--log-preallocation={}", options.log_preallocation);
-    let cluster = BenchCluster::start(&options.cluster, |dev| dev.store_arguments.push(store_argument)).await?;
+    let cluster = BenchCluster::start(&options.cluster, |_| {}).await?;
     let start = Instant::now();
     let backend = QuirelogBackend::create_ledgers(&cluster, options.workload.ledgers as usize).await?;
     eprintln!("created {} ledgers in {:.1?}", options.workload.ledgers, start.elapsed());

@@ -1,6 +1,6 @@
-//! The applied state of all groups: one tree per group, in the directory `{group}-{generation}`.
+//! The applied state of all groups: one map per group, in the directory `{group}-{generation}`.
 //!
-//! A group's current tree is its highest generation that contains the file `installed`. Creating that file is the
+//! A group's current map is its highest generation that contains the file `installed`. Creating that file is the
 //! atomic step of a snapshot install. Every other generation is staged or replaced, and a start removes it.
 
 use std::collections::BTreeMap;
@@ -10,114 +10,108 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use lsm_tree::{Cache, DescriptorTable};
 use parking_lot::Mutex;
 
-use super::DiskConfig;
 use super::directory::{DataDirectory, create_directory, describe_io_error, quarantine_directory, replace_file};
-use super::tree::{GroupTree, TreeCaches};
+use super::value_file::WritePacer;
+use super::value_map::ValueMap;
 use crate::storage::{AppliedStorage, AppliedView, DiskError, DiskResult, GroupId};
 
 const INSTALLED_FILE_NAME: &str = "installed";
-const MAX_OPEN_FILE_COUNT: usize = 512;
 
 /// The lock is never held during I/O.
-type Trees = Mutex<BTreeMap<GroupId, Arc<GroupTree>>>;
+type Maps = Mutex<BTreeMap<GroupId, Arc<ValueMap>>>;
 
-pub(super) struct TreeStorage {
+pub(super) struct FileStorage {
     path: PathBuf,
-    caches: TreeCaches,
-    current: Trees,
-    staged: Trees,
+    pacer: Arc<WritePacer>,
+    current: Maps,
+    staged: Maps,
     next_generation: AtomicU64,
     _directory: Arc<DataDirectory>,
 }
 
-impl TreeStorage {
-    pub fn open(path: PathBuf, config: DiskConfig, directory: Arc<DataDirectory>) -> DiskResult<Self> {
-        let caches = TreeCaches {
-            blocks: Arc::new(Cache::with_capacity_bytes(config.cache_bytes)),
-            descriptors: Arc::new(DescriptorTable::new(MAX_OPEN_FILE_COUNT)),
-        };
+impl FileStorage {
+    pub fn open(path: PathBuf, directory: Arc<DataDirectory>) -> DiskResult<Self> {
+        let pacer = Arc::default();
         let generations = list_generations(&path).map_err(|error| describe_io_error(&path, error))?;
         let next_generation = generations.last_key_value().map_or(0, |(generation, _)| generation + 1).into();
         let mut installed_paths = BTreeMap::new();
-        for (group, tree_path) in generations.into_values() {
-            let is_installed = tree_path.join(INSTALLED_FILE_NAME).try_exists();
-            let is_installed = is_installed.map_err(|error| describe_io_error(&tree_path, error))?;
-            let unused_path = if is_installed { installed_paths.insert(group, tree_path) } else { Some(tree_path) };
+        for (group, map_path) in generations.into_values() {
+            let is_installed = map_path.join(INSTALLED_FILE_NAME).try_exists();
+            let is_installed = is_installed.map_err(|error| describe_io_error(&map_path, error))?;
+            let unused_path = if is_installed { installed_paths.insert(group, map_path) } else { Some(map_path) };
             if let Some(unused_path) = unused_path {
                 fs::remove_dir_all(&unused_path).map_err(|error| describe_io_error(&unused_path, error))?;
             }
         }
         let mut current = BTreeMap::new();
-        for (group, tree_path) in installed_paths {
-            match GroupTree::recover(tree_path.clone(), &caches) {
-                Ok(tree) => drop(current.insert(group, Arc::new(tree))),
+        for (group, map_path) in installed_paths {
+            match ValueMap::open(map_path.clone(), &pacer) {
+                Ok(map) => drop(current.insert(group, Arc::new(map))),
                 Err(DiskError::Corrupt(reason)) => {
-                    quarantine_directory(&tree_path, &path.join(format!("{}.corrupt", group.0)), &reason)?;
+                    quarantine_directory(&map_path, &path.join(format!("{}.corrupt", group.0)), &reason)?;
                 }
                 Err(error) => return Err(error),
             }
         }
         Ok(Self {
             path,
-            caches,
+            pacer,
             current: current.into(),
-            staged: Trees::default(),
+            staged: Maps::default(),
             next_generation,
             _directory: directory,
         })
     }
 
-    fn create_tree(&self, group: GroupId) -> DiskResult<Arc<GroupTree>> {
+    fn create_map(&self, group: GroupId) -> DiskResult<Arc<ValueMap>> {
         let generation = self.next_generation.fetch_add(1, Ordering::Relaxed);
         let path = create_directory(&self.path.join(format!("{}-{generation}", group.0)))?;
-        GroupTree::open(path, &self.caches).map(Arc::new)
+        ValueMap::open(path, &self.pacer).map(Arc::new)
     }
 
-    fn get_or_create_current(&self, group: GroupId) -> DiskResult<Arc<GroupTree>> {
-        if let Some(tree) = self.current.lock().get(&group) {
-            return Ok(tree.clone());
+    fn get_or_create_current(&self, group: GroupId) -> DiskResult<Arc<ValueMap>> {
+        if let Some(map) = self.current.lock().get(&group) {
+            return Ok(map.clone());
         }
-        let tree = self.create_tree(group)?;
-        self.install_tree(group, tree.clone())?;
-        Ok(tree)
+        let map = self.create_map(group)?;
+        self.install_map(group, map.clone())?;
+        Ok(map)
     }
 
-    fn install_tree(&self, group: GroupId, tree: Arc<GroupTree>) -> DiskResult<()> {
-        let path = tree.get_path().join(INSTALLED_FILE_NAME);
+    fn install_map(&self, group: GroupId, map: Arc<ValueMap>) -> DiskResult<()> {
+        let path = map.get_path().join(INSTALLED_FILE_NAME);
         replace_file(&path, &[]).map_err(|error| describe_io_error(&path, error))?;
-        replace_tree(&self.current, group, tree);
+        replace_map(&self.current, group, map);
         Ok(())
     }
 }
 
-impl AppliedStorage for TreeStorage {
+impl AppliedStorage for FileStorage {
     fn open_view(&self, group: GroupId) -> Arc<dyn AppliedView> {
-        self.current.lock().get(&group).map_or_else(|| Arc::new(EmptyView) as _, GroupTree::open_view)
+        self.current.lock().get(&group).map_or_else(|| Arc::new(EmptyView) as _, |map| map.open_view())
     }
 
     fn write(&self, group: GroupId, changes: &[(Bytes, Option<Bytes>)]) -> DiskResult<()> {
-        self.get_or_create_current(group)?
-            .write_changes(changes.iter().map(|(key, value)| (&key[..], value.as_deref())))
+        self.get_or_create_current(group)?.write_changes(changes.iter().map(|(key, value)| (key, value.as_ref())))
     }
 
     fn begin_staging(&self, group: GroupId) -> DiskResult<()> {
-        // If a later first write created the current tree, it would have a higher generation than the staged one.
+        // If a later first write created the current map, it would have a higher generation than the staged one.
         self.get_or_create_current(group)?;
-        replace_tree(&self.staged, group, self.create_tree(group)?);
+        replace_map(&self.staged, group, self.create_map(group)?);
         Ok(())
     }
 
     fn stage(&self, group: GroupId, pairs: &[(Bytes, Bytes)]) -> DiskResult<()> {
-        let tree = self.staged.lock().get(&group).cloned().ok_or_else(|| describe_missing_stage(group))?;
-        tree.write_changes(pairs.iter().map(|(key, value)| (&key[..], Some(&value[..]))))
+        let map = self.staged.lock().get(&group).cloned().ok_or_else(|| describe_missing_stage(group))?;
+        map.write_changes(pairs.iter().map(|(key, value)| (key, Some(value))))
     }
 
     fn install_staged(&self, group: GroupId) -> DiskResult<()> {
-        let tree = self.staged.lock().remove(&group).ok_or_else(|| describe_missing_stage(group))?;
-        self.install_tree(group, tree)
+        let map = self.staged.lock().remove(&group).ok_or_else(|| describe_missing_stage(group))?;
+        self.install_map(group, map)
     }
 }
 
@@ -133,8 +127,8 @@ impl AppliedView for EmptyView {
     }
 }
 
-fn replace_tree(trees: &Trees, group: GroupId, tree: Arc<GroupTree>) {
-    let replaced = trees.lock().insert(group, tree);
+fn replace_map(maps: &Maps, group: GroupId, map: Arc<ValueMap>) {
+    let replaced = maps.lock().insert(group, map);
     replaced.inspect(|replaced| replaced.mark_obsolete());
 }
 

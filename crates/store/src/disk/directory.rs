@@ -81,6 +81,6 @@ pub(super) fn describe_io_error(path: &Path, error: impl std::fmt::Display) -> D
     DiskError::Io(format!("{}: {error}", path.display()))
 }
 
-fn sync_parent(path: &Path) -> io::Result<()> {
+pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
     path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
 }

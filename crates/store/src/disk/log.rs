@@ -11,8 +11,9 @@ use bytes::Bytes;
 use quirelog_protocol::codec::{decode_message, encode_message};
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize, RecoveryMode};
 
+use super::DiskConfig;
 use super::directory::{DataDirectory, describe_io_error};
-use super::{DiskConfig, catch_panic};
+use super::log_file::DirectFileSystem;
 use crate::storage::{DiskError, DiskResult, Entry, GroupId, LogStorage, LogWrite, WriteStamp};
 
 /// The engine's id for data of the whole node. It is outside the range of `GroupId`.
@@ -34,7 +35,7 @@ impl MessageExt for EntryCodec {
 }
 
 pub(super) struct EngineLog {
-    engine: Engine,
+    engine: Engine<DirectFileSystem>,
     /// The kernel drops dirty pages after a failed fsync, so a later success would prove nothing.
     write_failure: OnceLock<DiskError>,
     _directory: Arc<DataDirectory>,
@@ -50,17 +51,10 @@ impl EngineLog {
             target_file_size: ReadableSize(config.log_file_bytes),
             purge_threshold: ReadableSize(config.log_purge_threshold_bytes),
             enable_log_recycle: true,
-            prefill_for_recycle: config.log_preallocation_bytes > 0,
-            // The engine prefills 1.5 times its limit.
-            prefill_limit: Some(ReadableSize(config.log_preallocation_bytes / 3 * 2)),
             ..Config::default()
         };
-        let is_preallocated = config.prefill_for_recycle;
-        let engine = catch_panic(DiskError::Io, || Engine::open(config).map_err(classify_read_error))?;
-        if is_preallocated {
-            // The engine leaves the zeros in the page cache, where the first commit to each file would wait for them.
-            sync_files(path).map_err(|error| describe_io_error(path, error))?;
-        }
+        let open_engine = || Engine::open_with_file_system(config, Arc::new(DirectFileSystem));
+        let engine = catch_panic(|| open_engine().map_err(classify_read_error))?;
         let log = Self { engine, write_failure: OnceLock::new(), _directory: directory };
         // Recovery may have read batches that a killed process never synced. `Engine::sync` does nothing, because
         // the engine skips an empty batch, so write one key.
@@ -73,7 +67,7 @@ impl EngineLog {
             return Err(failure.clone());
         }
         let mut batch = LogBatch::default();
-        catch_panic(DiskError::Io, || {
+        catch_panic(|| {
             let result = fill_batch(&mut batch).and_then(|()| self.engine.write(&mut batch, true));
             result.map(drop).map_err(|error| DiskError::Io(format!("Raft log write: {error}")))
         })
@@ -128,14 +122,10 @@ impl LogStorage for EngineLog {
     }
 
     fn reclaim_space(&self) -> DiskResult<Vec<GroupId>> {
-        let regions = catch_panic(DiskError::Io, || self.engine.purge_expired_files().map_err(classify_read_error))?;
+        let regions = catch_panic(|| self.engine.purge_expired_files().map_err(classify_read_error))?;
         metrics::gauge!("quirelog_store_log_disk_bytes").set(self.engine.get_used_size() as f64);
         Ok(regions.into_iter().filter_map(convert_region).collect())
     }
-}
-
-fn sync_files(directory: &Path) -> std::io::Result<()> {
-    std::fs::read_dir(directory)?.try_for_each(|entry| std::fs::File::open(entry?.path())?.sync_all())
 }
 
 fn convert_region(region: u64) -> Option<GroupId> {
@@ -150,4 +140,12 @@ fn classify_read_error(error: Error) -> DiskError {
         }
         _ => DiskError::Io(message),
     }
+}
+
+/// raft-engine panics on a failed fsync.
+fn catch_panic<T>(operation: impl FnOnce() -> DiskResult<T>) -> DiskResult<T> {
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(operation)).unwrap_or_else(|payload| {
+        let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
+        Err(DiskError::Io(format!("raft-engine panicked: {}", message.unwrap_or("no message"))))
+    })
 }

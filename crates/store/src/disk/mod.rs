@@ -6,13 +6,15 @@
 mod applied;
 mod directory;
 mod log;
-mod tree;
+mod log_file;
+mod value_file;
+mod value_map;
 mod witness;
 
 use std::path::Path;
 use std::sync::Arc;
 
-use self::applied::TreeStorage;
+use self::applied::FileStorage;
 pub use self::directory::replace_file;
 use self::directory::{DataDirectory, create_directory, describe_io_error, quarantine_directory};
 use self::log::EngineLog;
@@ -24,18 +26,12 @@ pub struct DiskConfig {
     pub log_file_bytes: u64,
     /// Log size above which old files are purged and recycled.
     pub log_purge_threshold_bytes: u64,
-    /// Size of the zero-filled log files to keep ready at a start.
-    pub log_preallocation_bytes: u64,
-    /// Block and value cache of the applied state, shared by all groups.
-    pub cache_bytes: u64,
 }
 
 impl Default for DiskConfig {
     fn default() -> Self {
-        // The cache has four shards per core, and a shard below 1 MiB cannot hold a large filter block.
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from).next_power_of_two() as u64;
-        let cache_bytes = (4 * core_count).clamp(64, 256) << 20;
-        Self { log_file_bytes: 64 << 20, log_purge_threshold_bytes: 1 << 30, log_preallocation_bytes: 0, cache_bytes }
+        // Replicas write the same bytes. With equal file sizes they would all pause for a new file at the same time.
+        Self { log_file_bytes: rand::random_range(56..=72) << 20, log_purge_threshold_bytes: 1 << 30 }
     }
 }
 
@@ -61,14 +57,6 @@ pub fn open_disks_with_config(data_dir: &Path, runtime_dir: &Path, config: DiskC
         }
         result => result,
     }?;
-    let applied = TreeStorage::open(create_directory(&data_dir.join("applied"))?, config, directory)?;
+    let applied = FileStorage::open(create_directory(&data_dir.join("applied"))?, directory)?;
     Ok(Disks { log: Arc::new(log), applied: Arc::new(applied), witness: Arc::new(witness) })
-}
-
-/// The storage libraries panic on a failed fsync and on some kinds of corruption.
-fn catch_panic<T>(create_error: fn(String) -> DiskError, operation: impl FnOnce() -> DiskResult<T>) -> DiskResult<T> {
-    std::panic::catch_unwind(std::panic::AssertUnwindSafe(operation)).unwrap_or_else(|payload| {
-        let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
-        Err(create_error(format!("storage library panicked: {}", message.unwrap_or("no message"))))
-    })
 }

@@ -8,7 +8,8 @@ use quirelog_state::{ScanVisitor, StateChanges, StateStorage, StorageError};
 use super::record::{APPLIED_RECORD_KEY, AppliedRecord, encode_record};
 use crate::storage::{AppliedView, DiskError};
 
-const SCAN_BYTES: usize = 1 << 20;
+/// Neighboring keys are spread over many files, and a large scan reads each of those in long runs.
+const SCAN_BYTES: usize = 16 << 20;
 
 type Changes = Vec<(Bytes, Option<Bytes>)>;
 

@@ -16,7 +16,7 @@ use tokio::net::TcpListener;
 use tokio::task::spawn_blocking;
 
 use self::threads::DiskThreads;
-use crate::disk::{DiskConfig, open_disks, open_disks_with_config};
+use crate::disk::open_disks;
 use crate::driver::{Driver, DriverParts};
 use crate::node::{NodeConfig, TICK_MS, format_disks};
 use crate::options::{InitOptions, StoreOptions};
@@ -88,10 +88,9 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     let stored_cluster_id = identity::read_cluster_id(&data_directory, node)?;
     let scheduler = threads.clone();
     let (driver, run) = spawn_blocking(move || {
-        let StoreOptions { data_dir, runtime_dir, peers, tls, log_preallocation_bytes, .. } = options;
+        let StoreOptions { data_dir, runtime_dir, peers, tls, .. } = options;
         let transport = Arc::new(TcpTransport::new(&tls)?);
-        let disk_config = DiskConfig { log_preallocation_bytes, ..DiskConfig::default() };
-        let disks = open_disks_with_config(&data_dir, &runtime_dir, disk_config)?;
+        let disks = open_disks(&data_dir, &runtime_dir)?;
         anyhow::Ok(Driver::open(DriverParts {
             config,
             cluster_id: stored_cluster_id,

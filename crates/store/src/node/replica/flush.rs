@@ -11,7 +11,7 @@ use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
 use crate::node::log::get_entry_bytes;
 use crate::node::record::AppliedRecord;
-use crate::node::state_view::create_flush_batch;
+use crate::node::state_view::{StateView, create_flush_batch};
 use crate::storage::Entry;
 
 /// A replica stops accepting entries once this many times `flush_bytes` wait for a flush.
@@ -104,11 +104,10 @@ impl Replica {
         // The install that follows this flush may already have replaced the map.
         let is_installing = self.is_installing();
         let Some((_, view)) = self.state.as_mut().filter(|_| !is_installing) else { return };
-        view.flushed = context.applied.open_view(self.group);
-        let flushed_changes = view.running_flush.take();
-        // Freeing tens of thousands of values would stall every group of the partition.
+        let previous_view = std::mem::replace(view, StateView::new(context.applied.open_view(self.group)));
+        // Freeing tens of thousands of values, and deleting files, would stall every group of the partition.
         self.spawn_job(context, JobKind::Read, move |_| {
-            drop(flushed_changes);
+            drop(previous_view);
             Ok(Outcome::Done)
         });
         self.raft.mut_store().flushed = applied;
@@ -117,7 +116,7 @@ impl Replica {
 
     pub(super) fn maintain_storage(&mut self, context: &mut Context) {
         if let Some((_, view)) = self.state.as_mut().filter(|_| !self.flush.is_running) {
-            // An old view would keep the storage engine from dropping the overwritten values of other groups.
+            // A storage may keep whatever an old view can read.
             view.flushed = context.applied.open_view(self.group);
         }
         let flushed_index = self.raft.store().flushed.position.index;

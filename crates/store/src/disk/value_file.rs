@@ -1,0 +1,229 @@
+//! An immutable file of values: each value and its checksum, then a [`Footer`], its size and its checksum.
+//!
+//! A file gets its name only once it is durable, so a named file is complete unless it is damaged.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quirelog_protocol::codec::{decode_message, encode_message};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::directory::{describe_io_error, sync_parent};
+use crate::storage::{DiskError, DiskResult};
+
+pub const FILE_EXTENSION: &str = "values";
+const MAX_KEY_BYTES: usize = 23;
+const CHECKSUM_BYTES: u64 = 8;
+/// The footer's size and checksum.
+type Trailer = [[u8; 8]; 2];
+/// A log fsync waits for at most this many background bytes of its node. See journal/store-tail-latency.md.
+const PACED_WRITE_BYTES: usize = 512 << 10;
+/// Values that are closer than this are read with one system call.
+const MAX_READ_GAP_BYTES: u64 = 16 << 10;
+
+/// Stored inline, so that copying a node of the index allocates once. It is ordered as its bytes are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Key([u64; 3]);
+
+impl Key {
+    pub fn new(bytes: &[u8]) -> DiskResult<Self> {
+        if bytes.len() > MAX_KEY_BYTES {
+            return Err(DiskError::Io(format!("key has {} bytes, but the limit is {MAX_KEY_BYTES}", bytes.len())));
+        }
+        let mut words = [[0; 8]; 3];
+        words.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
+        words.as_flattened_mut()[MAX_KEY_BYTES] = bytes.len() as u8;
+        Ok(Self(words.map(u64::from_be_bytes)))
+    }
+
+    pub fn to_bytes(self) -> Bytes {
+        let words = self.0.map(u64::to_be_bytes);
+        Bytes::copy_from_slice(&words.as_flattened()[..usize::from(words.as_flattened()[MAX_KEY_BYTES])])
+    }
+
+    fn compute_checksum(self, value: &[u8]) -> [u8; 8] {
+        xxh3_64_with_seed(value, xxh3_64(self.0.map(u64::to_be_bytes).as_flattened())).to_le_bytes()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Location {
+    pub file_id: u64,
+    pub offset: u64,
+    pub value_bytes: u32,
+}
+
+impl Location {
+    pub fn get_stored_bytes(&self) -> u64 {
+        u64::from(self.value_bytes) + CHECKSUM_BYTES
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Footer {
+    /// The key and size of each value, in file order.
+    pub values: Vec<(Key, u32)>,
+    /// The file id and offset of values in older files that were overwritten or deleted.
+    pub dead_values: Vec<(u64, u64)>,
+    /// The other files of the map, as of this one.
+    pub older_file_ids: Vec<u64>,
+}
+
+impl Footer {
+    pub fn list_locations(&self, file_id: u64) -> impl Iterator<Item = (Key, Location)> {
+        self.values.iter().scan(0, move |offset, &(key, value_bytes)| {
+            let location = Location { file_id, offset: *offset, value_bytes };
+            *offset += location.get_stored_bytes();
+            Some((key, location))
+        })
+    }
+}
+
+/// Lets a node's background writes reach the disk one small piece at a time. A device serves requests in order, and
+/// its flush covers all of them, so a log fsync would otherwise wait for whole files.
+#[derive(Default)]
+pub struct WritePacer(Mutex<()>);
+
+impl WritePacer {
+    /// Makes the concatenation of `parts` the durable contents of a new file.
+    fn write_file<'a>(&self, path: &Path, parts: impl Iterator<Item = &'a [u8]>) -> io::Result<()> {
+        let (mut file, mut buffer) = (File::create(path)?, Vec::with_capacity(PACED_WRITE_BYTES));
+        let mut write_buffer = |buffer: &mut Vec<u8>| {
+            let _turn = self.0.lock();
+            file.write_all(buffer)?;
+            buffer.clear();
+            file.sync_data()
+        };
+        for mut part in parts {
+            while let Some(fitting_part) = part.split_off(..PACED_WRITE_BYTES - buffer.len()) {
+                buffer.extend_from_slice(fitting_part);
+                write_buffer(&mut buffer)?;
+            }
+            buffer.extend_from_slice(part);
+        }
+        write_buffer(&mut buffer)
+    }
+}
+
+/// A file or directory that is deleted with its last reference, once it is obsolete.
+pub struct SharedPath {
+    pub path: PathBuf,
+    is_obsolete: AtomicBool,
+}
+
+impl SharedPath {
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, is_obsolete: AtomicBool::new(false) }
+    }
+
+    pub fn mark_obsolete(&self) {
+        self.is_obsolete.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Drop for SharedPath {
+    fn drop(&mut self) {
+        let remove = if !*self.is_obsolete.get_mut() {
+            return;
+        } else if self.path.is_dir() {
+            fs::remove_dir_all
+        } else {
+            fs::remove_file
+        };
+        if let Err(error) = remove(&self.path) {
+            tracing::warn!(path = %self.path.display(), %error, "cannot remove replaced state until the next start");
+        }
+    }
+}
+
+/// It is opened for each read, so the number of files is not limited by the number of descriptors.
+pub struct ValueFile {
+    pub id: u64,
+    pub location: SharedPath,
+    /// Declared last, so that the directory outlives its files.
+    _directory: Arc<SharedPath>,
+}
+
+impl ValueFile {
+    pub fn new(directory: &Arc<SharedPath>, id: u64) -> Self {
+        let location = SharedPath::new(directory.path.join(format!("{id}.{FILE_EXTENSION}")));
+        Self { id, location, _directory: directory.clone() }
+    }
+
+    /// `values` are those of `footer`. Returns the size of the file.
+    pub fn write(&self, values: &[(Key, Bytes)], footer: &Footer, pacer: &WritePacer) -> DiskResult<u64> {
+        let checksums: Vec<_> = values.iter().map(|(key, value)| key.compute_checksum(value)).collect();
+        let footer = encode_message(footer);
+        let trailer: Trailer = [footer.len() as u64, xxh3_64_with_seed(&footer, self.id)].map(u64::to_le_bytes);
+        let parts = values.iter().zip(&checksums).flat_map(|((_, value), checksum)| [&value[..], checksum]);
+        let parts = parts.chain([&footer[..], trailer.as_flattened()]);
+        let size_bytes = parts.clone().map(|part| part.len() as u64).sum();
+        let (path, temporary_path) = (&self.location.path, self.location.path.with_extension("tmp"));
+        (pacer.write_file(&temporary_path, parts))
+            .and_then(|()| fs::rename(&temporary_path, path))
+            .and_then(|()| sync_parent(path))
+            .map_err(|error| describe_io_error(path, error))?;
+        metrics::counter!("quirelog_store_applied_written_bytes_total").increment(size_bytes);
+        Ok(size_bytes)
+    }
+
+    /// Also returns the size of the file.
+    pub fn read_footer(&self) -> DiskResult<(Footer, u64)> {
+        self.read_file(|file| {
+            let (size_bytes, mut trailer) = (file.metadata()?.len(), Trailer::default());
+            let trailer_offset = size_bytes.saturating_sub(size_of::<Trailer>() as u64);
+            file.read_exact_at(trailer.as_flattened_mut(), trailer_offset)?;
+            let [footer_bytes, checksum] = trailer.map(u64::from_le_bytes);
+            let offset = trailer_offset.checked_sub(footer_bytes).ok_or(io::ErrorKind::UnexpectedEof)?;
+            let footer = read_range(file, offset, footer_bytes)?;
+            if xxh3_64_with_seed(&footer, self.id) != checksum {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "the footer fails its checksum"));
+            }
+            Ok((decode_message(&footer).map_err(io::Error::other)?, size_bytes))
+        })
+    }
+
+    /// `locations` are in this file, in ascending order of offset.
+    pub fn read_values(&self, locations: &[(Key, Location)]) -> DiskResult<Vec<(Key, Bytes)>> {
+        let get_end = |(_, location): &(Key, Location)| location.offset + location.get_stored_bytes();
+        self.read_file(|file| {
+            let mut values = Vec::with_capacity(locations.len());
+            for run in locations.chunk_by(|left, right| right.1.offset - get_end(left) <= MAX_READ_GAP_BYTES) {
+                let start = run[0].1.offset;
+                let bytes = read_range(file, start, get_end(&run[run.len() - 1]) - start)?;
+                for &(key, Location { offset, value_bytes, .. }) in run {
+                    let (value, remainder) = bytes[(offset - start) as usize..].split_at(value_bytes as usize);
+                    if !remainder.starts_with(&key.compute_checksum(value)) {
+                        let message = format!("the value at offset {offset} fails its checksum");
+                        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+                    }
+                    // A slice would keep the gaps in memory.
+                    values.push((key, if run.len() == 1 { bytes.slice_ref(value) } else { value.to_vec().into() }));
+                }
+            }
+            Ok(values)
+        })
+    }
+
+    fn read_file<T>(&self, read: impl FnOnce(&File) -> io::Result<T>) -> DiskResult<T> {
+        let path = &self.location.path;
+        File::open(path).and_then(|file| read(&file)).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData | io::ErrorKind::NotFound => {
+                DiskError::Corrupt(format!("{}: {error}", path.display()))
+            }
+            _ => describe_io_error(path, error),
+        })
+    }
+}
+
+fn read_range(file: &File, offset: u64, size_bytes: u64) -> io::Result<Bytes> {
+    let mut bytes = vec![0; size_bytes as usize];
+    file.read_exact_at(&mut bytes, offset).map(|()| bytes.into())
+}

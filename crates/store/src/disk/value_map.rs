@@ -1,0 +1,241 @@
+//! One group's applied state: immutable value files, and an index of them in memory.
+//!
+//! The Raft log is already the write-ahead log, so a write adds one file and is atomic. A file names the older values
+//! that it makes dead, and the newest file lists all others. Compaction copies the live values of the emptiest files
+//! to a new one. It runs in the writing thread, so its errors reach the caller and it cannot fall behind.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs;
+use std::io;
+use std::ops::Bound;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use parking_lot::Mutex;
+
+use super::directory::describe_io_error;
+use super::value_file::{FILE_EXTENSION, Footer, Key, Location, SharedPath, ValueFile, WritePacer};
+use crate::storage::{AppliedView, DiskError, DiskResult};
+
+/// Each file counts as this much garbage on top of its size, so that small files are merged too.
+const FILE_OVERHEAD_BYTES: i64 = 256 << 10;
+/// Compaction starts when the garbage exceeds the live bytes by this much, and ends when it no longer exceeds them.
+const MAX_EXCESS_BYTES: i64 = 4 << 20;
+/// A compaction takes no further file once it holds this many live bytes in memory.
+const COMPACTION_BYTES: u64 = 16 << 20;
+const MAX_COMPACTIONS_PER_WRITE: usize = 4;
+
+pub(super) struct ValueMap {
+    directory: Arc<SharedPath>,
+    pacer: Arc<WritePacer>,
+    /// The lock is never held during I/O.
+    current: Mutex<Arc<Version>>,
+}
+
+/// A clone shares most of its memory.
+#[derive(Clone, Default)]
+struct Version {
+    index: OrdMap<Key, Location>,
+    files: BTreeMap<u64, FileUsage>,
+}
+
+#[derive(Clone)]
+struct FileUsage {
+    file: Arc<ValueFile>,
+    size_bytes: u64,
+    live_bytes: u64,
+}
+
+impl FileUsage {
+    /// The garbage minus the live bytes.
+    fn get_excess_bytes(&self) -> i64 {
+        self.size_bytes as i64 + FILE_OVERHEAD_BYTES - 2 * self.live_bytes as i64
+    }
+}
+
+impl ValueMap {
+    pub fn open(path: PathBuf, pacer: &Arc<WritePacer>) -> DiskResult<Self> {
+        let file_ids = list_file_ids(&path).map_err(|error| describe_io_error(&path, error))?;
+        let directory = Arc::new(SharedPath::new(path));
+        let (mut version, mut dead_values) = (Version::default(), HashSet::new());
+        // Newest first, since only a newer file can make a value dead.
+        let mut unread_ids = Vec::from_iter(file_ids.iter().copied().max());
+        while let Some(id) = unread_ids.pop() {
+            let file = Arc::new(ValueFile::new(&directory, id));
+            let (footer, size_bytes) = file.read_footer()?;
+            let mut live_bytes = 0;
+            for (key, location) in footer.list_locations(id) {
+                if !dead_values.remove(&(id, location.offset)) {
+                    live_bytes += location.get_stored_bytes();
+                    if version.index.insert(key, location).is_some() {
+                        return Err(DiskError::Corrupt(format!("key {:02x?} has two values", &key.to_bytes()[..])));
+                    }
+                }
+            }
+            dead_values.extend(footer.dead_values);
+            if version.files.is_empty() {
+                unread_ids = footer.older_file_ids;
+            }
+            version.files.insert(id, FileUsage { file, size_bytes, live_bytes });
+        }
+        for id in file_ids.into_iter().filter(|id| !version.files.contains_key(id)) {
+            ValueFile::new(&directory, id).location.mark_obsolete();
+        }
+        Ok(Self { directory, pacer: pacer.clone(), current: Mutex::new(Arc::new(version)) })
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.directory.path
+    }
+
+    /// The files are removed once the last view is dropped.
+    pub fn mark_obsolete(&self) {
+        self.directory.mark_obsolete();
+    }
+
+    pub fn open_view(&self) -> Arc<dyn AppliedView> {
+        self.get_version()
+    }
+
+    fn get_version(&self) -> Arc<Version> {
+        self.current.lock().clone()
+    }
+
+    /// Keys are distinct, and `None` deletes. Calls must not overlap.
+    pub fn write_changes<'a>(&self, changes: impl Iterator<Item = (&'a Bytes, Option<&'a Bytes>)>) -> DiskResult<()> {
+        let mut version = Version::clone(&self.get_version());
+        let (mut values, mut dead_locations) = (Vec::new(), Vec::new());
+        for (key, value) in changes {
+            let key = Key::new(key)?;
+            match value {
+                Some(value) => values.push((key, value.clone())),
+                None => dead_locations.extend(version.index.remove(&key)),
+            }
+        }
+        let dead_values = dead_locations.into_iter().filter_map(|location| version.release_value(location)).collect();
+        self.add_file(version, &values, dead_values)?;
+        for _ in 0..MAX_COMPACTIONS_PER_WRITE {
+            let version = self.get_version();
+            let inputs = version.select_compaction_inputs();
+            if inputs.is_empty() {
+                break;
+            }
+            self.compact_files(Version::clone(&version), &inputs)?;
+        }
+        Ok(())
+    }
+
+    fn compact_files(&self, mut version: Version, inputs: &[&ValueFile]) -> DiskResult<()> {
+        let (mut values, mut dead_values) = (Vec::new(), Vec::new());
+        for file in inputs {
+            let (footer, _) = file.read_footer()?;
+            let is_live = |(key, location): &(Key, Location)| version.index.get(key) == Some(location);
+            values.extend(file.read_values(&footer.list_locations(file.id).filter(is_live).collect::<Vec<_>>())?);
+            dead_values.extend(footer.dead_values);
+            version.files.remove(&file.id);
+        }
+        dead_values.retain(|(file_id, _)| version.files.contains_key(file_id));
+        values.sort_by_key(|(key, _)| *key);
+        self.add_file(version, &values, dead_values)?;
+        inputs.iter().for_each(|file| file.location.mark_obsolete());
+        Ok(())
+    }
+
+    /// Makes `version`, with one more file, the current one.
+    fn add_file(&self, mut version: Version, values: &[(Key, Bytes)], dead_values: Vec<(u64, u64)>) -> DiskResult<()> {
+        let id = self.get_version().files.last_key_value().map_or(0, |(id, _)| id + 1);
+        let mut footer = Footer {
+            values: values.iter().map(|(key, value)| (*key, value.len() as u32)).collect(),
+            dead_values: Vec::new(),
+            older_file_ids: version.files.keys().copied().collect(),
+        };
+        let (mut live_bytes, mut dead_values) = (0, dead_values);
+        for (key, location) in footer.list_locations(id) {
+            live_bytes += location.get_stored_bytes();
+            let replaced_location = version.index.insert(key, location);
+            dead_values.extend(replaced_location.and_then(|location| version.release_value(location)));
+        }
+        footer.dead_values = dead_values;
+        let file = Arc::new(ValueFile::new(&self.directory, id));
+        let size_bytes = file.write(values, &footer, &self.pacer)?;
+        version.files.insert(id, FileUsage { file, size_bytes, live_bytes });
+        // Dropped after the lock is released.
+        let _previous_version = std::mem::replace(&mut *self.current.lock(), Arc::new(version));
+        Ok(())
+    }
+}
+
+impl Version {
+    /// Returns the entry for [`Footer::dead_values`], or `None` if the value's file is being compacted away.
+    fn release_value(&mut self, location: Location) -> Option<(u64, u64)> {
+        self.files.get_mut(&location.file_id)?.live_bytes -= location.get_stored_bytes();
+        Some((location.file_id, location.offset))
+    }
+
+    fn select_compaction_inputs(&self) -> Vec<&ValueFile> {
+        let mut excess_bytes: i64 = self.files.values().map(FileUsage::get_excess_bytes).sum();
+        if excess_bytes <= MAX_EXCESS_BYTES {
+            return Vec::new();
+        }
+        let mut candidates: Vec<_> = self.files.values().filter(|usage| usage.get_excess_bytes() > 0).collect();
+        candidates.sort_by_key(|usage| 1000 * usage.live_bytes / (usage.size_bytes + FILE_OVERHEAD_BYTES as u64));
+        let mut live_bytes = 0;
+        let is_needed = |usage: &&FileUsage| {
+            let is_needed = excess_bytes > 0 && live_bytes < COMPACTION_BYTES;
+            excess_bytes -= usage.size_bytes as i64 + FILE_OVERHEAD_BYTES - usage.live_bytes as i64;
+            live_bytes += usage.live_bytes;
+            is_needed
+        };
+        candidates.into_iter().take_while(is_needed).map(|usage| &*usage.file).collect()
+    }
+}
+
+impl AppliedView for Version {
+    fn get(&self, key: &[u8]) -> DiskResult<Option<Bytes>> {
+        let Some((&key, &location)) = self.index.get_key_value(&Key::new(key)?) else { return Ok(None) };
+        Ok(self.files[&location.file_id].file.read_values(&[(key, location)])?.pop().map(|(_, value)| value))
+    }
+
+    fn scan(&self, prefix: &[u8], after: Option<&[u8]>, max_bytes: usize) -> DiskResult<Vec<(Bytes, Bytes)>> {
+        let start = match after.filter(|after| *after >= prefix) {
+            Some(after) => Bound::Excluded(Key::new(after)?),
+            None => Bound::Included(Key::new(prefix)?),
+        };
+        let (mut keys, mut locations, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+        for (&key, &location) in self.index.range((start, Bound::Unbounded)) {
+            let key_bytes = key.to_bytes();
+            if !key_bytes.starts_with(prefix) {
+                break;
+            }
+            size_bytes += key_bytes.len() + location.value_bytes as usize;
+            keys.push(key_bytes);
+            locations.push((key, location));
+            if size_bytes >= max_bytes {
+                break;
+            }
+        }
+        locations.sort_unstable_by_key(|(_, location)| (location.file_id, location.offset));
+        let mut values = Vec::with_capacity(keys.len());
+        for file_locations in locations.chunk_by(|left, right| left.1.file_id == right.1.file_id) {
+            values.extend(self.files[&file_locations[0].1.file_id].file.read_values(file_locations)?);
+        }
+        values.sort_by_key(|(key, _)| *key);
+        Ok(keys.into_iter().zip(values).map(|(key, (_, value))| (key, value)).collect())
+    }
+}
+
+/// A temporary file is left alone: the next write has its id and replaces it.
+fn list_file_ids(directory: &Path) -> io::Result<Vec<u64>> {
+    // A killed process may have renamed a file without making the name durable.
+    fs::File::open(directory)?.sync_all()?;
+    let mut ids = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == FILE_EXTENSION) {
+            ids.extend(path.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok()));
+        }
+    }
+    Ok(ids)
+}
