@@ -2,6 +2,7 @@
 
 pub mod cluster;
 pub mod cpu;
+mod disk;
 pub mod credentials;
 pub mod fleet;
 pub mod http;

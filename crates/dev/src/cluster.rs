@@ -7,6 +7,7 @@ use std::process::{Child, ExitStatus};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use reqwest::Certificate;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -53,11 +54,13 @@ impl LocalCluster {
         if cluster_file.exists() {
             fs::remove_file(&cluster_file)?;
         }
+        let read_authority = |directory: &PathBuf| anyhow::Ok(Certificate::from_pem(&fs::read(directory.join("ca.crt"))?)?);
+        let authority = options.certificate_directory.as_ref().map(read_authority).transpose()?;
         let mut cluster = Self {
             layout: prepare_layout(&options, &quirelog_binary.canonicalize()?)?,
             children: BTreeMap::new(),
             cluster_file,
-            http: reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PROBE_TIMEOUT).build()?,
+            http: reqwest::Client::builder().no_proxy().tls_certs_only(authority).timeout(PROBE_TIMEOUT).build()?,
             _directory_lock: directory_lock,
         };
         cluster.start_stopped_nodes()?;

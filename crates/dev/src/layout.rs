@@ -186,13 +186,19 @@ impl NodeBuilder<'_> {
         Node { data_dir: Some(data_directory), ..node }
     }
 
-    fn build_node(&self, name: String, role: Role, port: u16, program: Vec<String>, arguments: Vec<String>) -> Node {
+    fn build_node(&self, name: String, role: Role, port: u16, program: Vec<String>, mut arguments: Vec<String>) -> Node {
+        let certificate_directory = self.options.certificate_directory.as_ref().filter(|_| role != Role::S3);
+        if let Some(directory) = certificate_directory {
+            let files = [("ca", "ca.crt"), ("cert", "node.crt"), ("key", "node.key")];
+            arguments.extend(files.map(|(flag, file)| format!("--tls-{flag}={}", directory.join(file).display())));
+        }
+        let scheme = if certificate_directory.is_some() && role == Role::Server { "https" } else { "http" };
         Node {
             log_file: self.options.data_dir.join("logs").join(format!("{name}.log")),
             name,
             role,
             pid: None,
-            url: format!("http://{}", format_address(port)),
+            url: format!("{scheme}://{}", format_address(port)),
             data_dir: None,
             cache_dir: None,
             command: [self.options.wrapper.clone(), program, arguments].concat(),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use parking_lot::Mutex;
 
 use super::workload::{Backend, ExpectedTotals, Invoice, create_invoice_generator};
 use crate::cpu::CpuSample;
+use crate::disk::DiskSample;
 use crate::load::{Completion, LatencyStats, LoadPlan, run_open_loop};
 
 pub const P99_LIMIT_MS: f64 = 10.0;
@@ -27,25 +29,32 @@ pub struct WorkloadOptions {
     #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
     pub ledgers: u32,
     /// Time at each rate
-    #[arg(long, value_parser = humantime::parse_duration, default_value = "10s")]
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "30s")]
     pub duration: Duration,
     /// Unmeasured time at the first rate
-    #[arg(long, value_parser = humantime::parse_duration, default_value = "2s")]
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "5s")]
     pub warmup: Duration,
 }
 
 pub struct RateResult {
     pub rate_per_s: u32,
     pub stats: LatencyStats,
-    system_name: &'static str,
+    pub system_name: &'static str,
     elapsed: Duration,
     cpu_seconds_by_role: BTreeMap<&'static str, f64>,
+    disk_usage: Option<DiskSample>,
+}
+
+impl RateResult {
+    pub fn compute_throughput_per_s(&self) -> f64 {
+        self.stats.get_success_count() as f64 / self.elapsed.as_secs_f64()
+    }
 }
 
 impl fmt::Display for RateResult {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let step_count = self.stats.get_success_count() as f64;
-        let throughput = step_count / self.elapsed.as_secs_f64();
+        let throughput = self.compute_throughput_per_s();
         write!(formatter, "{} {}/s: done {throughput:.0}/s, {}", self.system_name, self.rate_per_s, self.stats)?;
         if !self.cpu_seconds_by_role.is_empty() {
             let to_us_per_step = |seconds: f64| seconds * 1e6 / step_count;
@@ -55,11 +64,16 @@ impl fmt::Display for RateResult {
             let total_us = to_us_per_step(self.cpu_seconds_by_role.values().sum());
             write!(formatter, ", CPU {total_us:.0} us/step ({})", roles.join(" "))?;
         }
+        if let Some(DiskSample { written_bytes, flush_count }) = self.disk_usage {
+            let [bytes, flushes] = [written_bytes, flush_count].map(|count| count as f64 / step_count);
+            write!(formatter, ", disk {bytes:.0} B and {flushes:.3} flushes/step")?;
+        }
         Ok(())
     }
 }
 
 struct Run<B> {
+    data_directory: Option<PathBuf>,
     backend: B,
     ledger_count: usize,
     expected_totals: ExpectedTotals,
@@ -68,13 +82,16 @@ struct Run<B> {
     unresolved_invoices: Mutex<Vec<Invoice>>,
 }
 
+/// Reports the writes to the device that holds `data_directory`.
 pub async fn measure_rates<B: Backend>(
     backend: B,
+    data_directory: Option<PathBuf>,
     options: &WorkloadOptions,
     rates_per_s: &[u32],
 ) -> anyhow::Result<Vec<RateResult>> {
     let ledger_count = options.ledgers as usize;
     let run = Arc::new(Run {
+        data_directory,
         backend,
         ledger_count,
         expected_totals: ExpectedTotals::new(ledger_count),
@@ -103,14 +120,16 @@ impl<B: Backend> Run<B> {
         let plan = LoadPlan { rate_per_s: rate_per_s.into(), duration, max_in_flight_count };
         let (run, generate_invoice) = (self.clone(), create_invoice_generator(self.ledger_count)?);
         let cpu_before = CpuSample::take(self.backend.list_processes());
-        let start = Instant::now();
+        let take_disk_sample = || DiskSample::take(self.data_directory.as_ref()?);
+        let (disk_before, start) = (take_disk_sample(), Instant::now());
         let [stats] = run_open_loop(plan, move |rng, _| {
             (0, run.clone().post_invoice(generate_invoice(rng, run.next_invoice_id.fetch_add(1, Relaxed))))
         })
         .await?;
         let elapsed = start.elapsed();
         let cpu_seconds_by_role = CpuSample::take(self.backend.list_processes()).compute_seconds_since(&cpu_before);
-        Ok(RateResult { rate_per_s, stats, system_name: B::NAME, elapsed, cpu_seconds_by_role })
+        let disk_usage = take_disk_sample().zip(disk_before).map(|(after, before)| after.subtract(before));
+        Ok(RateResult { rate_per_s, stats, system_name: B::NAME, elapsed, cpu_seconds_by_role, disk_usage })
     }
 
     async fn post_invoice(self: Arc<Self>, invoice: Invoice) -> Completion {

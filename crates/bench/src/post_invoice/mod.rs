@@ -1,13 +1,16 @@
 //! `quirelog-bench post-invoice`: the highest rate of small transactions that meets a p99 limit.
 
 mod measure;
+mod plot;
 mod postgres;
 mod postgres_cluster;
 mod quirelog;
 mod workload;
 
+use std::path::PathBuf;
 use std::time::Instant;
 
+use anyhow::Context;
 use measure::{P99_LIMIT_MS, RateResult};
 pub use measure::{WorkloadOptions, measure_rates};
 use postgres::PostgresBackend;
@@ -18,14 +21,19 @@ pub use workload::{Backend, ExpectedTotals, Invoice, LedgerTotals};
 use crate::cluster::{BenchCluster, ClusterOptions};
 
 /// An upper estimate.
-const POSTGRES_WAL_BYTES_PER_STEP: f64 = 2500.0;
+const POSTGRES_WAL_BYTES_PER_STEP: f64 = 2000.0;
+/// The default of `init-store`. A local cluster has less.
+const HOT_BUDGET_BYTES: u64 = 64 << 30;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct PostInvoiceOptions {
     /// Steps per second, ascending and separated by commas. The rates after a saturated one are skipped
     #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..),
-        default_value = "20000,30000,40000,50000,60000,80000,100000")]
+        default_value = "20000,40000,60000,80000,90000,100000,110000,120000,140000")]
     pub rates: Vec<u32>,
+    /// Write an SVG plot of latency against throughput
+    #[arg(long, value_name = "FILE")]
+    pub plot: Option<PathBuf>,
     #[command(flatten)]
     pub workload: WorkloadOptions,
     #[command(flatten)]
@@ -47,7 +55,8 @@ pub async fn run_post_invoice(options: PostInvoiceOptions) -> anyhow::Result<()>
         print!(", ratio {:.2}", f64::from(rate) / f64::from(postgres_rate));
     }
     println!();
-    Ok(())
+    let Some(path) = &options.plot else { return Ok(()) };
+    plot::write_plot(path, [&results, &postgres_results]).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Returns no results without `--postgres-bin`.
@@ -57,19 +66,21 @@ async fn measure_postgres(options: &PostInvoiceOptions) -> anyhow::Result<Vec<Ra
         return Ok(Vec::new());
     }
     let cluster = PostgresCluster::start(postgres, &options.cluster).await?;
-    let rate_sum: f64 = postgres.postgres_rates.iter().copied().map(f64::from).sum();
-    let step_count = rate_sum * (workload.duration + workload.warmup).as_secs_f64();
+    let rates = postgres.postgres_rates.iter().copied().map(f64::from);
+    let step_count = rates.clone().sum::<f64>() * workload.duration.as_secs_f64()
+        + rates.take(1).sum::<f64>() * workload.warmup.as_secs_f64();
     cluster.preallocate_wal((step_count * POSTGRES_WAL_BYTES_PER_STEP) as u64).await?;
-    let backend = PostgresBackend::create_ledgers(cluster, workload.ledgers, postgres.postgres_connections).await?;
-    measure_rates(backend, workload, &postgres.postgres_rates).await
+    let backend = PostgresBackend::create_ledgers(cluster, workload.ledgers, postgres).await?;
+    measure_rates(backend, Some(options.cluster.parent_dir.clone()), workload, &postgres.postgres_rates).await
 }
 
 async fn measure_quirelog(options: &PostInvoiceOptions) -> anyhow::Result<Vec<RateResult>> {
-    let cluster = BenchCluster::start(&options.cluster, |_| {}).await?;
+    let cluster = BenchCluster::start(&options.cluster, |dev| dev.hot_budget = Some(HOT_BUDGET_BYTES)).await?;
     let start = Instant::now();
     let backend = QuirelogBackend::create_ledgers(&cluster, options.workload.ledgers as usize).await?;
     eprintln!("created {} ledgers in {:.1?}", options.workload.ledgers, start.elapsed());
-    measure_rates(backend, &options.workload, &options.rates).await
+    let data_directory = cluster.local.is_some().then(|| options.cluster.parent_dir.clone());
+    measure_rates(backend, data_directory, &options.workload, &options.rates).await
 }
 
 /// Returns 0 if no rate met the limit.

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_postgres::{Client, Statement};
 
-use super::postgres_cluster::PostgresCluster;
+use super::postgres_cluster::{PostgresCluster, PostgresOptions};
 use super::workload::{Backend, Invoice, LedgerTotals};
 use crate::cpu::RoleProcess;
 
@@ -23,16 +23,18 @@ const TOTALS_QUERY: &str = "
 
 pub struct PostgresBackend {
     cluster: PostgresCluster,
-    /// One for each idle connection.
+    /// One for each call that may be in flight.
     permits: Semaphore,
-    idle_connections: Mutex<Vec<(Client, Statement)>>,
+    connections: Vec<(Client, Statement)>,
+    /// The calls in flight on each connection.
+    call_counts: Mutex<Vec<u16>>,
 }
 
 impl PostgresBackend {
     pub async fn create_ledgers(
         cluster: PostgresCluster,
         ledger_count: u32,
-        connection_count: u16,
+        options: &PostgresOptions,
     ) -> anyhow::Result<Self> {
         let client = cluster.connect().await?;
         client.batch_execute(include_str!("postgres_schema.sql")).await?;
@@ -40,12 +42,13 @@ impl PostgresBackend {
             client.batch_execute(statement).await?;
         }
         let mut connections = Vec::new();
-        for _ in 0..connection_count {
+        for _ in 0..options.postgres_connections {
             let client = cluster.connect().await?;
             let statement = client.prepare("SELECT post_invoice($1, $2, $3, $4, $5, $6, $7)").await?;
             connections.push((client, statement));
         }
-        Ok(Self { cluster, permits: Semaphore::new(connections.len()), idle_connections: Mutex::new(connections) })
+        let permits = Semaphore::new(connections.len() * usize::from(options.postgres_pipeline_depth));
+        Ok(Self { cluster, permits, call_counts: Mutex::new(vec![0; connections.len()]), connections })
     }
 
     async fn call_function(&self, invoice: &Invoice) -> anyhow::Result<()> {
@@ -53,14 +56,20 @@ impl PostgresBackend {
         let (ledger_id, [gross, revenue, tax]) = (invoice.ledger_index as i32, invoice.compute_postings());
         let deadline = tokio::time::Instant::now() + REQUEST_TIMEOUT;
         let _permit = tokio::time::timeout_at(deadline, self.permits.acquire()).await??;
-        let (client, statement) = self.idle_connections.lock().pop().context("no connection is idle")?;
+        let index = {
+            let mut call_counts = self.call_counts.lock();
+            let index = (0..call_counts.len()).min_by_key(|&index| call_counts[index]).context("the pool is empty")?;
+            call_counts[index] += 1;
+            index
+        };
+        let (client, statement) = &self.connections[index];
         let call = async {
             client
-                .execute(&statement, &[&ledger_id, idempotency_key, invoice_id, customer_id, &gross, &revenue, &tax])
+                .execute(statement, &[&ledger_id, idempotency_key, invoice_id, customer_id, &gross, &revenue, &tax])
                 .await
         };
         let result = tokio::time::timeout_at(deadline, call).await;
-        self.idle_connections.lock().push((client, statement));
+        self.call_counts.lock()[index] -= 1;
         Ok(result?.map(drop)?)
     }
 }

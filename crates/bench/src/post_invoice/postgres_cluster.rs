@@ -21,7 +21,7 @@ const NOBODY_ID: u32 = 65_534;
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const WAL_SEGMENT_BYTES: u64 = 16 << 20;
-const MIN_WAL_BYTES: u64 = 4 << 30;
+const MIN_WAL_BYTES: u64 = 8 << 30;
 /// No checkpoint falls into a run of a few minutes, which favours PostgreSQL.
 const SETTINGS: &str = "
 listen_addresses = '127.0.0.1'
@@ -29,7 +29,7 @@ unix_socket_directories = ''
 max_connections = 600
 shared_buffers = 8GB
 wal_buffers = 64MB
-max_wal_size = 16GB
+max_wal_size = 32GB
 checkpoint_timeout = 30min
 jit = off
 synchronous_standby_names = 'ANY 1 (node1, node2)'
@@ -43,11 +43,14 @@ pub struct PostgresOptions {
     pub postgres_bin: Option<PathBuf>,
     /// As --rates, for PostgreSQL
     #[arg(long, value_name = "RATES", value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..),
-        default_value = "8000,11000,14000,17000,20000,24000")]
+        default_value = "12000,14000,16000,18000,20000,22000")]
     pub postgres_rates: Vec<u32>,
     /// Size of the connection pool
     #[arg(long, value_name = "COUNT", default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=500))]
     pub postgres_connections: u16,
+    /// Calls in flight on each connection
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
+    pub postgres_pipeline_depth: u16,
     /// An extra line for postgresql.conf; may be repeated
     #[arg(long = "postgres-setting", value_name = "LINE")]
     pub postgres_settings: Vec<String>,

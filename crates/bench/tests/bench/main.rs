@@ -39,7 +39,7 @@ impl Backend for LossyBackend {
 #[tokio::test]
 async fn lost_step_voids_the_figures() {
     let options = WorkloadOptions { ledgers: 1, duration: Duration::from_millis(10), warmup: Duration::ZERO };
-    let error = measure_rates(LossyBackend, &options, &[1000]).await.err().expect("the check must fail");
+    let error = measure_rates(LossyBackend, None, &options, &[1000]).await.err().expect("the check must fail");
     assert!(format!("{error:#}").contains("figures are void: ledger 0: expected"), "{error:#}");
 }
 
