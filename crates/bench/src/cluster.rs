@@ -8,7 +8,7 @@ use quirelog_dev::{DevOptions, LocalCluster, Role, find_quirelog_binary};
 use tempfile::TempDir;
 
 use crate::cpu::RoleProcess;
-use crate::credentials::CredentialOptions;
+use crate::credentials::{CredentialOptions, enable_tls};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Cluster")]
@@ -18,6 +18,12 @@ pub struct ClusterOptions {
     pub urls: Vec<String>,
     #[command(flatten)]
     pub credentials: CredentialOptions,
+    /// Start the cluster with TLS on every connection but that to bulk storage, and with bearer tokens
+    #[arg(long, conflicts_with = "urls")]
+    pub tls: bool,
+    /// The `quirelog` binary to measure [default: the one beside this program]
+    #[arg(long, value_name = "FILE", conflicts_with = "urls")]
+    pub binary: Option<PathBuf>,
     /// Cores for the system under test, as for `taskset -c`
     #[arg(long, value_name = "LIST")]
     pub cpus: Option<String>,
@@ -74,7 +80,7 @@ pub struct BenchCluster {
 impl BenchCluster {
     /// `configure` can change the options of a cluster that is started.
     pub async fn start(options: &ClusterOptions, configure: impl FnOnce(&mut DevOptions)) -> anyhow::Result<Self> {
-        let client_options = options.credentials.load_client_options()?;
+        let mut client_options = options.credentials.load_client_options()?;
         if !options.urls.is_empty() {
             return Ok(Self { urls: options.urls.clone(), client_options, local: None });
         }
@@ -94,8 +100,12 @@ impl BenchCluster {
             format!("QUIRELOG_THREADS={}", options.server_threads),
             format!("QUIRELOG_TAIL_MEMORY={}", options.tail_memory),
         ]);
+        let binary = options.binary.clone().map_or_else(find_quirelog_binary, Ok)?;
+        if options.tls {
+            client_options = enable_tls(&mut dev_options, &binary)?;
+        }
         configure(&mut dev_options);
-        let cluster = LocalCluster::start(&dev_options, &find_quirelog_binary()?).await?;
+        let cluster = LocalCluster::start(&dev_options, &binary).await?;
         eprintln!("started a cluster; its nodes are listed in {}/cluster.json", directory.path().display());
         let urls = cluster.list_nodes(Role::Server).into_iter().map(|node| node.url).collect();
         Ok(Self { urls, client_options, local: Some((cluster, directory)) })

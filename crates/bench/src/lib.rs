@@ -2,8 +2,8 @@
 
 pub mod cluster;
 pub mod cpu;
-mod disk;
 pub mod credentials;
+mod disk;
 pub mod fleet;
 pub mod http;
 pub mod load;

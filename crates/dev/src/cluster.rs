@@ -54,7 +54,8 @@ impl LocalCluster {
         if cluster_file.exists() {
             fs::remove_file(&cluster_file)?;
         }
-        let read_authority = |directory: &PathBuf| anyhow::Ok(Certificate::from_pem(&fs::read(directory.join("ca.crt"))?)?);
+        let read_authority =
+            |directory: &PathBuf| anyhow::Ok(Certificate::from_pem(&fs::read(directory.join("ca.crt"))?)?);
         let authority = options.certificate_directory.as_ref().map(read_authority).transpose()?;
         let mut cluster = Self {
             layout: prepare_layout(&options, &quirelog_binary.canonicalize()?)?,

@@ -186,7 +186,14 @@ impl NodeBuilder<'_> {
         Node { data_dir: Some(data_directory), ..node }
     }
 
-    fn build_node(&self, name: String, role: Role, port: u16, program: Vec<String>, mut arguments: Vec<String>) -> Node {
+    fn build_node(
+        &self,
+        name: String,
+        role: Role,
+        port: u16,
+        program: Vec<String>,
+        mut arguments: Vec<String>,
+    ) -> Node {
         let certificate_directory = self.options.certificate_directory.as_ref().filter(|_| role != Role::S3);
         if let Some(directory) = certificate_directory {
             let files = [("ca", "ca.crt"), ("cert", "node.crt"), ("key", "node.key")];
