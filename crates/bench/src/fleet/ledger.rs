@@ -16,6 +16,14 @@ use super::step::{Invoice, Operation, RequestBody};
 const WORKFLOW_TIMEOUT: Duration = Duration::from_secs(120);
 const CONCURRENT_WORKFLOW_COUNT: usize = 4;
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct LedgerRequest {
+    key: Uuid,
+    operation: Operation,
+    /// The newest invoice that was acknowledged before the first attempt. A repetition may return that attempt's reply.
+    known_invoice_id: i64,
+}
+
 /// What the acknowledged requests did.
 #[derive(Default, Serialize, Deserialize)]
 pub struct History {
@@ -28,7 +36,7 @@ pub struct History {
     /// Started workflows, whose steps are added by the audit.
     workflows: Vec<(Uuid, Operation)>,
     /// Requests with an unknown outcome, which the audit repeats under the same key.
-    unresolved_requests: Vec<(Uuid, Operation)>,
+    unresolved_requests: Vec<LedgerRequest>,
     first_wrong_answer: Option<String>,
 }
 
@@ -90,22 +98,18 @@ impl Ledger {
 
     /// A wrong answer is not an error here; it fails the audit.
     pub async fn send_request(&self, client: &Client, operation: Operation) -> Result<(), quirelog_client::Error> {
-        let key = Uuid::now_v7();
-        let result = self.send_with_key(client, key, operation).await;
+        let known_invoice_id = self.history.lock().max_invoice_id;
+        let request = LedgerRequest { key: Uuid::now_v7(), operation, known_invoice_id };
+        let result = self.send_with_key(client, request).await;
         if result.as_ref().is_err_and(|error| error.outcome() == Outcome::Unknown) {
-            self.history.lock().unresolved_requests.push((key, operation));
+            self.history.lock().unresolved_requests.push(request);
         }
         result
     }
 
-    async fn send_with_key(
-        &self,
-        client: &Client,
-        key: Uuid,
-        operation: Operation,
-    ) -> Result<(), quirelog_client::Error> {
+    async fn send_with_key(&self, client: &Client, request: LedgerRequest) -> Result<(), quirelog_client::Error> {
+        let LedgerRequest { key, operation, known_invoice_id } = request;
         let session = client.session(&self.session_id);
-        let known_invoice_id = self.history.lock().max_invoice_id;
         let reply = match operation.build_request_body() {
             RequestBody::Transaction(statements) => session.transact_with_key(&key.to_string(), &statements).await?,
             RequestBody::Query(statement) => session.query(&[statement]).await?,
@@ -162,8 +166,8 @@ impl Ledger {
     /// Checks that the database holds exactly the acknowledged steps. Returns the lateness of each scheduled invoice.
     pub async fn audit(&self, client: &Client) -> anyhow::Result<Vec<Duration>> {
         let unresolved_requests = std::mem::take(&mut self.history.lock().unresolved_requests);
-        for (key, operation) in unresolved_requests {
-            self.send_with_key(client, key, operation).await?;
+        for request in unresolved_requests {
+            self.send_with_key(client, request).await?;
         }
         let timer_delays = self.finish_workflows(client).await?;
         let actual = self.read_totals(client).await?;
