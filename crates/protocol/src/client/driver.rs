@@ -138,16 +138,15 @@ impl Driver {
             }
             Event::Call(key, call) => call.fail(Rejection::Invalid(format!("{} does not exist", key.group)).into()),
             Event::Connected(key, sender) => {
-                if let Some(link) = self.links.open.get_mut(&key) {
-                    link.set_connected(sender);
+                if self.links.open.get_mut(&key).is_some_and(|link| link.set_connected(sender)) {
+                    self.requeue_link(key);
                 }
                 self.ready_lanes.extend(self.lanes.keys());
             }
             Event::Response(key, response) => self.handle_response(key, response, now),
             Event::Closed(key) => {
                 self.links.remove_link(key);
-                let lanes = self.lanes.keys().filter(|lane| self.get_link_key(**lane) == Some(key));
-                self.requeue_lanes(lanes.copied().collect());
+                self.requeue_link(key);
             }
         }
     }
@@ -188,6 +187,11 @@ impl Driver {
         self.routes.entry(group).or_default().leader = leader;
         self.probed_groups.remove(&group);
         self.requeue_lanes(self.lanes.keys().filter(|lane| lane.group == group).copied().collect());
+    }
+
+    fn requeue_link(&mut self, key: LinkKey) {
+        let lanes = self.lanes.keys().filter(|lane| self.get_link_key(**lane) == Some(key));
+        self.requeue_lanes(lanes.copied().collect());
     }
 
     fn requeue_lanes(&mut self, keys: Vec<LaneKey>) {

@@ -1,5 +1,6 @@
 //! A link is one connection to one node, for one traffic class. Its task connects, decodes responses for the driver,
-//! and ends with exactly one `Closed` event, after which the driver may open the next link with the same key.
+//! may replace a silent connection with a relayed one, and ends with exactly one `Closed` event, after which the driver
+//! may open the next link with the same key.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select_ok;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -20,7 +21,7 @@ use crate::envelope::{GroupId, Request, RequestBody};
 use crate::net::{Connection, FrameSender, Identity, Transport};
 
 /// How long a direct connection attempt may hang before the other store nodes are asked to relay.
-const RELAY_DELAY: Duration = Duration::from_secs(1);
+const RELAY_DELAY: Duration = Duration::from_millis(300);
 /// How often a relayed link tries the direct path.
 const DIRECT_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RELAY_COUNT: usize = 3;
@@ -50,6 +51,29 @@ impl Destination {
     async fn connect_directly(&self) -> io::Result<Connection> {
         let connection = Connection::open(&*self.transport, &self.address, self.identity).await?;
         connection.require_node(self.node)
+    }
+
+    /// Also returns whether the connection is relayed.
+    async fn connect(&self) -> io::Result<(Connection, bool)> {
+        tokio::select! {
+            biased;
+            connection = self.connect_directly() => Ok((connection?, false)),
+            connection = self.connect_through_relay() => Ok((connection, true)),
+        }
+    }
+
+    /// Resolves once a link is silent and only a relay can open a new connection. If a direct attempt succeeds, the
+    /// path works and the link is merely busy.
+    async fn replace_silent_path(&self, mut is_silent: watch::Receiver<bool>) -> Connection {
+        while is_silent.wait_for(|is_silent| *is_silent).await.is_ok() {
+            if let Ok((connection, true)) = self.connect().await
+                && *is_silent.borrow()
+            {
+                return connection;
+            }
+            let _ = is_silent.wait_for(|is_silent| !is_silent).await;
+        }
+        std::future::pending().await
     }
 
     /// Never resolves if no node can relay.
@@ -106,23 +130,36 @@ pub(super) struct Link {
     pending: BTreeMap<u64, Purpose>,
     /// Summed over ticks rather than read from the clock, so a pause of this process is not taken for silence.
     silence: Duration,
+    /// Tells the task that `silence` has reached the probe delay.
+    is_silent: watch::Sender<bool>,
     _task: JoinSet<()>,
 }
 
 impl Link {
     pub fn open(key: LinkKey, destination: Destination, events: mpsc::UnboundedSender<Event>) -> Self {
         let mut task = JoinSet::new();
+        let (is_silent, silence_changes) = watch::channel(false);
         task.spawn(async move {
-            if let Err(error) = forward_responses(key, &destination, &events).await {
+            if let Err(error) = forward_responses(key, &destination, silence_changes, &events).await {
                 tracing::debug!(address = destination.address, class = ?key.class, %error, "store connection failed");
             }
             let _ = events.send(Event::Closed(key));
         });
-        Self { sender: None, pending: BTreeMap::new(), silence: Duration::ZERO, _task: task }
+        Self { sender: None, pending: BTreeMap::new(), silence: Duration::ZERO, is_silent, _task: task }
     }
 
-    pub fn set_connected(&mut self, sender: FrameSender) {
-        self.sender = Some(sender);
+    /// Returns whether this replaces a connection, whose pending requests then get no response.
+    pub fn set_connected(&mut self, sender: FrameSender) -> bool {
+        self.pending.clear();
+        self.end_silence();
+        self.sender.replace(sender).is_some()
+    }
+
+    fn end_silence(&mut self) {
+        self.silence = Duration::ZERO;
+        if *self.is_silent.borrow() {
+            self.is_silent.send_replace(false);
+        }
     }
 
     pub fn is_connected(&self) -> bool {
@@ -147,7 +184,7 @@ impl Link {
     }
 
     pub fn record_response(&mut self, id: u64) -> Option<Purpose> {
-        self.silence = Duration::ZERO;
+        self.end_silence();
         self.pending.remove(&id)
     }
 
@@ -155,6 +192,9 @@ impl Link {
     pub fn check_liveness(&mut self, ping_id: u64, config: &StoreClientConfig) {
         let Some(sender) = self.sender.as_ref().filter(|_| !self.pending.is_empty()) else { return };
         self.silence += config.tick_interval;
+        if self.silence >= config.probe_delay {
+            self.is_silent.send_replace(true);
+        }
         if self.silence >= config.silence_timeout {
             sender.close();
         } else if self.silence >= config.probe_delay / 2 && !self.is_awaiting(Purpose::Ping) {
@@ -166,24 +206,33 @@ impl Link {
 async fn forward_responses(
     key: LinkKey,
     destination: &Destination,
+    is_silent: watch::Receiver<bool>,
     events: &mpsc::UnboundedSender<Event>,
 ) -> io::Result<()> {
-    let (mut connection, is_relayed) = tokio::select! {
-        biased;
-        connection = destination.connect_directly() => (connection?, false),
-        connection = destination.connect_through_relay() => (connection, true),
-    };
-    // The control leader would take the end of a heartbeat connection for this process's death.
-    let should_leave_relay = is_relayed && key.class != TrafficClass::Control;
-    let mut direct_path = std::pin::pin!(destination.wait_for_direct_path());
-    let _ = events.send(Event::Connected(key, connection.sender.clone()));
-    loop {
-        let payload = tokio::select! {
+    let (mut connection, is_relayed) = destination.connect().await?;
+    if !is_relayed {
+        connection = tokio::select! {
             biased;
-            () = &mut direct_path, if should_leave_relay => None,
-            payload = connection.read_frame() => payload?,
+            result = read_responses(key, connection, events) => return result,
+            relayed_connection = destination.replace_silent_path(is_silent) => relayed_connection,
         };
-        let Some(payload) = payload else { return Ok(()) };
+    }
+    // The control leader would take the end of a heartbeat connection for this process's death.
+    tokio::select! {
+        biased;
+        () = destination.wait_for_direct_path(), if key.class != TrafficClass::Control => Ok(()),
+        result = read_responses(key, connection, events) => result,
+    }
+}
+
+async fn read_responses(
+    key: LinkKey,
+    mut connection: Connection,
+    events: &mpsc::UnboundedSender<Event>,
+) -> io::Result<()> {
+    let _ = events.send(Event::Connected(key, connection.sender.clone()));
+    while let Some(payload) = connection.read_frame().await? {
         let _ = events.send(Event::Response(key, decode_message(&payload).map_err(io::Error::other)?));
     }
+    Ok(())
 }

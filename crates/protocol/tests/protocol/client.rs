@@ -133,6 +133,27 @@ async fn an_unreachable_leader_is_used_through_a_relay_until_the_direct_path_ret
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_connection_that_is_cut_off_moves_to_a_relay_before_a_heartbeat_would_time_out() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    cluster.lock().unreachable_nodes.insert(NodeId(1));
+    let start = Instant::now();
+    expect_success(submit_commands(&client, 1..10)).await;
+    assert!(start.elapsed() < Duration::from_millis(600), "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_connection_does_not_move_to_a_relay() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    cluster.lock().paused_nodes.insert(NodeId(1));
+    let replies = submit_commands(&client, 1..2);
+    sleep(Duration::from_secs(2)).await;
+    cluster.lock().paused_nodes.clear();
+    expect_success(replies).await;
+    let state = cluster.lock();
+    assert_eq!((state.relay_count, &state.batch_sizes[..]), (0, &[1, 1][..]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_leader_receives_no_resends() {
     let (cluster, client) = start_cluster(create_config()).await;
     cluster.lock().response_delay = Duration::from_secs(5);

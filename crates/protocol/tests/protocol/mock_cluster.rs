@@ -18,6 +18,8 @@ use quirelog_protocol::{StoreClient, StoreClientConfig};
 use tokio::task::JoinSet;
 
 pub const CLUSTER_ID: ClusterId = ClusterId(7);
+const DIRECT_CONNECTION: ConnectionId = ConnectionId(0);
+const RELAYED_CONNECTION: ConnectionId = ConnectionId(1);
 
 #[derive(Default)]
 pub struct ClusterState {
@@ -27,7 +29,7 @@ pub struct ClusterState {
     /// These stop reading requests.
     pub paused_nodes: BTreeSet<NodeId>,
     pub killed_nodes: BTreeSet<NodeId>,
-    /// A client's connection attempts to these hang. Those of other nodes succeed.
+    /// A client's direct connections and connection attempts to these hang. Those of other nodes succeed.
     pub unreachable_nodes: BTreeSet<NodeId>,
     pub relay_count: usize,
     /// The leader answers this many batches with `NotLeader`, after the batches that follow them.
@@ -105,7 +107,7 @@ impl MockCluster {
 }
 
 impl MockNode {
-    fn accept_stream(self) -> io::Result<Stream> {
+    fn accept_stream(self, id: ConnectionId) -> io::Result<Stream> {
         let cluster = self.1.clone();
         let mut state = cluster.lock();
         if state.killed_nodes.contains(&self.0) {
@@ -113,7 +115,7 @@ impl MockNode {
         }
         let (client_end, node_end) = tokio::io::duplex(4096);
         let tasks = state.connections.entry(self.0).or_default();
-        tasks.spawn(async move { serve_connection(Box::new(node_end), ConnectionId(0), &self).await });
+        tasks.spawn(async move { serve_connection(Box::new(node_end), id, &self).await });
         Ok(Box::new(client_end))
     }
 }
@@ -125,7 +127,7 @@ impl Transport for MockCluster {
             if self.lock().unreachable_nodes.contains(&node) {
                 std::future::pending::<()>().await;
             }
-            MockNode(node, self.clone()).accept_stream()
+            MockNode(node, self.clone()).accept_stream(DIRECT_CONNECTION)
         })
     }
 }
@@ -184,6 +186,8 @@ impl ConnectionHandler for MockNode {
             std::future::pending::<()>().await;
         }
         wait_until(|| !self.1.lock().paused_nodes.contains(&self.0)).await;
+        let is_direct = responder.get_connection_id() == DIRECT_CONNECTION;
+        wait_until(|| !(is_direct && self.1.lock().unreachable_nodes.contains(&self.0))).await;
         let (body, delay) = self.1.lock().answer_request(self.0, request);
         tokio::spawn(async move {
             tokio::time::sleep(delay).await;
@@ -197,7 +201,7 @@ impl ConnectionHandler for MockNode {
 
     async fn connect_relay_target(&self, target: NodeId) -> io::Result<Connection> {
         self.1.lock().relay_count += 1;
-        let stream = MockNode(target, self.1.clone()).accept_stream()?;
+        let stream = MockNode(target, self.1.clone()).accept_stream(RELAYED_CONNECTION)?;
         Connection::establish(stream, Identity { node: None, ..self.get_identity() }).await
     }
 
