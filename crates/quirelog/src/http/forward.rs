@@ -5,12 +5,13 @@ use std::time::Duration;
 use axum::body::{Body, to_bytes};
 use http::{HeaderName, Request};
 use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::{Client, ResponseFuture};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use metrics::{Counter, counter};
 use quirelog_protocol::net::get_node_server_name;
 use rustls::ClientConfig;
+use tokio::time::{sleep, timeout};
 
 use super::{Response, SessionRequest};
 use crate::error::{Error, Outcome, Result};
@@ -25,6 +26,9 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const KEEPALIVE_PROBE_COUNT: u32 = 3;
 const MAX_IDLE_CONNECTIONS_PER_OWNER: usize = 512;
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// A paused process's kernel still answers keepalive probes, so a request that waits this long checks its `/healthz`.
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Far above any reply that an owner builds.
 const MAX_REPLY_BYTES: usize = 1 << 30;
 
@@ -65,6 +69,27 @@ impl Forwarder {
         Self { client, request_counter: counter!("quirelog_forwarded_requests_total") }
     }
 
+    fn send_request(&self, request: Request<Body>) -> ResponseFuture {
+        match &self.client {
+            PeerClient::Plain(client) => client.request(request),
+            PeerClient::Tls(client) => client.request(request),
+        }
+    }
+
+    /// Resolves once the owner fails a health check. A request can take any time, so it has no timeout of its own.
+    pub async fn wait_until_unresponsive(&self, owner_url: &str) -> Error {
+        loop {
+            sleep(HEALTH_CHECK_INTERVAL).await;
+            let Ok(request) = Request::get(format!("{owner_url}/healthz")).body(Body::empty()) else { break };
+            // A process that is stopping refuses connections while it finishes its requests.
+            if timeout(HEALTH_CHECK_TIMEOUT, self.send_request(request)).await.is_err() {
+                break;
+            }
+        }
+        Error::unavailable(format!("the session's owner at {owner_url} did not respond for {HEALTH_CHECK_TIMEOUT:?}"))
+            .with_outcome(Outcome::Unknown)
+    }
+
     pub async fn forward(
         &self,
         request: &SessionRequest,
@@ -84,11 +109,8 @@ impl Forwarder {
             Error::ownership_lost(format!("no reply from the session's owner at {owner_url}: {cause}"))
                 .with_outcome(outcome)
         };
-        let response = match &self.client {
-            PeerClient::Plain(client) => client.request(forwarded),
-            PeerClient::Tls(client) => client.request(forwarded),
-        };
-        let response = response
+        let response = self
+            .send_request(forwarded)
             .await
             .map_err(|error| fail(&error, if error.is_connect() { Outcome::NotCommitted } else { Outcome::Unknown }))?;
         // The whole reply is read first, so that an owner that dies while sending it causes a retry.

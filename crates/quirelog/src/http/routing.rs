@@ -86,6 +86,8 @@ impl Engine {
         tokio::select! {
             biased;
             result = self.forwarder.forward(request, &url, assignment.version) => result,
+            // Without the control group, the slot of a paused owner never moves.
+            error = self.forwarder.wait_until_unresponsive(&url) => Err(error),
             () = reassignment => {
                 Err(Error::ownership_lost("the slot moved before its owner replied").with_outcome(Outcome::Unknown))
             }

@@ -1,5 +1,7 @@
 use futures::future::join_all;
 use serde_json::json;
+use tokio::net::TcpListener;
+use tokio::sync::OnceCell;
 
 use crate::harness::{Api, Cluster, HttpReply, build_bulk_insert, wait_until};
 
@@ -71,6 +73,34 @@ async fn lost_reply_has_unknown_outcome_when_no_retry_is_left() {
     let mut cluster = Cluster::start_with(2, |config| config.failover_timeout = std::time::Duration::ZERO).await;
     let reply = commit_and_crash_owner_before_reply(&mut cluster).await;
     assert_eq!(reply.expect_error(503, "unavailable")["outcome"], "unknown");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_to_a_paused_owner_fails_while_the_control_group_is_down() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.create_ledger("a", 1).await;
+    cluster.nodes[0].link.is_control_cut.send_replace(true);
+    let address = cluster.api(1).url.replace("http://", "");
+    cluster.crash_node(1);
+    // Like a paused process, this socket completes connections and never answers.
+    let paused_owner = OnceCell::new();
+    wait_until(async || paused_owner.get_or_try_init(|| TcpListener::bind(&address)).await.is_ok()).await;
+    let problem = cluster.api(0).transact("a", &[INSERT]).await.expect_error(503, "unavailable");
+    assert_eq!(problem["outcome"], "unknown");
+    assert!(problem["detail"].as_str().unwrap().contains("did not respond"), "{problem}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forwarded_request_outlasts_the_health_checks_of_a_live_owner() {
+    let timeout = std::time::Duration::from_secs(6);
+    let cluster = Cluster::start(2).await;
+    cluster.create_ledger("a", 1).await;
+    let (api, owner_link) = (cluster.api(0), &cluster.nodes[1].link);
+    owner_link.are_replies_held.send_replace(true);
+    let mut step = std::pin::pin!(api.transact("a", &[INSERT]));
+    assert!(tokio::time::timeout(timeout, &mut step).await.is_err());
+    owner_link.are_replies_held.send_replace(false);
+    step.await.expect_ok();
 }
 
 #[tokio::test(flavor = "multi_thread")]
