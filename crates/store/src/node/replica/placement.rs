@@ -15,6 +15,19 @@ use crate::node::context::Context;
 const STABLE_TICKS: u64 = to_ticks(500);
 /// A transfer blocks proposals until it ends, so a failed one is not repeated at once.
 const TRANSFER_RETRY_TICKS: u64 = to_ticks(5_000);
+/// A replica's lag score rises by this much with each tick that it spends behind the commit index, and falls by 1 with
+/// any other. Clients wait for the leader, so a slow disk catches up after each fsync and no single sample shows it.
+const LAG_SCORE_INCREMENT: u64 = 4;
+/// Reached after 200 ms of lag in a row, or later by lagging for more than a fifth of the time.
+const SLOW_LAG_SCORE: u64 = LAG_SCORE_INCREMENT * to_ticks(200);
+/// How long after that a replica gives up and is refused leadership.
+const SLOW_TICKS: u64 = to_ticks(10_000);
+
+#[derive(Default)]
+struct Lag {
+    score: u64,
+    slow_until_tick: u64,
+}
 
 /// A leader's view of which replicas, itself included, keep up with the commit index.
 #[derive(Default)]
@@ -23,14 +36,25 @@ pub struct ProgressMonitor {
     previous_commit_index: u64,
     /// For each replica, whether it keeps up, and the tick since which that has been so.
     states: BTreeMap<NodeId, (bool, u64)>,
+    /// The commit index at the previous tick.
+    sampled_commit_index: u64,
+    lags: BTreeMap<NodeId, Lag>,
     next_transfer_tick: u64,
 }
 
 impl ProgressMonitor {
-    fn has_stable_state(&self, node: NodeId, is_keeping_up: bool, tick: u64) -> bool {
+    fn is_stable(&self, node: NodeId, tick: u64) -> bool {
         self.states
             .get(&node)
-            .is_some_and(|&(state, since_tick)| state == is_keeping_up && tick - since_tick >= STABLE_TICKS)
+            .is_some_and(|&(is_keeping_up, since_tick)| is_keeping_up && tick - since_tick >= STABLE_TICKS)
+    }
+
+    fn has_no_lag(&self, node: NodeId, tick: u64) -> bool {
+        self.lags.get(&node).is_some_and(|lag| lag.score == 0) && !self.is_slow(node, tick)
+    }
+
+    fn is_slow(&self, node: NodeId, tick: u64) -> bool {
+        self.lags.get(&node).is_some_and(|lag| tick < lag.slow_until_tick)
     }
 }
 
@@ -41,21 +65,47 @@ impl Replica {
             .is_some_and(|tick| context.tick - tick <= context.config.election_ticks)
     }
 
+    fn is_responsive(&self, context: &Context, node: NodeId) -> bool {
+        let last_contact_tick = self.last_contact_ticks.get(&node);
+        node == self.get_node()
+            || last_contact_tick.is_some_and(|tick| context.tick - tick <= 2 * context.config.heartbeat_ticks)
+    }
+
+    /// Called on every tick. A silent replica is not scored, so leadership returns soon after a restart.
+    pub(super) fn sample_lags(&mut self, context: &Context) {
+        let Some(mut leadership) = self.leadership.take() else { return };
+        let monitor = &mut leadership.monitor;
+        monitor.lags.retain(|node, _| self.raft.raft.prs().get(node.0).is_some());
+        for (&id, progress) in self.raft.raft.prs().iter() {
+            let lag = monitor.lags.entry(NodeId(id)).or_default();
+            if progress.matched >= monitor.sampled_commit_index || !self.is_responsive(context, NodeId(id)) {
+                lag.score = lag.score.saturating_sub(1);
+            } else {
+                lag.score = (lag.score + LAG_SCORE_INCREMENT).min(SLOW_LAG_SCORE);
+            }
+            if lag.score == SLOW_LAG_SCORE {
+                lag.slow_until_tick = context.tick + SLOW_TICKS;
+            }
+        }
+        monitor.sampled_commit_index = self.raft.raft.raft_log.committed;
+        self.leadership = Some(leadership);
+    }
+
     fn update_monitor(&mut self, context: &Context) {
-        let (raft, Some(leadership)) = (&self.raft.raft, &mut self.leadership) else { return };
+        let (raft, Some(mut leadership)) = (&self.raft.raft, self.leadership.take()) else { return };
         let monitor = &mut leadership.monitor;
         monitor.states.retain(|node, _| raft.prs().get(node.0).is_some());
         for (&id, progress) in raft.prs().iter() {
-            let silent_ticks = self.last_contact_ticks.get(&NodeId(id)).map_or(u64::MAX, |tick| context.tick - tick);
             let is_keeping_up = progress.state != ProgressState::Snapshot
                 && progress.matched >= monitor.previous_commit_index
-                && (id == raft.id || silent_ticks <= 2 * context.config.heartbeat_ticks);
+                && self.is_responsive(context, NodeId(id));
             let state = monitor.states.entry(NodeId(id)).or_insert((is_keeping_up, context.tick));
             if state.0 != is_keeping_up {
                 *state = (is_keeping_up, context.tick);
             }
         }
         monitor.previous_commit_index = raft.raft_log.committed;
+        self.leadership = Some(leadership);
     }
 
     pub(super) fn reconcile_placement(&mut self, context: &Context) {
@@ -66,7 +116,7 @@ impl Replica {
             return;
         }
         let (node, membership, monitor) = (self.get_node(), &self.raft.store().membership, &leadership.monitor);
-        let is_stable = |candidate: &NodeId| monitor.has_stable_state(*candidate, true, context.tick);
+        let is_stable = |candidate: &NodeId| monitor.is_stable(*candidate, context.tick);
         let is_surplus = |member: &&NodeId| !placement.contains(member);
         let is_placed = placement.iter().all(|member| membership.voters.contains(member));
         let has_stable_majority = placement.iter().filter(|member| is_stable(member)).count() > placement.len() / 2;
@@ -92,9 +142,12 @@ impl Replica {
         }
 
         // A leader applies only what its own disk holds, so a slow disk would slow the whole group.
-        let has_slow_disk = monitor.has_stable_state(node, false, context.tick);
+        let has_slow_disk = monitor.is_slow(node, context.tick);
         let mut candidates = placement.iter().take_while(|member| **member != node || has_slow_disk);
-        let successor = candidates.find(|member| membership.voters.contains(member) && is_stable(member)).copied();
+        let is_fast_enough = |member: NodeId| monitor.has_no_lag(member, context.tick) || !placement.contains(&node);
+        let successor = candidates
+            .find(|member| membership.voters.contains(member) && is_stable(member) && is_fast_enough(**member))
+            .copied();
         if let Some(successor) = successor.filter(|_| context.tick >= monitor.next_transfer_tick)
             && let Some(leadership) = &mut self.leadership
         {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quirelog_protocol::envelope::ResponseBody;
 use quirelog_store::storage::DiskError;
 
-use super::cluster::{Cluster, SHARD};
+use super::cluster::{Cluster, PendingResponse, SHARD};
 
 /// Damages every flushed commit record of `node`, and nothing that is read at start.
 fn corrupt_flushed_records(cluster: &mut Cluster, node: u64) {
@@ -97,4 +97,48 @@ fn only_copy_that_cannot_be_loaded_stops_the_node_and_keeps_its_log() {
     cluster.get_disk(1).image.lock().maps = intact_maps;
     cluster.start_node(1);
     cluster.assert_nothing_lost();
+}
+
+/// Commits one record at a time for 30 s, while each log write of `slow_node` takes `fsync_ticks`. Returns the ticks
+/// that each commit took.
+fn commit_beside_slow_disk(cluster: &mut Cluster, slow_node: u64, fsync_ticks: u64) -> Vec<u64> {
+    let (mut durations, mut start_tick, mut pending) = (Vec::new(), cluster.tick, None);
+    for tick in 1..=1_500 {
+        if pending.is_none() {
+            let leader = cluster.find_leader(SHARD);
+            pending = leader.map(|leader| cluster.send_request(leader, cluster.create_commit_request()));
+        }
+        cluster.stalled_logs = Some(slow_node).filter(|_| tick % fsync_ticks != 0).into_iter().collect();
+        cluster.run_ticks(1);
+        let Some(response) = pending.as_ref().and_then(PendingResponse::poll_response) else { continue };
+        pending = None;
+        if !matches!(response, ResponseBody::NotLeader { .. }) {
+            cluster.record_acknowledgement(response);
+            durations.push(cluster.tick - std::mem::replace(&mut start_tick, cluster.tick));
+        }
+    }
+    cluster.stalled_logs.clear();
+    durations
+}
+
+#[test]
+fn slow_follower_delays_no_commit() {
+    let mut cluster = Cluster::create(3);
+    let [_, follower, _] = cluster.get_roles();
+    assert_eq!(commit_beside_slow_disk(&mut cluster, follower, 20), [1; 1_500]);
+}
+
+#[test]
+fn leadership_leaves_a_slow_disk_once_and_returns_after_it_recovers() {
+    for fsync_ticks in [3, 5, 10, 20, 50] {
+        let mut cluster = Cluster::create(3);
+        let [leader, ..] = cluster.get_roles();
+        let term = cluster.get_replica(leader, SHARD).unwrap().term;
+        let durations = commit_beside_slow_disk(&mut cluster, leader, fsync_ticks);
+        let delay_ticks: u64 = durations.iter().map(|duration| duration - 1).sum();
+        assert!(delay_ticks <= 50, "commits were delayed by {delay_ticks} ticks with fsync_ticks {fsync_ticks}");
+        assert_eq!(cluster.get_replica(leader, SHARD).unwrap().term, term + 1);
+        cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(leader));
+        cluster.assert_nothing_lost();
+    }
 }
