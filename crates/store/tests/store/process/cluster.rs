@@ -1,7 +1,7 @@
 //! Store nodes as child processes on loopback, with real disks. Each child is this test binary, running `run_child`.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use quirelog_protocol::{StoreClient, StoreClientConfig};
 use quirelog_store::{FoundingMember, InitOptions, StoreOptions, initialize_store, run_store_node};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::process::{Child, Command};
 
 pub const SHARD_COUNT: u16 = 4;
@@ -62,8 +62,15 @@ impl ProcessCluster {
     /// Each node has a random loopback address, so that no other test can take its port while it is down.
     fn allocate_addresses(&mut self, node: u64) {
         let host = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
-        let bind_listeners = || [(); 2].map(|()| TcpListener::bind(SocketAddr::from((host, 0))).unwrap());
-        self.addresses.entry(node).or_insert_with(|| bind_listeners().map(|listener| listener.local_addr().unwrap()));
+        // Another test's child holds a copy of the socket until its exec. Only a listening one would keep the port.
+        let bind_socket = |()| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(SocketAddr::from((host, 0))).and_then(|()| socket.set_reuseaddr(true)).unwrap();
+            socket
+        };
+        self.addresses
+            .entry(node)
+            .or_insert_with(|| [(); 2].map(bind_socket).map(|socket| socket.local_addr().unwrap()));
     }
 
     pub fn create_init_options(&self, node_id: u64) -> InitOptions {
