@@ -10,7 +10,7 @@ use quirelog::{App, ServeOptions};
 use quirelog_dev::{DevOptions, run_dev_cluster};
 use quirelog_process::{init_logging, parse_options, report_exit, wait_for_shutdown_signal};
 use quirelog_s3::{S3Options, S3Server};
-use quirelog_store::{InitOptions, StoreOptions, initialize_store, run_store_node};
+use quirelog_store::{InitOptions, RecoverOptions, StoreOptions, initialize_store, recover_store, run_store_node};
 
 #[global_allocator]
 static ALLOCATOR: quirelog::Allocator = quirelog::Allocator;
@@ -29,6 +29,8 @@ enum Command {
     Dev(DevOptions),
     /// Format the data directory of a founding store node of a new cluster
     InitStore(InitOptions),
+    /// Force a stopped store node to continue without its lost peers. This can lose acknowledged steps
+    RecoverStore(RecoverOptions),
     /// Run one store node
     Store(StoreOptions),
     /// Run one serving process with the built-in workflows
@@ -48,6 +50,7 @@ fn main() -> ExitCode {
     match parse_options::<Cli>().command {
         Command::Dev(options) => run_async(run_dev_cluster(options)),
         Command::InitStore(options) => report_exit(initialize_store(options)),
+        Command::RecoverStore(options) => report_exit(recover_store(options)),
         Command::Store(options) => run_async(run_store_node(options)),
         Command::Serve(options) => App::new().serve_with(*options),
         Command::S3(options) => run_async(run_s3_server(options)),

@@ -11,6 +11,8 @@ pub const SLOT_COUNT: u16 = 16_384;
 
 const MAX_SESSION_ID_BYTES: usize = 256;
 const SEQUENCE_BITS: u32 = 48;
+/// The bits of a sequence number below its generation.
+const GENERATION_SHIFT: u32 = 40;
 
 macro_rules! define_id {
     ($(#[$documentation:meta])* $name:ident($inner:ty)) => {
@@ -84,6 +86,16 @@ define_shard_scoped_id!(
     /// One reader's pin. It is never reused.
     PinId
 );
+
+/// The top bits of a sequence number. Each forced recovery of a shard starts a new generation.
+pub fn get_generation(sequence: u64) -> u64 {
+    sequence >> GENERATION_SHIFT
+}
+
+/// The first sequence number of the generation after that of `sequence`.
+pub fn skip_to_next_generation(sequence: u64) -> u64 {
+    (get_generation(sequence) + 1) << GENERATION_SHIFT
+}
 
 impl Lsn {
     pub fn next(self) -> Self {

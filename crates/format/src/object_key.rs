@@ -1,12 +1,13 @@
 //! The key of a bulk object: `v1/{cluster}/{shard}/{spread}/{session uid}-{pack id}.pack`, in fixed-width hexadecimal.
 //!
 //! No user text is part of a key. A shard's objects share a prefix, so that a sweep lists only those. `spread` is a
-//! hash of the pack id, which lets S3 partition the requests of one shard, and even of one session.
+//! hash of the pack id, which lets S3 partition the requests of one shard, and even of one session. After a
+//! forced recovery of the shard, `{spread}` starts with `r{generation}_`.
 
 use std::fmt;
 use std::str::FromStr;
 
-use crate::{ClusterId, FormatError, PackId, SessionUid, ShardId};
+use crate::{ClusterId, FormatError, PackId, SessionUid, ShardId, get_generation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ObjectKey {
@@ -26,7 +27,11 @@ impl fmt::Display for ObjectKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let prefix = Self::format_shard_prefix(self.cluster, self.pack.shard());
         let spread = xxhash_rust::xxh3::xxh3_64(&self.pack.0.to_le_bytes()) as u8;
-        write!(formatter, "{prefix}/{spread:02x}/{:016x}-{:016x}.pack", self.uid.0, self.pack.0)
+        write!(formatter, "{prefix}/")?;
+        if let generation @ 1.. = get_generation(self.pack.sequence()) {
+            write!(formatter, "r{generation:02x}_")?;
+        }
+        write!(formatter, "{spread:02x}/{:016x}-{:016x}.pack", self.uid.0, self.pack.0)
     }
 }
 

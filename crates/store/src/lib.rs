@@ -11,5 +11,5 @@ mod options;
 mod runtime;
 pub mod storage;
 
-pub use options::{FoundingMember, InitOptions, StoreOptions};
-pub use runtime::{initialize_store, run_store_node};
+pub use options::{FoundingMember, InitOptions, RecoverOptions, StoreOptions};
+pub use runtime::{initialize_store, recover_store, run_store_node};

@@ -78,6 +78,23 @@ pub struct InitOptions {
     pub promotion_threshold_bytes: u64,
 }
 
+/// Options of [`recover_store`](crate::recover_store).
+#[derive(Clone, Debug, clap::Args)]
+pub struct RecoverOptions {
+    /// Data directory of the surviving node, which must be stopped.
+    #[arg(long)]
+    pub data_dir: PathBuf,
+    /// The surviving node's id.
+    #[arg(long)]
+    pub node_id: u64,
+    /// Ids of the store nodes whose disks are lost for good, separated by commas.
+    #[arg(long, value_delimiter = ',', required = true)]
+    pub lost_nodes: Vec<u64>,
+    /// Confirm that acknowledged steps may be lost. Without it, the command states the risks and changes nothing.
+    #[arg(long)]
+    pub accept_data_loss: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FoundingMember {
     pub node: NodeId,

@@ -12,7 +12,7 @@ use crate::nodes::*;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-async fn list_object_keys(cluster: &TestCluster) -> Vec<String> {
+pub async fn list_object_keys(cluster: &TestCluster) -> Vec<String> {
     let client = create_single_attempt_client(cluster, "s3", REQUEST_TIMEOUT);
     let response = client.send(Request::new(Method::GET, "/quirelog?list-type=2")).await.unwrap();
     let listing = response.text().await.unwrap();

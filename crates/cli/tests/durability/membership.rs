@@ -13,7 +13,7 @@ use crate::nodes::*;
 const GROUP_COUNT: usize = 5;
 
 /// Starts `store-{index}` on an empty directory, and waits until it has registered itself.
-async fn add_store(cluster: &mut TestCluster, index: usize) {
+pub async fn add_store(cluster: &mut TestCluster, index: usize) {
     // The cluster's port range has spare ports after those of each kind.
     let offset_port = |text: &str| {
         let (prefix, port) = text.rsplit_once(':').unwrap();
@@ -46,7 +46,7 @@ async fn change_store(cluster: &TestCluster, method: Method, path: &str) {
 }
 
 /// Waits until every group has three voters and no learner, and the nodes that hold replicas are exactly `indexes`.
-async fn wait_until_replicated_on(cluster: &TestCluster, indexes: &[u64]) {
+pub async fn wait_until_replicated_on(cluster: &TestCluster, indexes: &[u64]) {
     wait_until(&format!("the replicas are on the store nodes {indexes:?}"), async || {
         let (mut replica_count, mut voter_indexes) = (0, BTreeSet::new());
         for index in indexes {

@@ -11,7 +11,7 @@ mod supervisor;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quirelog_format::{SLOT_COUNT, SlotId};
+use quirelog_format::{SLOT_COUNT, SlotId, skip_to_next_generation};
 use quirelog_protocol::control::{
     ClusterMap, ClusterSettings, ControlCommand, ControlReply, NodeId, ServerId, ServerInfo, SlotAssignment, SlotMove,
     StoreInfo,
@@ -87,6 +87,18 @@ impl ControlMachine {
             self.map = Arc::new(map);
         }
         Ok(ControlReply::Map(self.map.clone()))
+    }
+
+    /// For a forced recovery: removes `lost_nodes`, and raises every version above those of the lost history, which
+    /// shards and serving processes may have seen.
+    pub fn start_generation(&mut self, lost_nodes: &[NodeId]) {
+        let map = Arc::make_mut(&mut self.map);
+        map.version = skip_to_next_generation(map.version);
+        map.slots.iter_mut().for_each(|assignment| assignment.version = map.version);
+        map.stores.retain(|node, _| !lost_nodes.contains(node));
+        self.lost_stores.retain(|node| !lost_nodes.contains(node));
+        place_replicas(map, &self.lost_stores);
+        self.is_dirty = true;
     }
 
     fn change_map(&mut self, map: &mut ClusterMap, command: ControlCommand) -> Result<(), Rejection> {

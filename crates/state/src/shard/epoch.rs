@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use quirelog_format::{DatabaseState, Epoch, Lsn, Manifest, SessionUid, WorkflowSummary};
+use quirelog_format::{DatabaseState, Epoch, Lsn, Manifest, SessionUid, WorkflowSummary, skip_to_next_generation};
 use quirelog_protocol::shard::{OpenRequest, Ownership, Rejection};
 use serde::{Deserialize, Serialize};
 
@@ -96,6 +96,17 @@ impl ShardMachine {
             Ok(_) => self.remove_session(ownership.uid, false),
             Err(_) => {}
         }
+    }
+
+    /// For a forced recovery: ends every epoch, whose owner may be ahead of this state, and skips the ids that the lost
+    /// history may have allocated.
+    pub fn start_generation(&mut self) {
+        let owned_sessions = self.sessions.values().filter(|session| session.owner.is_some());
+        let ownerships: Vec<_> =
+            owned_sessions.map(|session| Ownership { uid: session.uid, epoch: session.epoch }).collect();
+        ownerships.into_iter().for_each(|ownership| self.close_session(ownership));
+        self.header.last_sequence = skip_to_next_generation(self.header.last_sequence);
+        self.header.last_pack_sequence = skip_to_next_generation(self.header.last_pack_sequence);
     }
 
     pub(super) fn expire_epoch(&mut self, ownership: Ownership, sequence: u64) {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use quirelog_format::PackId;
+use quirelog_format::{PackId, get_generation};
 use quirelog_protocol::shard::{CreditClass, MAX_BLOB_BYTES, Ownership, PackStatus, Rejection};
 use serde::{Deserialize, Serialize};
 
@@ -149,8 +149,10 @@ impl ShardMachine {
     }
 
     pub(super) fn get_pack_status(&self, id: PackId) -> PackStatus {
-        let is_allocated =
-            id.shard() == self.header.shard && (1..=self.header.last_pack_sequence).contains(&id.sequence());
+        // An earlier generation's objects are not swept: they may hold the only copy of what a forced recovery lost.
+        let is_allocated = id.shard() == self.header.shard
+            && (1..=self.header.last_pack_sequence).contains(&id.sequence())
+            && get_generation(id.sequence()) == get_generation(self.header.last_pack_sequence);
         match self.find_pack(id) {
             Some(Pack { state: PackState::Reserved, .. }) => PackStatus::Reserved,
             Some(_) => PackStatus::Live,

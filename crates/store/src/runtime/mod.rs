@@ -2,6 +2,7 @@
 
 mod http;
 mod identity;
+mod recovery;
 mod threads;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use quirelog_protocol::net::{ConnectionHandler, Listener, TcpTransport};
 use tokio::net::TcpListener;
 use tokio::task::spawn_blocking;
 
+pub use self::recovery::recover_store;
 use self::threads::DiskThreads;
 use crate::disk::open_disks;
 use crate::driver::{Driver, DriverParts};

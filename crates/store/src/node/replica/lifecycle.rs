@@ -150,7 +150,7 @@ impl Replica {
     }
 }
 
-fn read_unapplied_entries(
+pub fn read_unapplied_entries(
     disks: &Disks,
     group: GroupId,
     record: &LogRecord,

@@ -20,6 +20,7 @@ use raft::{RawNode, StateRole};
 use serde::Serialize;
 
 use self::flush::FlushState;
+pub(super) use self::lifecycle::read_unapplied_entries;
 use self::requests::Leadership;
 use self::snapshot::Download;
 use super::context::Context;
@@ -137,6 +138,7 @@ impl Replica {
             self.tick_election(context);
         }
         self.update_leadership(context);
+        self.sample_lags(context);
         self.supervise_cluster(context);
         if context.is_heartbeat_tick() {
             self.raft.ping();

@@ -1,0 +1,74 @@
+//! Forced recovery of the groups whose other members are lost for good. It runs on the disks of a stopped node.
+//!
+//! The surviving replica applies its whole log, becomes the only voter, and skips far ahead in terms, log indexes and
+//! ids. So nothing that the lost history allocated is used again, and any other replica can rejoin only by snapshot.
+//! Each group changes with one atomic write of its applied state; the next start resets the log to match.
+
+use quirelog_protocol::control::NodeId;
+use raft::eraftpb::EntryType;
+
+use super::machine::{LoadedState, Machine};
+use super::record::{AppliedRecord, LogPosition, LogRecord, Membership};
+use super::replica::read_unapplied_entries;
+use super::state_view::create_flush_batch;
+use super::writer::read_log_records;
+use crate::storage::{DiskResult, Disks, GroupId};
+
+/// More terms and entries than the lost members can have been ahead.
+const RECOVERY_GAP: u64 = 1 << 40;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RecoveryOutcome {
+    /// The node is now the only voter, with every entry up to this index.
+    Recovered { last_index: u64 },
+    /// These other members are not lost, so the group was left unchanged.
+    HasSurvivors(Vec<NodeId>),
+}
+
+/// Returns the outcome for each replica of `node`. Blocks on `disks`.
+pub fn force_recovery(
+    disks: &Disks,
+    node: NodeId,
+    lost_nodes: &[NodeId],
+) -> DiskResult<Vec<(GroupId, RecoveryOutcome)>> {
+    let mut outcomes = Vec::new();
+    for (group, record) in read_log_records(disks)?.into_iter().filter(|(_, record)| !record.is_discarded) {
+        let LoadedState { applied, contents: Some((machine, _)) } = LoadedState::load(disks, group)? else { continue };
+        let membership = std::cmp::max_by_key(&record.known_membership, &applied.membership, |known| known.index);
+        let survivors: Vec<_> =
+            membership.list_nodes().filter(|member| *member != node && !lost_nodes.contains(member)).collect();
+        let outcome = if survivors.is_empty() {
+            recover_group(disks, group, &record, applied.position, machine, node, lost_nodes)?
+        } else {
+            RecoveryOutcome::HasSurvivors(survivors)
+        };
+        outcomes.push((group, outcome));
+    }
+    Ok(outcomes)
+}
+
+fn recover_group(
+    disks: &Disks,
+    group: GroupId,
+    record: &LogRecord,
+    applied: LogPosition,
+    mut machine: Machine,
+    node: NodeId,
+    lost_nodes: &[NodeId],
+) -> DiskResult<RecoveryOutcome> {
+    // An entry that is not known to be committed may still have been acknowledged.
+    for entry in read_unapplied_entries(disks, group, record, applied)? {
+        if entry.entry_type == EntryType::EntryNormal && !entry.data.is_empty() {
+            machine.apply_entry(group, &entry)?;
+        }
+    }
+    match &mut machine {
+        Machine::Shard(machine) => machine.start_generation(),
+        Machine::Control(machine) => machine.start_generation(lost_nodes),
+    }
+    let last_index = record.last_index.max(applied.index);
+    let position = LogPosition { term: record.term.max(applied.term) + RECOVERY_GAP, index: last_index + RECOVERY_GAP };
+    let membership = Membership { index: position.index, voters: vec![node], learners: Vec::new() };
+    disks.applied.write(group, &create_flush_batch(machine.flush(), &AppliedRecord { position, membership }))?;
+    Ok(RecoveryOutcome::Recovered { last_index })
+}
