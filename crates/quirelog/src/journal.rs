@@ -24,7 +24,8 @@ const SCHEMA: &str = "
         name TEXT NOT NULL, request_hash INTEGER, reply BLOB);
     CREATE TABLE _quirelog_keys(position INTEGER, lsn INTEGER, PRIMARY KEY(position, lsn)) WITHOUT ROWID;";
 
-/// One step in this many prunes. It removes more rows than were added since, so a backlog drains.
+/// The first journaled step of each interval of this many LSNs prunes. It removes more rows than an interval can add,
+/// so a backlog drains.
 const PRUNE_INTERVAL_STEPS: u64 = 64;
 const PRUNED_ROW_COUNT: i64 = 128;
 const SWEPT_KEY_COUNT: i64 = 256;
@@ -34,6 +35,8 @@ const SWEPT_KEY_COUNT: i64 = 256;
 pub struct Journal {
     has_schema: AtomicBool,
     oldest_committed_at_ms: AtomicU64,
+    /// An interval of LSNs that already has a row.
+    pruned_interval: AtomicU64,
 }
 
 pub struct NewEntry<'a> {
@@ -88,6 +91,7 @@ impl Journal {
         if !self.check_schema(connection)? {
             connection.execute_batch(SCHEMA)?;
         }
+        let should_prune = self.is_first_in_interval(connection, entry.lsn)?;
         let lsn = entry.lsn.0 as i64;
         let request_hash = entry.record.as_ref().map(|record| record.request_hash as i64);
         let reply = entry.record.as_ref().map(|record| record.reply);
@@ -98,7 +102,7 @@ impl Journal {
             let mut statement = connection.prepare_cached("INSERT INTO _quirelog_keys VALUES (?1, ?2)")?;
             statement.execute([compute_position(entry.name), lsn])?;
         }
-        if entry.lsn.0.is_multiple_of(PRUNE_INTERVAL_STEPS) {
+        if should_prune {
             self.prune(connection, entry.committed_at_ms.saturating_sub(retention_ms))?;
         }
         Ok(())
@@ -111,6 +115,18 @@ impl Journal {
         let has_schema = has_schema(connection)?;
         self.has_schema.store(has_schema, Ordering::Relaxed);
         Ok(has_schema)
+    }
+
+    /// Not every LSN has a row, so the last row decides. It is on the page that the step appends to.
+    fn is_first_in_interval(&self, connection: &Connection, lsn: Lsn) -> Result<bool> {
+        let interval = lsn.0 / PRUNE_INTERVAL_STEPS;
+        if self.pruned_interval.load(Ordering::Relaxed) == interval {
+            return Ok(false);
+        }
+        let mut statement = connection.prepare_cached("SELECT coalesce(max(lsn), 0) FROM _quirelog_journal")?;
+        let last_interval = statement.query_row([], |row| row.get::<_, i64>(0))? as u64 / PRUNE_INTERVAL_STEPS;
+        self.pruned_interval.store(last_interval, Ordering::Relaxed);
+        Ok(last_interval != interval)
     }
 
     /// Removes a bounded number of the rows committed before `cutoff_ms`.
@@ -126,8 +142,11 @@ impl Journal {
             return Ok(());
         }
         connection
-            .prepare_cached("DELETE FROM _quirelog_journal WHERE lsn < ?1 AND committed_at_ms < ?2")?
-            .execute([first_lsn + PRUNED_ROW_COUNT, cutoff_ms as i64])?;
+            .prepare_cached(
+                "DELETE FROM _quirelog_journal \
+                 WHERE lsn IN (SELECT lsn FROM _quirelog_journal ORDER BY lsn LIMIT ?1) AND committed_at_ms < ?2",
+            )?
+            .execute([PRUNED_ROW_COUNT, cutoff_ms as i64])?;
         // Deleting each row's own index entry would touch one random page per row. A run of adjacent entries is swept
         // instead: one at a random position among the hashed keys, and one at the start of the time-ordered keys.
         let mut sweep = connection.prepare_cached(

@@ -23,6 +23,7 @@ use super::{Response, Route, SessionRequest, build_json_response, cluster, datab
 use crate::engine::{Engine, Limits};
 use crate::error::{Error, Result};
 use crate::security::{Security, SessionPrefix};
+use crate::workflow::MAX_BATCH_BYTES;
 
 const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
 const MAX_KEY_BYTES: usize = 256;
@@ -115,7 +116,7 @@ impl Service {
             reservation.cover_body(self.limits.max_request_bytes / 4)?;
             *request.upload.get_mut() = Some(Body::new(body));
         } else {
-            request.body = self.read_body(body, &mut reservation).await?;
+            request.body = self.read_body(request.route, body, &mut reservation).await?;
         }
         if let Some(version) = parts.headers.get(ASSIGNMENT_VERSION) {
             return engine.serve_forwarded(&request, parse_version(version)?).await;
@@ -157,7 +158,7 @@ impl Service {
             }
             _ => {
                 let mut reservation = self.budget.create_reservation(SlotId(0));
-                let body = self.read_body(body, &mut reservation).await?;
+                let body = self.read_body(route, body, &mut reservation).await?;
                 if route == Route::ArmFaultPoints {
                     quirelog_faults::arm_points(parse_body(&body)?);
                     return Ok(build_json_response(&json!({})));
@@ -167,8 +168,10 @@ impl Service {
         }
     }
 
-    async fn read_body(&self, mut body: Incoming, reservation: &mut Reservation<'_>) -> Result<Bytes> {
-        read_body(&mut body, self.limits.max_request_bytes, reservation).await.inspect_err(|_| discard_body(body))
+    async fn read_body(&self, route: Route, mut body: Incoming, reservation: &mut Reservation<'_>) -> Result<Bytes> {
+        // A refused batch would block its outbox for ever, so the limit on clients' requests does not apply to it.
+        let max_bytes = if route == Route::DeliverMessages { MAX_BATCH_BYTES } else { self.limits.max_request_bytes };
+        read_body(&mut body, max_bytes, reservation).await.inspect_err(|_| discard_body(body))
     }
 
     fn require_engine(&self) -> Result<&Arc<Engine>> {

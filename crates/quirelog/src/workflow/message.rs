@@ -5,8 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::Outcome;
 
-/// The limit on a message's input or result, so that a batch always fits in a request.
+/// The limit on a message's input or result.
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
+/// Above any encoded batch: a page of 1 MiB, then one message whose payload at most doubles when it is escaped.
+pub const MAX_BATCH_BYTES: usize = 4 << 20;
 
 /// The workflow that waits for the result of a `call`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

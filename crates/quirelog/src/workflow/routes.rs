@@ -6,11 +6,11 @@ use std::time::Duration;
 use rusqlite::Connection;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::context::convert_to_ms;
 use super::entry::MAX_VALUE_BYTES;
 use super::message::{MAX_PAYLOAD_BYTES, format_signal_inbox_name};
+use super::request_hash::hash_request;
 use super::runtime::{Task, receive_messages, wake_task};
 use super::status::WorkflowPage;
 use super::tables::lifecycle::{self, Cancellation, NewWorkflow, WorkflowRow};
@@ -278,12 +278,4 @@ fn check_size(description: &str, json: &str, limit_bytes: usize) -> Result<()> {
         )));
     }
     Ok(())
-}
-
-/// Hashes the parsed value, so that whitespace, escapes and the order of fields make no difference.
-fn hash_request(names: &[&str], json: &str) -> Result<u64> {
-    let reject = |error| Error::invalid_request(format!("invalid JSON body: {error}"));
-    let mut value: serde_json::Value = serde_json::from_str(json).map_err(reject)?;
-    value.sort_all_objects();
-    Ok(xxh3_64(&serde_json::to_vec(&(names, value)).map_err(reject)?))
 }

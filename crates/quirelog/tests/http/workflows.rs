@@ -2,6 +2,7 @@
 
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
+use quirelog::workflow::join_all;
 use quirelog::{App, Context};
 use serde_json::{Value, json};
 
@@ -116,4 +117,21 @@ async fn message_leaves_only_once_its_sender_is_durable() {
     cluster.nodes[0].link.are_replies_held.send_replace(false);
     start.await.unwrap().expect_ok();
     wait_until(async || api.query_value("b", "SELECT count(*) FROM items").await == 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn largest_messages_are_delivered_under_a_small_request_limit() {
+    async fn call_echo(context: Context, (): ()) -> quirelog::Result<bool> {
+        // Quotes double in size each time that they are encoded. The first message almost fills a batch.
+        let texts = [250_000, (1 << 19) - 1].map(|length| "\"".repeat(length));
+        let replies = join_all(texts.iter().map(|text| context.call::<String>("b", "echo", text))).await;
+        Ok(replies.into_iter().collect::<quirelog::Result<Vec<_>>>()? == texts)
+    }
+    let create_app =
+        || App::new().workflow("call_echo", call_echo).workflow("echo", async |_: Context, text: String| Ok(text));
+    let cluster = Cluster::start_app(2, create_app, |config| config.limits.max_request_bytes = 4 << 10).await;
+    cluster.create_ledger("a", 0).await;
+    cluster.create_ledger("b", 1).await;
+    cluster.api(0).send("PUT", WORKFLOW_PATH, None, r#"{"name": "call_echo"}"#).await.expect_ok();
+    assert_eq!(wait_for_script(cluster.api(0)).await["output"], true);
 }

@@ -1,9 +1,10 @@
 //! The HTTP routes and the built-in `sql_script`.
 
 use anyhow::Result;
-use quirelog::App;
 use quirelog::testing::{ErrorCode, TestEngine, TestRequest};
 use quirelog::workflow::Status;
+use quirelog::{App, Context};
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
 use crate::fixtures::*;
@@ -136,5 +137,40 @@ async fn list_filters_by_status_and_pages() -> Result<()> {
     let query = format!("status=waiting&limit=1&cursor={}", first_page["next_cursor"].as_str().unwrap());
     let second_page = call_with_query(&mut engine, "GET", &["workflows"], &query, "").await?;
     assert_eq!((&second_page["workflows"][0]["id"], &second_page["next_cursor"]), (&json!("a"), &Value::Null));
+    Ok(())
+}
+
+#[tokio::test]
+async fn repeated_start_and_signal_are_compared_with_every_digit() -> Result<()> {
+    let app = App::new().workflow("main", async |context: Context, _: IgnoredAny| context.sleep("wait", DAY).await);
+    let mut engine = TestEngine::start(app).await?;
+    let cases = [
+        ("100000000000000000000000000001", "100000000000000000000000000002", false),
+        (r#"{"amount": [0.10000000000000000001]}"#, r#"{"amount": [0.10000000000000000002]}"#, false),
+        ("1e-400", "2e-400", false),
+        ("1", "1.0", false),
+        ("1.5", "-1.5", false),
+        ("1.5", "15.0", false),
+        ("1", r#""1""#, false),
+        (r#""1.0""#, r#""1.00""#, false),
+        (r#""\"1.0""#, r#""\"1.00""#, false),
+        (r#"["\\", 1.50, 0.0, true]"#, r#"["\u005c",0.15E+1,0e7,true]"#, true),
+        (r#"{"a": 1200.0, "é": -0.05}"#, r#"{"\u00e9": -5e-2, "a": 12e2}"#, true),
+    ];
+    for (index, (first, second, is_repeat)) in cases.into_iter().enumerate() {
+        let id = &index.to_string();
+        let mut send_requests = async |json: &str| {
+            let body = format!(r#"{{"name": "main", "input": {json}}}"#);
+            let start = call_route(&mut engine, "PUT", &["workflows", id], &body).await;
+            let (segments, idempotency_key) = (&["workflows", id, "signals", "go"], Some(id.as_str()));
+            let signal = TestRequest { method: "POST", segments, query: "", idempotency_key, body: json.into() };
+            [start, engine.send_request(SESSION, signal).await]
+        };
+        assert!(send_requests(first).await.iter().all(Result::is_ok), "{first}");
+        for result in send_requests(second).await {
+            assert_eq!(result.is_ok(), is_repeat, "{first} and {second}");
+            assert!(is_repeat || get_error_code(result) == ErrorCode::IdempotencyConflict);
+        }
+    }
     Ok(())
 }

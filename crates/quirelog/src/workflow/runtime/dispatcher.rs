@@ -14,28 +14,27 @@ const PRUNED_ROW_COUNT: u32 = 256;
 
 pub async fn dispatch_due_work(engine: &Arc<Engine>, session: &Arc<Session>) -> Result<()> {
     // Rows whose tasks are running stay due, so the limit must reach past them.
-    let limit = MAX_TASK_COUNT + PRUNED_ROW_COUNT;
+    let limit = MAX_TASK_COUNT + MAX_TASK_COUNT / 8;
     let due_work = session.read(|step| {
-        let db = step.engine();
+        let (db, now_ms) = (step.engine(), step.now_ms());
         if !tables::has_tables(db)? {
             return Ok::<_, Error>(Default::default());
         }
-        Ok((lifecycle::list_due(db, step.now_ms(), limit)?, outbox::list_targets(db, limit)?))
+        let expired_keys = lifecycle::list_expired(db, now_ms, PRUNED_ROW_COUNT)?;
+        Ok((lifecycle::list_runnable(db, now_ms, limit)?, outbox::list_targets(db, limit)?, expired_keys))
     });
-    let (due_rows, targets): (Vec<_>, Vec<_>) = due_work.await?.into_ungated()?;
-    let is_truncated = due_rows.len().max(targets.len()) == limit as usize;
+    let (runnable_keys, targets, expired_keys): (Vec<_>, Vec<_>, Vec<_>) = due_work.await?.into_ungated()?;
+    let is_truncated = runnable_keys.len().max(targets.len()) == limit as usize;
     session.workflows.has_backlog.store(is_truncated, Ordering::Relaxed);
 
-    let (expired_rows, runnable_rows): (Vec<_>, Vec<_>) = due_rows.iter().partition(|(_, status)| status.is_finished());
-    let executions = runnable_rows.into_iter().map(|(key, _)| Task::Execute(key));
+    let executions = runnable_keys.into_iter().map(Task::Execute);
     for task in executions.chain(targets.into_iter().map(Task::Deliver)) {
         if !session.workflows.is_running(&task) {
             wake_task(engine, session, task);
         }
     }
 
-    if !expired_rows.is_empty() {
-        let expired_keys: Vec<_> = expired_rows.into_iter().map(|(key, _)| key).collect();
+    if !expired_keys.is_empty() {
         let pruning = session.write(|step| {
             lifecycle::prune_workflows(step.engine(), &expired_keys, PRUNED_ROW_COUNT)?;
             tables::update_summary(step)

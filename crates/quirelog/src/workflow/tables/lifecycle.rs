@@ -93,10 +93,20 @@ pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
     Ok(Source { id, name, input })
 }
 
-/// The keys and statuses of at most `limit` rows whose wake time has passed, oldest first.
-pub fn list_due(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<(i64, Status)>> {
-    let sql = "SELECT key, status FROM _quirelog_workflows WHERE wake_at_ms <= ?1 ORDER BY wake_at_ms LIMIT ?2";
-    query_page(db, sql, (Millis(now_ms), limit), |row| row.try_into())
+/// The keys of at most `limit` active rows whose wake time has passed, oldest first.
+pub fn list_runnable(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<i64>> {
+    list_due(db, true, now_ms, limit)
+}
+
+/// The keys of at most `limit` finished rows whose retention has ended, oldest first.
+pub fn list_expired(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<i64>> {
+    list_due(db, false, now_ms, limit)
+}
+
+fn list_due(db: &Connection, is_active: bool, now_ms: u64, limit: u32) -> Result<Vec<i64>> {
+    let sql = "SELECT key FROM _quirelog_workflows \
+        WHERE (status IN ('running', 'waiting')) = ?1 AND wake_at_ms <= ?2 ORDER BY wake_at_ms LIMIT ?3";
+    query_page(db, sql, (is_active, Millis(now_ms), limit), |row| row.get(0))
 }
 
 fn allocate_key(db: &Connection) -> Result<i64> {

@@ -25,7 +25,8 @@ const SCHEMA_VERSION: i64 = 1;
 
 /// `wake_at_ms` is when the runtime must next look at a row: at once while it runs, at its earliest deadline while it
 /// waits, and at the end of retention once it has finished. `sender` is set while a workflow that a message started
-/// holds back the later ones from the same outbox. A row without an `id` only marks a journal for pruning.
+/// holds back the later ones from the same outbox. A row without an `id` only marks a journal for pruning. The
+/// index of wake times keeps active rows apart, so that no timer queues behind a day's expired workflows.
 const SCHEMA: &str = "
     CREATE TABLE _quirelog_workflow_state(version INTEGER, origin TEXT, last_key INTEGER, last_sequence INTEGER, \
         paused_count INTEGER, failed_count INTEGER);
@@ -33,7 +34,8 @@ const SCHEMA: &str = "
         wake_at_ms INTEGER, cancellation INTEGER, sender TEXT, journal_key INTEGER, created_at_ms INTEGER, \
         deferred_at_ms INTEGER, start_hash INTEGER, caller TEXT, error TEXT, output TEXT);
     CREATE INDEX _quirelog_workflows_by_status ON _quirelog_workflows(status);
-    CREATE INDEX _quirelog_workflows_by_wake ON _quirelog_workflows(wake_at_ms) WHERE wake_at_ms IS NOT NULL;
+    CREATE INDEX _quirelog_workflows_by_wake ON _quirelog_workflows(status IN ('running', 'waiting'), wake_at_ms) \
+        WHERE wake_at_ms IS NOT NULL;
     CREATE INDEX _quirelog_workflows_by_sender ON _quirelog_workflows(sender) WHERE sender IS NOT NULL;
     CREATE TABLE _quirelog_workflow_inputs(key INTEGER PRIMARY KEY, input TEXT);
     CREATE TABLE _quirelog_workflow_journal(position INTEGER PRIMARY KEY, kind TEXT, name TEXT, occurrence INTEGER, \
@@ -66,12 +68,15 @@ pub fn ensure_tables(db: &Connection) -> Result<()> {
 }
 
 pub fn update_summary(step: &mut Step<'_>) -> Result<()> {
-    let sql = "SELECT (SELECT min(wake_at_ms) FROM _quirelog_workflows WHERE wake_at_ms IS NOT NULL), \
+    let sql = "SELECT (SELECT min(wake_at_ms) FROM _quirelog_workflows \
+            WHERE (status IN ('running', 'waiting')) = 1 AND wake_at_ms IS NOT NULL), \
+        (SELECT min(wake_at_ms) FROM _quirelog_workflows \
+            WHERE (status IN ('running', 'waiting')) = 0 AND wake_at_ms IS NOT NULL), \
         (SELECT created_at_ms FROM _quirelog_workflow_outbox ORDER BY sequence LIMIT 1), paused_count, failed_count \
         FROM _quirelog_workflow_state";
-    let (workflow_wake, outbox_wake, paused_count, failed_count): (Option<Millis>, Option<Millis>, u32, u32) =
+    let (workflow_wake, expiry, outbox_wake, paused_count, failed_count): (Option<Millis>, _, _, u32, u32) =
         step.engine().prepare_cached(sql)?.query_row([], |row| row.try_into())?;
-    let wake_at_ms = workflow_wake.into_iter().chain(outbox_wake).map(|time| time.0).min();
+    let wake_at_ms = [workflow_wake, expiry, outbox_wake].into_iter().flatten().map(|time| time.0).min();
     step.set_summary(WorkflowSummary { wake_at_ms, paused_count, failed_count });
     Ok(())
 }
