@@ -1,5 +1,8 @@
 //! Tests of the ledger application.
 
+mod cluster;
+mod deployments;
+mod long_sleeps;
 mod processes;
 mod store_faults;
 mod workflows;

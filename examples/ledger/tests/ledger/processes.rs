@@ -1,4 +1,4 @@
-//! The application on a cluster of real processes. It needs the `quirelog` binary of the same build.
+//! Transfers while serving processes fail, and the demo.
 
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
@@ -6,46 +6,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use quirelog_client::{Client, Session, Statement};
-use quirelog_dev::{DevOptions, LocalCluster, Role, Signal, find_quirelog_binary};
-use serde_json::{Value, json};
-use tempfile::TempDir;
+use quirelog_dev::Signal;
+use serde_json::json;
 
-const LEDGER_BINARY: &str = env!("CARGO_BIN_EXE_ledger");
-const LEDGER_COUNT: usize = 8;
-pub const CAPITAL_CENTS: i64 = 1_000_000_000;
-pub const TIMEOUT: Duration = Duration::from_secs(120);
-
-pub async fn start_cluster() -> Result<(LocalCluster, Vec<Session>, TempDir)> {
-    let directory = tempfile::tempdir()?;
-    let options = DevOptions {
-        server_binary: Some(LEDGER_BINARY.into()),
-        wrapper: ["env", "QUIRELOG_LOG=warn,ledger=info"].map(String::from).into(),
-        ..DevOptions::new(directory.path())
-    };
-    let cluster = LocalCluster::start(&options, &find_quirelog_binary()?).await?;
-    let client = Client::new(cluster.list_nodes(Role::Server).into_iter().map(|node| node.url))?;
-    let ledgers: Vec<_> = (0..LEDGER_COUNT).map(|index| client.session(format!("ledger-{index}"))).collect();
-    for ledger in &ledgers {
-        run_workflow(ledger, "open", "open_ledger", json!({ "capital_cents": CAPITAL_CENTS })).await?;
-    }
-    Ok((cluster, ledgers, directory))
-}
-
-pub async fn run_workflow(ledger: &Session, id: &str, name: &str, input: Value) -> Result<()> {
-    ledger.start_workflow(id, name, input).await?;
-    let workflow = ledger.wait_for_workflow(id, TIMEOUT).await?;
-    assert_eq!(workflow.status, "completed", "{workflow:?}");
-    Ok(())
-}
-
-pub async fn query_row(ledger: &Session, sql: &str) -> Result<Value> {
-    Ok(json!(ledger.query(&[Statement::new(sql)]).await?.results[0].rows[0]))
-}
+use crate::cluster::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn transfers_conserve_money_and_post_once_while_servers_are_killed_and_paused() -> Result<()> {
-    let (mut cluster, ledgers, _directory) = start_cluster().await?;
+    let (mut cluster, ledgers) = start_cluster().await?;
     let (completed_count, is_stopped) = (AtomicU32::new(0), AtomicBool::new(false));
 
     // Returns each completed transfer as (source index, target index, amount).
@@ -105,27 +73,6 @@ async fn transfers_conserve_money_and_post_once_while_servers_are_killed_and_pau
         assert_eq!(query_row(ledger, sql).await?, json!([cash_cents, entry_count, entry_count]), "{}", ledger.id());
     }
     eprintln!("{completed_count:?} transfers");
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn long_sleep_survives_a_crash_of_every_process() -> Result<()> {
-    let (mut cluster, ledgers, _directory) = start_cluster().await?;
-    let invoice = json!({ "customer": "ada@example.com", "amount_cents": 700, "payment_term_seconds": 35 * 86_400 });
-    ledgers[0].start_workflow("invoice", "collect_invoice", invoice).await?;
-    while ledgers[0].get_workflow("invoice").await?.status != "waiting" {}
-    let wake_sql = "SELECT wake_at_ms FROM _quirelog_workflows WHERE id = 'invoice'";
-    let wake_at_ms = query_row(&ledgers[0], wake_sql).await?;
-
-    for node in cluster.nodes().to_vec() {
-        cluster.kill_node(&node.name)?;
-    }
-    cluster.start_stopped_nodes()?;
-    cluster.wait_until_ready().await?;
-    assert_eq!(query_row(&ledgers[0], wake_sql).await?, wake_at_ms);
-    ledgers[0].signal_workflow("invoice", "paid", Value::Null).await?;
-    let workflow = ledgers[0].wait_for_workflow("invoice", TIMEOUT).await?;
-    assert_eq!(workflow.output, json!({ "paid": { "reminder_count": 0 } }));
     Ok(())
 }
 

@@ -1,4 +1,5 @@
-//! Timers, signals, external calls and transfers on real processes, while steps are lost before they become durable.
+//! Timers, signals, external calls and transfers on real processes, while steps are lost before they become durable
+//! and under the fault harness's random faults.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -9,9 +10,12 @@ use futures::future::try_join_all;
 use jiff::Timestamp;
 use quirelog_client::{Client, Method, Session};
 use quirelog_dev::{LocalCluster, Role, Signal};
+use quirelog_harness::random_faults::inject_faults;
+use quirelog_harness::report::Report;
+use quirelog_testkit::TestCluster;
 use serde_json::{Value, json};
 
-use crate::processes::{CAPITAL_CENTS, TIMEOUT, query_row, run_workflow, start_cluster};
+use crate::cluster::*;
 
 const WORKER_COUNT: usize = 96;
 const FAULT_ROUND_COUNT: usize = 4;
@@ -57,20 +61,14 @@ async fn run_paid_invoice(ledger: &Session, id: &str) -> Result<()> {
     Ok(())
 }
 
-fn read_mailed_keys(cluster: &LocalCluster) -> Result<BTreeSet<String>> {
-    let mut keys = BTreeSet::new();
-    for server in cluster.list_nodes(Role::Server) {
-        for line in std::fs::read_to_string(server.log_file)?.lines().filter(|line| line.contains("sending mail")) {
-            keys.extend(serde_json::from_str::<Value>(line)?["fields"]["idempotency_key"].as_str().map(String::from));
-        }
-    }
-    Ok(keys)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn workflows_keep_their_guarantees_when_unacknowledged_steps_are_lost() -> Result<()> {
-    let (mut cluster, ledgers, _directory) = start_cluster().await?;
-    let client = Client::new(cluster.list_nodes(Role::Server).into_iter().map(|node| node.url))?;
+/// Runs workflows until `apply_faults` returns, and checks them. It gets the number of paid invoices so far.
+async fn check_workflows_under_faults(
+    timeout: Duration,
+    apply_faults: impl AsyncFnOnce(&mut TestCluster, &Cell<i64>) -> Result<()>,
+) -> Result<()> {
+    let (mut cluster, ledgers) = start_cluster().await?;
+    let client = cluster.client.clone();
+    try_join_all(ledgers.iter().map(|ledger| start_invoice(ledger, ledger.id(), 35 * DAY))).await?;
     let (unpaid_count, paid_count, is_stopped) = (Cell::new(0), Cell::new(0), Cell::new(false));
 
     let run_worker = async |worker_index: usize| {
@@ -90,28 +88,68 @@ async fn workflows_keep_their_guarantees_when_unacknowledged_steps_are_lost() ->
         }
         anyhow::Ok(keys)
     };
-    let inject_faults = async {
-        for round in 0..FAULT_ROUND_COUNT {
-            let target_count = paid_count.get() + 20;
-            while paid_count.get() < target_count {
-                tokio::time::sleep(Duration::from_millis(5)).await;
-            }
-            lose_steps_in_flight(&mut cluster, round).await?;
-        }
+    let faults = async {
+        apply_faults(&mut cluster, &paid_count).await?;
         is_stopped.set(true);
         anyhow::Ok(())
     };
-    let load = async { tokio::try_join!(try_join_all((0..WORKER_COUNT).map(run_worker)), inject_faults) };
-    let (journaled_keys, ()) = tokio::time::timeout(2 * TIMEOUT, load).await??;
+    let load = async { tokio::try_join!(try_join_all((0..WORKER_COUNT).map(run_worker)), faults) };
+    let (journaled_keys, ()) = tokio::time::timeout(timeout, load).await??;
 
     // Keys are random, so a mail that was sent before its key was durable would carry a key that no journal has.
-    assert_eq!(read_mailed_keys(&cluster)?, journaled_keys.into_iter().flatten().collect());
+    let mailed_keys: BTreeSet<_> = read_sent_mails(&cluster)?.into_iter().map(|(_, key)| key).collect();
+    assert_eq!(mailed_keys, journaled_keys.into_iter().flatten().collect());
     let sql = "SELECT (SELECT balance_cents FROM accounts WHERE name = 'cash'), count(*) FROM entries";
     let rows = try_join_all(ledgers.iter().map(|ledger| query_row(ledger, sql))).await?;
     let sum_column = |index: usize| rows.iter().filter_map(|row| row[index].as_i64()).sum::<i64>();
     let ledger_count = ledgers.len() as i64;
     assert_eq!(sum_column(0), ledger_count * CAPITAL_CENTS + paid_count.get());
-    assert_eq!(sum_column(1), ledger_count + 2 * unpaid_count.get() + 4 * paid_count.get());
+    assert_eq!(sum_column(1), 2 * ledger_count + 2 * unpaid_count.get() + 4 * paid_count.get());
     eprintln!("{} unpaid invoices, {} paid invoices and transfers", unpaid_count.get(), paid_count.get());
+
+    // The invoices that slept through all faults have sent no mail yet, or `mailed_keys` would have had its key.
+    restart_cluster(&mut cluster, LEDGER_BINARY, 35 * DAY).await?;
+    for ledger in &ledgers {
+        wait_for_mail(&cluster, ledger.id()).await;
+        ledger.signal_workflow(ledger.id(), "paid", Value::Null).await?;
+        let workflow = ledger.wait_for_workflow(ledger.id(), TIMEOUT).await?;
+        assert_eq!(workflow.output, json!({ "paid": { "reminder_count": 1 } }));
+        assert_eq!(count_mails(&cluster, ledger.id()), 1);
+    }
     Ok(())
+}
+
+async fn check_workflows_under_random_faults(duration: Duration) -> Result<()> {
+    let report = Report::default();
+    let apply_faults = async |cluster: &mut TestCluster, _: &Cell<i64>| inject_faults(cluster, duration, &report).await;
+    check_workflows_under_faults(duration + 2 * TIMEOUT, apply_faults).await?;
+    eprintln!("{report}");
+    assert!(report.has_passed());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workflows_keep_their_guarantees_when_unacknowledged_steps_are_lost() -> Result<()> {
+    check_workflows_under_faults(2 * TIMEOUT, async |cluster, paid_count| {
+        for round in 0..FAULT_ROUND_COUNT {
+            let target_count = paid_count.get() + 20;
+            while paid_count.get() < target_count {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            lose_steps_in_flight(cluster, round).await?;
+        }
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workflows_keep_their_guarantees_under_random_faults() -> Result<()> {
+    check_workflows_under_random_faults(Duration::from_secs(6)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes over three minutes, in which every kind of fault occurs several times"]
+async fn workflows_keep_their_guarantees_under_every_kind_of_fault() -> Result<()> {
+    check_workflows_under_random_faults(Duration::from_secs(180)).await
 }

@@ -1,0 +1,23 @@
+//! A later release of `collect_invoice`, which posts a tax first. Its version marker makes invoices that the previous
+//! release issued skip the new step.
+
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use ledger::books::post_entry;
+use ledger::invoice::{self, Invoice, Settlement};
+use ledger::services::LogMailer;
+use quirelog::{App, Context, Result};
+
+async fn collect_invoice(context: Context, invoice: Invoice) -> Result<Settlement> {
+    if context.version("post_tax", 1).await >= 1 {
+        let description = format!("post_tax {}", context.workflow_id());
+        let tax_cents = invoice.amount_cents / 10;
+        context.transact("post_tax", |db| post_entry(db, &description, "expenses", "cash", tax_cents)).await?;
+    }
+    invoice::collect_invoice(context, Arc::new(LogMailer), invoice).await
+}
+
+fn main() -> ExitCode {
+    App::new().workflow("collect_invoice", collect_invoice).serve()
+}
