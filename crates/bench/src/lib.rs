@@ -1,5 +1,6 @@
 //! Benchmarks. Each one generates load open loop and checks every answer in the same run.
 
+pub mod app;
 pub mod cluster;
 pub mod cpu;
 pub mod credentials;
@@ -7,4 +8,6 @@ mod disk;
 pub mod fleet;
 pub mod http;
 pub mod load;
+pub mod operations;
 pub mod post_invoice;
+pub mod workflows;

@@ -2,7 +2,10 @@
 
 use clap::Parser;
 use quirelog_bench::fleet::{FleetCommand, run_fleet_command};
+use quirelog_bench::operations::{OperationsOptions, run_operations};
 use quirelog_bench::post_invoice::{PostInvoiceOptions, run_post_invoice};
+use quirelog_bench::workflows::long_workflow::{LongWorkflowOptions, run_long_workflows};
+use quirelog_bench::workflows::sleepers::{SleepersOptions, run_sleepers};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[global_allocator]
@@ -14,6 +17,12 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Post invoices to many small ledgers at a list of rates, optionally on PostgreSQL too
     PostInvoice(PostInvoiceOptions),
+    /// Time every other operation over HTTP and through the library, on a small and a large ledger
+    Operations(OperationsOptions),
+    /// Measure the serving processes' memory with a million sleeping workflows and with none
+    Sleepers(SleepersOptions),
+    /// Measure the CPU time of a step over one long workflow
+    LongWorkflow(LongWorkflowOptions),
     #[command(flatten)]
     Fleet(FleetCommand),
 }
@@ -27,6 +36,9 @@ async fn main() -> anyhow::Result<()> {
     let benchmark = async {
         match command {
             Command::PostInvoice(options) => run_post_invoice(options).await,
+            Command::Operations(options) => run_operations(options).await,
+            Command::Sleepers(options) => run_sleepers(options).await,
+            Command::LongWorkflow(options) => run_long_workflows(options).await,
             Command::Fleet(command) => run_fleet_command(command).await,
         }
     };

@@ -2,11 +2,11 @@
 //! describes them.
 
 mod bulk_slowdown;
-mod cluster;
+pub(crate) mod cluster;
 mod generator;
 mod large_ledger;
 mod ledger;
-mod ledger_file;
+pub(crate) mod ledger_file;
 mod monitor;
 mod node_failure;
 mod remote_generator;
