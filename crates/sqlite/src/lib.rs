@@ -22,7 +22,7 @@ mod transaction;
 
 pub use database::Database;
 pub use error::{Error, LimitExceeded};
-pub use ffi::initialize_sqlite;
+pub use ffi::{initialize_sqlite, release_free_memory};
 pub use import::FileSplitter;
 pub use options::{Limits, PoolOptions};
 pub use pool::ConnectionPool;

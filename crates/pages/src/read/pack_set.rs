@@ -48,6 +48,11 @@ impl PackSet {
         Self::build(&self.0.store, self.0.uid, manifest, blobs, &self.0.packs)
     }
 
+    /// Makes the hot packs leave the memory cache when the last set that has them is dropped.
+    pub fn release_cached_pages(&self) {
+        self.0.packs.iter().for_each(|pack| pack.mark_removed());
+    }
+
     fn build(
         store: &PackStore,
         uid: SessionUid,

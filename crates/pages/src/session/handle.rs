@@ -141,10 +141,11 @@ impl OwnedSession {
         self.0.verify().await
     }
 
-    /// Waits for outstanding commits, then ends the epoch.
+    /// Waits for outstanding commits, then ends the epoch and frees the cached pages of its hot packs.
     pub async fn close(&self) -> Result<()> {
         let drained = self.wait_until_durable(self.get_state().lsn).await;
         let result = self.0.submit_command(Command::Close(self.0.ownership)).await;
+        self.0.state.lock().snapshot.iter().for_each(|snapshot| snapshot.packs.release_cached_pages());
         self.0.mark_lost(Error::Fenced, None);
         drained.map_err(|error| error.cause)?;
         match result {

@@ -27,7 +27,8 @@ const MAINTENANCE_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RUNNABLE_LOAD_COUNT: usize = 16;
 
 const EVICTION_TICK: Duration = Duration::from_secs(2);
-const MAX_IDLE_TICKS: u64 = 300;
+/// An idle session's memory is freed after this, and its next request pays one commit for a new epoch.
+const MAX_IDLE_TICKS: u64 = 30;
 /// For a session that a failed first write left at LSN 0.
 const MAX_IDLE_TICKS_IF_ABSENT: u64 = 2;
 
@@ -163,12 +164,19 @@ pub async fn collect_garbage(engine: Arc<Engine>, shard: ShardId) {
 /// Closes the sessions of lost slots at once, and idle sessions after a time that shrinks while the table is full.
 pub async fn close_unused_sessions(engine: Arc<Engine>) {
     let mut next_tick_at = Instant::now();
-    let (mut tick, mut max_idle_ticks) = (0, MAX_IDLE_TICKS);
+    let (mut tick, mut max_idle_ticks, mut peak_session_count) = (0, MAX_IDLE_TICKS, 0);
     loop {
         if Instant::now() >= next_tick_at {
             next_tick_at = Instant::now() + EVICTION_TICK;
             tick = engine.sessions.advance_tick();
-            let is_full = engine.sessions.count_sessions() > engine.config.max_open_sessions;
+            let session_count = engine.sessions.count_sessions();
+            // The allocator returns freed memory only in the course of later allocations, which an idle process lacks.
+            if 2 * session_count < peak_session_count {
+                tokio::task::spawn_blocking(quirelog_sqlite::release_free_memory);
+                peak_session_count = 0;
+            }
+            peak_session_count = peak_session_count.max(session_count);
+            let is_full = session_count > engine.config.max_open_sessions;
             max_idle_ticks = if is_full { max_idle_ticks / 4 } else { (max_idle_ticks + 1).min(MAX_IDLE_TICKS) };
         }
         let routes = engine.membership.get_routes().clone();

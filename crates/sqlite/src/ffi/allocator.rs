@@ -8,7 +8,7 @@ use std::ffi::{c_int, c_void};
 use std::ptr;
 use std::sync::Once;
 
-use libmimalloc_sys::{mi_free, mi_malloc, mi_realloc, mi_usable_size};
+use libmimalloc_sys::{mi_collect, mi_free, mi_malloc, mi_realloc, mi_usable_size};
 use rusqlite::ffi;
 
 /// Pages that each page cache allocates in one block and recycles. It covers a typical step.
@@ -54,6 +54,12 @@ pub fn initialize_sqlite() {
             tracing::warn!(?codes, "SQLite was used before initialize_sqlite(): the SQL memory limit is not enforced");
         }
     });
+}
+
+/// Returns mimalloc's free memory to the operating system: SQLite's, and all of it if mimalloc is the global allocator.
+pub fn release_free_memory() {
+    // SAFETY: it has no preconditions, and any thread may call it.
+    unsafe { mi_collect(true) }
 }
 
 /// Limits SQLite's net allocation on this thread until it is dropped.
