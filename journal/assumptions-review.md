@@ -23,7 +23,7 @@ is not a test result. Nothing ran against Amazon S3, and its limits are quoted f
 | A clone drops the engine tables but copies their pages as free pages | The clone's export holds the source's stored replies | Every connection now runs with `secure_delete`. Setting it only for the drop would miss pages that were freed earlier, and an implicit vacuum would download the whole database. Deletes, and a clone's drop of the journal, now write the pages that they free; that cost was not measured |
 | `guarantees.md` said that only timers depend on a clock | Pruning of idempotency keys uses the owner's clock too | The text is corrected |
 
-Found by reading, without a test or a fix:
+Found by reading, and fixed later ([workflow-retention.md](workflow-retention.md)):
 
 - The request hash of a workflow start or a signal parses numbers as 64-bit values. Two bodies that differ only beyond
   that precision count as a repeat instead of `idempotency_conflict`. The hash is stored, so a fix changes the format.

@@ -37,6 +37,6 @@ and never a wrong answer. The request is compared by a 64-bit hash of its parsed
 
 The schema version is a view, because a table would add a page to every ledger and a read to every open.
 
-Pruning runs in one step of 64 and removes at most 128 rows. Deleting each row's index entry would touch 128 random
+Pruning runs in one step of each 64 LSNs and removes at most 128 rows. Deleting each row's index entry would touch 128 random
 pages in one step, so it sweeps two runs of 256 adjacent entries instead and leaves the others for later. An entry
 without a row is harmless. A session that takes no steps is not pruned.
