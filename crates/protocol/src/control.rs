@@ -6,6 +6,8 @@ use std::sync::Arc;
 use quirelog_format::{ClusterId, SlotId};
 use serde::{Deserialize, Serialize};
 
+pub use crate::map_update::MapUpdate;
+
 /// A store node. It is also the node's Raft id in every group, and is never 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u64);
@@ -17,6 +19,7 @@ pub struct ServerId(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ControlRequest {
     /// Replies `Map` as soon as the map's version exceeds `known_version`, or `Done` after about a second.
+    /// A store node may reply `MapUpdates` instead, which `StoreClient` turns into `Map`.
     WatchMap { known_version: u64 },
     /// Shows that the process is alive, and registers it if the map lacks it. Replies `Done`. Only a registration
     /// is logged. The leader treats the end of the connection that carried the last heartbeat as the process's death.
@@ -79,6 +82,8 @@ pub struct SlotMove {
 pub enum ControlReply {
     Done,
     Map(Arc<ClusterMap>),
+    /// Consecutive, starting at the watcher's `known_version`.
+    MapUpdates(Vec<Arc<MapUpdate>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ mod client;
 pub mod codec;
 pub mod control;
 pub mod envelope;
+mod map_update;
 pub mod net;
 pub mod shard;
 mod store;

@@ -19,6 +19,7 @@ use crate::envelope::{Request, RequestBody, Response, ResponseBody};
 use crate::net::{Connection, Identity, Transport};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+const WATCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) async fn fetch_initial_map(
     transport: &dyn Transport,
@@ -61,7 +62,13 @@ pub(super) async fn follow_map(
         let known = sender.borrow().clone();
         match caller.call_control(ControlRequest::WatchMap { known_version: known.version }).await {
             Ok(ControlReply::Map(map)) => publish_map(map),
-            Ok(_) => {}
+            Ok(ControlReply::MapUpdates(updates)) => {
+                match updates.iter().try_fold(ClusterMap::clone(&known), |map, update| update.apply(map)) {
+                    Some(map) => publish_map(Arc::new(map)),
+                    None => tracing::error!(known.version, "the control group's updates do not fit the cluster map"),
+                }
+            }
+            Ok(ControlReply::Done) => {}
             Err(error) => {
                 // The control group may have moved to nodes that the known map does not list.
                 tracing::warn!(%error, "cannot watch the cluster map");
@@ -73,6 +80,18 @@ pub(super) async fn follow_map(
                 sleep(config.probe_delay).await;
             }
         }
+    }
+}
+
+/// Answers a `WatchMap` from the map that `follow_map` keeps, so that a further watcher costs the store nothing.
+pub(super) async fn wait_for_newer_map(
+    mut receiver: watch::Receiver<Arc<ClusterMap>>,
+    known_version: u64,
+) -> Result<ControlReply, StoreError> {
+    match timeout(WATCH_TIMEOUT, receiver.wait_for(|map| map.version > known_version)).await {
+        Ok(Ok(map)) => Ok(ControlReply::Map(map.clone())),
+        Ok(Err(_)) => Err(StoreError::Unavailable("client is closed".into())),
+        Err(_) => Ok(ControlReply::Done),
     }
 }
 

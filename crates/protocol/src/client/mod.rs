@@ -98,7 +98,12 @@ impl Store for StoreClient {
     }
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
-        self.caller.call_control(request)
+        match request {
+            ControlRequest::WatchMap { known_version } => {
+                Box::pin(map_watcher::wait_for_newer_map(self.map.clone(), known_version))
+            }
+            request => self.caller.call_control(request),
+        }
     }
 
     fn count_replicas(&self, address: String) -> StoreFuture<u32> {

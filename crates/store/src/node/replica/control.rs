@@ -9,6 +9,7 @@ use quirelog_protocol::net::ConnectionId;
 use quirelog_state::{ControlMachine, ControlSupervisor, SupervisorConfig};
 
 use super::Replica;
+use super::map_history::MapHistory;
 use crate::node::Responder;
 use crate::node::config::to_ticks;
 use crate::node::context::Context;
@@ -21,6 +22,7 @@ pub struct ControlLeadership {
     /// The connection that carried each server's last heartbeat.
     connections: BTreeMap<ServerId, ConnectionId>,
     watches: Vec<Watch>,
+    map_history: MapHistory,
 }
 
 struct Watch {
@@ -31,7 +33,8 @@ struct Watch {
 
 impl ControlLeadership {
     pub fn new(config: SupervisorConfig) -> Self {
-        Self { supervisor: ControlSupervisor::new(config), connections: BTreeMap::new(), watches: Vec::new() }
+        let (connections, watches, map_history) = Default::default();
+        Self { supervisor: ControlSupervisor::new(config), connections, watches, map_history }
     }
 }
 
@@ -51,7 +54,7 @@ impl Replica {
         let Some((control, machine)) = self.get_control() else { return };
         match request {
             ControlRequest::WatchMap { known_version } if machine.get_map().version > known_version => {
-                responder(ResponseBody::Control(Ok(ControlReply::Map(machine.get_map().clone()))));
+                responder(ResponseBody::Control(Ok(control.map_history.build_reply(machine.get_map(), known_version))));
             }
             ControlRequest::WatchMap { known_version } if control.watches.len() < context.config.max_request_count => {
                 control.watches.push(Watch {
@@ -128,11 +131,10 @@ impl Replica {
     fn answer_watches(&mut self, context: &Context) {
         let Some((control, machine)) = self.get_control() else { return };
         let map = machine.get_map();
+        control.map_history.record_map(map);
         let is_due = |watch: &mut Watch| map.version > watch.known_version || context.tick >= watch.deadline_tick;
         for watch in control.watches.extract_if(.., is_due) {
-            let reply =
-                if map.version > watch.known_version { ControlReply::Map(map.clone()) } else { ControlReply::Done };
-            (watch.responder)(ResponseBody::Control(Ok(reply)));
+            (watch.responder)(ResponseBody::Control(Ok(control.map_history.build_reply(map, watch.known_version))));
         }
     }
 }

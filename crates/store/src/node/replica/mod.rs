@@ -7,6 +7,7 @@ mod control;
 mod election;
 mod flush;
 mod lifecycle;
+mod map_history;
 mod placement;
 mod replication;
 mod requests;
