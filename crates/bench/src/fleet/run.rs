@@ -93,8 +93,9 @@ impl Fleet {
     ) -> anyhow::Result<(FleetCluster, Arc<Self>)> {
         let mut cluster = FleetCluster::start(&options.cluster, |_| {}).await?;
         cluster.bulk.set_faults(FaultSettings::default()).await?;
-        let mut ledgers = create_ledgers(&cluster, options, false).await?;
-        ledgers.extend(create_ledgers(&cluster, options, true).await?);
+        let (mut ledgers, large_ledgers) =
+            tokio::try_join!(create_ledgers(&cluster, options, false), create_ledgers(&cluster, options, true))?;
+        ledgers.extend(large_ledgers);
         match cluster.base.local {
             Some(_) => cluster.restart_servers().await?,
             None => cluster.wait_until_balanced().await?,

@@ -9,12 +9,14 @@ use quirelog_format::{SLOT_COUNT, SessionId, ShardId, SlotId};
 use quirelog_protocol::shard::{DueSession, Query, Reply};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
 use super::Engine;
 use crate::error::{Error, Result};
 use crate::session::Session;
 
+/// Below the time for which an executor awaits a deadline in memory, so a poll sees every other deadline in advance.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_DUE_LIMIT: u32 = 1_024;
 const MAX_DUE_LIMIT: u32 = 65_536;
 /// Sessions of all shards that are being opened for a wake-up, and being maintained.
@@ -59,24 +61,39 @@ impl Engine {
     /// Opens and wakes the sessions that are due now. A background task does the same periodically.
     pub async fn wake_due_sessions(self: &Arc<Self>) -> Result<()> {
         for shard in self.list_shards() {
-            wake_sessions(self, &list_due_sessions(self, shard).await?).await;
+            wake_sessions(self, &list_due_sessions(self, shard, self.clock.now_ms()).await?).await;
         }
         Ok(())
     }
 }
 
-pub async fn poll_due_sessions(engine: Arc<Engine>, shard: ShardId) {
+/// Every serving process polls every shard, so a poll looks ahead, and ticks with nothing due are skipped. The shards
+/// share `started_at`, so that polls of one store node share their packets.
+pub async fn poll_due_sessions(engine: Arc<Engine>, shard: ShardId, started_at: Instant) {
     // Maintenance may wait for bulk storage, so it has a task of its own and never delays a wake-up.
     let mut maintenance = JoinSet::new();
+    let idle_interval_ms = IDLE_POLL_INTERVAL.as_millis() as u64;
+    let mut ticks = interval_at(started_at + engine.config.due_poll_interval, engine.config.due_poll_interval);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    // Nothing is due before `next_due_ms`, within the idle period and under the map version of the last poll.
+    let (mut next_due_ms, mut polled_period_and_version) = (0, (0, 0));
     loop {
-        sleep(engine.config.due_poll_interval).await;
-        let due_sessions = match list_due_sessions(&engine, shard).await {
+        let period = (ticks.tick().await - started_at).as_millis() as u64 / idle_interval_ms;
+        let (now_ms, map_version) = (engine.clock.now_ms(), engine.membership.get_routes().map.version);
+        if now_ms < next_due_ms && polled_period_and_version == (period, map_version) {
+            continue;
+        }
+        let until_ms = now_ms + 2 * idle_interval_ms;
+        let due_sessions = match list_due_sessions(&engine, shard, until_ms).await {
             Ok(due_sessions) => due_sessions,
             Err(error) => {
                 tracing::debug!(%shard, %error, "cannot list due sessions");
                 continue;
             }
         };
+        let get_due_time_ms = |due: &DueSession| if due.needs_maintenance { Some(now_ms) } else { due.wake_at_ms };
+        next_due_ms = due_sessions.iter().filter_map(get_due_time_ms).min().unwrap_or(until_ms);
+        polled_period_and_version = (period, map_version);
         maintenance.try_join_next();
         let maintained_ids: Vec<_> =
             due_sessions.iter().filter(|due| due.needs_maintenance).map(|due| due.session.clone()).collect();
@@ -87,7 +104,7 @@ pub async fn poll_due_sessions(engine: Arc<Engine>, shard: ShardId) {
     }
 }
 
-async fn list_due_sessions(engine: &Engine, shard: ShardId) -> Result<Vec<DueSession>> {
+async fn list_due_sessions(engine: &Engine, shard: ShardId, until_ms: u64) -> Result<Vec<DueSession>> {
     let map = engine.membership.get_routes().map.clone();
     let shard_slots = (shard.0..SLOT_COUNT).step_by(map.settings.shard_count.into());
     let is_owned = |slot: &u16| map.slots[usize::from(*slot)].server == Some(engine.membership.server);
@@ -98,7 +115,7 @@ async fn list_due_sessions(engine: &Engine, shard: ShardId) -> Result<Vec<DueSes
     // A session with a running workflow stays due, so a full page may hide the sessions that need a wake-up.
     let mut limit = MIN_DUE_LIMIT;
     loop {
-        let query = Query::ListDue { slots: slots.clone(), until_ms: engine.clock.now_ms(), limit };
+        let query = Query::ListDue { slots: slots.clone(), until_ms, limit };
         let Reply::Due(due_sessions) = engine.store.query(shard, query).await? else {
             return Err(Error::from_unexpected_reply("ListDue"));
         };

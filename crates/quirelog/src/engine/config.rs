@@ -20,7 +20,7 @@ pub struct EngineConfig {
     pub max_open_sessions: usize,
     /// How long a request is routed again after its session lost its owner.
     pub failover_timeout: Duration,
-    /// Time between two listings of a shard's due sessions.
+    /// Time between two listings of a shard's due sessions, while any are due.
     pub due_poll_interval: Duration,
     pub garbage_collection_interval: Duration,
     pub sweep_interval: Duration,

@@ -186,8 +186,9 @@ impl Engine {
         });
         self.spawn_task(&runtime, |engine| async move { engine.membership.watch_map(&*engine.store).await });
         self.spawn_task(&runtime, background::close_unused_sessions);
+        let started_at = Instant::now();
         for shard in self.list_shards() {
-            self.spawn_task(&runtime, |engine| background::poll_due_sessions(engine, shard));
+            self.spawn_task(&runtime, |engine| background::poll_due_sessions(engine, shard, started_at));
             self.spawn_task(&runtime, |engine| background::collect_garbage(engine, shard));
         }
     }
