@@ -146,6 +146,9 @@ async fn data_directory_is_neither_reformatted_nor_used_by_another_node() {
     assert!(error.to_string().contains("belongs to node 1"), "{error:#}");
 
     let mut options = cluster.create_options(2);
+    // Another test's child holds a copy of the previous run's listeners until its exec.
+    options.listen.set_port(0);
+    options.http_listen.set_port(0);
     options.runtime_dir = options.data_dir.join("runtime");
     let error = run_store_node(options).await.unwrap_err();
     assert!(format!("{error:#}").contains("inside the data directory"), "{error:#}");
