@@ -109,3 +109,15 @@ groups:
           or (quirelog_workflow_pauses_total unless quirelog_workflow_pauses_total offset 1h)
         labels: { severity: ticket }
         annotations: { summary: "A workflow paused on {{ $labels.instance }}" }
+
+  - name: quirelog-security
+    rules:
+      - alert: CertificateExpiring
+        expr: quirelog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}" }
+      - alert: TokenFileInvalid
+        expr: quirelog_token_file_valid == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot read its token file, and keeps the previous tokens" }

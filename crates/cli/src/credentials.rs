@@ -1,15 +1,23 @@
 //! `quirelog certificates` and `quirelog token`. Both work on local files and need no cluster.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use quirelog::security::{Scope, create_token};
-use quirelog_protocol::net::{create_certificate_authority, issue_node_certificate};
+use quirelog_process::parse_duration;
+use quirelog_protocol::net::{CertificateSettings, create_certificate_authority, issue_node_certificate};
 
 #[derive(clap::Args)]
 pub struct CertificateOptions {
-    /// Directory for ca.crt, ca.key and each node's NAME.crt and NAME.key. No file is overwritten
+    /// Directory for ca.crt, ca.key and each node's NAME.crt and NAME.key
     #[arg(long, value_name = "DIR", default_value = "certificates")]
     dir: PathBuf,
+    /// Time until the node certificates expire [default: 365days]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    lifetime: Option<Duration>,
+    /// Replace the nodes' existing certificates and keys. Without it, no file is overwritten
+    #[arg(long)]
+    renew: bool,
     /// A node's name and the DNS names or IP addresses at which clients reach it [default host: NAME]
     #[arg(value_name = "NAME[=HOST,...]", required = true)]
     nodes: Vec<String>,
@@ -33,14 +41,18 @@ pub enum TokenCommand {
     },
 }
 
-pub fn create_certificates(CertificateOptions { dir, nodes }: CertificateOptions) -> anyhow::Result<()> {
-    if !dir.join("ca.crt").exists() {
+pub fn create_certificates(options: CertificateOptions) -> anyhow::Result<()> {
+    let CertificateOptions { dir, lifetime, renew, nodes } = options;
+    let lifetime = lifetime.unwrap_or(CertificateSettings::default().lifetime);
+    let settings = CertificateSettings { lifetime, is_renewal: renew };
+    // A renewal under a new authority would lock the node out of its cluster.
+    if !renew && !dir.join("ca.crt").exists() {
         create_certificate_authority(&dir)?;
         println!("created the certificate authority; nodes do not need {}", dir.join("ca.key").display());
     }
     for node in &nodes {
         let (name, hosts) = node.split_once('=').unwrap_or((node, node));
-        issue_node_certificate(&dir, name, &hosts.split(',').map(String::from).collect::<Vec<_>>())?;
+        issue_node_certificate(&dir, name, &hosts.split(',').map(String::from).collect::<Vec<_>>(), settings)?;
         let (ca_path, base_path) = (dir.join("ca.crt"), dir.join(name));
         println!("{name}: --tls-ca {} --tls-cert {1}.crt --tls-key {1}.key", ca_path.display(), base_path.display());
     }

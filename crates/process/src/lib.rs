@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use metrics_exporter_prometheus::PrometheusBuilder;
 pub use metrics_exporter_prometheus::PrometheusHandle;
-pub use options::{parse_duration, parse_options, parse_size_bytes, try_parse_options};
+pub use options::{describe_toml_error, parse_duration, parse_options, parse_size_bytes, try_parse_options};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 

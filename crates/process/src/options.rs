@@ -8,6 +8,9 @@ use clap::error::ErrorKind;
 use clap::{Arg, Command, Parser, value_parser};
 
 const CONFIG_OPTION: &str = "config";
+const CONFIG_VARIABLE: &str = "QUIRELOG_CONFIG";
+/// The variables that no command declares.
+const OTHER_VARIABLES: [&str; 3] = [CONFIG_VARIABLE, "QUIRELOG_LOG", "QUIRELOG_TOKEN"];
 
 /// Parses a size with an optional unit, such as `64MiB`.
 pub fn parse_size_bytes(text: &str) -> Result<u64, String> {
@@ -19,8 +22,15 @@ pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> 
     humantime::parse_duration(text)
 }
 
+/// Unlike the error's own text, it does not quote the line, which is a secret if the path names a credential by mistake.
+pub fn describe_toml_error(text: &str, error: &toml::de::Error) -> String {
+    let preceding_text = text.get(..error.span().map_or(0, |span| span.start)).unwrap_or_default();
+    format!("line {}: {}", preceding_text.split('\n').count(), error.message())
+}
+
 /// Parses the process's arguments, or prints the error and exits.
 pub fn parse_options<T: Parser>() -> T {
+    warn_of_mistyped_variables(&T::command());
     try_parse_options(std::env::args_os().collect()).unwrap_or_else(|error| error.exit())
 }
 
@@ -29,7 +39,7 @@ pub fn try_parse_options<T: Parser>(arguments: Vec<OsString>) -> Result<T, clap:
     let mut command = T::command().arg(
         Arg::new(CONFIG_OPTION)
             .long(CONFIG_OPTION)
-            .env("QUIRELOG_CONFIG")
+            .env(CONFIG_VARIABLE)
             .global(true)
             .value_name("FILE")
             .value_parser(value_parser!(PathBuf))
@@ -52,10 +62,26 @@ pub fn try_parse_options<T: Parser>(arguments: Vec<OsString>) -> Result<T, clap:
     T::from_arg_matches(&command.try_get_matches_from(arguments)?)
 }
 
+/// Only a near miss is reported, because other programs on the machine may have `QUIRELOG_*` variables of their own.
+fn warn_of_mistyped_variables(command: &Command) {
+    let known_names = [list_variables(command), OTHER_VARIABLES.into()].concat();
+    for name in std::env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
+        let distances = known_names.iter().map(|known| (strsim::osa_distance(&name, known), known));
+        if let Some((1..=2, known)) = distances.min() {
+            eprintln!("warning: the variable {name} is not a setting; did you mean {known}?");
+        }
+    }
+}
+
+fn list_variables(command: &Command) -> Vec<&str> {
+    let own_names = command.get_arguments().filter_map(|option| option.get_env()?.to_str());
+    own_names.chain(command.get_subcommands().flat_map(list_variables)).collect()
+}
+
 /// Makes the file's values the defaults of the selected subcommand's options.
 fn apply_config_file(root: &mut Command, subcommand_names: &[&str], path: &Path) -> Result<(), String> {
     let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
-    let settings: toml::Table = text.parse().map_err(|error: toml::de::Error| error.to_string())?;
+    let settings: toml::Table = text.parse().map_err(|error| describe_toml_error(&text, &error))?;
     for (key, value) in settings {
         let values = match &value {
             toml::Value::Array(items) => items.iter().map(format_value).collect(),

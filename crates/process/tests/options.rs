@@ -56,3 +56,9 @@ fn invalid_value_names_its_setting() {
     let error = parse_with_file("name = 'a'\ncache-size = 'big'", &[]).unwrap_err();
     assert!(error.contains("cache-size") && error.contains("big"), "{error}");
 }
+
+#[test]
+fn syntax_error_names_its_line_without_quoting_it() {
+    let error = parse_with_file("[default]\naws_secret_access_key = hunter2", &[]).unwrap_err();
+    assert!(error.contains("line 2") && !error.contains("hunter2"), "{error}");
+}

@@ -32,7 +32,7 @@ pub struct StoreOptions {
     /// `host:port` at which others reach `--listen` [default: the listen address]
     #[arg(long, env = "QUIRELOG_ADVERTISE")]
     pub advertise: Option<String>,
-    /// Address of /healthz, /readyz and /metrics.
+    /// Address of /healthz, /readyz, /status and /metrics. Beyond loopback it serves HTTPS, and requires TLS.
     #[arg(long, env = "QUIRELOG_HTTP_LISTEN", default_value = "127.0.0.1:7510")]
     pub http_listen: SocketAddr,
     /// `host:port` of other store nodes, separated by commas. One reachable node is enough to find the rest.

@@ -3,6 +3,7 @@ use tokio::process::Command;
 
 use crate::cli::{Cli, start_cluster};
 
+const AWS_SECRET: &str = "secret-of-the-bucket";
 const TLS_ARGUMENTS: [&str; 3] = ["--tls-ca=tls/ca.crt", "--tls-cert=tls/node.crt", "--tls-key=tls/node.key"];
 
 #[tokio::test(flavor = "multi_thread")]
@@ -11,6 +12,8 @@ async fn the_created_certificates_and_tokens_secure_a_cluster() {
     cli.expect_text(&["certificates", "--dir=tls", "spare"]);
     cli.expect_text(&["certificates", "--dir=tls", "node=localhost,127.0.0.1"]);
     cli.expect_error(&["certificates", "--dir=tls", "node"], "node.key");
+    cli.expect_error(&["certificates", "--dir=absent", "--renew", "node"], "ca.key");
+    cli.expect_text(&["certificates", "--dir=tls", "--renew", "--lifetime=30days", "node=localhost,127.0.0.1"]);
     let create_token =
         |arguments: &[&str]| cli.expect_text(&[&["token", "create", "--tokens=tokens.toml"], arguments].concat());
     let admin_token = create_token(&["--name=ops", "--scope=admin"]);
@@ -22,9 +25,14 @@ async fn the_created_certificates_and_tokens_secure_a_cluster() {
     let spawn_node = |node: &quirelog_testkit::Node| {
         let mut command = Command::new(&node.command[0]);
         command
-            .args(&node.command[1..])
+            .args(
+                node.command[1..]
+                    .iter()
+                    .map(|argument| argument.replace("http-listen=127.0.0.1", "http-listen=0.0.0.0")),
+            )
             .args(TLS_ARGUMENTS)
-            .envs([("QUIRELOG_TOKENS", "tokens.toml"), ("QUIRELOG_LOG", "debug")]);
+            .envs([("QUIRELOG_TOKENS", "tokens.toml"), ("QUIRELOG_LOG", "debug")])
+            .envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", AWS_SECRET)]);
         let log_file = std::fs::File::create(&node.log_file).unwrap();
         command.current_dir(cluster.directory()).stderr(log_file).kill_on_drop(true).spawn().unwrap()
     };
@@ -47,9 +55,17 @@ async fn the_created_certificates_and_tokens_secure_a_cluster() {
         reader.expect_error(&["sql", "other", "SELECT 1"], "prefix \"acme/\"");
         assert!(!reader.expect_text(&["sql", "--help"]).contains(&read_token));
     }
+    let ca = reqwest::Certificate::from_pem(&std::fs::read(cluster.directory().join("tls/ca.crt")).unwrap()).unwrap();
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([ca]).build().unwrap();
     for node in &nodes {
+        let metrics_url = format!("{}/metrics", node.url);
+        http.get(&metrics_url).send().await.unwrap_err();
+        let response = http.get(metrics_url.replace("http:", "https:")).bearer_auth(&admin_token).send().await.unwrap();
+        assert!(response.text().await.unwrap().contains("\nquirelog_certificate_expiry_timestamp_seconds "));
         let log = std::fs::read_to_string(&node.log_file).unwrap();
-        assert!(!log.is_empty() && !log.contains(&admin_token) && !log.contains(&read_token));
+        let key = std::fs::read_to_string(cluster.directory().join("tls/node.key")).unwrap();
+        let secrets = [&admin_token, &read_token, AWS_SECRET, key.lines().nth(2).unwrap()];
+        assert!(!log.is_empty() && secrets.iter().all(|secret| !log.contains(secret)));
     }
 }
 
@@ -64,4 +80,12 @@ fn a_serving_process_refuses_another_address_without_tls_and_tokens() {
     cli.expect_error(&serve, "is not loopback");
     cli.expect_error(&[&serve[..], &TLS_ARGUMENTS].concat(), "--tokens are required");
     cli.expect_error(&[&serve[..], &["--tokens=tokens.toml"]].concat(), "--tokens requires --tls-ca");
+}
+
+#[test]
+fn a_mistyped_variable_is_named() {
+    let directory = tempfile::tempdir().unwrap();
+    let cli = Cli::new(directory.path()).with_variable("QUIRELOG_TOKNES", "tokens.toml");
+    let expected = "QUIRELOG_TOKNES is not a setting; did you mean QUIRELOG_TOKENS?";
+    cli.expect_error(&["token", "create", "--name=ops", "--scope=read"], expected);
 }

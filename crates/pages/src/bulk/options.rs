@@ -14,19 +14,19 @@ use super::BulkStore;
 pub struct BulkOptions {
     /// S3 bucket. Credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or, without those, from the
     /// machine's web identity, container role or instance role
-    #[arg(long, value_name = "NAME", default_value = "quirelog")]
+    #[arg(long, env = "QUIRELOG_BULK_BUCKET", value_name = "NAME", default_value = "quirelog")]
     pub bulk_bucket: String,
     /// URL of an S3-compatible service [default: AWS_ENDPOINT_URL, or Amazon S3]
-    #[arg(long, value_name = "URL", value_parser = parse_endpoint)]
+    #[arg(long, env = "QUIRELOG_BULK_ENDPOINT", value_name = "URL", value_parser = parse_endpoint)]
     pub bulk_endpoint: Option<String>,
     /// S3 region [default: AWS_REGION, or us-east-1]
-    #[arg(long, value_name = "REGION")]
+    #[arg(long, env = "QUIRELOG_BULK_REGION", value_name = "REGION")]
     pub bulk_region: Option<String>,
     /// Prefix of every object key. It must be the same on all serving processes
-    #[arg(long, value_name = "PREFIX")]
+    #[arg(long, env = "QUIRELOG_BULK_PREFIX", value_name = "PREFIX")]
     pub bulk_prefix: Option<String>,
     /// Send unsigned requests and look for no credentials, as for `quirelog s3`
-    #[arg(long, requires = "bulk_endpoint")]
+    #[arg(long, env = "QUIRELOG_BULK_ANONYMOUS", requires = "bulk_endpoint")]
     pub bulk_anonymous: bool,
 }
 

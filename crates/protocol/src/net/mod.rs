@@ -4,12 +4,13 @@ mod certificates;
 mod connection;
 mod frame;
 mod listener;
+mod node_certificate;
 mod relay;
 mod sender;
 mod tls;
 mod transport;
 
-pub use certificates::{create_certificate_authority, issue_node_certificate};
+pub use certificates::{CertificateSettings, create_certificate_authority, issue_node_certificate};
 pub use connection::{Connection, Identity};
 pub use frame::{FrameReader, MAX_FRAME_BYTES, PROTOCOL_VERSION, encode_frame_header};
 pub use listener::{ConnectionHandler, ConnectionId, Listener, Responder, serve_connection};

@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::{ClientCertVerifierBuilder, WebPkiClientVerifier};
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::{ClientCertVerifierBuilder, NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use super::node_certificate::NodeCertificate;
 
 /// Every node certificate carries this DNS name, so a node can change its address without a new certificate.
 pub(super) const NODE_DNS_NAME: &str = "node.quirelog.internal";
@@ -16,31 +18,29 @@ pub(super) const NODE_DNS_NAME: &str = "node.quirelog.internal";
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct TlsOptions {
     /// PEM file with the cluster's CA certificate. Enables mutual TLS between nodes
-    #[arg(long, value_name = "FILE", requires_all = ["tls_cert", "tls_key"])]
+    #[arg(long, env = "QUIRELOG_TLS_CA", value_name = "FILE", requires_all = ["tls_cert", "tls_key"])]
     pub tls_ca: Option<PathBuf>,
-    /// PEM file with this node's certificate chain
-    #[arg(long, value_name = "FILE", requires = "tls_ca")]
+    /// PEM file with this node's certificate chain. It and the key are reread every second
+    #[arg(long, env = "QUIRELOG_TLS_CERT", value_name = "FILE", requires = "tls_ca")]
     pub tls_cert: Option<PathBuf>,
     /// PEM file with this node's private key
-    #[arg(long, value_name = "FILE", requires = "tls_ca")]
+    #[arg(long, env = "QUIRELOG_TLS_KEY", value_name = "FILE", requires = "tls_ca")]
     pub tls_key: Option<PathBuf>,
 }
 
 struct Credentials {
     roots: RootCertStore,
-    chain: Vec<CertificateDer<'static>>,
-    key: PrivateKeyDer<'static>,
+    certificate: Arc<NodeCertificate>,
 }
 
 impl TlsOptions {
     /// A configuration that trusts only the cluster's CA and presents this node's certificate. `None` without TLS.
     pub fn load_client_config(&self) -> io::Result<Option<ClientConfig>> {
-        let Some(Credentials { roots, chain, key }) = self.load_credentials()? else { return Ok(None) };
+        let Some(Credentials { roots, certificate }) = self.load_credentials()? else { return Ok(None) };
         ClientConfig::builder_with_provider(Arc::new(default_provider()))
             .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_root_certificates(roots).with_client_auth_cert(chain, key))
-            .map(Some)
-            .map_err(describe_key_error)
+            .map(|builder| Some(builder.with_root_certificates(roots).with_client_cert_resolver(certificate)))
+            .map_err(io::Error::other)
     }
 
     /// A configuration that requires a client certificate signed by the cluster's CA. `None` without TLS.
@@ -61,17 +61,18 @@ impl TlsOptions {
         &self,
         configure_verifier: fn(ClientCertVerifierBuilder) -> ClientCertVerifierBuilder,
     ) -> io::Result<Option<ServerConfig>> {
-        let Some(Credentials { roots, chain, key }) = self.load_credentials()? else { return Ok(None) };
+        let Some(Credentials { roots, certificate }) = self.load_credentials()? else { return Ok(None) };
         let provider = Arc::new(default_provider());
         let verifier =
             configure_verifier(WebPkiClientVerifier::builder_with_provider(Arc::new(roots), provider.clone()))
                 .build()
                 .map_err(io::Error::other)?;
-        ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
-            .map(Some)
-            .map_err(describe_key_error)
+        let builder = ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+        let mut config =
+            builder.map_err(io::Error::other)?.with_client_cert_verifier(verifier).with_cert_resolver(certificate);
+        // A resumed session skips the certificate checks, so it would outlive an expiry.
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        Ok(Some(config))
     }
 
     fn load_credentials(&self) -> io::Result<Option<Credentials>> {
@@ -84,8 +85,7 @@ impl TlsOptions {
         for certificate in read_certificates(ca_path)? {
             roots.add(certificate).map_err(|error| describe_file_error(ca_path, error))?;
         }
-        let key = PrivateKeyDer::from_pem_file(key_path).map_err(|error| describe_file_error(key_path, error))?;
-        Ok(Some(Credentials { roots, chain: read_certificates(certificate_path)?, key }))
+        Ok(Some(Credentials { roots, certificate: NodeCertificate::load(certificate_path, key_path)? }))
     }
 }
 
@@ -94,7 +94,8 @@ pub fn get_node_server_name() -> ServerName<'static> {
     ServerName::try_from(NODE_DNS_NAME).expect("NODE_DNS_NAME is a valid DNS name")
 }
 
-fn read_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
+/// The result is never empty.
+pub(super) fn read_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
     CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect::<Result<Vec<_>, _>>)
         .and_then(|chain| if chain.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(chain) })
@@ -103,8 +104,4 @@ fn read_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
 
 pub(super) fn describe_file_error(path: &Path, error: impl std::fmt::Display) -> io::Error {
     io::Error::other(format!("TLS file {}: {error}", path.display()))
-}
-
-fn describe_key_error(error: rustls::Error) -> io::Error {
-    io::Error::other(format!("cannot use --tls-cert with --tls-key: {error}"))
 }

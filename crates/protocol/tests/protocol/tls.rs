@@ -1,9 +1,11 @@
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::net::{
-    Connection, Identity, Listener, TcpTransport, TlsOptions, create_certificate_authority, issue_node_certificate,
+    CertificateSettings, Connection, Identity, Listener, TcpTransport, TlsOptions, create_certificate_authority,
+    issue_node_certificate,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -14,10 +16,26 @@ use tokio_rustls::TlsConnector;
 
 use crate::mock_cluster::{MockCluster, MockNode};
 
+const RENEWAL: CertificateSettings = CertificateSettings { lifetime: Duration::from_secs(3600), is_renewal: true };
+
+async fn wait_until(condition: impl AsyncFn() -> bool) {
+    let poll = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), poll).await.unwrap();
+}
+
 fn create_credentials() -> (TempDir, TlsOptions) {
     let directory = tempfile::tempdir().unwrap();
     create_certificate_authority(directory.path()).unwrap();
-    let options = issue_node_certificate(directory.path(), "store-1", &["db.example".into(), "127.0.0.1".into()]);
+    let options = issue_node_certificate(
+        directory.path(),
+        "store-1",
+        &["db.example".into(), "127.0.0.1".into()],
+        Default::default(),
+    );
     (directory, options.unwrap())
 }
 
@@ -41,7 +59,7 @@ async fn connect_to_host(address: &str, config: ClientConfig, host: &'static str
 #[tokio::test]
 async fn nodes_of_one_authority_connect() {
     let (directory, server) = create_credentials();
-    let client = issue_node_certificate(directory.path(), "server-1", &[]).unwrap();
+    let client = issue_node_certificate(directory.path(), "server-1", &[], Default::default()).unwrap();
     let connection = open_connection(&start_listener(&server).await, &client).await.unwrap();
     assert_eq!(connection.remote.node, Some(NodeId(1)));
 }
@@ -100,8 +118,9 @@ fn private_keys_are_owner_only_and_never_overwritten() {
     }
     assert!(create_certificate_authority(directory.path()).is_err());
     for name in ["store-1", "ca", "a/b", ""] {
-        assert!(issue_node_certificate(directory.path(), name, &[]).is_err(), "{name}");
+        assert!(issue_node_certificate(directory.path(), name, &[], Default::default()).is_err(), "{name}");
     }
+    assert!(issue_node_certificate(directory.path(), "ca", &[], RENEWAL).is_err());
     assert_eq!(read_keys(), expected_keys);
 }
 
@@ -110,4 +129,41 @@ fn an_unusable_file_is_named_in_the_error() {
     let (_directory, tls) = create_credentials();
     let error = TcpTransport::new(&TlsOptions { tls_cert: tls.tls_key.clone(), ..tls }).err().unwrap();
     assert!(error.to_string().contains("store-1.key"), "{error}");
+}
+
+#[tokio::test]
+async fn an_expired_certificate_is_refused_until_its_files_are_renewed() {
+    let (directory, server) = create_credentials();
+    let address = start_listener(&server).await;
+    let settings = CertificateSettings { lifetime: Duration::from_secs(4), is_renewal: false };
+    let client = issue_node_certificate(directory.path(), "server-1", &[], settings).unwrap();
+    let transport = TcpTransport::new(&client).unwrap();
+    let can_connect = async || Connection::open(&transport, &address, Identity::default()).await.is_ok();
+    wait_until(async || !can_connect().await).await;
+    let error = TcpTransport::new(&client).err().unwrap();
+    assert!(error.to_string().contains("server-1.crt: the certificate expired on"), "{error}");
+
+    issue_node_certificate(directory.path(), "server-1", &[], RENEWAL).unwrap();
+    wait_until(can_connect).await;
+}
+
+#[tokio::test]
+async fn a_listener_adopts_a_renewed_certificate() {
+    let (directory, tls) = create_credentials();
+    let (address, config) = (start_listener(&tls).await, tls.load_client_config().unwrap().unwrap());
+    let is_valid_for_new_host = async || connect_to_host(&address, config.clone(), "new.example").await.is_ok();
+    assert!(!is_valid_for_new_host().await);
+    issue_node_certificate(directory.path(), "store-1", &["new.example".into()], RENEWAL).unwrap();
+    wait_until(is_valid_for_new_host).await;
+}
+
+#[tokio::test]
+async fn nodes_of_two_authorities_connect_while_both_are_trusted() {
+    let ((directory, old), (_new_directory, new)) = (create_credentials(), create_credentials());
+    let bundle_path = directory.path().join("both.crt");
+    let bundle = [&old, &new].map(|tls| std::fs::read(tls.tls_ca.as_ref().unwrap()).unwrap()).concat();
+    std::fs::write(&bundle_path, bundle).unwrap();
+    let [old, new] = [old, new].map(|tls| TlsOptions { tls_ca: Some(bundle_path.clone()), ..tls });
+    open_connection(&start_listener(&old).await, &new).await.unwrap();
+    open_connection(&start_listener(&new).await, &old).await.unwrap();
 }

@@ -12,6 +12,7 @@ use anyhow::{Context, anyhow, ensure};
 use arc_swap::ArcSwap;
 use base64::Engine as _;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use quirelog_process::describe_toml_error;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -130,11 +131,7 @@ fn read_entries(path: &Path) -> anyhow::Result<EntriesByHash> {
 }
 
 fn parse_entries(text: &str) -> anyhow::Result<EntriesByHash> {
-    let contents: FileContents = toml::from_str(text).map_err(|error| {
-        // The error's own text quotes the line, which is a secret if the path names a token by mistake.
-        let preceding_text = text.get(..error.span().map_or(0, |span| span.start)).unwrap_or_default();
-        anyhow!("line {}: {}", preceding_text.split('\n').count(), error.message())
-    })?;
+    let contents: FileContents = toml::from_str(text).map_err(|error| anyhow!(describe_toml_error(text, &error)))?;
     ensure!(contents.version == FORMAT_VERSION, "version is {}, expected {FORMAT_VERSION}", contents.version);
     let mut entries = EntriesByHash::default();
     for entry in contents.tokens {

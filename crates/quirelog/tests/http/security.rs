@@ -85,7 +85,7 @@ struct SecureCluster {
 
 fn create_certificates(directory: &TempDir) -> TlsOptions {
     create_certificate_authority(directory.path()).unwrap();
-    issue_node_certificate(directory.path(), "node", &["127.0.0.1".into()]).unwrap()
+    issue_node_certificate(directory.path(), "node", &["127.0.0.1".into()], Default::default()).unwrap()
 }
 
 fn build_client(trusted: &TlsOptions, identity: Option<&TlsOptions>) -> reqwest::Client {

@@ -1,6 +1,7 @@
 //! A store node as a process: real disks, threads and sockets around the driver.
 
 mod http;
+mod http_listener;
 mod identity;
 mod recovery;
 mod threads;
@@ -13,9 +14,9 @@ use anyhow::{Context, ensure};
 use quirelog_format::ClusterId;
 use quirelog_protocol::control::{ClusterSettings, NodeId, StoreInfo};
 use quirelog_protocol::net::{ConnectionHandler, Listener, TcpTransport};
-use tokio::net::TcpListener;
 use tokio::task::spawn_blocking;
 
+use self::http_listener::HttpListener;
 pub use self::recovery::recover_store;
 use self::threads::DiskThreads;
 use crate::disk::open_disks;
@@ -68,9 +69,7 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     let shutdown = quirelog_process::wait_for_shutdown_signal();
     quirelog_process::install_metrics();
     let listener = Listener::bind(options.listen, &options.tls).await?;
-    let http_listener = TcpListener::bind(options.http_listen)
-        .await
-        .with_context(|| format!("cannot listen on {}", options.http_listen))?;
+    let http_listener = HttpListener::bind(options.http_listen, &options.tls).await?;
     let listen_address = listener.get_local_address()?;
     let is_reachable = options.advertise.is_some() || !listen_address.ip().is_unspecified();
     ensure!(is_reachable, "--listen is {listen_address}, so --advertise is required");
@@ -117,7 +116,7 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
         error = run => Err(error.context("store node stopped")),
         result = store_identity => result,
         () = listener.serve(driver.clone()) => Ok(()),
-        result = axum::serve(http_listener, http::create_router(driver.clone())) => result.context("HTTP server stopped"),
+        () = http_listener.serve(http::create_router(driver.clone())) => Ok(()),
         () = shutdown => Ok(()),
     };
     spawn_blocking(move || threads.stop()).await?;
