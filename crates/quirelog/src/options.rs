@@ -15,6 +15,7 @@ use crate::engine::EngineConfig;
 
 /// The engine's own retries of a request must find its idempotency record.
 const MIN_RETENTION: Duration = Duration::from_secs(600);
+const MIN_SQL_MEMORY_BYTES: u64 = 32 << 20;
 
 /// Options of a serving process.
 #[derive(Clone, Debug, clap::Args)]
@@ -51,6 +52,9 @@ pub struct ServeOptions {
     /// Memory for requests in progress; beyond it they get `overloaded`
     #[arg(long, env = "QUIRELOG_REQUEST_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "256MiB")]
     pub request_memory: u64,
+    /// Memory for running SQL and its results, beyond 8MiB per transaction. One transaction may use half of it
+    #[arg(long, env = "QUIRELOG_SQL_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "1GiB")]
+    pub sql_memory: u64,
     /// Open sessions above which idle ones are closed early
     #[arg(long, env = "QUIRELOG_MAX_OPEN_SESSIONS", value_name = "COUNT", default_value = "65536")]
     pub max_open_sessions: NonZeroUsize,
@@ -97,6 +101,7 @@ impl ServeOptions {
     /// Also creates the directories under `cache_dir`. `address` is the one that the listener was bound to.
     pub(crate) fn build_config(&self, address: SocketAddr) -> anyhow::Result<EngineConfig> {
         ensure!(self.retention >= MIN_RETENTION, "--retention must be at least {MIN_RETENTION:?}");
+        ensure!(self.sql_memory >= MIN_SQL_MEMORY_BYTES, "--sql-memory must be at least {MIN_SQL_MEMORY_BYTES} bytes");
         let peer_tls = self.tls.load_client_config()?;
         let scheme = if peer_tls.is_some() { "https" } else { "http" };
         let authority = match &self.advertise_url {
@@ -131,6 +136,8 @@ impl ServeOptions {
         config.limits.request_memory_bytes = self.request_memory as usize;
         config.limits.retention = self.retention;
         config.limits.sqlite.execution_timeout = self.step_timeout;
+        config.limits.sqlite.max_process_memory_bytes = self.sql_memory;
+        config.limits.sqlite.max_memory_bytes = self.sql_memory / 2;
         config.limits.sqlite.max_database_size_bytes = self.max_database_size;
         config.pool.max_idle_connections = self.max_idle_connections;
         config.pages.tail_memory_bytes = self.tail_memory;

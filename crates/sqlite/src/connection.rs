@@ -11,7 +11,8 @@ use quirelog_format::{Checksum, PageSource, WriteSet};
 use crate::capture::capture_write_set;
 use crate::context::Context;
 use crate::error::Failure;
-use crate::ffi::{Handle, MemoryBudget};
+use crate::ffi::Handle;
+use crate::memory_budget::{MemoryBudget, get_exceeded_memory_limit};
 use crate::sandbox::count_reserved_objects;
 use crate::schema::SchemaFingerprint;
 use crate::transaction::{execute_cached, roll_back_if_open};
@@ -73,7 +74,7 @@ pub(crate) struct PooledConnection {
 
 impl PooledConnection {
     pub fn open(options: Arc<PoolOptions>, request: &Request) -> Result<Self, Failure> {
-        let _budget = MemoryBudget::start(request.limits.max_memory_bytes);
+        let _budget = MemoryBudget::start(request.limits);
         let context = Context::new(options);
         context.attach_source(request.source.clone(), request.limits);
         let mut handle = Handle::open(context)?;
@@ -104,7 +105,7 @@ impl PooledConnection {
         request: Request,
         body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<(T, Option<WriteSet>), Error<E>> {
-        let budget = MemoryBudget::start(request.limits.max_memory_bytes);
+        let budget = MemoryBudget::start(request.limits);
         let (handle, context) = (&self.handle, self.handle.context());
         if self.state != request.state {
             handle.reset_page_cache();
@@ -114,8 +115,8 @@ impl PooledConnection {
         let result = result.and_then(|value| Ok((value, self.commit(request.access).map_err(Failure::widen)?)));
 
         // A rollback may need memory even when the transaction has exhausted its budget.
-        let used_bytes = budget.get_used_bytes();
-        let cleanup_budget = MemoryBudget::start(u64::MAX);
+        let (used_bytes, has_exhausted_memory) = (budget.get_used_bytes(), get_exceeded_memory_limit().is_some());
+        let cleanup_budget = MemoryBudget::start_unlimited();
         let is_idle = roll_back_if_open(handle).is_ok() && !handle.engine().is_busy();
         // A rollback does not restore free pages byte for byte, so the cache matches no state after one.
         if result.is_err() || handle.get_page_cache_size_bytes() > MAX_IDLE_CACHE_SIZE_BYTES {
@@ -136,6 +137,7 @@ impl PooledConnection {
         };
         self.is_reusable = is_idle
             && !may_be_inconsistent
+            && !has_exhausted_memory
             && request.access != Access::Autocommit
             && request.state.page_count > 0
             && self.retained_bytes <= MAX_RETAINED_BYTES

@@ -13,10 +13,10 @@ use std::time::{Duration, Instant};
 use quirelog_format::{Page, PageNumber, PageReadError, PageSource};
 
 use crate::error::Failure;
-use crate::ffi::is_memory_budget_exceeded;
+use crate::memory_budget::get_exceeded_memory_limit;
 use crate::overlay::Overlay;
 use crate::sandbox::Sandbox;
-use crate::{LimitExceeded, Limits, PoolOptions};
+use crate::{Limits, PoolOptions};
 
 pub(crate) struct Context {
     pub options: Arc<PoolOptions>,
@@ -107,9 +107,9 @@ impl Context {
     }
 
     pub fn has_failed(&self) -> bool {
-        if is_memory_budget_exceeded() {
-            let limit_bytes = self.limits.get().max_memory_bytes;
-            self.record_failure(Failure::Limit(LimitExceeded::Memory { limit_bytes }));
+        if let Some(limit) = get_exceeded_memory_limit() {
+            let is_inline = self.limits.get().inline_budget.is_some();
+            self.record_failure(if is_inline { Failure::InlineBudgetExceeded } else { Failure::Limit(limit) });
         }
         self.failure.borrow().is_some()
     }

@@ -45,6 +45,9 @@ pub enum LimitExceeded {
     TemporaryFileSize { limit_bytes: u64 },
     #[error("the transaction exceeded its memory limit of {limit_bytes} bytes")]
     Memory { limit_bytes: u64 },
+    /// Unlike the others, it depends on the load: the transaction may succeed later.
+    #[error("the large transactions of this process together reached their memory limit of {limit_bytes} bytes")]
+    ProcessMemory { limit_bytes: u64 },
 }
 
 /// An error that does not come from the closure.

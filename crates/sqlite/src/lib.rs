@@ -12,6 +12,7 @@ mod error;
 #[allow(unsafe_code)]
 mod ffi;
 mod import;
+mod memory_budget;
 mod options;
 mod overlay;
 mod pool;
@@ -24,6 +25,7 @@ pub use database::Database;
 pub use error::{Error, LimitExceeded};
 pub use ffi::{initialize_sqlite, release_free_memory};
 pub use import::FileSplitter;
+pub use memory_budget::reserve_transaction_memory;
 pub use options::{Limits, PoolOptions};
 pub use pool::ConnectionPool;
 pub use rusqlite;

@@ -36,8 +36,8 @@ impl Default for PoolOptions {
 pub struct Limits {
     /// Execution time, not counting time blocked in `PageSource::read_page`.
     pub execution_timeout: Duration,
-    /// Set on an async worker, with a non-blocking source. A transaction that runs longer, or needs a temporary file,
-    /// fails with `Error::InlineBudgetExceeded`.
+    /// Set on an async worker, with a non-blocking source. A transaction that runs longer, or needs a temporary file
+    /// or more than 8 MiB, fails with `Error::InlineBudgetExceeded`.
     pub inline_budget: Option<Duration>,
     /// A database cannot grow beyond this size, and no temporary file beyond twice this size.
     pub max_database_size_bytes: u64,
@@ -45,6 +45,8 @@ pub struct Limits {
     pub max_value_size_bytes: u32,
     /// Heap memory that SQLite may allocate during the transaction.
     pub max_memory_bytes: u64,
+    /// The same for all transactions of the process together, not counting the first 8 MiB of each.
+    pub max_process_memory_bytes: u64,
 }
 
 impl Default for Limits {
@@ -55,6 +57,7 @@ impl Default for Limits {
             max_database_size_bytes: 64 << 30,
             max_value_size_bytes: 64 << 20,
             max_memory_bytes: 512 * MIB,
+            max_process_memory_bytes: 1024 * MIB,
         }
     }
 }

@@ -117,3 +117,17 @@ async fn requests_without_a_quorum_fail_together_and_commit_once_when_retried() 
     }
     assert_eq!(query_rows(&session, "SELECT key FROM entry ORDER BY key").await.concat(), keys);
 }
+
+#[tokio::test]
+async fn a_serving_process_is_not_ready_without_a_store_quorum() {
+    let mut cluster = TestCluster::start(|options| options.servers = 1).await.unwrap();
+    let url = format!("{}/readyz", cluster.list_nodes(Role::Server)[0].url);
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    cluster.kill_node("store-0").unwrap();
+    cluster.kill_node("store-1").unwrap();
+    let get_failure = async || Some(http.get(&url).send().await.unwrap()).filter(|response| response.status() == 503);
+    let response = wait_until("the serving process is not ready", get_failure).await;
+    assert!(response.text().await.unwrap().contains("no quorum"));
+    cluster.start_stopped_nodes().unwrap();
+    cluster.wait_until_ready().await.unwrap();
+}

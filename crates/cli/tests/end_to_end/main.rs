@@ -10,4 +10,5 @@ mod large_ledger;
 mod load;
 mod random_sql;
 mod reference;
+mod resource_limits;
 mod session_routes;

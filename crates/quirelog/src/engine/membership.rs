@@ -9,17 +9,20 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use http::HeaderValue;
+use parking_lot::Mutex;
 use quirelog_format::{SessionId, SlotId};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{
     ClusterMap, ControlCommand, ControlReply, ControlRequest, ServerId, ServerInfo, SlotAssignment,
 };
 use tokio::sync::Notify;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const HEARTBEATS_PER_LOAD_REPORT: u64 = 10;
 const REGISTRATION_WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// The control group answers a watch of the map every second, and elects a new leader within about two.
+const CONTROL_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAP_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// One version of the cluster map, prepared for routing.
@@ -53,17 +56,20 @@ pub struct Membership {
     is_draining: AtomicBool,
     routes: ArcSwap<Routes>,
     routes_changed: Notify,
+    last_control_reply_at: Mutex<Instant>,
 }
 
 impl Membership {
     /// Waits for the first cluster map.
     pub async fn connect(store: &dyn Store, info: ServerInfo) -> Self {
+        let last_control_reply_at = Mutex::new(Instant::now());
         Self {
             server: ServerId(rand::random()),
             info,
             is_draining: AtomicBool::new(false),
-            routes: ArcSwap::from_pointee(Routes::new(fetch_newer_map(store, 0).await)),
+            routes: ArcSwap::from_pointee(Routes::new(fetch_newer_map(store, 0, &last_control_reply_at).await)),
             routes_changed: Notify::new(),
+            last_control_reply_at,
         }
     }
 
@@ -89,12 +95,19 @@ impl Membership {
         }
     }
 
-    /// Whether this process is a member, is not draining, and has an owner for every slot.
-    pub fn is_ready(&self) -> bool {
+    /// Returns why this process should get no requests, if there is a reason.
+    pub fn check_readiness(&self) -> Result<(), &'static str> {
         let map = &self.get_routes().map;
-        !self.is_draining.load(Ordering::Relaxed)
-            && map.servers.get(&self.server).is_some_and(|info| !info.is_draining)
-            && map.slots.iter().all(|slot| slot.server.is_some())
+        let info = map.servers.get(&self.server).ok_or("this process is not a member of the cluster")?;
+        if info.is_draining || self.is_draining.load(Ordering::Relaxed) {
+            Err("this process is draining")
+        } else if self.last_control_reply_at.lock().elapsed() > CONTROL_SILENCE_TIMEOUT {
+            Err("the control group does not answer: it has no quorum, or this process is cut off from it")
+        } else if map.slots.iter().any(|slot| slot.server.is_none()) {
+            Err("some slots have no owner")
+        } else {
+            Ok(())
+        }
     }
 
     pub fn start_draining(&self) {
@@ -123,7 +136,7 @@ impl Membership {
     pub async fn watch_map(&self, store: &dyn Store) {
         loop {
             let known_version = self.get_routes().map.version;
-            self.update_map(fetch_newer_map(store, known_version).await);
+            self.update_map(fetch_newer_map(store, known_version, &self.last_control_reply_at).await);
         }
     }
 
@@ -150,9 +163,10 @@ fn take_load(step_counts: &[AtomicU32]) -> Vec<(SlotId, u32)> {
     used_slots.map(|(slot, count)| (slot, count.swap(0, Ordering::Relaxed))).collect()
 }
 
-async fn fetch_newer_map(store: &dyn Store, known_version: u64) -> Arc<ClusterMap> {
+async fn fetch_newer_map(store: &dyn Store, known_version: u64, last_reply_at: &Mutex<Instant>) -> Arc<ClusterMap> {
     loop {
-        match store.call_control(ControlRequest::WatchMap { known_version }).await {
+        let reply = store.call_control(ControlRequest::WatchMap { known_version }).await;
+        match reply.inspect(|_| *last_reply_at.lock() = Instant::now()) {
             Ok(ControlReply::Map(map)) => return map,
             Ok(_) => {}
             Err(error) => {

@@ -13,6 +13,12 @@ use crate::error::{Error, Result};
 
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+/// A smaller body is not scanned, which keeps the scan off the path of a typical step.
+const MIN_SCANNED_BYTES: usize = 8 << 10;
+const PARSED_VALUE_BYTES: usize = 32;
+/// The mean of a statement and its map of named parameters.
+const PARSED_OBJECT_BYTES: usize = 320;
+const MAX_PARSED_BYTES: usize = 128 << 20;
 
 pub trait RequestBody: Body<Data = Bytes, Error: Display> + Unpin {}
 
@@ -37,6 +43,29 @@ pub async fn read_body(
         buffer.extend_from_slice(&chunk);
     }
     Ok(buffer.freeze())
+}
+
+/// Adds the memory of the parsed form of `json` to its reservation. That can be 16 times the size of the text.
+pub fn reserve_parsed_memory(json: &[u8], reservation: &mut Reservation<'_>) -> Result<()> {
+    if json.len() < MIN_SCANNED_BYTES {
+        return Ok(());
+    }
+    let (mut parsed_bytes, mut is_in_string, mut bytes) = (0, false, json.iter());
+    while let Some(byte) = bytes.next() {
+        match (byte, is_in_string) {
+            (b'"', _) => is_in_string = !is_in_string,
+            (b'\\', true) => _ = bytes.next(),
+            (b',', false) => parsed_bytes += PARSED_VALUE_BYTES,
+            (b'{', false) => parsed_bytes += PARSED_OBJECT_BYTES,
+            _ => {}
+        }
+    }
+    if parsed_bytes > MAX_PARSED_BYTES {
+        return Err(Error::limit_exceeded(format!(
+            "the request body has too many values: parsed, they would exceed the limit of {MAX_PARSED_BYTES} bytes"
+        )));
+    }
+    reservation.cover_body(json.len() + parsed_bytes)
 }
 
 pub async fn read_chunk(body: &mut impl RequestBody) -> Result<Option<Bytes>> {

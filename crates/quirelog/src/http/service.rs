@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use quirelog_format::{SessionId, SlotId};
 use serde_json::json;
 
-use super::body::{discard_body, read_body};
+use super::body::{discard_body, read_body, reserve_parsed_memory};
 use super::budget::{RequestBudget, Reservation};
 use super::forward::{ASSIGNMENT_VERSION, IDEMPOTENCY_KEY};
 use super::openapi::build_document;
@@ -117,6 +117,7 @@ impl Service {
             *request.upload.get_mut() = Some(Body::new(body));
         } else {
             request.body = self.read_body(request.route, body, &mut reservation).await?;
+            reserve_parsed_memory(&request.body, &mut reservation)?;
         }
         if let Some(version) = parts.headers.get(ASSIGNMENT_VERSION) {
             return engine.serve_forwarded(&request, parse_version(version)?).await;
@@ -142,10 +143,10 @@ impl Service {
     ) -> Result<Response> {
         match route {
             Route::CheckHealth => Ok(build_json_response(&json!({"status": "ok"}))),
-            Route::CheckReadiness => match self.require_engine()?.membership.is_ready() {
-                true => Ok(build_json_response(&json!({"status": "ready"}))),
-                false => Err(Error::unavailable("this process is draining or is not a member of the cluster")),
-            },
+            Route::CheckReadiness => {
+                self.require_engine()?.membership.check_readiness().map_err(Error::unavailable)?;
+                Ok(build_json_response(&json!({"status": "ready"})))
+            }
             Route::GetMetrics => {
                 let mut response = Response::new(quirelog_process::install_metrics().render().into());
                 let content_type = HeaderValue::from_static("text/plain; version=0.0.4");

@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicU32;
 use metrics::{Counter, counter};
 use quirelog_format::{PageNumber, PageReadError, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
 use quirelog_pages::{BlockingSource, View};
-use quirelog_sqlite::{ConnectionPool, Database, Error as SqliteError};
+use quirelog_sqlite::{ConnectionPool, Database, Error as SqliteError, LimitExceeded};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -205,6 +205,9 @@ pub(super) fn classify_result<T, B, E: From<Error>>(
         Err(SqliteError::Io(error)) => return Err(error.into()),
         Err(SqliteError::Timeout(timeout)) => {
             Error::new(ErrorCode::StepTimeout, format!("the transaction exceeded its execution timeout of {timeout:?}"))
+        }
+        Err(SqliteError::Limit(limit @ LimitExceeded::ProcessMemory { .. })) => {
+            return Err(Error::new(ErrorCode::Overloaded, limit.to_string()));
         }
         Err(SqliteError::Limit(limit)) => Error::limit_exceeded(limit.to_string()),
         Err(SqliteError::RolledBack) => Error::new(ErrorCode::SqlError, "a statement rolled back the transaction"),

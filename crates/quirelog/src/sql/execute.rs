@@ -1,15 +1,18 @@
 //! Runs statements and writes their results straight into a JSON buffer.
 
+use quirelog_sqlite::reserve_transaction_memory;
 use rusqlite::Connection;
 
 use super::Statement;
-use super::value::{write_json, write_value};
+use super::value::{get_min_json_size, write_json, write_value};
 use crate::error::{Error, ErrorCode, Result};
 
 /// How the result of a statement without columns starts. It makes up nearly all of a typical reply.
 const EMPTY_RESULT_PREFIX: &str = r#"{"columns":[],"rows":[],"changes":"#;
 /// Stands for `EMPTY_RESULT_PREFIX` in the journal. JSON text never holds a raw control character.
 const EMPTY_RESULT_MARKER: &str = "\u{1}";
+/// Room for a number, or for the punctuation around any value.
+const SCALAR_BYTES: usize = 64;
 
 /// Runs `statements` in order and appends the JSON list of their results to `output`.
 pub fn execute_statements(
@@ -70,8 +73,10 @@ fn execute_statement(
             if column_index > 0 {
                 output.push(b',');
             }
-            write_value(row.get_ref(column_index)?, column_index, output)?;
-            check_result_size(output, max_result_bytes)?;
+            let value = row.get_ref(column_index)?;
+            reserve_output(output, get_min_json_size(value), max_result_bytes)?;
+            write_value(value, column_index, output)?;
+            check_result_size(output.len(), max_result_bytes)?;
         }
         output.push(b']');
     }
@@ -85,7 +90,7 @@ fn execute_statement(
     output.extend_from_slice(br#"],"changes":"#);
     write_json(&if has_changed_rows { connection.changes() } else { 0 }, output);
     output.push(b'}');
-    check_result_size(output, max_result_bytes)
+    check_result_size(output.len(), max_result_bytes)
 }
 
 /// Writes a result up to its first row, and returns the number of columns.
@@ -101,8 +106,21 @@ fn write_columns(prepared: &rusqlite::Statement<'_>, output: &mut Vec<u8>) -> us
     prepared.column_count()
 }
 
-fn check_result_size(output: &[u8], max_result_bytes: usize) -> Result<()> {
-    if output.len() > max_result_bytes {
+/// Grows `output` ahead of a value, so that the limits are checked before the memory is taken.
+fn reserve_output(output: &mut Vec<u8>, value_bytes: usize, max_result_bytes: usize) -> Result<()> {
+    let needed_bytes = output.len() + value_bytes + SCALAR_BYTES;
+    if needed_bytes > output.capacity() {
+        check_result_size(output.len() + value_bytes, max_result_bytes)?;
+        let capacity = (2 * output.capacity()).min(max_result_bytes + SCALAR_BYTES).max(needed_bytes);
+        reserve_transaction_memory(capacity - output.capacity())
+            .map_err(|limit| Error::limit_exceeded(limit.to_string()))?;
+        output.reserve_exact(capacity - output.len());
+    }
+    Ok(())
+}
+
+fn check_result_size(size_bytes: usize, max_result_bytes: usize) -> Result<()> {
+    if size_bytes > max_result_bytes {
         return Err(Error::limit_exceeded(format!("results exceed the limit of {max_result_bytes} bytes")));
     }
     Ok(())

@@ -103,6 +103,20 @@ impl ToSql for Value<'_> {
     }
 }
 
+/// The size of a text's or a blob's JSON form without its punctuation, and 0 for any other value.
+pub fn get_min_json_size(value: ValueRef<'_>) -> usize {
+    let get_escaped_size = |byte: &u8| match byte {
+        b'"' | b'\\' | b'\n' | b'\r' | b'\t' | 0x08 | 0x0c => 2,
+        ..0x20 => 6,
+        _ => 1,
+    };
+    match value {
+        ValueRef::Text(bytes) => bytes.iter().map(get_escaped_size).sum(),
+        ValueRef::Blob(bytes) => bytes.len().div_ceil(3) * 4,
+        _ => 0,
+    }
+}
+
 /// Appends the JSON form of the value in column `column_index` of a result row.
 pub fn write_value(value: ValueRef<'_>, column_index: usize, output: &mut Vec<u8>) -> Result<()> {
     let reject = |problem| Error::new(ErrorCode::SqlError, format!("result column {column_index} holds {problem}"));

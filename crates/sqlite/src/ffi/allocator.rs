@@ -1,9 +1,7 @@
 //! Process-wide SQLite configuration: mimalloc as its allocator, with a memory budget per transaction.
 //!
-//! SQLite's own heap limit is process-wide and takes a global mutex on each allocation. A transaction runs on one
-//! thread from start to end, so a thread-local counter bounds it without any lock.
+//! SQLite's own heap limit takes a global mutex on each allocation, and would fail whichever transaction comes next.
 
-use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::ptr;
 use std::sync::Once;
@@ -11,14 +9,10 @@ use std::sync::Once;
 use libmimalloc_sys::{mi_collect, mi_free, mi_malloc, mi_realloc, mi_usable_size};
 use rusqlite::ffi;
 
+use crate::memory_budget::{self, admit_growth};
+
 /// Pages that each page cache allocates in one block and recycles. It covers a typical step.
 const PREALLOCATED_PAGE_COUNT: c_int = 32;
-const UNLIMITED_BYTES: i64 = i64::MAX / 2;
-
-thread_local! {
-    static REMAINING_BYTES: Cell<i64> = const { Cell::new(UNLIMITED_BYTES) };
-    static IS_EXCEEDED: Cell<bool> = const { Cell::new(false) };
-}
 
 /// Configures SQLite for this process. [`ConnectionPool::new`](crate::ConnectionPool::new) calls it. A program that
 /// opens a SQLite connection of its own earlier must call it first, or `Limits::max_memory_bytes` is not enforced.
@@ -62,50 +56,8 @@ pub fn release_free_memory() {
     unsafe { mi_collect(true) }
 }
 
-/// Limits SQLite's net allocation on this thread until it is dropped.
-pub(crate) struct MemoryBudget {
-    limit_bytes: i64,
-    outer_remaining_bytes: i64,
-    is_outer_exceeded: bool,
-}
-
-impl MemoryBudget {
-    pub fn start(limit_bytes: u64) -> Self {
-        let limit_bytes = limit_bytes.min(UNLIMITED_BYTES as u64) as i64;
-        Self {
-            limit_bytes,
-            outer_remaining_bytes: REMAINING_BYTES.replace(limit_bytes),
-            is_outer_exceeded: IS_EXCEEDED.replace(false),
-        }
-    }
-
-    /// Bytes allocated minus bytes freed since the start.
-    pub fn get_used_bytes(&self) -> i64 {
-        self.limit_bytes - REMAINING_BYTES.get()
-    }
-}
-
-impl Drop for MemoryBudget {
-    fn drop(&mut self) {
-        REMAINING_BYTES.set(self.outer_remaining_bytes);
-        IS_EXCEEDED.set(self.is_outer_exceeded);
-    }
-}
-
-pub(crate) fn is_memory_budget_exceeded() -> bool {
-    IS_EXCEEDED.get()
-}
-
-fn admit_growth(growth_bytes: i64) -> bool {
-    let is_admitted = growth_bytes <= REMAINING_BYTES.get();
-    if !is_admitted {
-        IS_EXCEEDED.set(true);
-    }
-    is_admitted
-}
-
 fn charge_bytes(size_bytes: c_int) {
-    REMAINING_BYTES.set(REMAINING_BYTES.get() - i64::from(size_bytes));
+    memory_budget::charge_bytes(size_bytes.into());
 }
 
 unsafe extern "C" fn allocate(size_bytes: c_int) -> *mut c_void {

@@ -6,7 +6,6 @@ mod handle;
 mod hooks;
 mod vfs;
 
-pub(crate) use allocator::{MemoryBudget, is_memory_budget_exceeded};
 pub use allocator::{initialize_sqlite, release_free_memory};
 pub(crate) use counters::RESET_CHANGES_SQL;
 pub(crate) use handle::Handle;

@@ -228,3 +228,14 @@ fn memory_limit_stops_a_query_whose_error_is_ignored() {
     assert!(matches!(result, Err(Error::Limit(LimitExceeded::Memory { .. }))), "{result:?}");
     assert_eq!(database.query::<i64>("SELECT count(*) FROM t"), 1);
 }
+
+#[test]
+fn a_large_value_is_not_built_inline() {
+    let mut database = create_database();
+    let sql = "INSERT INTO t VALUES (length(randomblob(20000000)))";
+    database.limits.inline_budget = Some(Duration::from_secs(3600));
+    let result = database.execute(sql);
+    assert!(matches!(result, Err(Error::InlineBudgetExceeded)), "{result:?}");
+    database.limits.inline_budget = None;
+    database.execute(sql).unwrap();
+}
