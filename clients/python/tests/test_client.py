@@ -1,33 +1,15 @@
-"""Runs against `quirelog dev`. QUIRELOG_BINARY names the binary; the default is the workspace's debug build."""
+"""The client against a local cluster."""
 
-import json
 import os
 import signal
-import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
+import httpx
 import pytest
 
 from quirelog import Client, QuirelogError
-
-BINARY = os.environ.get("QUIRELOG_BINARY", str(Path(__file__).parents[3] / "target/debug/quirelog"))
-
-
-@pytest.fixture(scope="module")
-def servers(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[dict[str, Any]]]:
-    directory = tmp_path_factory.mktemp("cluster")
-    command = [BINARY, "dev", "--data-dir", str(directory), "--port", "0"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            assert process.stdout is not None
-            assert "ready" in process.stdout.readline()
-            nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
-            yield [node for node in nodes if node["role"] == "server"]
-        finally:
-            process.terminate()
 
 
 @pytest.fixture
@@ -63,6 +45,21 @@ def test_workflow_waits_for_its_signal(client: Client) -> None:
     assert session.start_workflow("w", "sql_script", script).status in ("running", "waiting")
     session.signal_workflow("w", "go")
     assert session.get_workflow("w", wait_s=60).output["results"][0][0]["rows"] == [[7]]
+
+
+def count_forwarded_requests(servers: list[dict[str, Any]]) -> int:
+    lines = [line for server in servers for line in httpx.get(server["url"] + "/metrics").text.splitlines()]
+    return sum(int(line.split()[1]) for line in lines if line.startswith("quirelog_forwarded_requests_total "))
+
+
+def test_later_requests_go_to_the_owner(client: Client, servers: list[dict[str, Any]]) -> None:
+    session = client.get_session("owner")
+    session.transact("CREATE TABLE t (a)")
+    initial_count = count_forwarded_requests(servers)
+    for _ in range(30):
+        session.query("SELECT 1")
+    # A move of the session's slot costs one forwarded request. Without the header there would be 20.
+    assert count_forwarded_requests(servers) - initial_count <= 2
 
 
 def test_steps_commit_once_when_the_owner_is_killed(client: Client, servers: list[dict[str, Any]]) -> None:

@@ -1,12 +1,13 @@
-//! The choice of a serving process for a retry.
+//! The choice of a serving process for a request and for a retry.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use quirelog_client::Client;
+use quirelog_client::{Client, Method};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
+/// A reply is its status with any further header lines, and its body.
 const UNAVAILABLE: (&str, &str) = ("503 Unavailable", r#"{"code":"unavailable","detail":"","retryable":true}"#);
 const SUCCESS: (&str, &str) = ("200 OK", "{}");
 
@@ -35,4 +36,16 @@ async fn retries_avoid_a_process_that_did_not_reply() {
     let (working_url, _) = start_server(vec![UNAVAILABLE, UNAVAILABLE, SUCCESS]).await;
     Client::new([broken_url, working_url]).unwrap().get_cluster().await.unwrap();
     assert_eq!(broken_request_count.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn later_requests_of_a_session_go_to_its_owner() {
+    let (owner_url, owner_request_count) = start_server(vec![SUCCESS; 3]).await;
+    let head = format!("200 OK\r\nQuirelog-Owner: {owner_url}").leak();
+    let (url, request_count) = start_server(vec![(head, "{}"), SUCCESS]).await;
+    let client = Client::new([url]).unwrap();
+    for session in ["acme", "acme", "acme", "other"] {
+        client.send(client.session(session).build_request(Method::GET, "").unwrap()).await.unwrap();
+    }
+    assert_eq!([request_count, owner_request_count].map(|count| count.load(Ordering::Relaxed)), [2, 2]);
 }
