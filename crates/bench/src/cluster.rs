@@ -45,9 +45,6 @@ pub struct ClusterOptions {
     /// Network threads of each store node
     #[arg(long, value_name = "COUNT", default_value_t = 2)]
     pub store_threads: u16,
-    /// --tail-memory of each serving process
-    #[arg(long, value_name = "SIZE", default_value = "3GiB")]
-    pub tail_memory: String,
     /// An extra argument for every serving process; may be repeated
     #[arg(long = "server-arg", value_name = "ARGUMENT", allow_hyphen_values = true)]
     pub server_arguments: Vec<String>,
@@ -98,7 +95,6 @@ impl BenchCluster {
             "env".into(),
             format!("TOKIO_WORKER_THREADS={}", options.store_threads),
             format!("QUIRELOG_THREADS={}", options.server_threads),
-            format!("QUIRELOG_TAIL_MEMORY={}", options.tail_memory),
         ]);
         let binary = options.binary.clone().map_or_else(find_quirelog_binary, Ok)?;
         if options.tls {

@@ -23,7 +23,6 @@ const MIN_SLOT_SHARE: f64 = 0.9;
 
 #[derive(Clone, clap::Args)]
 // The scenarios measure memory with the caches of `quirelog serve`.
-#[command(mut_arg("tail_memory", |arg| arg.default_value("384MiB")))]
 pub struct FleetClusterOptions {
     #[command(flatten)]
     pub common: ClusterOptions,
