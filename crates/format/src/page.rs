@@ -1,6 +1,7 @@
 //! Database pages, the rolling database checksum, and the interface through which SQLite reads pages.
 
-use std::ops::{BitXor, BitXorAssign};
+use std::hint::black_box;
+use std::ops::{BitXor, BitXorAssign, Range};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -64,6 +65,18 @@ impl Page {
             PageContents::Dense(bytes) => bytes.len() as u64,
             PageContents::Sparse { stored, .. } => stored.len() as u64 * 9 / 8,
         }
+    }
+
+    /// A range of the page, possibly empty, that holds only zeros.
+    pub(crate) fn get_gap(&self) -> Range<usize> {
+        let (head, gap_bytes, _) = self.contents.split_at_gap();
+        head.len()..head.len() + gap_bytes
+    }
+
+    /// Starts to load the page into the CPU's cache. Nothing depends on the loads, so those of many pages overlap.
+    pub fn prefetch(&self) {
+        let (head, _, tail) = self.contents.split_at_gap();
+        black_box([head.first(), tail.get(tail.len() / 2), tail.last()].map(|byte| byte.copied()));
     }
 
     /// # Panics

@@ -52,13 +52,18 @@ impl PageContents {
 
 fn find_longest_gap(bytes: &[u8]) -> Range<usize> {
     let (chunks, _) = bytes.as_chunks::<CHUNK_BYTES>();
-    let (mut longest, mut start) = (0..0, 0);
-    for (index, chunk) in chunks.iter().enumerate() {
-        // The fold has no early exit, so it compiles to vector instructions.
-        if chunk.as_chunks().0.iter().fold(0, |bits, word| bits | u64::from_ne_bytes(*word)) != 0 {
-            start = index + 1;
-        } else if index + 1 - start > longest.len() {
-            longest = start..index + 1;
+    // The fold has no early exit, so it compiles to vector instructions.
+    let is_zero = |chunk: &[u8; CHUNK_BYTES]| {
+        chunk.as_chunks().0.iter().fold(0, |bits, word| bits | u64::from_ne_bytes(*word)) == 0
+    };
+    let (mut longest, mut end) = (0..0, 0);
+    while chunks.len() - end > longest.len()
+        && let Some(skipped_count) = chunks[end..].iter().position(is_zero)
+    {
+        let start = end + skipped_count;
+        end = start + chunks[start..].iter().take_while(|chunk| is_zero(chunk)).count();
+        if end - start > longest.len() {
+            longest = start..end;
         }
     }
     longest.start * CHUNK_BYTES..longest.end * CHUNK_BYTES

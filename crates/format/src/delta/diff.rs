@@ -4,6 +4,8 @@
 //! page with many unexplained bytes, as after defragmentation or a split, pays for a hash table of the base.
 //! journal/commit-encoding.md has the measurements behind the constants.
 
+use std::ops::Range;
+
 use super::operation::Operation;
 
 const WORD_BYTES: usize = 8;
@@ -19,11 +21,12 @@ const SEARCH_TABLE_BITS: u32 = 11;
 
 static ZERO_PAGE: [u8; 65_536] = [0; 65_536];
 
-/// Appends the operations for `after` to `output`, and returns whether they read `before`.
-pub(super) fn diff_page(before: Option<&[u8]>, after: &[u8], output: &mut Vec<u8>) -> bool {
+/// Appends the operations for `after` to `output`, and returns whether they read `before`. Both versions are
+/// zeros in `common_gap`.
+pub(super) fn diff_page(before: Option<&[u8]>, after: &[u8], common_gap: Range<usize>, output: &mut Vec<u8>) -> bool {
     let base = before.unwrap_or(&ZERO_PAGE[..after.len()]);
     assert_eq!(base.len(), after.len(), "both versions of a page have the same size");
-    let mut matcher = Matcher { base, after, shift: CELL_POINTER_BYTES, table: None };
+    let mut matcher = Matcher { base, after, common_gap, shift: CELL_POINTER_BYTES, table: None };
     let mut reads_base = false;
     let mut literal_total_bytes = 0;
     let mut literal_start = 0;
@@ -62,6 +65,7 @@ fn write_literal(bytes: &[u8], output: &mut Vec<u8>) {
 struct Matcher<'a> {
     base: &'a [u8],
     after: &'a [u8],
+    common_gap: Range<usize>,
     /// Source offset minus target offset of the last copy: neighbouring cells tend to move together.
     shift: isize,
     /// Maps the hash of a word to an offset in `base` that may hold it.
@@ -75,7 +79,7 @@ impl Matcher<'_> {
         let (base, target) = (self.base, &self.after[offset..]);
         let word = read_word(target, 0)?;
         if (word ^ read_word(base, offset)?).trailing_zeros() as usize >= MIN_KEEP_BYTES * 8 {
-            return Some((Operation::Keep, count_common_prefix(&base[offset..], target)));
+            return Some((Operation::Keep, self.count_unchanged_bytes(offset)));
         }
         if word == 0 {
             return Some((Operation::Zero, count_common_prefix(&ZERO_PAGE, target)));
@@ -88,6 +92,17 @@ impl Matcher<'_> {
             .or_else(|| may_search.then(|| self.search_base(word)).filter(holds_word))?;
         self.shift = source_offset as isize - offset as isize;
         Some((Operation::Copy { source_offset }, count_common_prefix(&base[source_offset..], target)))
+    }
+
+    fn count_unchanged_bytes(&self, offset: usize) -> usize {
+        let mut end = offset;
+        if offset < self.common_gap.start {
+            end += count_common_prefix(&self.base[offset..self.common_gap.start], &self.after[offset..]);
+        }
+        if self.common_gap.contains(&end) {
+            end = self.common_gap.end;
+        }
+        end + count_common_prefix(&self.base[end..], &self.after[end..]) - offset
     }
 
     #[inline]

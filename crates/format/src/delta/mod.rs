@@ -60,8 +60,10 @@ pub fn encode_deltas(writes: &[PageWrite]) -> Bytes {
         let number = after.number().0;
         assert!(number > previous_number, "page {number} follows page {previous_number} in a write set");
         operations.clear();
+        let gaps = [before.as_ref().unwrap_or(after).get_gap(), after.get_gap()];
+        let common_gap = gaps[0].start.max(gaps[1].start)..gaps[0].end.min(gaps[1].end);
         let before_bytes = before.as_ref().map(|page| page.get_bytes(&mut before_buffer));
-        let needs_base = diff::diff_page(before_bytes, after.get_bytes(&mut after_buffer), &mut operations);
+        let needs_base = diff::diff_page(before_bytes, after.get_bytes(&mut after_buffer), common_gap, &mut operations);
         write_varint(&mut record, number - previous_number);
         write_varint(&mut record, (operations.len() as u32) << 1 | u32::from(needs_base));
         record.extend_from_slice(&after.hash().0.to_le_bytes());

@@ -96,8 +96,9 @@ impl PageSource for View {
 }
 
 impl View {
-    /// The same non-blocking source, without an allocation.
+    /// The same non-blocking source, without an allocation, for a transaction that is about to run.
     pub fn to_source(&self) -> Arc<dyn PageSource> {
+        self.0.tail.prefetch_pages();
         self.0.clone()
     }
 

@@ -9,6 +9,9 @@ use quirelog_format::{
     CommitRecord, DatabaseState, FormatError, Lsn, Page, PageDelta, PageNumber, apply_deltas, split_deltas,
 };
 
+/// A step on a database with a longer tail reads too small a share of it.
+const MAX_PREFETCHED_PAGE_COUNT: usize = 16;
+
 #[derive(Clone, Default)]
 pub(crate) struct Tail {
     pages: OrdMap<PageNumber, TailPage>,
@@ -100,6 +103,17 @@ impl Tail {
 
     pub fn get_version(&self, number: PageNumber) -> Option<&PageVersion> {
         self.pages.get(&number).map(|page| &page.version)
+    }
+
+    /// Overlaps the CPU cache misses that a step on a small database would take one after another.
+    pub fn prefetch_pages(&self) {
+        if self.pages.len() <= MAX_PREFETCHED_PAGE_COUNT {
+            for page in self.pages.values() {
+                if let PageVersion::Ready(page) = &page.version {
+                    page.prefetch();
+                }
+            }
+        }
     }
 
     /// In ascending page order.
