@@ -6,7 +6,6 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use quirelog_format::{Checksum, Page, PageNumber, PageWrite, SpilledPages, WriteSet, WrittenPages};
@@ -15,9 +14,6 @@ use roaring::RoaringBitmap;
 use crate::context::Context;
 use crate::error::Failure;
 use crate::overlay::{OverlayPages, get_page_offset};
-
-/// The change counter in the header, and the copy of it that validates the header's page count.
-const CHANGE_COUNTER_RANGES: [Range<usize>; 2] = [24..28, 92..96];
 
 /// Returns `None` if the database is unchanged.
 pub(crate) fn capture_write_set(context: &Context) -> Result<Option<WriteSet>, Failure> {
@@ -65,19 +61,10 @@ struct Comparison<'a> {
 }
 
 impl Comparison<'_> {
-    fn compare_page(&mut self, mut after: Page) -> Result<Option<PageWrite>, Failure> {
+    fn compare_page(&mut self, after: Page) -> Result<Option<PageWrite>, Failure> {
         let number = after.number();
         let before = (number.0 <= self.base_page_count).then(|| self.context.read_source_page(number)).transpose()?;
         if let Some(before) = &before {
-            // Only other processes that share a file need the change counter. Freezing it keeps page 1 out of most
-            // write sets.
-            if number == PageNumber(1) {
-                let (before_bytes, mut bytes) = (before.to_bytes(), after.to_vec());
-                for range in CHANGE_COUNTER_RANGES {
-                    bytes[range.clone()].copy_from_slice(&before_bytes[range]);
-                }
-                after = if bytes == before_bytes { before.clone() } else { Page::new(number, bytes.into()) };
-            }
             if *before == after {
                 return Ok(None);
             }
@@ -92,11 +79,9 @@ impl Comparison<'_> {
         let mut changed_numbers = RoaringBitmap::new();
         for number in numbers {
             let bytes = read_file_page(file, number, page_size).map_err(Failure::Io)?;
-            let Some(write) = self.compare_page(Page::new(PageNumber(number), bytes.into()))? else { continue };
-            if number == 1 {
-                file.write_all_at(&write.after.to_bytes(), 0).map_err(Failure::Io)?;
+            if self.compare_page(Page::new(PageNumber(number), bytes.into()))?.is_some() {
+                changed_numbers.insert(number);
             }
-            changed_numbers.insert(number);
         }
         Ok(changed_numbers)
     }

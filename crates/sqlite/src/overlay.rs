@@ -19,6 +19,9 @@ use crate::error::Failure;
 /// The header bytes that SQLite reads before each transaction. It keeps its page cache only if they are unchanged.
 const FILE_VERSION_RANGE: Range<usize> = 24..40;
 
+/// The change counter in the header, and the copy of it that validates the header's page count.
+const CHANGE_COUNTER_RANGES: [Range<usize>; 2] = [24..28, 92..96];
+
 pub(crate) enum OverlayPages {
     Memory(BTreeMap<u32, Page>),
     /// Each page is at its offset in the database.
@@ -111,18 +114,34 @@ impl Overlay {
         if offset + page_size > limit_bytes.max(self.base.size_bytes()) {
             return Err(Failure::Limit(LimitExceeded::DatabaseSize { limit_bytes }));
         }
+        self.record_file_version(bytes, offset);
         let number = (offset / page_size) as u32 + 1;
+        if number > 1 || self.surviving_page_count == 0 {
+            return self.store_page(context, number, bytes);
+        }
+        // Only other processes that share a file need the change counter. Freezing it keeps page 1 out of most write
+        // sets.
+        let (before, mut bytes) = (context.read_source_page(PageNumber(1))?.to_bytes(), bytes.to_vec());
+        for range in CHANGE_COUNTER_RANGES {
+            bytes[range.clone()].copy_from_slice(&before[range]);
+        }
+        match &self.pages {
+            OverlayPages::Memory(pages) if bytes == before && !pages.contains_key(&1) => Ok(()),
+            _ => self.store_page(context, 1, &bytes),
+        }
+    }
+
+    fn store_page(&mut self, context: &Context, number: u32, bytes: &[u8]) -> Result<(), Failure> {
         match &mut self.pages {
             OverlayPages::Memory(pages) => {
                 pages.insert(number, Page::copy_from_slice(PageNumber(number), bytes));
             }
             OverlayPages::Disk { file, numbers } => {
-                file.write_all_at(bytes, offset).map_err(Failure::Io)?;
+                file.write_all_at(bytes, get_page_offset(number, self.page_size)).map_err(Failure::Io)?;
                 numbers.insert(number);
             }
         }
         self.page_count = self.page_count.max(number);
-        self.record_file_version(bytes, offset);
         self.spill_if_large(context, 0)
     }
 
