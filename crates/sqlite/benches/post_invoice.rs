@@ -123,7 +123,7 @@ impl Ledger {
         self.expected_receivable += invoice.postings[0];
         self.write(|transaction| {
             invoice.check_key(transaction.engine())?;
-            transaction.user(|connection| invoice.post(connection))?;
+            transaction.user_or_abort(|connection| invoice.post(connection))?;
             invoice.append_journal(transaction.engine())
         })
     }

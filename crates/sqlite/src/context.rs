@@ -24,7 +24,7 @@ pub(crate) struct Context {
     pub limits: Cell<Limits>,
     /// Set only while the engine commits. The commit hook turns any other commit into a rollback.
     pub may_commit: Cell<bool>,
-    /// Set by the rollback hook: the whole transaction was rolled back.
+    /// The whole transaction was rolled back, as the rollback hook reports, or must be.
     pub is_rolled_back: Cell<bool>,
     /// Cleared for statements that must run to completion, such as the final ROLLBACK.
     pub is_interruptible: Cell<bool>,

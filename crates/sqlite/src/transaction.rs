@@ -37,12 +37,8 @@ impl<'a> Transaction<'a> {
         let (handle, context) = (self.handle, self.handle.context());
         let has_earlier_writes = handle.has_written();
         self.check_alive()?;
-        let reserved_object_count = self.require_success(self.enter_sandbox())?;
-        let result = body(handle.user());
-        context.sandbox.is_active.set(false);
-        handle.set_max_value_size(u32::MAX);
-
-        let result = result.and_then(|value| Ok(self.check_user_changes(reserved_object_count).map(|()| value)?));
+        self.require_success(execute_cached(handle, "SAVEPOINT _quirelog_step"))?;
+        let result = self.run_in_sandbox(body);
         if context.has_failed() {
             return result;
         }
@@ -57,6 +53,15 @@ impl<'a> Transaction<'a> {
         result
     }
 
+    /// Like `user`, but after an `Err` the transaction cannot commit. That saves a savepoint.
+    pub fn user_or_abort<T, E: From<rusqlite::Error>>(
+        &mut self,
+        body: impl FnOnce(&Connection) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.check_alive()?;
+        self.run_in_sandbox(body).inspect_err(|_| self.handle.context().is_rolled_back.set(true))
+    }
+
     /// The unrestricted connection, with its own `prepare_cached` cache. It must not issue transaction control.
     pub fn engine(&self) -> &Connection {
         self.handle.engine()
@@ -65,6 +70,17 @@ impl<'a> Transaction<'a> {
     /// The rule behind the last "not authorized" error of `user`, to append to that error's message.
     pub fn take_denial_reason(&mut self) -> Option<String> {
         self.handle.context().sandbox.denial_reason.take()
+    }
+
+    fn run_in_sandbox<T, E: From<rusqlite::Error>>(
+        &self,
+        body: impl FnOnce(&Connection) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let reserved_object_count = self.require_success(self.enter_sandbox())?;
+        let result = body(self.handle.user());
+        self.handle.context().sandbox.is_active.set(false);
+        self.handle.set_max_value_size(u32::MAX);
+        result.and_then(|value| Ok(self.check_user_changes(reserved_object_count).map(|()| value)?))
     }
 
     /// Returns the current number of objects with a reserved name.
@@ -77,7 +93,6 @@ impl<'a> Transaction<'a> {
         if handle.engine().changes() != 0 {
             execute_cached(handle, RESET_CHANGES_SQL)?;
         }
-        execute_cached(handle, "SAVEPOINT _quirelog_step")?;
         handle.reset_last_insert_rowid();
         context.total_changes_at_start.set(handle.engine().total_changes());
         handle.set_max_value_size(context.limits.get().max_value_size_bytes);

@@ -36,10 +36,13 @@ impl<'a> Step<'a> {
         self.transaction.user(body)
     }
 
-    /// Runs a client's statements in the sandbox and appends the JSON list of their results to `output`.
+    /// Runs a client's statements in the sandbox and appends the JSON list of their results to `output`. After an
+    /// error the step cannot commit.
     pub fn execute_statements(&mut self, statements: &[Statement<'_>], output: &mut Vec<u8>) -> Result<()> {
         let max_result_bytes = self.executor.runner.limits.max_result_bytes;
-        let result = self.user(|connection| execute_statements(connection, statements, max_result_bytes, output));
+        let result = self
+            .transaction
+            .user_or_abort(|connection| execute_statements(connection, statements, max_result_bytes, output));
         result.map_err(|error| Error { detail: self.add_denial_reason(error.detail), ..error })
     }
 
