@@ -1,5 +1,8 @@
 //! Runs statements and writes their results straight into a JSON buffer.
 
+use std::sync::LazyLock;
+
+use memchr::memmem::Finder;
 use quirelog_sqlite::reserve_transaction_memory;
 use rusqlite::Connection;
 
@@ -38,7 +41,16 @@ pub fn execute_statements(
 
 /// Converts a JSON list of results to the form that the journal stores.
 pub fn shorten_results(results: &[u8]) -> Vec<u8> {
-    String::from_utf8_lossy(results).replace(EMPTY_RESULT_PREFIX, EMPTY_RESULT_MARKER).into_bytes()
+    static FINDER: LazyLock<Finder> = LazyLock::new(|| Finder::new(EMPTY_RESULT_PREFIX));
+    let mut stored = Vec::with_capacity(results.len());
+    let mut offset = 0;
+    for prefix_offset in FINDER.find_iter(results) {
+        stored.extend_from_slice(&results[offset..prefix_offset]);
+        stored.extend_from_slice(EMPTY_RESULT_MARKER.as_bytes());
+        offset = prefix_offset + EMPTY_RESULT_PREFIX.len();
+    }
+    stored.extend_from_slice(&results[offset..]);
+    stored
 }
 
 /// The inverse of `shorten_results`.
