@@ -45,6 +45,25 @@ fn ignored_full_rollback_fails_the_step() {
 }
 
 #[test]
+fn ignored_failure_without_a_savepoint_commits_nothing() {
+    let other_failures =
+        ["INSERT INTO t VALUES (1)", "INSERT INTO child VALUES (99)", "ALTER TABLE child RENAME TO _quirelog_x"];
+    for failing_sql in FULL_ROLLBACKS.into_iter().chain(other_failures) {
+        let mut database = create_database();
+        let sql = format!("INSERT INTO t VALUES (2); {failing_sql}");
+        let result = database.write(|transaction| {
+            transaction.user_or_abort(|db| db.execute_batch(&sql)).unwrap_err();
+            transaction.user(|db| db.execute_batch("INSERT INTO t VALUES (3)")).unwrap_err();
+            Ok(())
+        });
+        assert!(matches!(result, Err(Error::RolledBack)), "{failing_sql}: {result:?}");
+        let insert_row = |db: &Connection| db.execute_batch("SAVEPOINT unreleased; INSERT INTO t VALUES (4)");
+        database.write(|transaction| transaction.user_or_abort(insert_row)).unwrap();
+        assert_eq!(database.query::<String>("SELECT group_concat(a) FROM t"), "1,4");
+    }
+}
+
+#[test]
 fn engine_rows_commit_after_a_failed_step() {
     let other_failures =
         ["INSERT INTO t VALUES (1)", "INSERT INTO child VALUES (99)", "ALTER TABLE child RENAME TO _quirelog_x"];
