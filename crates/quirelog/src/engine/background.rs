@@ -28,6 +28,8 @@ const MAINTENANCE_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Workflows that may be in the runtime's run queues, about to be loaded.
 const MAX_RUNNABLE_LOAD_COUNT: usize = 16;
 
+/// Slots scanned between two yields. A scan takes about 1 us per open session, and the steps on its thread wait.
+const SCANNED_SLOT_COUNT: u16 = 128;
 const EVICTION_TICK: Duration = Duration::from_secs(2);
 /// An idle session's memory is freed after this, and its next request pays one commit for a new epoch.
 const MAX_IDLE_TICKS: u64 = 30;
@@ -203,11 +205,13 @@ pub async fn close_unused_sessions(engine: Arc<Engine>) {
                 && (idle_ticks > max_idle_ticks || (idle_ticks > MAX_IDLE_TICKS_IF_ABSENT && !session.exists()))
         };
         let is_lost = |session: &Session| routes.get_assignment(session.id()).version > session.assignment_version;
-        for session in
-            engine.sessions.remove_where(|session| session.is_closed() || is_lost(session) || is_idle(session))
-        {
-            session.abandon();
-            tokio::spawn(async move { session.close().await });
+        let is_unused = |session: &Arc<Session>| session.is_closed() || is_lost(session) || is_idle(session);
+        for first_slot in (0..SLOT_COUNT).step_by(SCANNED_SLOT_COUNT.into()) {
+            for session in engine.sessions.remove_where(first_slot..first_slot + SCANNED_SLOT_COUNT, is_unused) {
+                session.abandon();
+                tokio::spawn(async move { session.close().await });
+            }
+            tokio::task::yield_now().await;
         }
         metrics::gauge!("quirelog_open_sessions").set(engine.sessions.count_sessions() as f64);
         let map_change = engine.membership.wait_for_routes(|newer| newer.map.version > routes.map.version);

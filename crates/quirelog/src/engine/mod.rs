@@ -12,7 +12,7 @@ use anyhow::Context;
 pub use config::{EngineConfig, Limits};
 use futures::StreamExt;
 use membership::Membership;
-use quirelog_format::{SessionId, ShardId};
+use quirelog_format::{SLOT_COUNT, SessionId, ShardId};
 use quirelog_pages::Pages;
 use quirelog_pages::bulk::BulkStore;
 use quirelog_protocol::Store;
@@ -138,7 +138,7 @@ impl Engine {
     /// Closes every session and leaves the cluster.
     pub async fn stop(&self) {
         self.stopped.cancel();
-        let sessions = futures::stream::iter(self.sessions.remove_where(|_| true));
+        let sessions = futures::stream::iter(self.sessions.remove_where(0..SLOT_COUNT, |_| true));
         let leave = async {
             sessions.for_each_concurrent(1_024, |session| async move { session.close().await }).await;
             self.membership.leave(&*self.store).await;
@@ -151,7 +151,7 @@ impl Engine {
     /// Stops as a crash would: closes every session locally and ends the background tasks.
     pub fn abort(&self) {
         self.stopped.cancel();
-        self.sessions.remove_where(|_| true).iter().for_each(|session| session.abandon());
+        self.sessions.remove_where(0..SLOT_COUNT, |_| true).iter().for_each(|session| session.abandon());
     }
 
     pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {

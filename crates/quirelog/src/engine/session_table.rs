@@ -1,5 +1,6 @@
 //! The open sessions of this process. Concurrent opens of one session share one epoch.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
@@ -65,11 +66,15 @@ impl SessionTable {
         result
     }
 
-    /// Removes and returns the sessions that match. It also drops the entries of opens that were cancelled.
-    pub fn remove_where(&self, mut predicate: impl FnMut(&Arc<Session>) -> bool) -> Vec<Arc<Session>> {
+    /// Removes and returns the sessions of `slots` that match. It also drops the entries of opens that were cancelled.
+    pub fn remove_where(
+        &self,
+        slots: Range<u16>,
+        mut predicate: impl FnMut(&Arc<Session>) -> bool,
+    ) -> Vec<Arc<Session>> {
         let mut removed_sessions = Vec::new();
-        for slot in &self.slots {
-            let mut slot = slot.lock();
+        for slot in slots {
+            let mut slot = self.slots[usize::from(slot)].lock();
             let is_removed = |_: &SessionId, entry: &mut Entry| entry.get().map_or(is_abandoned(entry), &mut predicate);
             for (_, entry) in slot.extract_if(is_removed) {
                 self.entry_count.fetch_sub(1, Ordering::Relaxed);
