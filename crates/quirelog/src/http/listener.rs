@@ -15,6 +15,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use super::Service;
+use super::inline_wakes::run_with_inline_wakes;
 
 /// The pause after a failed accept, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -96,7 +97,8 @@ async fn serve_requests(
         let service = service.clone();
         async move { Ok::<_, Infallible>(service.handle_request(request, has_node_certificate).await) }
     });
-    let mut connection = std::pin::pin!(watcher.watch(builder.serve_connection(TokioIo::new(stream), handler)));
+    let connection = watcher.watch(builder.serve_connection(TokioIo::new(stream), handler));
+    let mut connection = std::pin::pin!(run_with_inline_wakes(connection));
     // hyper's own timeouts start only once the first bytes have told the HTTP version.
     if timeout(header_timeout, &mut connection).await.is_err() && has_request.load(Ordering::Relaxed) {
         // A connection's error is the client's disconnect or its protocol violation.

@@ -6,6 +6,7 @@ mod budget;
 mod cluster;
 mod database;
 mod forward;
+mod inline_wakes;
 mod listener;
 mod openapi;
 mod request;
