@@ -59,7 +59,7 @@ pub struct ServeOptions {
     #[arg(long, env = "QUIRELOG_MAX_OPEN_SESSIONS", value_name = "COUNT", default_value = "65536")]
     pub max_open_sessions: NonZeroUsize,
     /// SQLite connections kept between transactions
-    #[arg(long, env = "QUIRELOG_MAX_IDLE_CONNECTIONS", value_name = "COUNT", default_value = "512")]
+    #[arg(long, env = "QUIRELOG_MAX_IDLE_CONNECTIONS", value_name = "COUNT", default_value = "256")]
     pub max_idle_connections: usize,
 
     /// Largest request body, other than an import

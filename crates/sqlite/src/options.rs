@@ -23,7 +23,7 @@ pub struct PoolOptions {
 impl Default for PoolOptions {
     fn default() -> Self {
         Self {
-            max_idle_connections: 512,
+            max_idle_connections: 256,
             page_size: 4096,
             cache_size_bytes: 4 * MIB,
             spill_threshold_bytes: MIB,

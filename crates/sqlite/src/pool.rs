@@ -1,10 +1,12 @@
 //! The idle connections of a process.
 //!
 //! Each thread returns connections to one shard and takes the most recently used match, so a busy thread keeps reusing
-//! a connection that is in its CPU's cache, under an uncontended lock.
+//! a connection that is in its CPU's cache, under an uncontended lock. A full shard passes its oldest connection to
+//! another one, so a few threads can use the whole capacity.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 
@@ -31,7 +33,21 @@ struct Shared {
 /// Least recently used first. Aligned so that no two shards share a cache line.
 #[derive(Default)]
 #[repr(align(128))]
-struct Shard(Mutex<Vec<PooledConnection>>);
+struct Shard(Mutex<Vec<(Instant, PooledConnection)>>);
+
+impl Shard {
+    /// Returns the connection that no longer fits. Closing it is slow, so that happens outside the lock.
+    fn push_connection(&self, connection: PooledConnection, capacity: usize) -> Option<PooledConnection> {
+        let mut connections = self.0.lock();
+        connections.push((Instant::now(), connection));
+        (connections.len() > capacity).then(|| connections.remove(0).1)
+    }
+
+    fn get_oldest_time_if_full(&self, capacity: usize) -> Option<Instant> {
+        let connections = self.0.lock();
+        connections.first().filter(|_| connections.len() >= capacity).map(|(pushed_at, _)| *pushed_at)
+    }
+}
 
 impl ConnectionPool {
     /// # Panics
@@ -64,8 +80,8 @@ impl ConnectionPool {
         let (earlier_shards, later_shards) = self.shared.shards.split_at(self.get_shard_index());
         for shard in later_shards.iter().chain(earlier_shards) {
             let mut connections = shard.0.lock();
-            if let Some(index) = connections.iter().rposition(|connection| connection.can_serve(request)) {
-                return Ok(connections.remove(index));
+            if let Some(index) = connections.iter().rposition(|(_, connection)| connection.can_serve(request)) {
+                return Ok(connections.remove(index).1);
             }
         }
         self.shared.open_count.fetch_add(1, Ordering::Relaxed);
@@ -74,12 +90,13 @@ impl ConnectionPool {
     }
 
     pub(crate) fn release_connection(&self, connection: PooledConnection) {
-        let mut connections = self.shared.shards[self.get_shard_index()].0.lock();
-        connections.push(connection);
-        let evicted = (connections.len() > self.shared.shard_capacity).then(|| connections.remove(0));
-        // Closing a connection is slow, so the lock is released first.
-        drop(connections);
-        drop(evicted);
+        let Shared { shards, shard_capacity, .. } = &*self.shared;
+        let own_index = self.get_shard_index();
+        let Some(displaced) = shards[own_index].push_connection(connection, *shard_capacity) else { return };
+        let other_shards = shards[..own_index].iter().chain(&shards[own_index + 1..]);
+        if let Some(shard) = other_shards.min_by_key(|shard| shard.get_oldest_time_if_full(*shard_capacity)) {
+            shard.push_connection(displaced, *shard_capacity);
+        }
     }
 
     fn get_shard_index(&self) -> usize {

@@ -40,6 +40,20 @@ fn idle_connections_are_bounded() {
 }
 
 #[test]
+fn one_thread_uses_the_whole_capacity_and_replaces_the_oldest_connections() {
+    let pool = ConnectionPool::new(PoolOptions { max_idle_connections: 64, ..PoolOptions::default() });
+    let databases: Vec<_> =
+        (0..128).map(|index| TestDatabase::create(&pool, &format!("CREATE TABLE t{index} (a)"))).collect();
+    let initial_count = pool.opened_connection_count();
+    for group in databases.chunks(64) {
+        for database in group.iter().cycle().take(3 * 64) {
+            assert_eq!(database.query::<i64>("SELECT count(*) FROM sqlite_schema"), 1);
+        }
+    }
+    assert_eq!(pool.opened_connection_count(), initial_count + 128);
+}
+
+#[test]
 fn page_cache_is_kept_only_for_the_same_state() {
     let mut database = TestDatabase::create(&create_pool(), SCHEMA);
     let old_snapshot = database.snapshot.clone();
