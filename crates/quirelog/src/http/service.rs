@@ -125,6 +125,8 @@ impl Service {
         if route == Route::CloneSession {
             prefix.check_session(database::parse_clone_target(&request)?.as_str())?;
         }
+        // Freed before the wait for durability, their memory is reused while it is still in the CPU's cache.
+        drop(parts.headers);
         let result = engine.call_session(&request).await;
         match route {
             Route::Transact => self.transaction_durations.record(started_at.elapsed()),

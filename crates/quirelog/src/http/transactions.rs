@@ -47,6 +47,8 @@ pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> 
         gated = write => gated?,
         never = prefetch => never,
     };
+    // The next request reuses this memory while it is still in the CPU's cache.
+    drop(list);
     Ok(finish_reply(gated.wait().await??))
 }
 
