@@ -49,7 +49,7 @@ pub struct ServeOptions {
     /// Memory for the pages that open sessions changed since their last checkpoint
     #[arg(long, env = "QUIRELOG_TAIL_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "384MiB")]
     pub tail_memory: u64,
-    /// Memory for requests in progress; beyond it they get `overloaded`
+    /// Memory for requests in progress, and as much again for unsent replies; beyond it they get `overloaded`
     #[arg(long, env = "QUIRELOG_REQUEST_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "256MiB")]
     pub request_memory: u64,
     /// Memory for running SQL and its results, beyond 8MiB per transaction. One transaction may use half of it

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::join_all;
 use quirelog_client::Statement;
-use quirelog_testkit::{Role, TestCluster};
+use quirelog_testkit::{Role, TestCluster, wait_until};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -167,5 +167,27 @@ async fn requests_past_each_limit_are_refused_before_they_take_memory() {
     assert!(statuses.iter().all(|status| *status == 413), "{statuses:?}");
 
     execute_sql(&server.cluster.client.session("a"), "CREATE TABLE item (value)").await;
+    server.assert_memory_was_bounded();
+}
+
+#[tokio::test]
+async fn unread_replies_take_bounded_memory_until_their_clients_leave() {
+    let mut server = CappedServer::start(&[]).await;
+    let ledger = build_single_attempt_client(&server.cluster).session("ledger");
+    execute_sql(&ledger, "CREATE TABLE invoice (cents)").await;
+    let send_query = async || {
+        let request = server.http.post(format!("{}/v1/sessions/ledger/query", server.url));
+        request.json(&json!({"statements": [{"sql": "SELECT zeroblob(18000000)"}]})).send().await.unwrap()
+    };
+    let mut responses = Vec::new();
+    for _ in 0..6 {
+        responses.push(send_query().await);
+    }
+    assert_eq!([&responses[0], &responses[5]].map(|response| response.status().as_u16()), [200, 429]);
+    execute_sql(&ledger, "INSERT INTO invoice VALUES (1)").await;
+
+    drop(responses);
+    let response = wait_until("the replies are freed", async || send_query().await.error_for_status().ok()).await;
+    assert!(response.bytes().await.unwrap().len() > 24_000_000);
     server.assert_memory_was_bounded();
 }

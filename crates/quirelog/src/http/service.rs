@@ -34,6 +34,8 @@ pub struct Service {
     pub(super) limits: Limits,
     pub(super) security: Security,
     budget: RequestBudget,
+    /// Apart from `budget`, so that clients that read slowly cannot get small requests refused.
+    reply_budget: Arc<RequestBudget>,
     transaction_durations: Histogram,
     query_durations: Histogram,
 }
@@ -45,6 +47,7 @@ impl Service {
             limits: limits.clone(),
             security,
             budget: RequestBudget::new(limits.request_memory_bytes),
+            reply_budget: Arc::new(RequestBudget::new(limits.request_memory_bytes)),
             transaction_durations: histogram!("quirelog_request_duration_seconds", "route" => "transactions"),
             query_durations: histogram!("quirelog_request_duration_seconds", "route" => "query"),
         }
@@ -84,6 +87,7 @@ impl Service {
             Err(error) => return build_error_response(error),
         };
         let result = self.serve_session_request(route, session.clone(), parts, body, prefix).await;
+        let result = result.and_then(|response| self.reply_budget.charge_reply(session.slot(), response, is_write));
         let mut response = result.unwrap_or_else(build_error_response);
         if let Some(engine) = self.engine.get()
             && let Some(url) = engine.membership.get_routes().find_owner_url(&session)
