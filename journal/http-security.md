@@ -11,9 +11,11 @@ per step, and `curl -d` had to keep working on a development cluster.
 | A second port for nodes | Rejected without being built: one more address to configure and advertise |
 | One port with an optional client certificate | Chosen. The first process authorizes; a connection with a node certificate is a peer |
 
-Routes are classified in one function, and an unlisted route needs `admin`. The workflow handler matches decoded path
-segments while the engine matches raw ones, so a check on the raw path would have let `workflow%2Dmessages` through to
-an internal route. The policy decodes first, and a test sends that spelling.
+Routes were first listed three times: in the handlers, in the access policy and in the OpenAPI document. The workflow
+handler matched decoded path segments and the engine raw ones, so a check on the raw path would have let
+`workflow%2Dmessages` through to an internal route. Now one table resolves a request to a `Route`, which carries its
+access rule, and the document is an exhaustive match on it. axum's router with utoipa was not tried: a request is
+dispatched again on each retry and on the owner, so it needs a value that outlives the router's call.
 
 A token is 256 random bits, so the file holds a plain SHA-256 hash. A request costs one hash and one map lookup, without
 a lock. A password hash would add milliseconds and protect nothing.
@@ -47,10 +49,30 @@ TLS added 25 to 44 us of CPU per step over all processes (13 to 25%), and the cl
 lower rate also means smaller batches, so these runs do not separate encryption from lost batching. The cost at a fixed
 rate on a quiet machine, with the main benchmark's workload, is still unmeasured.
 
-## Checking the OpenAPI document
+## Certificates and the status port
 
-Schemathesis 4.32 ran its coverage and fuzzing phases twice against a local cluster: with generated session ids (2,005
-requests) and on an existing session and workflow (1,455 requests). There was no 5xx reply, and every reply matched its
-schema. Left out: the seven operations below `/v1/cluster/`, which change or contact nodes, and fuzzed imports, whose
-media type the tool cannot generate. Many generated SQL requests were refused as invalid, so this tests parsing more
-than execution.
+Certificates were valid forever. Expiry alone would add a way to lose a cluster on its first anniversary, so it came
+with a reload every second, a metric and an alert. TLS session resumption is off, because a resumed session skips the
+certificate check. Revocation lists were not built: replacing the CA covers a leaked key.
+
+A store node's status port is HTTPS beyond loopback, and has no authentication. Requiring a node certificate would give
+the monitoring system full access to the data, and tokens would put the token file on every store node.
+
+A serving process's `/readyz` uses the age of the control group's last answer to its map watch. A heartbeat's reply was
+the first idea, but it is abandoned after 100 ms, so a slow network would have failed every probe. A single shard without
+a quorum does not fail the probe, since no other process could serve it either.
+
+## The operations guide with a history check
+
+Ten network namespaces on one shared machine (five store nodes in three zones, three serving processes, the stand-in and
+the client), development build, data in memory, the guide's settings with mutual TLS and tokens. During 110 s of
+`quirelog-harness check --ledgers 8 --clients 8`: certificates with a lifetime of 40 s were renewed without a restart
+and the old ones expired, all six nodes were restarted in turn, two store nodes joined, the budget was doubled, and two
+founding nodes were drained and removed. The check passed with 19,965 acknowledged steps. Its clients pick servers at
+random and count every attempt: 56 got no reply and 32 `unavailable`, and each succeeded on a retry.
+
+## Installing outside the checkout
+
+`cargo install --git` of a local clone, a new crate with the example of `docs/workflows.md`, and the Python wheel all
+worked. The docs had no install command, and the example's table was never created. A build outside the checkout does not
+read `.cargo/config.toml`, so `floor` and the other SQL math functions were missing; the install command now passes the flag.
