@@ -58,8 +58,8 @@ certificate check. Revocation lists were not built: replacing the CA covers a le
 A store node's status port is HTTPS beyond loopback, and has no authentication. Requiring a node certificate would give
 the monitoring system full access to the data, and tokens would put the token file on every store node.
 
-A serving process's `/readyz` uses the age of the control group's last answer to its map watch. A heartbeat's reply was
-the first idea, but it is abandoned after 100 ms, so a slow network would have failed every probe. A single shard without
+A serving process's `/readyz` uses the age of the last reply to a heartbeat. The first version used the map watch, which
+stopped showing anything once the store client answered it from its own copy; the test caught that. A single shard without
 a quorum does not fail the probe, since no other process could serve it either.
 
 ## The operations guide with a history check

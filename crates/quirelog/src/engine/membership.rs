@@ -8,20 +8,21 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
+use futures::FutureExt;
 use http::HeaderValue;
 use parking_lot::Mutex;
 use quirelog_format::{SessionId, SlotId};
-use quirelog_protocol::Store;
 use quirelog_protocol::control::{
     ClusterMap, ControlCommand, ControlReply, ControlRequest, ServerId, ServerInfo, SlotAssignment,
 };
+use quirelog_protocol::{Store, StoreError};
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const HEARTBEATS_PER_LOAD_REPORT: u64 = 10;
 const REGISTRATION_WARNING_INTERVAL: Duration = Duration::from_secs(5);
-/// The control group answers a watch of the map every second, and elects a new leader within about two.
+/// The control group elects a new leader within about two seconds.
 const CONTROL_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAP_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -62,14 +63,13 @@ pub struct Membership {
 impl Membership {
     /// Waits for the first cluster map.
     pub async fn connect(store: &dyn Store, info: ServerInfo) -> Self {
-        let last_control_reply_at = Mutex::new(Instant::now());
         Self {
             server: ServerId(rand::random()),
             info,
             is_draining: AtomicBool::new(false),
-            routes: ArcSwap::from_pointee(Routes::new(fetch_newer_map(store, 0, &last_control_reply_at).await)),
+            routes: ArcSwap::from_pointee(Routes::new(fetch_newer_map(store, 0).await)),
             routes_changed: Notify::new(),
-            last_control_reply_at,
+            last_control_reply_at: Mutex::new(Instant::now()),
         }
     }
 
@@ -136,7 +136,7 @@ impl Membership {
     pub async fn watch_map(&self, store: &dyn Store) {
         loop {
             let known_version = self.get_routes().map.version;
-            self.update_map(fetch_newer_map(store, known_version, &self.last_control_reply_at).await);
+            self.update_map(fetch_newer_map(store, known_version).await);
         }
     }
 
@@ -144,16 +144,29 @@ impl Membership {
     pub async fn send_heartbeats(&self, store: &dyn Store, step_counts: &[AtomicU32]) {
         let mut ticks = interval(HEARTBEAT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut slow_heartbeat = None;
         for heartbeat_index in 0u64.. {
             ticks.tick().await;
             let is_report_due = heartbeat_index.is_multiple_of(HEARTBEATS_PER_LOAD_REPORT);
             let load = if is_report_due { take_load(step_counts) } else { Vec::new() };
             let info = ServerInfo { is_draining: self.is_draining.load(Ordering::Relaxed), ..self.info.clone() };
-            let heartbeat = store.call_control(ControlRequest::Heartbeat { server: self.server, info, load });
-            // A slow reply must not delay the next heartbeat.
-            if let Ok(Err(error)) = timeout(HEARTBEAT_INTERVAL, heartbeat).await {
-                tracing::debug!(%error, "heartbeat failed");
+            let mut heartbeat = store.call_control(ControlRequest::Heartbeat { server: self.server, info, load });
+            // A slow reply must not delay the next heartbeat. One is still awaited, so that a slow network is no outage.
+            match timeout(HEARTBEAT_INTERVAL, &mut heartbeat).await {
+                Ok(result) => self.record_heartbeat_result(result),
+                Err(_) => _ = slow_heartbeat.get_or_insert(heartbeat),
             }
+            if let Some(result) = slow_heartbeat.as_mut().and_then(FutureExt::now_or_never) {
+                slow_heartbeat = None;
+                self.record_heartbeat_result(result);
+            }
+        }
+    }
+
+    fn record_heartbeat_result(&self, result: Result<ControlReply, StoreError>) {
+        match result {
+            Ok(_) => *self.last_control_reply_at.lock() = Instant::now(),
+            Err(error) => tracing::debug!(%error, "heartbeat failed"),
         }
     }
 }
@@ -163,10 +176,9 @@ fn take_load(step_counts: &[AtomicU32]) -> Vec<(SlotId, u32)> {
     used_slots.map(|(slot, count)| (slot, count.swap(0, Ordering::Relaxed))).collect()
 }
 
-async fn fetch_newer_map(store: &dyn Store, known_version: u64, last_reply_at: &Mutex<Instant>) -> Arc<ClusterMap> {
+async fn fetch_newer_map(store: &dyn Store, known_version: u64) -> Arc<ClusterMap> {
     loop {
-        let reply = store.call_control(ControlRequest::WatchMap { known_version }).await;
-        match reply.inspect(|_| *last_reply_at.lock() = Instant::now()) {
+        match store.call_control(ControlRequest::WatchMap { known_version }).await {
             Ok(ControlReply::Map(map)) => return map,
             Ok(_) => {}
             Err(error) => {
