@@ -4,6 +4,7 @@
 //! [`Pages`] opens a session as an [`OwnedSession`], which hands out immutable [`View`]s and turns write sets into
 //! commits. A [`Gate`] tells when the output of a step may leave the process.
 
+mod btree;
 pub mod bulk;
 mod cache;
 mod config;

@@ -5,9 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use quirelog::testing::TestEngine;
+use quirelog::testing::{TestEngine, TestRequest};
 use quirelog::{App, Context};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 
 const STEP_COUNT: u32 = 100_000;
 const SEGMENT_STEP_COUNT: u32 = 10_000;
@@ -22,6 +24,8 @@ enum Wait {
     Nothing,
     Timer,
     Signal,
+    /// A random idempotency key goes to a random page of the session's index of keys.
+    SignalWithRandomKey,
 }
 
 async fn count_steps(context: Context, wait: Wait) -> quirelog::Result<()> {
@@ -36,7 +40,7 @@ async fn count_steps(context: Context, wait: Wait) -> quirelog::Result<()> {
         match wait {
             Wait::Nothing => {}
             Wait::Timer => context.sleep("gap", GAP).await?,
-            Wait::Signal => context.wait_for_signal("next").await?,
+            Wait::Signal | Wait::SignalWithRandomKey => context.wait_for_signal("next").await?,
         }
     }
     context.wait_for_signal("finish").await
@@ -49,8 +53,11 @@ async fn measure_workflow(wait: Wait) -> Result<()> {
     engine.start_workflow("ledger", "long", "count_steps", &wait).await?;
     for _ in 0..STEP_COUNT {
         engine.advance_clock(GAP).await?;
-        if wait == Wait::Signal {
-            engine.send_signal("ledger", "long", "next", &()).await?;
+        if matches!(wait, Wait::Signal | Wait::SignalWithRandomKey) {
+            let key = (wait == Wait::SignalWithRandomKey).then(|| Uuid::new_v4().to_string());
+            let (segments, idempotency_key) = (&["workflows", "long", "signals", "next"], key.as_deref());
+            let signal = TestRequest { method: "POST", segments, idempotency_key, ..TestRequest::default() };
+            engine.send_request::<IgnoredAny>("ledger", signal).await?;
         }
     }
     let mut segment_ends = std::mem::take(&mut *SEGMENT_ENDS.lock());
@@ -75,7 +82,7 @@ async fn measure_workflow(wait: Wait) -> Result<()> {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    for wait in [Wait::Nothing, Wait::Timer, Wait::Signal] {
+    for wait in [Wait::Nothing, Wait::Timer, Wait::Signal, Wait::SignalWithRandomKey] {
         measure_workflow(wait).await?;
     }
     Ok(())

@@ -41,6 +41,9 @@ pub struct OperationsOptions {
     /// Keep the serving processes running between operations
     #[arg(long)]
     no_restart: bool,
+    /// Time only the operations whose label contains one of these texts
+    #[arg(long, value_name = "TEXT", value_delimiter = ',', default_value = "", hide_default_value = true)]
+    filter: Vec<String>,
 }
 
 pub async fn run_operations(options: OperationsOptions) -> anyhow::Result<()> {
@@ -85,6 +88,9 @@ async fn measure_row(
     label: &str,
     take_samples: impl AsyncFn(&mut Ledger) -> anyhow::Result<Vec<Duration>>,
 ) -> anyhow::Result<()> {
+    if !options.filter.iter().any(|text| label.contains(text)) {
+        return Ok(());
+    }
     if !options.no_restart {
         cluster.restart_servers().await?;
     }

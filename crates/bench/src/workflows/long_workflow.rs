@@ -53,5 +53,6 @@ pub async fn run_long_workflows(options: LongWorkflowOptions) -> anyhow::Result<
         ensure!(step_count == SEGMENT_COUNT * segment_step_count, "the workflow counted {step_count} steps");
         println!("{label}: {step_costs_us:.0?}");
     }
+    println!("all checks passed");
     Ok(())
 }

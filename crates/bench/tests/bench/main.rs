@@ -77,3 +77,22 @@ fn post_invoice_checks_every_ledger_of_a_real_cluster() {
     assert!(output.status.success() && stderr.contains("all 50 ledgers match"), "{stderr}");
     assert!(stdout.starts_with("quirelog 200/s"), "{stdout}");
 }
+
+#[test]
+fn workflow_benchmarks_pass_their_checks_on_a_real_cluster() {
+    let ledger_directory = tempfile::tempdir().unwrap();
+    for arguments in [
+        "operations --size 1MiB --history 200 --samples 2 --no-restart",
+        "sleepers --sessions 3 --workflows 5 --idle-time 0s",
+        "long-workflow --steps 50",
+    ] {
+        let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
+            .args(arguments.split(' '))
+            .args(["--server-threads=1", "--parent-dir", env!("CARGO_TARGET_TMPDIR")])
+            .current_dir(&ledger_directory)
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
+        assert!(output.stdout.ends_with(b"all checks passed\n"), "{arguments}");
+    }
+}

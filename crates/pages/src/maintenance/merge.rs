@@ -64,6 +64,7 @@ impl<'a> MergeInput<'a> {
             pages: 1..=view.0.packs.manifest().state.page_count,
             priority: Priority::Maintenance,
             bypass_caches,
+            fill_caches: false,
         };
         let pages = view.0.packs.stream_filtered_pages(selection, numbers.clone());
         Self { view, pages, expected_numbers: numbers.into_iter() }

@@ -3,7 +3,6 @@
 //! A session has a task for a job only while that job is due. The three jobs have separate locks and permits and take
 //! disjoint packs as input, so a checkpoint never waits for an upload, nor a promotion for a compaction.
 
-mod btree;
 mod checkpoint;
 mod forced;
 mod merge;

@@ -8,8 +8,8 @@ use quirelog_format::{DatabaseState, Page, PageNumber, Tier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::BuiltPack;
-use super::btree::{find_rightmost_child, is_index_interior_page, list_children};
 use super::merge::{MergeInput, find_live_pages};
+use crate::btree::{find_rightmost_child, is_index_interior_page, list_children};
 use crate::session::Session;
 use crate::{Error, Result, View};
 

@@ -1,4 +1,4 @@
-//! An ordered stream of pages, for merges, export and verification. It fills no cache, so it evicts nothing.
+//! An ordered stream of pages, for merges, export and verification. By default it fills no cache.
 
 use std::ops::RangeInclusive;
 
@@ -21,6 +21,8 @@ pub struct PageSelection {
     pub priority: Priority,
     /// Whether to read indexes and blocks from the durable tiers even if they are cached.
     pub bypass_caches: bool,
+    /// Whether the blocks that are read enter the caches, for a consumer that will read them again.
+    pub fill_caches: bool,
 }
 
 impl PackSet {

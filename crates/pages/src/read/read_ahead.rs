@@ -16,7 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::pack::Pack;
 use super::{PackError, PackSet, PackStore, PageSelection};
-use crate::bulk::{Priority, spawn_cancellable};
+use crate::bulk::spawn_cancellable;
 
 /// Number of segments that a scan starts with, and that it may hold even if the process's budget is used up.
 const MIN_SEGMENT_COUNT: usize = 2;
@@ -62,8 +62,7 @@ struct PackCursor {
 
 pub(super) struct ReadAhead {
     store: PackStore,
-    priority: Priority,
-    bypass_caches: bool,
+    selection: PageSelection,
     cursors: Vec<PackCursor>,
     /// The union of the cursors' pages.
     unplanned_pages: RoaringBitmap,
@@ -81,7 +80,7 @@ impl ReadAhead {
         selection: &PageSelection,
         filter: Option<RoaringBitmap>,
     ) -> Result<Self, PackError> {
-        let PageSelection { packs: chosen, pages: range, priority, bypass_caches } = selection;
+        let PageSelection { packs: chosen, pages: range, priority, bypass_caches, .. } = selection;
         if let Some(absent) = chosen.iter().flatten().find(|id| set.0.packs.iter().all(|pack| pack.info.id != **id)) {
             return Err(PackError::Missing(*absent));
         }
@@ -118,8 +117,7 @@ impl ReadAhead {
             (stored_bytes / unplanned_pages.len().max(1)).max(u64::from(page_size).div_ceil(MAX_COMPRESSION_RATIO));
         Ok(Self {
             store: set.0.store.clone(),
-            priority: *priority,
-            bypass_caches: *bypass_caches,
+            selection: selection.clone(),
             cursors,
             unplanned_pages,
             pages_per_segment,
@@ -159,7 +157,7 @@ impl ReadAhead {
             }
             let mut runs = Vec::new();
             for cursor in &mut self.cursors {
-                cursor.request_pages(last_page, self.priority, self.bypass_caches, &mut runs);
+                cursor.request_pages(last_page, &self.selection, &mut runs);
             }
             self.unplanned_pages.remove_range(..=last_page);
             // This also releases the last run of each finished pack.
@@ -174,15 +172,14 @@ impl PackCursor {
     fn request_pages(
         &mut self,
         last_page: u32,
-        priority: Priority,
-        bypass_caches: bool,
+        selection: &PageSelection,
         runs: &mut Vec<(Run, Vec<(PageNumber, PagePosition)>)>,
     ) {
         let positions: Vec<_> = self.locate_pages(0).take_while(|(number, _)| number.0 <= last_page).collect();
         let mut positions = &positions[..];
         while let Some(&(number, PagePosition { block_index, .. })) = positions.first() {
             let current = self.run.take().filter(|run| run.blocks.contains(&block_index));
-            let run = current.unwrap_or_else(|| self.start_run(number, block_index, priority, bypass_caches));
+            let run = current.unwrap_or_else(|| self.start_run(number, block_index, selection));
             let count = positions.partition_point(|(_, position)| position.block_index < run.blocks.end);
             runs.push((run.clone(), positions[..count].to_vec()));
             positions = &positions[count..];
@@ -191,7 +188,8 @@ impl PackCursor {
         self.pages.remove_range(..=last_page);
     }
 
-    fn start_run(&self, first_page: PageNumber, first_block: u32, priority: Priority, bypass_caches: bool) -> Run {
+    fn start_run(&self, first_page: PageNumber, first_block: u32, selection: &PageSelection) -> Run {
+        let PageSelection { priority, bypass_caches, fill_caches, .. } = *selection;
         let max_bytes = u64::from(self.pack.store.0.config.scan_request_bytes);
         let mut blocks = first_block..first_block + 1;
         for (_, PagePosition { block_index, .. }) in self.locate_pages(first_page.0) {
@@ -208,6 +206,7 @@ impl PackCursor {
         let read = spawn_cancellable(async move {
             let blocks = match bypass_caches {
                 true => pack.read_durable_blocks(&index, range, priority).await,
+                false if fill_caches => pack.fetch_blocks(&index, range, priority).await,
                 false => pack.read_blocks(&index, range, priority).await,
             };
             blocks.map(Arc::from)

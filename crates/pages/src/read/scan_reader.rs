@@ -22,6 +22,8 @@ const KEPT_SEGMENT_COUNT: usize = 4;
 
 pub struct ScanReader {
     set: PackSet,
+    /// Whether the blocks that come from read-ahead enter the caches. By default a scan evicts nothing.
+    pub fill_caches: bool,
     max_gap_pages: u32,
     /// Most recently used first.
     sequences: VecDeque<Sequence>,
@@ -46,10 +48,14 @@ impl Sequence {
 impl ScanReader {
     pub fn new(set: PackSet) -> Self {
         let pages_per_segment = set.0.store.0.config.scan_request_bytes / set.manifest().state.page_size.max(1);
-        Self { max_gap_pages: MAX_GAP_SEGMENTS * pages_per_segment.max(1), set, sequences: VecDeque::new() }
+        Self {
+            max_gap_pages: MAX_GAP_SEGMENTS * pages_per_segment.max(1),
+            set,
+            fill_caches: false,
+            sequences: VecDeque::new(),
+        }
     }
 
-    /// Pages that come from read-ahead do not enter the caches, so a scan evicts nothing.
     pub async fn read_page(&mut self, number: PageNumber) -> Result<Page, PackError> {
         if let Some(page) = self.set.try_read_page(number) {
             return Ok(page);
@@ -91,7 +97,13 @@ impl ScanReader {
             Some(read_ahead) => read_ahead,
             empty => {
                 let pages = number.0..=self.set.manifest().state.page_count;
-                let selection = PageSelection { packs: None, pages, priority: Priority::Scan, bypass_caches: false };
+                let selection = PageSelection {
+                    packs: None,
+                    pages,
+                    priority: Priority::Scan,
+                    bypass_caches: false,
+                    fill_caches: self.fill_caches,
+                };
                 empty.insert(self.set.stream_segments(selection, None))
             }
         };

@@ -8,6 +8,8 @@ use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
+use super::siblings::SiblingPredictor;
+use crate::bulk::Priority;
 use crate::read::ScanReader;
 use crate::{Error, Result, View};
 
@@ -15,6 +17,7 @@ pub struct BlockingSource {
     view: View,
     runtime: Handle,
     reader: Mutex<ScanReader>,
+    predictor: Mutex<SiblingPredictor>,
     first_miss: Once,
     // These have their own locks, so that reading them does not wait for a fetch.
     error: Mutex<Option<Error>>,
@@ -28,6 +31,7 @@ impl View {
             view: self.clone(),
             runtime: Handle::current(),
             reader: Mutex::new(ScanReader::new(self.0.packs.clone())),
+            predictor: Mutex::default(),
             first_miss: Once::new(),
             error: Mutex::default(),
             wait_time: Mutex::default(),
@@ -36,6 +40,11 @@ impl View {
 }
 
 impl BlockingSource {
+    /// Makes read-ahead fill the caches, for a statement that passes over the same part of the file several times.
+    pub fn cache_read_ahead(&self) {
+        self.reader.lock().fill_caches = true;
+    }
+
     /// The cause of the last `PageReadError::FetchFailed`.
     pub fn take_error(&self) -> Option<Error> {
         self.error.lock().take()
@@ -47,18 +56,30 @@ impl BlockingSource {
     }
 
     fn load_page(&self, number: PageNumber) -> Result<Page> {
-        if let Some(page) = self.view.0.try_read_page(number)? {
-            return Ok(page);
-        }
+        let page = match self.view.0.try_read_page(number)? {
+            Some(page) => page,
+            None => self.fetch_page(number)?,
+        };
+        self.predictor.lock().observe_page(&page);
+        Ok(page)
+    }
+
+    fn fetch_page(&self, number: PageNumber) -> Result<Page> {
+        let siblings = self.predictor.lock().predict_pages(number, |page| self.view.read_page(page).is_ok());
         let mut reader = self.reader.lock();
-        self.runtime.block_on(async {
+        let started_at = Instant::now();
+        let result = self.runtime.block_on(async {
             // This starts prefetch. The other pages of a scan are no candidates for the warm set.
             self.first_miss.call_once(|| self.view.record_misses(&[number]));
-            let started_at = Instant::now();
-            let stored = self.view.check_read(reader.read_page(number).await).await;
-            *self.wait_time.lock() += started_at.elapsed();
-            self.view.0.apply_tail(stored?)
-        })
+            let Some(mut numbers) = siblings else {
+                return self.view.0.apply_tail(self.view.check_read(reader.read_page(number).await).await?);
+            };
+            numbers.retain(|sibling| (1..=self.view.state().page_count).contains(&sibling.0));
+            numbers.insert(0, number);
+            Ok(self.view.load_pages(&numbers, Priority::Scan).await?.swap_remove(0))
+        });
+        *self.wait_time.lock() += started_at.elapsed();
+        result
     }
 }
 

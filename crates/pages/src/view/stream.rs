@@ -25,8 +25,13 @@ impl View {
 
     pub(crate) fn create_page_stream(&self, bypass_caches: bool) -> BoxStream<'static, Result<Page>> {
         let stored_page_count = self.0.packs.manifest().state.page_count.min(self.0.state.page_count);
-        let selection =
-            PageSelection { packs: None, pages: 1..=stored_page_count, priority: Priority::Scan, bypass_caches };
+        let selection = PageSelection {
+            packs: None,
+            pages: 1..=stored_page_count,
+            priority: Priority::Scan,
+            bypass_caches,
+            fill_caches: false,
+        };
         let stored_pages = self.0.packs.stream_pages(selection);
         let checksum = Checksum::default();
         let cursor = Cursor { view: self.clone(), stored_pages, stored_page_count, returned_count: 0, checksum };

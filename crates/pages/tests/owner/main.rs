@@ -1,6 +1,7 @@
 //! Tests of a session's owner, on the production state machines and on bulk storage in memory.
 
 mod budget;
+mod caching;
 mod commit;
 mod faulty_store;
 mod fencing;

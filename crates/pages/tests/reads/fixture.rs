@@ -68,7 +68,7 @@ pub fn build_config() -> ReadConfig {
 }
 
 pub fn select_all(bypass_caches: bool) -> PageSelection {
-    PageSelection { packs: None, pages: 1..=u32::MAX, priority: Priority::Scan, bypass_caches }
+    PageSelection { packs: None, pages: 1..=u32::MAX, priority: Priority::Scan, bypass_caches, fill_caches: false }
 }
 
 pub async fn fetch_page(set: &PackSet, number: u32) -> Result<Page, PackError> {

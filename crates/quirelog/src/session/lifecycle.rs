@@ -78,6 +78,8 @@ impl Session {
     /// Creates the session as a copy of the pinned view `source`, without the engine's tables.
     pub async fn copy_from(self: &Arc<Self>, source: &View) -> Result<Lsn> {
         let pages = source.create_blocking_source();
+        // The engine's tables and indexes grew side by side, so dropping each one reads the same blocks.
+        pages.cache_read_ahead();
         let reset_tables = {
             let pages = pages.clone();
             move |session: &Self, limits: &Limits| {

@@ -21,7 +21,7 @@ pub struct TestRequest<'a> {
     pub segments: &'a [&'a str],
     /// The query string, without the question mark.
     pub query: &'a str,
-    /// The `Idempotency-Key` header. The default is a random key.
+    /// The `Idempotency-Key` header. The default is a new version 7 UUID, as over HTTP.
     pub idempotency_key: Option<&'a str>,
     /// The JSON body.
     pub body: String,
@@ -46,7 +46,7 @@ struct QueryResult<Row> {
 impl TestEngine {
     /// Sends any request and parses its reply. An error reply becomes a [`RequestError`](super::RequestError).
     pub async fn send_request<T: DeserializeOwned>(&mut self, session: &str, request: TestRequest<'_>) -> Result<T> {
-        let key = request.idempotency_key.map_or_else(|| Uuid::new_v4().to_string(), String::from);
+        let key = request.idempotency_key.map_or_else(|| Uuid::now_v7().to_string(), String::from);
         let (method, body) = (request.method.parse::<Method>()?, request.body.into());
         let mut session_request = SessionRequest::new(SessionId::new(session)?, method, request.segments, key, body)?;
         session_request.uri = format!("{}?{}", session_request.uri, request.query).parse()?;

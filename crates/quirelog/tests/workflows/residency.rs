@@ -89,3 +89,24 @@ async fn more_due_workflows_than_executors_all_run_once() -> Result<()> {
     assert_eq!(engine.query::<(u32,)>(SESSION, "SELECT count(*) FROM events").await?, [(WORKFLOW_COUNT,)]);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn session_whose_workflows_sleep_is_closed_and_reopened_when_one_is_due() -> Result<()> {
+    let post_later = async |context: Context, (): ()| {
+        context.sleep("wait", DAY).await?;
+        post_event(&context, "due").await
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", post_later)).await?;
+    start_main(&mut engine).await?;
+    let mut epochs = Vec::new();
+    for idle_time in [Duration::ZERO, Duration::from_secs(50), Duration::from_secs(70)] {
+        tokio::time::sleep(idle_time).await;
+        assert_eq!(get_status(&mut engine).await?, Status::Waiting);
+        epochs.push(call_route(&mut engine, "GET", &[], "").await?["epoch"].as_u64());
+    }
+    assert!(epochs[0] == epochs[1] && epochs[1] < epochs[2], "{epochs:?}");
+    tokio::time::sleep(Duration::from_secs(70)).await;
+    engine.advance_clock(DAY).await?;
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["due"]);
+    Ok(())
+}

@@ -104,3 +104,25 @@ async fn panic_pauses_only_its_own_workflow() -> Result<()> {
     assert_eq!(cluster.take_exited_nodes(), []);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recorded_values_and_concurrent_steps_replay_after_a_restart_of_everything() -> Result<()> {
+    let (mut cluster, ledgers) = start_cluster().await?;
+    let ledger = &ledgers[0];
+    deploy_release(&mut cluster, "card_payments", Duration::ZERO).await?;
+    ledger.start_workflow("empty", "take_card_payment", json!(0)).await?;
+    assert_eq!(wait_for_status(ledger, "empty", "failed").await.error, "there is nothing to charge");
+    let sql = "SELECT count(*) FROM _quirelog_workflow_journal WHERE kind = 'run'";
+    assert_eq!(query_row(ledger, sql).await?, json!([2]), "one attempt times out, and one is terminal");
+
+    ledger.start_workflow("card", "take_card_payment", json!(500)).await?;
+    let read_description = async || query_row(ledger, "SELECT max(description) FROM entries WHERE id > 1").await.ok();
+    let posted =
+        wait_until("the payment is posted", async || read_description().await.filter(|row| row[0].is_string()));
+    let description = posted.await[0].take();
+    restart_cluster(&mut cluster, find_release("card_payments")?, DAY).await?;
+    ledger.signal_workflow("card", "capture", Value::Null).await?;
+    assert_eq!(ledger.wait_for_workflow("card", TIMEOUT).await?.output, description);
+    assert_eq!(query_row(ledger, "SELECT count(*) FROM entries").await?, json!([2]));
+    Ok(())
+}

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use quirelog_dev::Signal;
+use quirelog_client::{Client, Method, Request};
+use quirelog_testkit::{Role, Signal, wait_until};
 use serde_json::json;
 
 use crate::cluster::*;
@@ -73,6 +74,34 @@ async fn transfers_conserve_money_and_post_once_while_servers_are_killed_and_pau
         assert_eq!(query_row(ledger, sql).await?, json!([cash_cents, entry_count, entry_count]), "{}", ledger.id());
     }
     eprintln!("{completed_count:?} transfers");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn owner_that_crashes_around_a_message_or_an_external_call_posts_once() -> Result<()> {
+    let (mut cluster, ledgers) = start_cluster().await?;
+    let [source, target, ..] = &ledgers[..] else { unreachable!("there are eight ledgers") };
+    let transfer = json!({ "target_ledger": target.id(), "amount_cents": 5 });
+    for (point, name, input) in [
+        ("outbox.before_send", "transfer", transfer.clone()),
+        ("outbox.before_acknowledge", "transfer", transfer),
+        ("workflow.before_attempt", "reconcile", json!("2030-01")),
+    ] {
+        // Slots move after a restart, so any process may be the one that reaches the point.
+        let request = Request::new(Method::PUT, "/_fault_points").with_body(json!({ point: "crash" }));
+        for server in cluster.list_nodes(Role::Server) {
+            Client::new([server.url])?.send(request.clone()).await?;
+        }
+        let workflow = run_workflow(source, point, name, input);
+        let restart = async {
+            wait_until("a serving process crashes", async || cluster.take_exited_nodes().pop()).await;
+            restart_cluster(&mut cluster, LEDGER_BINARY, Duration::ZERO).await
+        };
+        tokio::try_join!(workflow, restart)?;
+    }
+    let sql = "SELECT (SELECT balance_cents FROM accounts WHERE name = 'cash'), count(*) FROM entries";
+    assert_eq!(query_row(source, sql).await?, json!([CAPITAL_CENTS - 10 - 1_300, 5]));
+    assert_eq!(query_row(target, sql).await?, json!([CAPITAL_CENTS + 10, 3]));
     Ok(())
 }
 

@@ -42,7 +42,14 @@ pub fn read_workflow(db: &Connection, key: i64) -> Result<WorkflowInfo> {
 /// Lists workflows in the order in which they were started.
 pub fn list_workflows(db: &Connection, status: Option<Status>, after_key: i64, limit: u32) -> Result<WorkflowPage> {
     let sql = match status {
-        Some(_) => select_info!("NULL", "status = ?1 AND key > ?2 AND +id IS NOT NULL ORDER BY key LIMIT ?3"),
+        // The literal conditions select the partial indexes.
+        Some(Status::Completed) => {
+            select_info!("NULL", "status = 'completed' AND key > ?2 AND +id IS NOT NULL ORDER BY key LIMIT ?3")
+        }
+        Some(_) => select_info!(
+            "NULL",
+            "status != 'completed' AND status = ?1 AND key > ?2 AND +id IS NOT NULL ORDER BY key LIMIT ?3"
+        ),
         None => select_info!("NULL", "?1 IS NULL AND key > ?2 AND +id IS NOT NULL ORDER BY key LIMIT ?3"),
     };
     let list_after =

@@ -26,14 +26,17 @@ const SCHEMA_VERSION: i64 = 1;
 /// `wake_at_ms` is when the runtime must next look at a row: at once while it runs, at its earliest deadline while it
 /// waits, and at the end of retention once it has finished. `sender` is set while a workflow that a message started
 /// holds back the later ones from the same outbox. A row without an `id` only marks a journal for pruning. The
-/// index of wake times keeps active rows apart, so that no timer queues behind a day's expired workflows.
+/// index of wake times keeps active rows apart, so that no timer queues behind a day's expired workflows. Rows that have not
+/// completed are scattered over the history, so their index holds every column of a listing.
 const SCHEMA: &str = "
     CREATE TABLE _quirelog_workflow_state(version INTEGER, origin TEXT, last_key INTEGER, last_sequence INTEGER, \
         paused_count INTEGER, failed_count INTEGER);
     CREATE TABLE _quirelog_workflows(key INTEGER PRIMARY KEY, id TEXT UNIQUE, name TEXT, status TEXT, \
         wake_at_ms INTEGER, cancellation INTEGER, sender TEXT, journal_key INTEGER, created_at_ms INTEGER, \
         deferred_at_ms INTEGER, start_hash INTEGER, caller TEXT, error TEXT, output TEXT);
-    CREATE INDEX _quirelog_workflows_by_status ON _quirelog_workflows(status);
+    CREATE INDEX _quirelog_workflows_completed ON _quirelog_workflows(status) WHERE status = 'completed';
+    CREATE INDEX _quirelog_workflows_by_status ON _quirelog_workflows(status, key, id, name, cancellation, \
+        created_at_ms, wake_at_ms, error) WHERE status != 'completed';
     CREATE INDEX _quirelog_workflows_by_wake ON _quirelog_workflows(status IN ('running', 'waiting'), wake_at_ms) \
         WHERE wake_at_ms IS NOT NULL;
     CREATE INDEX _quirelog_workflows_by_sender ON _quirelog_workflows(sender) WHERE sender IS NOT NULL;
