@@ -57,6 +57,11 @@ impl OwnedSession {
         self.0.get_view().await
     }
 
+    /// The view that holds the session's pages in memory, if it has one. It lets the caller choose where they are freed.
+    pub fn find_resident_view(&self) -> Option<View> {
+        self.0.state.lock().snapshot.clone().map(View)
+    }
+
     /// Waits for room in the commit window and for hot tier credit. Call it before a step runs.
     pub async fn admit_step(&self) -> Result<()> {
         self.0.admit_step().await

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use quirelog_format::{SLOT_COUNT, SessionId, ShardId, SlotId};
 use quirelog_protocol::shard::{DueSession, Query, Reply};
@@ -183,19 +184,12 @@ pub async fn collect_garbage(engine: Arc<Engine>, shard: ShardId) {
 /// Closes the sessions of lost slots at once, and idle sessions after a time that shrinks while the table is full.
 pub async fn close_unused_sessions(engine: Arc<Engine>) {
     let mut next_tick_at = Instant::now();
-    let (mut tick, mut max_idle_ticks, mut peak_session_count) = (0, MAX_IDLE_TICKS, 0);
+    let (mut tick, mut max_idle_ticks) = (0, MAX_IDLE_TICKS);
     loop {
         if Instant::now() >= next_tick_at {
             next_tick_at = Instant::now() + EVICTION_TICK;
             tick = engine.sessions.advance_tick();
-            let session_count = engine.sessions.count_sessions();
-            // The allocator returns freed memory only in the course of later allocations, which an idle process lacks.
-            if 2 * session_count < peak_session_count {
-                tokio::task::spawn_blocking(quirelog_sqlite::release_free_memory);
-                peak_session_count = 0;
-            }
-            peak_session_count = peak_session_count.max(session_count);
-            let is_full = session_count > engine.config.max_open_sessions;
+            let is_full = engine.sessions.count_sessions() > engine.config.max_open_sessions;
             max_idle_ticks = if is_full { max_idle_ticks / 4 } else { (max_idle_ticks + 1).min(MAX_IDLE_TICKS) };
         }
         let routes = engine.membership.get_routes().clone();
@@ -206,15 +200,35 @@ pub async fn close_unused_sessions(engine: Arc<Engine>) {
         };
         let is_lost = |session: &Session| routes.get_assignment(session.id()).version > session.assignment_version;
         let is_unused = |session: &Arc<Session>| session.is_closed() || is_lost(session) || is_idle(session);
+        let mut unused_sessions = Vec::new();
         for first_slot in (0..SLOT_COUNT).step_by(SCANNED_SLOT_COUNT.into()) {
             for session in engine.sessions.remove_where(first_slot..first_slot + SCANNED_SLOT_COUNT, is_unused) {
                 session.abandon();
-                tokio::spawn(async move { session.close().await });
+                unused_sessions.push(session);
             }
             tokio::task::yield_now().await;
+        }
+        if !unused_sessions.is_empty() {
+            tokio::spawn(close_sessions(engine.clone(), unused_sessions));
         }
         metrics::gauge!("quirelog_open_sessions").set(engine.sessions.count_sessions() as f64);
         let map_change = engine.membership.wait_for_routes(|newer| newer.map.version > routes.map.version);
         let _ = timeout(EVICTION_TICK, map_change).await;
     }
+}
+
+/// The pages are freed on a blocking thread. A worker would adopt the allocator's pages that it had filled, and keep
+/// them for as long as it is idle. See journal/workflow-eviction.md.
+async fn close_sessions(engine: Arc<Engine>, sessions: Vec<Arc<Session>>) {
+    let views: Vec<_> = sessions.iter().map(|session| session.pages().find_resident_view()).collect();
+    let closes: FuturesUnordered<_> = sessions.iter().map(|session| session.close()).collect();
+    closes.count().await;
+    // A process that stays busy reuses the memory.
+    let should_release_memory = sessions.len() >= engine.sessions.count_sessions();
+    tokio::task::spawn_blocking(move || {
+        drop((views, sessions));
+        if should_release_memory {
+            quirelog_sqlite::release_free_memory();
+        }
+    });
 }
