@@ -3,7 +3,8 @@
 mod options;
 mod resources;
 
-use std::io::IsTerminal;
+use std::io::{self, IsTerminal};
+use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -11,11 +12,14 @@ use std::time::Duration;
 use metrics_exporter_prometheus::PrometheusBuilder;
 pub use metrics_exporter_prometheus::PrometheusHandle;
 pub use options::{describe_toml_error, parse_duration, parse_options, parse_size_bytes, try_parse_options};
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 const LATENCY_BUCKETS_S: [f64; 14] =
     [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 10.0, 60.0];
+/// After a failover, a whole cluster's clients connect at once. The usual backlog of 128 would drop or degrade them.
+const LISTEN_BACKLOG: u32 = 4_096;
 const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Logs to standard error: text on a terminal, otherwise one JSON object per line. `QUIRELOG_LOG` sets the filter.
@@ -58,6 +62,17 @@ pub fn wait_for_shutdown_signal() -> impl Future<Output = ()> + Send {
             _ = terminate.recv() => {}
         }
     }
+}
+
+/// Needs a tokio runtime. An error names `address`.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind().map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
 }
 
 /// Prints an error with its causes and converts the result to an exit code.

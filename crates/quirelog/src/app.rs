@@ -8,7 +8,6 @@ use anyhow::Context;
 use quirelog_protocol::net::TcpTransport;
 use quirelog_protocol::{Store, StoreClient, StoreClientConfig};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::net::TcpSocket;
 use tokio::runtime::{Builder, Handle};
 
 use crate::clock::SystemClock;
@@ -17,8 +16,6 @@ use crate::security::Security;
 use crate::server::Server;
 use crate::workflow::Registry;
 
-/// After a failover, the clients of a whole process connect at once.
-const LISTEN_BACKLOG: u32 = 4_096;
 const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A serving process and the workflows that it can run.
@@ -66,10 +63,7 @@ impl App {
         let mut shutdown_signal = std::pin::pin!(quirelog_process::wait_for_shutdown_signal());
         let security = Security::load(&options.tls, options.tokens.as_deref())?;
         security.check_listen_address(options.listen)?;
-        let socket = if options.listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        let listener = socket.bind(options.listen).and_then(|()| socket.listen(LISTEN_BACKLOG));
-        let listener = listener.with_context(|| format!("cannot listen on {}", options.listen))?;
+        let listener = quirelog_process::bind_listener(options.listen)?;
         let mut config = options.build_config(listener.local_addr()?)?;
         let bulk = options.bulk.build_store().context("invalid bulk storage options")?;
         let transport = Arc::new(TcpTransport::new(&options.tls)?);

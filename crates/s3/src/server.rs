@@ -62,8 +62,7 @@ impl S3Server {
         let storage = Storage::open(&options.data_dir)
             .with_context(|| format!("cannot open data directory {}", options.data_dir.display()))?;
         storage.commit([Record::CreateBucket { bucket: options.bucket }])?;
-        let listener =
-            TcpListener::bind(options.listen).await.with_context(|| format!("cannot listen on {}", options.listen))?;
+        let listener = quirelog_process::bind_listener(options.listen)?;
         let (storage, faults) = (Arc::new(storage), Arc::new(Faults::new()));
         let service = S3ServiceBuilder::new(Api::new(storage.clone(), faults.clone())).build();
         Ok(Self { listener, state: Arc::new(ServerState { service, storage, faults, is_loopback }) })

@@ -22,6 +22,8 @@ pub struct ReadConfig {
     pub total_read_ahead_bytes: u64,
     /// Limit on the bytes of one session's packs that are prefetched. All sessions together get half the disk cache.
     pub prefetch_session_bytes: u64,
+    /// A pack is prefetched once this share of its bytes has been read from bulk storage on demand.
+    pub prefetch_demand_share: f64,
     /// Limit on the prefetch rate of the process.
     pub prefetch_bytes_per_s: u64,
     pub bulk: BulkConfig,
@@ -39,6 +41,7 @@ impl Default for ReadConfig {
             scan_read_ahead_bytes: 96 << 20,
             total_read_ahead_bytes: 192 << 20,
             prefetch_session_bytes: 256 << 20,
+            prefetch_demand_share: 0.125,
             prefetch_bytes_per_s: 4 << 20,
             bulk: BulkConfig::default(),
         }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use quirelog_format::{Block, FormatError, ObjectKey, PackIndex, PackInfo, Page, PageNumber, SessionUid, Tier};
@@ -16,6 +16,8 @@ pub(super) struct Pack {
     pub store: PackStore,
     pub info: PackInfo,
     pub prefetch: tokio::sync::Mutex<PrefetchProgress>,
+    /// Read from the pack's tier for steps and scans.
+    pub demanded_bytes: AtomicU64,
     uid: SessionUid,
     index: OnceCell<Arc<PackIndex>>,
     /// Set once an edit has removed the pack, after which its cache entries are useless to new readers.
@@ -24,8 +26,8 @@ pub(super) struct Pack {
 
 impl Pack {
     pub fn new(store: &PackStore, uid: SessionUid, info: PackInfo) -> Self {
-        let (prefetch, index, is_removed) = Default::default();
-        Self { store: store.clone(), info, prefetch, uid, index, is_removed }
+        let (prefetch, demanded_bytes, index, is_removed) = Default::default();
+        Self { store: store.clone(), info, prefetch, demanded_bytes, uid, index, is_removed }
     }
 
     pub fn mark_removed(&self) {
@@ -134,6 +136,10 @@ impl Pack {
             (found.iter().position(Option::is_none), found.iter().rposition(Option::is_none))
         {
             let missing = blocks.start + first as u32..blocks.start + last as u32 + 1;
+            if priority != Priority::Maintenance {
+                let range = index.get_byte_range(missing.clone());
+                self.demanded_bytes.fetch_add(range.end - range.start, Ordering::Relaxed);
+            }
             found.splice(first..=last, self.read_durable_blocks(index, missing, priority).await?.into_iter().map(Some));
         }
         Ok(found.into_iter().flatten().collect())

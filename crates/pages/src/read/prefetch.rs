@@ -1,9 +1,13 @@
 //! Copies the bulk packs of an active session into the disk cache in the background.
 //!
+//! A fleet's packs far exceed its caches, and all processes share one link to bulk storage. So a pack must first prove
+//! popular, and a process has one request in flight, which slows prefetch when that link is congested.
+//!
 //! The newest packs and the highest pages come first, because recent rows are the likeliest to be read. A pack keeps
 //! its part of the process's budget while any reader has it, so prefetch never cycles the cache.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use quirelog_format::Tier;
@@ -17,7 +21,7 @@ use crate::cache::DiskCache;
 pub(super) struct PrefetchBudget {
     /// One permit per byte.
     space: Arc<Semaphore>,
-    /// Held for the time that a request is worth at the rate limit. The lock is fair, so sessions take turns.
+    /// Held during a request, and for the time that it is worth at the rate limit. It is fair, so sessions take turns.
     rate: Mutex<()>,
 }
 
@@ -43,12 +47,19 @@ impl PackSet {
         let shared = &self.0.store.0;
         let (Some(disk), 1..) = (&shared.disk, shared.config.prefetch_bytes_per_s) else { return };
         let mut remaining_bytes = shared.config.prefetch_session_bytes;
-        for pack in self.0.packs.iter().rev().filter(|pack| pack.info.tier == Tier::Bulk) {
+        for pack in self.0.packs.iter().rev().filter(|pack| pack.is_worth_prefetching()) {
             match prefetch_pack(pack, disk, remaining_bytes).await {
                 Ok(size_bytes) => remaining_bytes = remaining_bytes.saturating_sub(size_bytes),
                 Err(error) => return tracing::debug!(pack = %pack.info.id, %error, "prefetch stopped"),
             }
         }
+    }
+}
+
+impl Pack {
+    fn is_worth_prefetching(&self) -> bool {
+        let threshold_bytes = self.info.size_bytes as f64 * self.store.0.config.prefetch_demand_share;
+        self.info.tier == Tier::Bulk && self.demanded_bytes.load(Ordering::Relaxed) as f64 >= threshold_bytes
     }
 }
 
@@ -66,11 +77,11 @@ async fn prefetch_pack(pack: &Pack, disk: &Arc<DiskCache>, limit_bytes: u64) -> 
         let space = budget.space.clone().try_acquire_many_owned(size_bytes as u32);
         let (Ok(space), true) = (space, progress.size_bytes + size_bytes <= limit_bytes) else { break };
         if !blocks.clone().all(|block_index| disk.contains_block(pack.info.id, block_index)) {
-            let turn = budget.rate.lock().await;
-            tokio::time::sleep(Duration::from_secs_f64(size_bytes as f64 / config.prefetch_bytes_per_s as f64)).await;
-            drop(turn);
-            let fetched = pack.read_durable_blocks(index, blocks.clone(), Priority::Prefetch).await?;
-            disk.insert_blocks(pack.info.id, blocks.start, fetched);
+            let _turn = budget.rate.lock().await;
+            let pause = Duration::from_secs_f64(size_bytes as f64 / config.prefetch_bytes_per_s as f64);
+            let read = pack.read_durable_blocks(index, blocks.clone(), Priority::Prefetch);
+            let (fetched, ()) = futures::join!(read, tokio::time::sleep(pause));
+            disk.insert_blocks(pack.info.id, blocks.start, fetched?);
         }
         progress.block_count += blocks.len() as u32;
         progress.size_bytes += size_bytes;

@@ -72,8 +72,7 @@ pub(crate) struct State {
     charged_bytes: u64,
     /// The use bit of the memory budget's clock sweep.
     was_used: bool,
-    /// The manifest version that was last prefetched, and the task that does it.
-    prefetch: Option<(u64, AbortHandle)>,
+    prefetch: Option<AbortHandle>,
 }
 
 struct Loss {

@@ -70,7 +70,7 @@ impl Session {
     /// Returns the snapshot, so that the caller can free it after unlocking.
     pub(super) fn take_snapshot(&self, state: &mut State) -> Option<Arc<Snapshot>> {
         let snapshot = state.snapshot.take()?;
-        if let Some((_, task)) = state.prefetch.take() {
+        if let Some(task) = state.prefetch.take() {
             task.abort();
         }
         self.services.memory.unregister_session(self.ownership);
@@ -110,12 +110,10 @@ impl Session {
         }
         self.record_page_usage(&snapshot.state, numbers.iter().map(|&number| (number, 1)));
         let mut state = self.state.lock();
-        let is_started =
-            |(version, task): &(u64, tokio::task::AbortHandle)| *version >= manifest.version || !task.is_finished();
-        if state.snapshot.is_some() && !state.prefetch.as_ref().is_some_and(is_started) {
+        if state.snapshot.is_some() && state.prefetch.as_ref().is_none_or(tokio::task::AbortHandle::is_finished) {
             let packs = snapshot.packs.clone();
             let task = tokio::spawn(async move { packs.prefetch().await });
-            state.prefetch = Some((manifest.version, task.abort_handle()));
+            state.prefetch = Some(task.abort_handle());
         }
     }
 }

@@ -163,6 +163,7 @@ async fn miss_of_a_blocking_source_starts_prefetch() {
     session.promote().await.unwrap();
     let (directory, mut config) = (tempfile::tempdir().unwrap(), create_config());
     config.read.disk_cache = Some(DiskCacheConfig { directory: directory.path().into(), size_bytes: 16 << 20 });
+    config.read.prefetch_demand_share = 0.0;
     let session = cluster.start_server(config).open_session("a").await;
     let source = session.get_view().await.unwrap().create_blocking_source();
     tokio::task::spawn_blocking(move || source.read_page(PageNumber(150)).unwrap()).await.unwrap();

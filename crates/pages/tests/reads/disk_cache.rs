@@ -55,14 +55,19 @@ async fn full_cache_keeps_the_newest_blocks_within_its_size() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn prefetch_takes_the_highest_pages_within_its_budget() {
+async fn prefetch_waits_for_demand_and_takes_the_highest_pages_within_its_budget() {
     let directory = TempDir::new().unwrap();
     let fixture = build_fixture(&directory, 1 << 20);
     let set = fixture.open_bulk_pack(PAGE_COUNT).await;
+    for (read_count, number) in (1..=6).zip((1..).step_by(16)) {
+        set.prefetch().await;
+        fetch_page(&set, number).await.unwrap();
+        assert_eq!(fixture.count_requests("get"), read_count);
+    }
     set.prefetch().await;
     set.prefetch().await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert!(fetch_page(&set, PAGE_COUNT - 100).await.unwrap() == build_page(1, PAGE_COUNT - 100));
     // Half of the cache holds seven requests of two blocks.
-    assert_eq!(fixture.count_requests("get"), 7);
+    assert_eq!(fixture.count_requests("get"), 6 + 7);
 }

@@ -94,10 +94,7 @@ impl Listener {
                 format!("listen address {address} is not loopback, so --tls-ca, --tls-cert and --tls-key are required"),
             ));
         }
-        let listener = TcpListener::bind(address)
-            .await
-            .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
-        Ok(Self { listener, acceptor })
+        Ok(Self { listener: quirelog_process::bind_listener(address)?, acceptor })
     }
 
     pub fn get_local_address(&self) -> io::Result<SocketAddr> {
