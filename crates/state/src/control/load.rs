@@ -1,7 +1,8 @@
 //! Rebalancing by reported load. A busy slot is swapped with an idle one, so slot counts stay balanced.
 //!
 //! A move costs its sessions a cold open, so there is hysteresis: a server sheds slots only after several consecutive
-//! rounds well above the mean, it stops once near the mean, and a slot that moved stays for a while.
+//! rounds well above its fair load, it stops once near that, and a slot that moved stays for a while. The fair load is
+//! the mean, or the server's busiest slot if that is more: no move gets below it, and trying would never end.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +12,7 @@ use quirelog_protocol::control::{ServerId, SlotMove};
 use super::ControlMachine;
 use super::slots::group_slots_by_server;
 
-const OVERLOAD_PERCENT: u64 = 130;
+const OVERLOAD_PERCENT: u64 = 120;
 const SETTLED_PERCENT: u64 = 110;
 const OVERLOAD_ROUND_COUNT: u32 = 10;
 const COOLDOWN_ROUND_COUNT: u64 = 120;
@@ -56,21 +57,24 @@ impl LoadBalancer {
         let mut loads: BTreeMap<ServerId, u64> =
             groups.iter().map(|(&server, slots)| (server, sum_load(slots))).collect();
         let mean_load = loads.values().sum::<u64>() / loads.len().max(1) as u64;
-        let is_above = |load: u64, percent: u64| {
-            load >= MIN_OVERLOAD_STEP_COUNT * DECAY_DIVISOR && load * 100 > mean_load * percent
+        let find_fair_load = |slots: &[SlotId]| slots.iter().map(|&slot| self.get_load(slot)).fold(mean_load, u64::max);
+        let fair_loads: BTreeMap<_, _> =
+            groups.iter().map(|(&server, slots)| (server, find_fair_load(slots))).collect();
+        let is_above = |server: ServerId, load: u64, percent: u64| {
+            load >= MIN_OVERLOAD_STEP_COUNT * DECAY_DIVISOR && load * 100 > fair_loads[&server] * percent
         };
 
         let count_overloaded_rounds = |(&server, &load): (&ServerId, &u64)| {
             let round_count = self.overloaded_round_counts.get(&server).copied().unwrap_or(0);
             let percent = if round_count >= OVERLOAD_ROUND_COUNT { SETTLED_PERCENT } else { OVERLOAD_PERCENT };
-            is_above(load, percent).then_some((server, round_count.saturating_add(1)))
+            is_above(server, load, percent).then_some((server, round_count.saturating_add(1)))
         };
         self.overloaded_round_counts = loads.iter().filter_map(count_overloaded_rounds).collect();
 
         let mut moves = Vec::new();
         for (source, round_count) in self.overloaded_round_counts.clone() {
             for _ in 0..MAX_SWAPS_PER_SERVER {
-                if round_count < OVERLOAD_ROUND_COUNT || !is_above(loads[&source], SETTLED_PERCENT) {
+                if round_count < OVERLOAD_ROUND_COUNT || !is_above(source, loads[&source], SETTLED_PERCENT) {
                     break;
                 }
                 let Some(swap) = self.plan_swap(machine, &groups, &mut loads, source) else { break };

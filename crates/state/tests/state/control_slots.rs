@@ -4,6 +4,9 @@ use std::sync::Arc;
 use quirelog_format::{SLOT_COUNT, SlotId};
 use quirelog_protocol::control::*;
 use quirelog_state::{ControlMachine, ControlSupervisor, MemoryStorage, SupervisorConfig};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::{Distribution, Poisson};
 
 use crate::fixture::{SETTINGS, assert_invalid};
 
@@ -225,6 +228,46 @@ fn single_dominant_slot_does_not_move_back_and_forth() {
     cluster.load = vec![(SlotId(5), 10_000)];
     cluster.run_for(60_000);
     assert_eq!(cluster.get_map(), map);
+}
+
+/// Runs 60 servers under 60,000 random steps a second, Zipf over 50,000 sessions. Returns, for each minute, the slots
+/// that moved and the busiest server's load as a multiple of the least possible.
+fn run_skewed_load(exponent: f64, minute_count: usize) -> Vec<(usize, f64)> {
+    const SERVER_COUNT: u64 = 60;
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let weights: Vec<f64> = (1..=50_000).map(|rank| f64::from(rank).powf(-exponent)).collect();
+    let rate_per_weight = 60_000.0 / weights.iter().sum::<f64>();
+    let mut slot_rates = vec![f64::MIN_POSITIVE; usize::from(SLOT_COUNT)];
+    for weight in weights {
+        slot_rates[random.random_range(0..usize::from(SLOT_COUNT))] += weight * rate_per_weight;
+    }
+    let least_max_rate = slot_rates.iter().copied().fold(60_000.0 / SERVER_COUNT as f64, f64::max);
+    let step_counts: Vec<_> = slot_rates.iter().map(|&rate| Poisson::new(rate).unwrap()).collect();
+    let mut cluster = Cluster::start(SERVER_COUNT);
+    let run_minute = |_| {
+        let mut move_count = 0;
+        for _ in 0..60 {
+            let counts = step_counts.iter().map(|count| count.sample(&mut random) as u32);
+            let load: Vec<_> = (0..).map(SlotId).zip(counts).collect();
+            cluster.supervisor.record_heartbeat(cluster.now_ms, ServerId(0), create_server_info(0), &load);
+            let version = cluster.get_map().version;
+            cluster.run_for(1_000);
+            move_count += cluster.get_map().slots.iter().filter(|slot| slot.version > version).count();
+        }
+        let sum_rates = |server| cluster.get_slots(server).iter().map(|slot| slot_rates[usize::from(slot.0)]).sum();
+        (move_count, (0..SERVER_COUNT).map(sum_rates).fold(0.0, f64::max) / least_max_rate)
+    };
+    (0..minute_count).map(run_minute).collect()
+}
+
+#[test]
+fn skewed_noisy_load_converges_and_then_moves_almost_nothing() {
+    for exponent in [0.6, 0.8, 1.0, 1.2] {
+        let minutes = run_skewed_load(exponent, 5);
+        assert!(minutes.iter().all(|&(_, imbalance)| imbalance < 1.25), "exponent {exponent}: {minutes:?}");
+        let late_move_count: usize = minutes[2..].iter().map(|(move_count, _)| move_count).sum();
+        assert!(late_move_count <= 20, "exponent {exponent}: {minutes:?}");
+    }
 }
 
 #[test]
