@@ -127,11 +127,23 @@ impl Session {
         let view = self.get_view().await?;
         // The epoch check overlaps the query.
         let gate = self.owned.confirm_view(&view);
-        let result = match view.state().lsn {
-            Lsn(0) => Err(Error::session_not_found(self.id()).into()),
-            _ => self.executor.read(&view, self.summary(), body).await.map_err(|error| self.convert_error(error))?,
-        };
-        Ok(Gated::new(result, gate))
+        Ok(Gated::new(self.read_view(&view, body).await?, gate))
+    }
+
+    /// As `read`, without the epoch check. The result must not leave the session: a later gate covers it.
+    pub async fn read_ungated<T: Send>(&self, body: impl FnMut(&mut Step<'_>) -> Result<T> + Send) -> Result<T> {
+        self.read_view(&self.get_view().await?, body).await?
+    }
+
+    async fn read_view<T: Send, E: From<Error> + Send>(
+        &self,
+        view: &View,
+        body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
+    ) -> Result<Result<T, E>> {
+        match view.state().lsn {
+            Lsn(0) => Ok(Err(Error::session_not_found(self.id()).into())),
+            _ => self.executor.read(view, self.summary(), body).await.map_err(|error| self.convert_error(error)),
+        }
     }
 
     /// Runs `body` without the lock and discards its changes, only to bring the pages that it reads into memory.

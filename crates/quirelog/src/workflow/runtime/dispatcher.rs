@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use super::{MAX_TASK_COUNT, Task, wake_session, wake_task};
 use crate::engine::Engine;
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::session::Session;
 use crate::workflow::tables::{self, lifecycle, outbox};
 
@@ -15,15 +15,15 @@ const PRUNED_ROW_COUNT: u32 = 256;
 pub async fn dispatch_due_work(engine: &Arc<Engine>, session: &Arc<Session>) -> Result<()> {
     // Rows whose tasks are running stay due, so the limit must reach past them.
     let limit = MAX_TASK_COUNT + MAX_TASK_COUNT / 8;
-    let due_work = session.read(|step| {
+    let due_work = session.read_ungated(|step| {
         let (db, now_ms) = (step.engine(), step.now_ms());
         if !tables::has_tables(db)? {
-            return Ok::<_, Error>(Default::default());
+            return Ok(Default::default());
         }
         let expired_keys = lifecycle::list_expired(db, now_ms, PRUNED_ROW_COUNT)?;
         Ok((lifecycle::list_runnable(db, now_ms, limit)?, outbox::list_targets(db, limit)?, expired_keys))
     });
-    let (runnable_keys, targets, expired_keys): (Vec<_>, Vec<_>, Vec<_>) = due_work.await?.into_ungated()?;
+    let (runnable_keys, targets, expired_keys): (Vec<_>, Vec<_>, Vec<_>) = due_work.await?;
     let is_truncated = runnable_keys.len().max(targets.len()) == limit as usize;
     session.workflows.has_backlog.store(is_truncated, Ordering::Relaxed);
 

@@ -26,18 +26,17 @@ pub struct LoadedWorkflow {
 /// Returns `None` if the workflow is not due, or if this process lacks its code.
 pub async fn load_workflow(engine: &Engine, session: &Session, key: i64) -> Result<Option<LoadedWorkflow>> {
     engine.pace_workflow_load().await;
-    let read = session.read(|step| {
+    let read = session.read_ungated(|step| {
         let db = step.engine();
         let is_due = |wake_at_ms| wake_at_ms <= step.now_ms();
         let row =
             lifecycle::find_by_key(db, key)?.filter(|row| row.status.is_active() && row.wake_at_ms.is_some_and(is_due));
-        let Some(row) = row else { return Ok::<_, Error>(None) };
+        let Some(row) = row else { return Ok(None) };
         let entry_count = journal::count_entries(db, row.journal_key)?;
         let first_page = journal::read_entries(db, row.journal_key, 0, PAGE_ENTRY_COUNT)?;
         Ok(Some((row, lifecycle::read_source(db, key)?, entry_count, first_page)))
     });
-    let Some((row, source, entry_count, mut page)) = session.workflows.run_transaction(read).await?.into_ungated()?
-    else {
+    let Some((row, source, entry_count, mut page)) = session.workflows.run_transaction(read).await? else {
         return Ok(None);
     };
     let Some(definition) = engine.registry.get_definition(&source.name) else {
@@ -58,9 +57,10 @@ pub async fn load_workflow(engine: &Engine, session: &Session, key: i64) -> Resu
     'replay: while next_index < entry_count {
         if next_index > 0 {
             tokio::task::yield_now().await;
-            let read = session
-                .read(|step| journal::read_entries(step.engine(), row.journal_key, next_index, PAGE_ENTRY_COUNT));
-            page = session.workflows.run_transaction(read).await?.into_ungated()?;
+            let read = session.read_ungated(|step| {
+                journal::read_entries(step.engine(), row.journal_key, next_index, PAGE_ENTRY_COUNT)
+            });
+            page = session.workflows.run_transaction(read).await?;
         }
         if page.last().is_none_or(|last| last.index + 1 != next_index + page.len() as u32) {
             let detail = format!("the journal of workflow key {key} has a gap at or after index {next_index}");
