@@ -3,3 +3,4 @@
 mod ledger;
 mod process;
 mod scenarios;
+mod versions;

@@ -1,0 +1,47 @@
+//! Log entries carry no version, so a change to a command must raise the versions that keep other releases away from
+//! them: that of the frames and that of the data directory.
+
+use quirelog_format::Tier;
+use quirelog_protocol::control::ControlCommand;
+use quirelog_protocol::net::PROTOCOL_VERSION;
+use quirelog_protocol::shard::{Command, CreditClass, EditKind, LeaderCommand, NewPack};
+use quirelog_store::disk::open_disks;
+use serde_reflection::{Tracer, TracerConfig};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The frame version, the directory version and the hash of the commands' schema, oldest first. Never edit a row that
+/// has been released.
+const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[(1, 1, 16684402489864321848)];
+
+/// Covers the name, order and type of every field and variant. A nested enum that is not listed here is an error.
+fn hash_command_schema() -> serde_reflection::Result<u64> {
+    let mut tracer = Tracer::new(TracerConfig::default().default_string_value("session".to_owned()));
+    tracer.trace_simple_type::<Tier>()?;
+    tracer.trace_simple_type::<CreditClass>()?;
+    tracer.trace_simple_type::<EditKind>()?;
+    tracer.trace_simple_type::<NewPack>()?;
+    tracer.trace_simple_type::<LeaderCommand>()?;
+    tracer.trace_simple_type::<Command>()?;
+    tracer.trace_simple_type::<ControlCommand>()?;
+    Ok(xxh3_64(&serde_json::to_vec(&tracer.registry()?).unwrap()))
+}
+
+#[test]
+fn changed_commands_have_new_versions() {
+    let [data_directory, runtime_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    open_disks(data_directory.path(), runtime_directory.path()).unwrap();
+    let directory_version = std::fs::read_to_string(data_directory.path().join("format-version")).unwrap();
+    let current = (PROTOCOL_VERSION, directory_version.trim().parse().unwrap(), hash_command_schema().unwrap());
+    assert_eq!(
+        SCHEMA_HISTORY.last(),
+        Some(&current),
+        "raise both versions and append a row to SCHEMA_HISTORY, or replace the last row if it was never released"
+    );
+    for rows in SCHEMA_HISTORY.windows(2) {
+        let ((old_frame, old_directory, old_hash), (frame, directory, hash)) = (rows[0], rows[1]);
+        assert!(
+            hash == old_hash || (frame > old_frame && directory > old_directory),
+            "{rows:?} must raise both versions"
+        );
+    }
+}
