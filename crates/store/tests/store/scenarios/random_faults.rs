@@ -26,13 +26,16 @@ fn move_replicas_away(cluster: &mut Cluster, node: u64) {
     cluster.send_request(leader, RequestBody::Control(ControlRequest::Change(command)));
 }
 
-/// Only one node ever loses data, since two lost disks can hold the only copies of a record. Returns a hash of all
-/// messages.
 fn run_random_faults(seed: u64) -> u64 {
-    let mut random = ChaCha8Rng::seed_from_u64(seed);
     // With five nodes, the replicas also move.
     let node_count = if seed.is_multiple_of(2) { 3 } else { 5 };
-    let mut cluster = Cluster::create(node_count);
+    inject_random_faults(seed, Cluster::create(node_count), node_count)
+}
+
+/// Nodes up to `node_count` that `cluster` lacks join during the faults. Only one node ever loses data, since two lost
+/// disks can hold the only copies of a record. Returns a hash of all messages.
+fn inject_random_faults(seed: u64, mut cluster: Cluster, node_count: u64) -> u64 {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
     let unreliable_node = random.random_range(1..=node_count);
     let mut backups = vec![DiskImage::default()];
     let mut pending: Option<PendingResponse> = None;
@@ -74,12 +77,21 @@ fn run_random_faults(seed: u64) -> u64 {
 }
 
 /// `QUIRELOG_SEED_COUNT` lengthens the search.
-#[test]
-fn random_faults_lose_no_acknowledged_record() {
+fn assert_all_seeds_pass(run_seed: fn(u64) -> u64) {
     let seed_count = std::env::var("QUIRELOG_SEED_COUNT").map_or(30, |count| count.parse().unwrap());
     let failed_seeds: Vec<_> =
-        (0..seed_count).filter(|&seed| std::panic::catch_unwind(|| run_random_faults(seed)).is_err()).collect();
+        (0..seed_count).filter(|&seed| std::panic::catch_unwind(|| run_seed(seed)).is_err()).collect();
     assert_eq!(failed_seeds, [0u64; 0]);
+}
+
+#[test]
+fn random_faults_lose_no_acknowledged_record() {
+    assert_all_seeds_pass(run_random_faults);
+}
+
+#[test]
+fn random_faults_while_two_voters_grow_to_three_lose_no_acknowledged_record() {
+    assert_all_seeds_pass(|seed| inject_random_faults(seed, Cluster::create(2), 3));
 }
 
 #[test]
