@@ -86,3 +86,56 @@ learner only after its own fsync, or that learner's report could set a floor tha
 Waiting for every node in the placement was rejected: one mistyped address of a new node would keep a one-node cluster
 from ever rebooting. One case stays open, and no rule can close it: a node with no `--peers`, no witness and no contact
 has exactly the inputs of a real one-node cluster after a reboot.
+
+The proof is short. Take a one-node cluster, stop it at time T and copy its disk, options and machine. In run 1 it reboots.
+In run 2 it first grows to three nodes, and later the copy is started where the other two cannot reach it. The node reads
+the same bytes and receives the same messages in both runs, so it acts the same, and run 1 requires that it serve. Only
+something outside the copy can separate the runs, and each candidate was rejected:
+
+| Candidate | Why not |
+| --- | --- |
+| A flag such as `--single-node` | It is in the copied options. `--peers` already is that flag, with the safe meaning when present |
+| A witness that survives a reboot | It is in the copied machine, and would cost a second fsync |
+| A marker in the bucket | Store nodes never wait on bulk storage, and no safety property may depend on it |
+| Operator confirmation after every reboot | Closes the case, by making a one-node cluster unable to restart unattended |
+
+What can be prevented is the damage to the bucket: `recover-store` on a restored backup starts a new generation of keys.
+
+## Two voters and a learner
+
+With fewer than three voters, a learner's log set the vote floor too, because one promotion turns a voter and that learner
+into a quorum. A scripted run confirmed the suspected deadlock: the leader sends an entry to the learner and loses it, both
+voters adopt a floor that neither reaches, and the learner cannot campaign
+(`learner_with_the_longest_log_does_not_block_the_election_of_two_voters` timed out).
+
+| Option | Result |
+| --- | --- |
+| Send to a learner only after the leader's fsync, as a sole voter does | By reasoning, covers a power loss but not a rolled-back leader |
+| Ignore the learner's log, as with three voters | **Loses an acknowledged record.** One proposed while the promotion is in flight commits on the leader and the learner, which does not know yet that it is a voter. `record_proposed_during_the_promotion_...` failed with `OutOfOrder` |
+| Also let the learner's committed position set the floor | Built and dropped: verification does not wait for a learner's report, so it guaranteed nothing |
+| Ignore the learner's log, and propose nothing while a third voter is being promoted | Chosen |
+
+Every entry after the promotion then travels with a commit index that covers the promotion, so a learner that is part of
+a quorum reports that, and its log counts. The pause is one round trip, once in the life of a group.
+
+## Entries that do not decode
+
+A replica skipped such an entry, which is harmless only while all replicas run one release. It now exits, with an error
+that is distinct from corruption so that nothing is discarded. That alone would let one malformed request stop every
+replica, so the leader decodes a batch before it proposes it. A test hashes the commands' schema, as traced by
+`serde-reflection`, against the frame and directory versions. Encoded samples were rejected: they miss an appended variant,
+which is exactly the change that an older replica cannot decode.
+
+## Forced recovery
+
+| Option | Why not |
+| --- | --- |
+| Start empty nodes under the lost ids | Works already, but the survivor may lag, and then allocates epochs and pack ids that the lost history used: a stale owner passes the fence, and objects are overwritten |
+| Append committed "remove node" entries to the survivor's log | A replica that was ahead, such as a learner, has other committed entries at those indexes |
+| A new cluster id | It is in every object key, so each manifest would have to name its packs' cluster |
+| Rewrite the applied state offline, far ahead in term and index | Chosen |
+
+The top 8 bits of a shard's 48-bit sequence numbers are its generation, so a pack id alone still gives the object key and no
+stored type changed. The map version skips ahead too, or shards and running servers would refuse the recovered map as stale.
+All epochs end, because an owner that is ahead of the survivor would otherwise go on confirming reads of lost steps.
+Not solved: two lost nodes that return together are a quorum of the old history.

@@ -95,3 +95,31 @@ lost power. Their cause was not traced; leadership returning to the slow node wh
    expected only `not_found`. The harness had meanwhile been changed, independently, to accept both.
 4. Not fixed: serving processes do not relay for each other. A client that insists on a server that is cut off from the
    owner fails until the partition ends.
+
+## Follow-up: the stalls
+
+**Slow disks.** The guess above was wrong: leadership did not return to the slow node, it never left. A leader counted as
+slow after trailing the commit index at every heartbeat for 0.5 s. But clients wait for the leader, so the commit index
+stops until the fsync ends, and the next sample shows it caught up. Now every 20 ms tick adds 4 to a replica's score if it
+lags and takes 1 off if not, and a score of 40 bars it from leading for 10 s.
+
+Scripted cluster, one commit at a time for 30 s of simulated time, total delay of the commits:
+
+| Leader's fsync | Before | After |
+| --- | --- | --- |
+| 60 ms | 20.0 s, never moved | 0.78 s |
+| 100 ms | 24.0 s, never moved | 0.46 s |
+| 200 ms | 27.0 s, never moved | 0.52 s |
+| 400 ms | 28.5 s, never moved | 0.54 s |
+| 1 s | 0.66 s | 0.56 s |
+
+The first version did flap at 60 ms (14.2 s of delay): the new leader handed back after 0.5 s, before the old one's score
+had reached 40. A successor now needs a score of 0. A follower with a 400 ms fsync delayed none of 1,500 commits.
+
+**One server cut off from one store.** Lowering the 3 s silence timeout was rejected, since it would also close a
+connection that is busy with a large upload, and resend that upload forever. After 200 ms of silence the client now opens a
+second connection, directly and 300 ms later through the relays. Only if a relay wins does the link move. In simulated time
+the stall is under 0.6 s, which is also below the 0.8 s after which a silent server is removed.
+
+**A paused owner with the control group down.** A fixed timeout would also end long imports and waits. A forwarded request
+that has waited 2 s now checks the owner's `/healthz`, and fails if that takes 3 s.

@@ -65,7 +65,7 @@ entries to the learner and crashed before its own fsync. One other voter had los
 Both took the most advanced reported log, the learner's, as their vote floor. No voter reached it, and a learner cannot
 campaign. Now only voters' logs set the floor. That is safe with three or more voters: after one promotion a quorum still
 has two of them, and a learner that knows of a committed change still counts. With one or two voters every report counts
-as before, so a group of two voters and a learner can still block this way. Test:
+as before, so a group of two voters and a learner could still block this way (old-disks.md has the fix). Test:
 `learner_with_the_longest_log_does_not_block_the_election_after_a_power_loss`, which times out without the fix.
 
 **Unspent credit blocked every step** (4 of 1,000 seeds, when a third of them had a share of 32 KiB, half the smallest
