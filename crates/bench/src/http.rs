@@ -29,6 +29,7 @@ pub type OwnerHint = AtomicUsize;
 
 pub struct HttpPool {
     servers: Vec<Server>,
+    should_retry: bool,
 }
 
 type Connection = Either<TcpStream, Box<TlsStream<TcpStream>>>;
@@ -74,6 +75,13 @@ pub struct Reply {
     pub retry_count: u32,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("status {status}: {body}")]
+pub struct StatusError {
+    pub status: u16,
+    body: String,
+}
+
 struct Response {
     status: u16,
     owner_index: Option<usize>,
@@ -96,7 +104,16 @@ impl HttpPool {
     /// Takes the credentials from `options`.
     pub fn new(urls: &[String], options: &ClientOptions) -> anyhow::Result<Self> {
         ensure!(!urls.is_empty(), "at least one URL is required");
-        Ok(Self { servers: urls.iter().map(|url| Server::new(url, options)).collect::<Result<_, _>>()? })
+        Ok(Self {
+            servers: urls.iter().map(|url| Server::new(url, options)).collect::<Result<_, _>>()?,
+            should_retry: true,
+        })
+    }
+
+    /// Sends each request once, on up to `max_connection_count` connections per server.
+    pub fn without_retries(mut self, max_connection_count: usize) -> Self {
+        self.servers.iter_mut().for_each(|server| server.permits = Semaphore::new(max_connection_count));
+        Self { should_retry: false, ..self }
     }
 
     /// `request` must be safe to repeat. Any value of `owner` is valid; replies update it.
@@ -109,15 +126,17 @@ impl HttpPool {
                 let result = self.send_once(&self.servers[server_index], request).await;
                 let owner_index = result.as_ref().map_or(Some(server_index + 1), |response| response.owner_index);
                 owner.store(owner_index.unwrap_or(server_index), Relaxed);
-                last_error = Some(match result {
+                let error = match result {
                     Ok(Response { status: 200..300, body, .. }) => return Ok(body),
                     Ok(Response { status, body, .. }) => {
-                        let error = anyhow!("status {status}: {}", String::from_utf8_lossy(&body));
+                        let error = anyhow!(StatusError { status, body: String::from_utf8_lossy(&body).into() });
                         ensure!(matches!(status, 429 | 503), error);
                         error
                     }
                     Err(error) => error,
-                });
+                };
+                ensure!(self.should_retry, error);
+                last_error = Some(error);
                 retry_count += 1;
                 tokio::time::sleep(RETRY_DELAY).await;
             }

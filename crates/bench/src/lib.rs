@@ -9,5 +9,6 @@ pub mod fleet;
 pub mod http;
 pub mod load;
 pub mod operations;
+pub mod overload;
 pub mod post_invoice;
 pub mod workflows;

@@ -65,6 +65,10 @@ impl LatencyStats {
         self.latencies_us.len()
     }
 
+    pub fn count_successes_within(&self, deadline: Duration) -> u64 {
+        self.latencies_us.count_between(0, deadline.as_micros() as u64)
+    }
+
     /// Over all requests, with the failed ones ranked last. It is infinite if `quantile` falls on one of those.
     pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
         let success_count = self.get_success_count() as f64;

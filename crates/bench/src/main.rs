@@ -3,6 +3,7 @@
 use clap::Parser;
 use quirelog_bench::fleet::{FleetCommand, run_fleet_command};
 use quirelog_bench::operations::{OperationsOptions, run_operations};
+use quirelog_bench::overload::{OverloadOptions, run_overload};
 use quirelog_bench::post_invoice::{PostInvoiceOptions, run_post_invoice};
 use quirelog_bench::workflows::long_workflow::{LongWorkflowOptions, run_long_workflows};
 use quirelog_bench::workflows::sleepers::{SleepersOptions, run_sleepers};
@@ -23,6 +24,8 @@ enum Command {
     Sleepers(SleepersOptions),
     /// Measure the CPU time of a step over one long workflow
     LongWorkflow(LongWorkflowOptions),
+    /// Offer twice the capacity, then flood one ledger beside ordinary ones
+    Overload(OverloadOptions),
     #[command(flatten)]
     Fleet(FleetCommand),
 }
@@ -39,6 +42,7 @@ async fn main() -> anyhow::Result<()> {
             Command::Operations(options) => run_operations(options).await,
             Command::Sleepers(options) => run_sleepers(options).await,
             Command::LongWorkflow(options) => run_long_workflows(options).await,
+            Command::Overload(options) => run_overload(options).await,
             Command::Fleet(command) => run_fleet_command(command).await,
         }
     };

@@ -15,7 +15,8 @@ use measure::{P99_LIMIT_MS, RateResult};
 pub use measure::{WorkloadOptions, measure_rates};
 use postgres::PostgresBackend;
 use postgres_cluster::{PostgresCluster, PostgresOptions};
-use quirelog::QuirelogBackend;
+pub(crate) use quirelog::QuirelogBackend;
+pub(crate) use workload::create_invoice_generator;
 pub use workload::{Backend, ExpectedTotals, Invoice, LedgerTotals};
 
 use crate::cluster::{BenchCluster, ClusterOptions};

@@ -52,7 +52,13 @@ impl QuirelogBackend {
         Ok(backend)
     }
 
-    async fn send(&self, ledger_index: usize, route: &str, idempotency_key: Option<Uuid>, body: &str) -> Reply {
+    /// The same ledgers through `pool`.
+    pub fn with_pool(&self, pool: HttpPool) -> Self {
+        let owners = (0..self.owners.len()).map(OwnerHint::new).collect();
+        Self { pool, run_id: self.run_id, owners, processes: self.processes.clone() }
+    }
+
+    pub async fn send(&self, ledger_index: usize, route: &str, idempotency_key: Option<Uuid>, body: &str) -> Reply {
         let path = format!("/v1/sessions/bench-{:08x}-{ledger_index}/{route}", self.run_id);
         self.pool.send(&self.owners[ledger_index], &encode_request("POST", &path, idempotency_key, body)).await
     }

@@ -96,3 +96,13 @@ fn workflow_benchmarks_pass_their_checks_on_a_real_cluster() {
         assert!(output.stdout.ends_with(b"all checks passed\n"), "{arguments}");
     }
 }
+
+#[test]
+fn overload_checks_every_ledger_of_a_real_cluster() {
+    let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
+        .args("overload --ledgers 20 --duration 50ms --servers 1 --stores 1 --server-threads 1".split(' '))
+        .args(["--parent-dir", env!("CARGO_TARGET_TMPDIR")])
+        .output()
+        .unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("all 21 ledgers match"), "{output:?}");
+}

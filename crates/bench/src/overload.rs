@@ -1,0 +1,218 @@
+//! `quirelog-bench overload`: goodput at twice the capacity, and the latency of ordinary ledgers beside an abusive one.
+//!
+//! The steps are those of `post-invoice`, sent once. A step that got `overloaded` must be absent from its ledger.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::SmallRng;
+use serde_json::{Value, json};
+
+use crate::cluster::{BenchCluster, ClusterOptions};
+use crate::http::{HttpPool, StatusError};
+use crate::load::{Completion, LatencyStats, LoadPlan, run_open_loop};
+use crate::post_invoice::{Backend, ExpectedTotals, Invoice, QuirelogBackend, create_invoice_generator};
+
+/// Closed-loop clients that measure the capacity.
+const CAPACITY_CLIENT_COUNT: usize = 256;
+/// For each of the two clients. Together they stay below a serving process's default limit.
+const MAX_CONNECTION_COUNT: usize = 8_000;
+/// The share of the capacity that the ordinary ledgers offer beside the abusive one.
+const ORDINARY_LOAD: f64 = 0.25;
+const SLOW_QUERY_ROW_COUNT: u64 = 300_000;
+const LARGE_REQUEST_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct OverloadOptions {
+    /// Number of ordinary ledgers
+    #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    pub ledgers: u32,
+    /// Time of each phase
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "5s")]
+    pub duration: Duration,
+    /// A step counts toward the goodput if it is acknowledged this soon after its intended send time
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "500ms")]
+    pub deadline: Duration,
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Abuse {
+    Steps,
+    SlowQueries,
+    LargeRequests,
+}
+
+struct Run {
+    options: OverloadOptions,
+    /// Retries. The other two send each request once, on connections of their own.
+    backend: QuirelogBackend,
+    ordinary_client: QuirelogBackend,
+    abusive_client: QuirelogBackend,
+    expected_totals: ExpectedTotals,
+    next_invoice_id: AtomicI64,
+    /// Steps that may or may not have committed.
+    unresolved_invoices: Mutex<Vec<Invoice>>,
+    overloaded_count: AtomicU64,
+    wrong_answer_count: AtomicU64,
+}
+
+pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
+    let cluster = BenchCluster::start(&options.cluster, |_| {}).await?;
+    // The last ledger is the abusive one.
+    let ledger_count = options.ledgers as usize + 1;
+    let backend = QuirelogBackend::create_ledgers(&cluster, ledger_count).await?;
+    let create_client = || {
+        let pool = HttpPool::new(&cluster.urls, &cluster.client_options)?;
+        anyhow::Ok(backend.with_pool(pool.without_retries(MAX_CONNECTION_COUNT)))
+    };
+    let run = Arc::new(Run {
+        options,
+        ordinary_client: create_client()?,
+        abusive_client: create_client()?,
+        backend,
+        expected_totals: ExpectedTotals::new(ledger_count),
+        next_invoice_id: AtomicI64::new(1),
+        unresolved_invoices: Mutex::default(),
+        overloaded_count: AtomicU64::new(0),
+        wrong_answer_count: AtomicU64::new(0),
+    });
+
+    let capacity = run.measure_capacity().await?;
+    let mut lines = vec![format!("capacity: {capacity:.0} steps/s")];
+    for load in [0.5, 2.0, 0.5] {
+        lines.push(format!("{load} x capacity: {}", run.offer_steps(load * capacity).await?));
+    }
+    for abuse in [Abuse::Steps, Abuse::SlowQueries, Abuse::LargeRequests] {
+        let (ordinary, abusive) =
+            tokio::try_join!(run.offer_steps(ORDINARY_LOAD * capacity), run.offer_abuse(abuse, capacity))?;
+        let (success_count, error_count) = (abusive.get_success_count(), abusive.error_count);
+        lines.push(format!("beside {abuse:?} ({success_count} served, {error_count} not): {ordinary}"));
+    }
+    run.check_ledgers().await.context("the figures are void")?;
+    println!("{}\nall {ledger_count} ledgers match", lines.join("\n"));
+    Ok(())
+}
+
+impl Run {
+    async fn measure_capacity(&self) -> anyhow::Result<f64> {
+        let create_invoice = create_invoice_generator(self.options.ledgers as usize)?;
+        let start = Instant::now();
+        let run_client = async |_| {
+            let (mut rng, mut step_count) = (rand::make_rng(), 0);
+            while start.elapsed() < self.options.duration {
+                let invoice = create_invoice(&mut rng, self.next_invoice_id.fetch_add(1, Relaxed));
+                self.backend.post_invoice(&invoice).await.0?;
+                self.expected_totals.add_invoice(&invoice);
+                step_count += 1;
+            }
+            anyhow::Ok(step_count)
+        };
+        let step_count: u64 = try_join_all((0..CAPACITY_CLIENT_COUNT).map(run_client)).await?.into_iter().sum();
+        Ok(step_count as f64 / start.elapsed().as_secs_f64())
+    }
+
+    /// Sends steps to the ordinary ledgers, and describes the result.
+    async fn offer_steps(self: &Arc<Self>, rate_per_s: f64) -> anyhow::Result<String> {
+        let OverloadOptions { ledgers, duration, deadline, .. } = self.options;
+        let (run, create_invoice) = (self.clone(), create_invoice_generator(ledgers as usize)?);
+        let create_request = move |rng: &mut SmallRng, _| {
+            let (run, invoice) = (run.clone(), create_invoice(rng, run.next_invoice_id.fetch_add(1, Relaxed)));
+            (0, async move {
+                let result = run.post_invoice_once(&run.ordinary_client, invoice).await;
+                run.overloaded_count.fetch_add(u64::from(result.as_ref().is_err_and(is_overloaded)), Relaxed);
+                Completion { is_success: result.is_ok(), retry_count: 0 }
+            })
+        };
+        let start = Instant::now();
+        let [mut stats] =
+            run_open_loop(LoadPlan { rate_per_s, duration, max_in_flight_count: 1 << 20 }, create_request).await?;
+        let drain_ms = start.elapsed().saturating_sub(duration).as_millis();
+        let goodput = stats.count_successes_within(deadline) as f64 / duration.as_secs_f64();
+        let overloaded_count = self.overloaded_count.swap(0, Relaxed);
+        let other_error_count = std::mem::take(&mut stats.error_count) - overloaded_count;
+        let [p50, p99] = [0.5, 0.99].map(|quantile| stats.get_quantile_ms(quantile));
+        Ok(format!(
+            "offered {rate_per_s:.0}/s, goodput {goodput:.0}/s, acknowledged p50 {p50:.1} p99 {p99:.1} ms, \
+             {overloaded_count} overloaded, {other_error_count} other errors, drained in {drain_ms} ms"
+        ))
+    }
+
+    async fn offer_abuse(self: &Arc<Self>, abuse: Abuse, capacity: f64) -> anyhow::Result<LatencyStats> {
+        let (rate_per_s, max_in_flight_count) = match abuse {
+            Abuse::Steps => (2.0 * capacity, MAX_CONNECTION_COUNT as u32),
+            Abuse::SlowQueries => (1_000.0, 256),
+            Abuse::LargeRequests => (100.0, 64),
+        };
+        let (run, create_invoice) = (self.clone(), create_invoice_generator(1)?);
+        // Alternating between two documents changes every page.
+        let large_bodies = Arc::new([(); 2].map(|()| create_large_body()));
+        let create_request = move |rng: &mut SmallRng, _| {
+            let invoice = create_invoice(rng, run.next_invoice_id.fetch_add(1, Relaxed));
+            let (run, large_bodies, ledger_index) = (run.clone(), large_bodies.clone(), run.options.ledgers as usize);
+            (0, async move {
+                let (client, large_body) = (&run.abusive_client, &large_bodies[invoice.invoice_id as usize % 2]);
+                let result = match abuse {
+                    Abuse::Steps => run.post_invoice_once(client, Invoice { ledger_index, ..invoice }).await,
+                    Abuse::SlowQueries => run.run_slow_query(ledger_index).await,
+                    Abuse::LargeRequests => {
+                        client.send(ledger_index, "transactions", None, large_body).await.body.map(drop)
+                    }
+                };
+                Completion { is_success: result.is_ok(), retry_count: 0 }
+            })
+        };
+        let plan = LoadPlan { rate_per_s, duration: self.options.duration, max_in_flight_count };
+        run_open_loop(plan, create_request).await.map(|[stats]| stats)
+    }
+
+    async fn post_invoice_once(&self, client: &QuirelogBackend, invoice: Invoice) -> anyhow::Result<()> {
+        let (result, _) = client.post_invoice(&invoice).await;
+        match &result {
+            Ok(()) => self.expected_totals.add_invoice(&invoice),
+            Err(error) if is_overloaded(error) => {}
+            Err(_) => self.unresolved_invoices.lock().push(invoice),
+        }
+        result
+    }
+
+    async fn run_slow_query(&self, ledger_index: usize) -> anyhow::Result<()> {
+        let sql = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?) SELECT count(*) FROM n";
+        let body = json!({"statements": [{"sql": sql, "params": [SLOW_QUERY_ROW_COUNT]}]}).to_string();
+        let reply = self.abusive_client.send(ledger_index, "query", None, &body).await.body?;
+        let reply: Value = serde_json::from_slice(&reply).unwrap_or_default();
+        self.wrong_answer_count
+            .fetch_add(u64::from(reply["results"][0]["rows"][0][0] != SLOW_QUERY_ROW_COUNT), Relaxed);
+        Ok(())
+    }
+
+    async fn check_ledgers(&self) -> anyhow::Result<()> {
+        let wrong_answer_count = self.wrong_answer_count.load(Relaxed);
+        ensure!(wrong_answer_count == 0, "{wrong_answer_count} queries had a wrong answer");
+        let unresolved_invoices = std::mem::take(&mut *self.unresolved_invoices.lock());
+        for invoice in unresolved_invoices {
+            self.backend.post_invoice(&invoice).await.0.context("cannot resend a failed step")?;
+            self.expected_totals.add_invoice(&invoice);
+        }
+        self.expected_totals.check(&self.backend.read_totals().await?).map(drop)
+    }
+}
+
+fn is_overloaded(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<StatusError>().is_some_and(|error| error.status == 429)
+}
+
+fn create_large_body() -> String {
+    let document = Alphanumeric.sample_string(&mut rand::rng(), LARGE_REQUEST_BYTES);
+    let statements = [
+        json!({"sql": "CREATE TABLE IF NOT EXISTS attachment (attachment_id INTEGER PRIMARY KEY, document TEXT)"}),
+        json!({"sql": "INSERT OR REPLACE INTO attachment VALUES (1, ?)", "params": [document]}),
+    ];
+    json!({ "statements": statements }).to_string()
+}
