@@ -1,6 +1,7 @@
 //! The HTTP API. A request passes `service` (its `route`, authorization, limits), then `routing` (to the session's
 //! owner), then one handler.
 
+mod admission;
 mod body;
 mod budget;
 mod cluster;

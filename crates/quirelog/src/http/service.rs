@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use quirelog_format::{SessionId, SlotId};
 use serde_json::json;
 
+use super::admission::AdmissionControl;
 use super::body::{discard_body, read_body, reserve_parsed_memory};
 use super::budget::{RequestBudget, Reservation};
 use super::forward::{ASSIGNMENT_VERSION, IDEMPOTENCY_KEY};
@@ -36,6 +37,7 @@ pub struct Service {
     budget: RequestBudget,
     /// Apart from `budget`, so that clients that read slowly cannot get small requests refused.
     reply_budget: Arc<RequestBudget>,
+    admission: AdmissionControl,
     transaction_durations: Histogram,
     query_durations: Histogram,
 }
@@ -48,6 +50,7 @@ impl Service {
             security,
             budget: RequestBudget::new(limits.request_memory_bytes),
             reply_budget: Arc::new(RequestBudget::new(limits.request_memory_bytes)),
+            admission: AdmissionControl::new(),
             transaction_durations: histogram!("quirelog_request_duration_seconds", "route" => "transactions"),
             query_durations: histogram!("quirelog_request_duration_seconds", "route" => "query"),
         }
@@ -123,6 +126,7 @@ impl Service {
             request.body = self.read_body(request.route, body, &mut reservation).await?;
             reserve_parsed_memory(&request.body, &mut reservation)?;
         }
+        self.admission.admit_request(request.session.slot(), Instant::now())?;
         if let Some(version) = parts.headers.get(ASSIGNMENT_VERSION) {
             return engine.serve_forwarded(&request, parse_version(version)?).await;
         }

@@ -6,6 +6,7 @@
 use std::convert::identity;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
+use std::time::Duration;
 
 use metrics::{Counter, counter};
 use quirelog_format::{PageNumber, PageReadError, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
@@ -26,6 +27,9 @@ const MAX_INLINE_MISS_COUNT: u32 = 16;
 const MAX_MISS_COUNT: u32 = 100_000;
 /// Queries of one session that run at once inline, and the same number on blocking threads.
 const QUERY_CONCURRENCY: usize = 4;
+/// Shortens the inline budget of a query whose session already uses all its blocking threads. A flood of slow queries
+/// would otherwise hold a worker for a whole budget each.
+const BUSY_SESSION_BUDGET_DIVISOR: u32 = 10;
 /// Imports that receive their file at once. Each buffers up to about 150 MiB.
 const IMPORT_CONCURRENCY: usize = 8;
 
@@ -96,6 +100,9 @@ impl Executor {
             .try_acquire()
             .map_err(|_| Error::new(ErrorCode::Overloaded, "the session's queue of queries is full"))?;
         let mut execution = Execution::new(self);
+        if self.blocking_permits.available_permits() == 0 {
+            execution.inline_budget /= BUSY_SESSION_BUDGET_DIVISOR;
+        }
         loop {
             let session_permits = if execution.is_blocking { &self.blocking_permits } else { &self.inline_permits };
             let permits = (session_permits.acquire().await, execution.acquire_blocking_permit().await);
@@ -126,12 +133,13 @@ type Attempt<T, E> = Result<Result<Result<T, E>, Rerun>>;
 pub(super) struct Execution<'a> {
     executor: &'a Executor,
     miss_count: u32,
+    inline_budget: Duration,
     pub is_blocking: bool,
 }
 
 impl<'a> Execution<'a> {
     pub fn new(executor: &'a Executor) -> Self {
-        Self { executor, miss_count: 0, is_blocking: false }
+        Self { executor, miss_count: 0, inline_budget: executor.runner.limits.inline_budget, is_blocking: false }
     }
 
     pub async fn acquire_blocking_permit(&self) -> Option<SemaphorePermit<'a>> {
@@ -177,7 +185,7 @@ impl<'a> Execution<'a> {
     ) -> Attempt<T, E> {
         let runner = &self.executor.runner;
         if !self.is_blocking {
-            let inline_budget = runner.can_block.then_some(runner.limits.inline_budget);
+            let inline_budget = runner.can_block.then_some(self.inline_budget);
             let limits = quirelog_sqlite::Limits { inline_budget, ..runner.limits.sqlite };
             return classify_result(transaction(view.to_source(), &limits), None, identity);
         }

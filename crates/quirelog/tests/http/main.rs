@@ -8,6 +8,7 @@ mod failover;
 mod harness;
 mod isolation;
 mod openapi;
+mod overload;
 mod security;
 mod snapshots;
 mod transactions;

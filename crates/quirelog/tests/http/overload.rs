@@ -1,0 +1,87 @@
+//! What a process does while its CPU is saturated.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+
+use crate::harness::{Cluster, HttpReply, wait_until};
+
+const CLIENT_COUNT: usize = 400;
+const COUNT: &str = "SELECT count(*) FROM items";
+const EXPENSIVE_QUERY: &str =
+    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 8000) SELECT max(i) FROM n";
+
+/// No transaction moves to a blocking thread, so the whole backlog forms on the async worker.
+async fn start_inline_cluster() -> Cluster {
+    Cluster::start_with(1, |config| config.limits.inline_budget = Duration::from_secs(60)).await
+}
+
+#[derive(Default)]
+struct Flood {
+    has_refusal: AtomicBool,
+    is_stopping: AtomicBool,
+}
+
+impl Flood {
+    /// Calls `send_request` without pause from each client, and returns how many requests succeeded.
+    async fn send_requests(&self, send_request: impl AsyncFn(usize) -> HttpReply) -> u64 {
+        let clients = (0..CLIENT_COUNT).map(async |client_index| {
+            let mut success_count = 0;
+            while !self.is_stopping.load(Ordering::Relaxed) {
+                let reply = send_request(client_index).await;
+                if reply.status == 200 {
+                    success_count += 1;
+                } else {
+                    reply.expect_error(429, "overloaded");
+                    self.has_refusal.store(true, Ordering::Relaxed);
+                }
+            }
+            success_count
+        });
+        join_all(clients).await.into_iter().sum()
+    }
+
+    async fn wait_for_refusal(&self) {
+        wait_until(async || self.has_refusal.load(Ordering::Relaxed)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn saturated_process_refuses_steps_without_running_them_and_recovers_at_once() {
+    let (cluster, flood) = (start_inline_cluster().await, Flood::default());
+    let (api, ledgers) = (cluster.api(0), Vec::from_iter((0..CLIENT_COUNT).map(|index| format!("ledger-{index}"))));
+    for ledger in &ledgers {
+        api.transact(ledger, &["CREATE TABLE items(value)"]).await.expect_ok();
+    }
+    let stop_flood = async {
+        flood.wait_for_refusal().await;
+        flood.is_stopping.store(true, Ordering::Relaxed);
+    };
+    let insert = format!("INSERT INTO items {EXPENSIVE_QUERY}");
+    let steps = flood.send_requests(async |client_index| api.transact(&ledgers[client_index], &[&insert]).await);
+    let (step_count, ()) = tokio::join!(steps, stop_flood);
+    let mut row_count = 0;
+    for ledger in &ledgers {
+        row_count += api.query_value(ledger, COUNT).await.as_u64().unwrap();
+    }
+    assert_eq!(row_count, step_count);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn only_the_session_that_saturates_the_process_is_refused() {
+    let (cluster, flood) = (start_inline_cluster().await, Flood::default());
+    let api = cluster.api(0);
+    cluster.create_ledger("flooded", 0).await;
+    cluster.create_ledger("quiet", 0).await;
+    let send_quiet_steps = async {
+        flood.wait_for_refusal().await;
+        for _ in 0..10 {
+            api.transact("quiet", &["INSERT INTO items VALUES (1)"]).await.expect_ok();
+        }
+        flood.is_stopping.store(true, Ordering::Relaxed);
+    };
+    let queries = flood.send_requests(async |_| api.query("flooded", EXPENSIVE_QUERY).await);
+    tokio::join!(queries, send_quiet_steps);
+    assert_eq!(api.query_value("flooded", EXPENSIVE_QUERY).await, 8000);
+}
