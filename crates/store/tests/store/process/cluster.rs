@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::Parser;
+use parking_lot::RwLock;
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::net::{TcpTransport, TlsOptions};
 use quirelog_protocol::{StoreClient, StoreClientConfig};
@@ -20,6 +21,9 @@ use tokio::process::{Child, Command};
 pub const SHARD_COUNT: u16 = 4;
 const ARGUMENTS_VARIABLE: &str = "STORE_TEST_CHILD_ARGUMENTS";
 const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Until its exec, a child shares every descriptor of this process, and would keep the lock of a log being formatted.
+static SPAWN_LOCK: RwLock<()> = RwLock::new(());
 
 #[derive(Parser)]
 struct Arguments {
@@ -48,6 +52,7 @@ impl ProcessCluster {
         let mut cluster =
             Self { children: BTreeMap::new(), addresses: BTreeMap::new(), directory: TempDir::new().unwrap() };
         (1..=node_count).for_each(|node| cluster.allocate_addresses(node));
+        let _no_spawn = SPAWN_LOCK.read();
         (1..=node_count).for_each(|node| initialize_store(cluster.create_init_options(node)).unwrap());
         cluster
     }
@@ -123,6 +128,7 @@ impl ProcessCluster {
         command.args(["--exact", "process::cluster::run_child", "--ignored", "--nocapture"]);
         command.env(ARGUMENTS_VARIABLE, self.create_arguments(node)).stdout(Stdio::null()).kill_on_drop(true);
         command.env("QUIRELOG_LOG", std::env::var("QUIRELOG_LOG").unwrap_or_else(|_| "error".to_owned()));
+        let _no_format = SPAWN_LOCK.write();
         self.children.insert(node, command.spawn().unwrap());
     }
 
