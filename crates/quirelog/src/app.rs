@@ -51,15 +51,7 @@ impl App {
 
     fn run_runtimes(self, options: &ServeOptions) -> anyhow::Result<()> {
         let thread_count = options.threads.map_or_else(std::thread::available_parallelism, Ok)?;
-        let workers = Builder::new_multi_thread()
-            .worker_threads(thread_count.get())
-            .on_thread_park(|| {
-                pace_main();
-                on_park()
-            })
-            .on_thread_unpark(on_unpark)
-            .enable_all()
-            .build()?;
+        let workers = Builder::new_multi_thread().worker_threads(thread_count.get()).enable_all().build()?;
         let heartbeats = Builder::new_multi_thread().worker_threads(1).thread_name("heartbeat").enable_all().build()?;
         let result = workers.block_on(self.run(options, heartbeats.handle()));
         // A step that is still on a blocking thread can no longer commit, so the exit does not wait for it.
@@ -95,50 +87,6 @@ impl App {
         server.stop().await;
         Ok(())
     }
-}
-
-pub(crate) fn pace() {
-    static US: std::sync::LazyLock<u64> =
-        std::sync::LazyLock::new(|| std::env::var("X_PACE").map_or(0, |v| v.parse().unwrap()));
-    thread_local!(static LAST: std::cell::Cell<std::time::Instant> = std::cell::Cell::new(std::time::Instant::now()));
-    if *US > 0 {
-        if let Some(d) = Duration::from_micros(*US).checked_sub(LAST.get().elapsed()) {
-            std::thread::sleep(d);
-        }
-        LAST.set(std::time::Instant::now());
-    }
-}
-
-fn pace_main() {
-    static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_NOMAIN").is_err());
-    if *ON {
-        pace()
-    }
-}
-
-static ACTIVE: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
-thread_local!(static COUNTED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
-thread_local!(static PARKED: std::cell::Cell<std::time::Instant> = std::cell::Cell::new(std::time::Instant::now()));
-fn on_park() {
-    PARKED.set(std::time::Instant::now());
-    if COUNTED.replace(false) {
-        ACTIVE.fetch_sub(1, std::sync::atomic::Ordering::Relaxed);
-    }
-}
-
-fn on_unpark() {
-    static US: std::sync::LazyLock<u64> =
-        std::sync::LazyLock::new(|| std::env::var("X_DELAY").map_or(0, |v| v.parse().unwrap()));
-    static MIN: std::sync::LazyLock<u64> =
-        std::sync::LazyLock::new(|| std::env::var("X_MIN").map_or(0, |v| v.parse().unwrap()));
-    if *US > 0
-        && PARKED.get().elapsed() >= Duration::from_micros(*MIN)
-        && ACTIVE.load(std::sync::atomic::Ordering::Relaxed) > 0
-    {
-        std::thread::sleep(Duration::from_micros(*US));
-    }
-    COUNTED.set(true);
-    ACTIVE.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
 }
 
 /// The usual soft limit of 1,024 is far below `--max-connections`, so connections would leave no descriptor for files.

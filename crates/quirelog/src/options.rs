@@ -139,10 +139,6 @@ impl ServeOptions {
         config.limits.sqlite.max_process_memory_bytes = self.sql_memory;
         config.limits.sqlite.max_memory_bytes = self.sql_memory / 2;
         config.limits.sqlite.max_database_size_bytes = self.max_database_size;
-        if let Ok(size_kib) = std::env::var("X_CHECKPOINT_KIB") {
-            config.pages.min_checkpoint_tail_bytes = size_kib.parse::<u64>()? << 10;
-            config.pages.max_checkpoint_tail_bytes = config.pages.min_checkpoint_tail_bytes;
-        }
         config.pool.max_idle_connections = self.max_idle_connections;
         config.pages.tail_memory_bytes = self.tail_memory;
         config.pages.read.memory_cache_bytes = self.memory_cache;

@@ -189,11 +189,10 @@ impl PooledConnection {
 fn configure_connection(handle: &mut Handle, is_read_only: bool) -> rusqlite::Result<(i64, bool)> {
     let page_size = handle.context().borrow_overlay().page_size;
     let cache_page_count = handle.context().options.cache_size_bytes / u64::from(page_size);
-    let secure_delete = std::env::var_os("X_NO_SECURE_DELETE").is_none();
     // Clones and exports copy free pages, so `secure_delete` keeps deleted rows and dropped tables out of them.
     handle.engine().execute_batch(&format!(
         "PRAGMA page_size = {page_size}; PRAGMA cache_size = {cache_page_count}; PRAGMA synchronous = OFF;
-         PRAGMA temp_store = FILE; PRAGMA foreign_keys = ON; PRAGMA secure_delete = {secure_delete};
+         PRAGMA temp_store = FILE; PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON;
          PRAGMA query_only = {is_read_only};"
     ))?;
     let is_bound_to_state = handle

@@ -24,12 +24,6 @@ static ZERO_PAGE: [u8; 65_536] = [0; 65_536];
 /// Appends the operations for `after` to `output`, and returns whether they read `before`. Both versions are
 /// zeros in `common_gap`.
 pub(super) fn diff_page(before: Option<&[u8]>, after: &[u8], common_gap: Range<usize>, output: &mut Vec<u8>) -> bool {
-    static WHOLE_PAGES: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os("X_WHOLE_PAGES").is_some());
-    if *WHOLE_PAGES {
-        write_literal(after, output);
-        return false;
-    }
     let base = before.unwrap_or(&ZERO_PAGE[..after.len()]);
     assert_eq!(base.len(), after.len(), "both versions of a page have the same size");
     let mut matcher = Matcher { base, after, common_gap, shift: CELL_POINTER_BYTES, table: None };

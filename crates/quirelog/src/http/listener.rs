@@ -27,33 +27,11 @@ const MAX_HEADER_BYTES: u32 = 64 << 10;
 /// Serves until `shutdown` resolves, then lets the requests in progress finish.
 pub async fn serve_connections(listener: TcpListener, service: Arc<Service>, shutdown: impl Future<Output = ()>) {
     let connections = GracefulShutdown::new();
-    let count: usize = std::env::var("X_RUNTIMES").map_or(0, |value| value.parse().unwrap());
-    let runtimes: Vec<&'static tokio::runtime::Runtime> = (0..count)
-        .map(|_| {
-            &*Box::leak(Box::new(
-                tokio::runtime::Builder::new_multi_thread()
-                    .worker_threads(1)
-                    .on_thread_park(crate::app::pace)
-                    .enable_all()
-                    .build()
-                    .unwrap(),
-            ))
-        })
-        .collect();
-    let mut next = 0;
     let accept_connections = async {
         loop {
             match listener.accept().await.and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream)) {
                 Ok(_) if connections.count() >= service.limits.max_connections => {
                     counter!("quirelog_http_refused_connections_total", "reason" => "limit").increment(1);
-                }
-                Ok(stream) if count > 0 => {
-                    next += 1;
-                    let (stream, service, watcher) =
-                        (stream.into_std().unwrap(), service.clone(), connections.watcher());
-                    runtimes[next % count].spawn(async move {
-                        serve_connection(TcpStream::from_std(stream).unwrap(), service, watcher).await
-                    });
                 }
                 Ok(stream) => drop(tokio::spawn(serve_connection(stream, service.clone(), connections.watcher()))),
                 Err(error) => {

@@ -23,10 +23,6 @@ pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> 
     let (key, request_hash) = (&request.idempotency_key, list.compute_hash());
     let session = engine.open_session(&request.session, true).await?;
     let lookup_failed = Notify::new();
-    static COHORT: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_COHORT").is_ok());
-    if *COHORT {
-        tokio::task::yield_now().await;
-    }
     let write = session.write(|step| {
         if let Some(recorded) = step.find_keyed_step(key, request_hash).inspect_err(|_| lookup_failed.notify_one())? {
             let mut reply = start_reply(recorded.lsn);
