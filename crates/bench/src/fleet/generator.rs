@@ -19,7 +19,6 @@ use super::ledger::Ledger;
 use super::step::{Operation, REQUESTS_PER_100_STEPS};
 use crate::load::{Completion, LatencyStats, LoadPlan, run_open_loop};
 
-pub const MAX_IN_FLIGHT_COUNT: u32 = 16_000;
 const LARGE_STEP_SHARE: f64 = 0.2;
 const ZIPF_EXPONENT: f64 = 0.8;
 const CONCURRENT_OPEN_COUNT: usize = 128;
@@ -47,6 +46,8 @@ pub struct LoadPhase {
     pub duration: Duration,
     /// Of the whole fleet.
     pub steps_per_s: f64,
+    /// Of each generator.
+    pub max_in_flight_count: u32,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -55,7 +56,7 @@ pub struct LoadReport {
     /// Queries included.
     pub success_count: u64,
     pub error_counts: BTreeMap<String, u64>,
-    /// Requests that were not sent, because `MAX_IN_FLIGHT_COUNT` others were in flight.
+    /// Requests that were not sent, because `max_in_flight_count` others were in flight.
     pub dropped_count: u64,
 }
 
@@ -81,7 +82,7 @@ impl Generator {
         let shares: Vec<f64> = self.ledger_indexes.iter().map(|&index| fleet_shares[index]).collect();
         let rate_per_s = phase.steps_per_s * shares.iter().sum::<f64>() * f64::from(REQUESTS_PER_100_STEPS) / 100.0;
         let ledger_choice = WeightedAliasIndex::new(shares)?;
-        let plan = LoadPlan { rate_per_s, duration: phase.duration, max_in_flight_count: MAX_IN_FLIGHT_COUNT };
+        let plan = LoadPlan { rate_per_s, duration: phase.duration, max_in_flight_count: phase.max_in_flight_count };
         let report = Arc::new(Mutex::new(LoadReport::default()));
         let (generator, shared_report) = (self.clone(), report.clone());
         let [stats] = run_open_loop(plan, move |rng, sent_at| {

@@ -15,7 +15,7 @@ use quirelog_process::parse_size_bytes;
 use quirelog_testkit::FaultSettings;
 
 use super::cluster::{BYTES_PER_MIB, FleetCluster, FleetClusterOptions, build_normal_bulk_settings};
-use super::generator::{Generator, LoadPhase, LoadReport, MAX_IN_FLIGHT_COUNT, StepSample};
+use super::generator::{Generator, LoadPhase, LoadReport, StepSample};
 use super::ledger::Ledger;
 use super::monitor::{ClusterSample, Monitor, SAMPLE_INTERVAL};
 use super::remote_generator::{FleetDescription, RemoteGenerators};
@@ -45,6 +45,9 @@ pub struct FleetOptions {
     /// Steps per second
     #[arg(long, default_value_t = 1_000.0)]
     pub rate: f64,
+    /// Requests that one generator may have in flight. Without TLS, each takes a file descriptor
+    #[arg(long, value_name = "COUNT", default_value_t = 16_000)]
+    max_in_flight: u32,
     /// Number of `quirelog-bench generator` processes that share the load. With 0, this process generates it
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     generators: usize,
@@ -81,6 +84,7 @@ pub struct Fleet {
     pub recording: Mutex<Recording>,
     load_source: LoadSource,
     rate_per_s: f64,
+    max_in_flight_count: u32,
     plot_path: PathBuf,
 }
 
@@ -142,6 +146,7 @@ impl Fleet {
             recording: Mutex::default(),
             load_source,
             rate_per_s: options.rate,
+            max_in_flight_count: options.max_in_flight,
             plot_path,
         };
         Ok((cluster, Arc::new(fleet)))
@@ -165,7 +170,7 @@ impl Fleet {
         script: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {
         let (value, dropped_count) = self.run_load_at_rate(self.rate_per_s, duration, script).await?;
-        ensure!(dropped_count == 0, "{dropped_count} requests exceeded the limit of {MAX_IN_FLIGHT_COUNT} in flight");
+        ensure!(dropped_count == 0, "{dropped_count} requests exceeded --max-in-flight");
         Ok(value)
     }
 
@@ -176,7 +181,12 @@ impl Fleet {
         duration: Duration,
         script: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<(T, u64)> {
-        let phase = LoadPhase { start_time_s: self.get_time_s(), duration, steps_per_s };
+        let phase = LoadPhase {
+            start_time_s: self.get_time_s(),
+            duration,
+            steps_per_s,
+            max_in_flight_count: self.max_in_flight_count,
+        };
         let load = async {
             match &self.load_source {
                 LoadSource::Local(generator) => Ok(vec![generator.apply_load(phase).await?]),

@@ -43,7 +43,7 @@ async fn reopening_after_many_steps_needs_few_bulk_requests() {
     let mut cluster = start_cluster(1, |_| {}).await;
     let ledger = Ledger::create(&cluster.client, "acme", 1).await;
     let session = &ledger.session;
-    let insert = [Statement::new("INSERT INTO entry VALUES (0, hex(randomblob(100)))")];
+    let insert = [Statement::new("INSERT INTO entry VALUES (0, hex(randomblob(150)))")];
     join_all((0..CLIENT_COUNT).map(async |_| {
         for _ in 0..step_count / CLIENT_COUNT {
             session.transact(&insert).await.unwrap();

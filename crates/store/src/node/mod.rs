@@ -163,7 +163,8 @@ impl Node {
                 config.get_partition(group) == self.partition
                     && self.context.get_placement(group).contains(&config.node)
             });
-            map.stores.contains_key(&config.node)
+            // A founding member has a default name until its first announcement is committed.
+            map.stores.get(&config.node).is_some_and(|info| info.name == config.info.name)
                 && groups.all(|group| self.replicas.get(&group).map(Replica::get_status).is_some_and(is_replica_ready))
         });
         let replicas = self.replicas.values().map(Replica::get_status).filter(|status| status.applied_index > 0);
