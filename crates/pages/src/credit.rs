@@ -159,6 +159,9 @@ impl Account {
             if tokio::time::timeout_at(deadline, replied).await.is_err() {
                 metrics::counter!("quirelog_credit_timeouts_total").increment(1);
                 let denial = self.balance.lock().denial.clone();
+                if denial == Some(Error::HotTierFull) {
+                    metrics::counter!("quirelog_refused_steps_total", "shard" => self.shard.to_string()).increment(1);
+                }
                 return Err(denial.unwrap_or(Error::StoreUnavailable(format!("no credit within {timeout:?}"))));
             }
         }

@@ -1,36 +1,46 @@
 //! The scenario in which bulk storage slows down and then stops, while the hot tier has little room to spare.
 
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::ensure;
-use quirelog_client::{Client, Request};
 use quirelog_process::parse_duration;
 use quirelog_testkit::FaultSettings;
-use reqwest::Method;
-use serde_json::json;
 use tokio::time::sleep;
 
-use super::cluster::{BYTES_PER_MIB, build_normal_bulk_settings};
-use super::run::{Fleet, FleetOptions};
+use super::aging::{AgingOptions, age_ledgers};
+use super::cluster::{BYTES_PER_MIB, FleetCluster, build_normal_bulk_settings};
+use super::hot_budget::{BudgetSample, UNLIMITED_BUDGET_BYTES, print_shard_usage, set_hot_budget};
+use super::run::{Fleet, FleetOptions, format_stats};
+use super::storage_cost::{IoCounters, print_stored_bytes};
+use crate::load::LatencyStats;
 
 const SLOW_LATENCY_MS: f64 = 2_000.0;
 const SLOW_BANDWIDTH_SHARE: f64 = 0.1;
-const BUDGET_STEP_COUNT: u32 = 5;
-const AUDIT_BUDGET_BYTES: u64 = 1 << 40;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The default of `--promotion-threshold`. A ledger that outgrows it counts as large from then on.
+const PROMOTION_THRESHOLD_BYTES: u64 = 8 << 20;
+/// Only the most active small ledgers can outgrow the threshold within a run.
+const WATCHED_LEDGER_COUNT: usize = 16;
 
 #[derive(clap::Args)]
 pub struct BulkSlowdownOptions {
     #[command(flatten)]
     fleet: FleetOptions,
+    #[command(flatten)]
+    aging: AgingOptions,
     /// The hot budget, as a multiple of the hot bytes at the end of the warm-up
     #[arg(long, default_value_t = 1.5)]
     budget_factor: f64,
-    /// Duration of the healthy load. The second half gives the baseline and the needed bandwidth
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "5m")]
+    /// Duration of the healthy load with an unlimited budget. The second half gives the baseline and the needed
+    /// bandwidth
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "3m")]
     warm_up: Duration,
-    /// Duration of the healthy load while the budget is lowered in steps
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "30s")]
+    /// Duration of the healthy load after the budget is set
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "1m")]
     settle: Duration,
     /// How long bulk storage has 2 s of latency and a tenth of the needed bandwidth
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "10m")]
@@ -43,78 +53,148 @@ pub struct BulkSlowdownOptions {
     recovery: Duration,
 }
 
+/// Times are seconds since the start of the run.
+struct Phases {
+    baseline_s: Range<f64>,
+    fault_s: Range<f64>,
+    hot_budget_bytes: u64,
+}
+
+#[derive(Default)]
+struct Observations {
+    samples: Vec<BudgetSample>,
+    /// By ledger index.
+    outgrown_at_s: BTreeMap<usize, f64>,
+}
+
 pub async fn run_scenario(options: BulkSlowdownOptions) -> anyhow::Result<()> {
     ensure!(options.budget_factor > 1.0, "--budget-factor is {}, but must exceed 1", options.budget_factor);
     let (cluster, fleet) = Fleet::create("f3", &options.fleet, ATTEMPT_TIMEOUT).await?;
-    let script = async {
-        sleep(options.warm_up / 2).await;
-        let first = fleet.monitor.take_sample().await?;
-        sleep(options.warm_up / 2).await;
-        let last = fleet.monitor.take_sample().await?;
-        let transferred_bytes = last.bulk.get_bytes + last.bulk.put_bytes - first.bulk.get_bytes - first.bulk.put_bytes;
-        let needed_bytes_per_s = transferred_bytes as f64 / (last.time_s - first.time_s);
-        ensure!(transferred_bytes > 0, "the warm-up caused no bulk traffic; raise --rate or --warm-up");
-        let hot_budget_bytes = (last.usage.hot_bytes as f64 * options.budget_factor) as u64;
-        let [hot_mib, budget_mib] = [last.usage.hot_bytes, hot_budget_bytes].map(|bytes| bytes as f64 / BYTES_PER_MIB);
-        let needed_mib_per_s = needed_bytes_per_s / BYTES_PER_MIB;
-        println!(
-            "healthy: {hot_mib:.0} MiB hot, {needed_mib_per_s:.2} MiB/s of bulk traffic; budget {budget_mib:.0} MiB"
-        );
-        let limited_at_s = fleet.record_event("budget");
-        // A budget that was configured from the start would never have been below the use of any shard.
-        for step in (0..BUDGET_STEP_COUNT).rev() {
-            let excess_bytes = last.usage.hot_bytes / 2 * u64::from(step) / u64::from(BUDGET_STEP_COUNT);
-            set_hot_budget(&cluster.client, hot_budget_bytes + excess_bytes).await?;
-            sleep(options.settle / BUDGET_STEP_COUNT).await;
-        }
-
-        let bandwidth_bytes_per_s = needed_bytes_per_s * SLOW_BANDWIDTH_SHARE;
-        let slow_settings =
-            FaultSettings { latency_ms: SLOW_LATENCY_MS, bandwidth_bytes_per_s, ..FaultSettings::default() };
-        cluster.bulk.set_faults(slow_settings).await?;
-        let slowed_at_s = fleet.record_event("slow");
-        sleep(options.slowdown).await;
-        cluster.bulk.set_faults(FaultSettings { outage: true, ..FaultSettings::default() }).await?;
-        fleet.record_event("down");
-        sleep(options.outage).await;
-        cluster.bulk.set_faults(build_normal_bulk_settings()).await?;
-        Ok((limited_at_s, slowed_at_s, fleet.record_event("healthy")))
-    };
+    age_ledgers(&cluster, &fleet, &options.aging).await?;
+    let mut observations = Observations::default();
     let duration = options.warm_up + options.settle + options.slowdown + options.outage + options.recovery;
-    let (limited_at_s, slowed_at_s, restored_at_s) = fleet.run_load(duration, script).await?;
-
-    fleet.print_latency("baseline", limited_at_s / 2.0..limited_at_s, |_| true);
-    fleet.print_latency("slowdown and outage", slowed_at_s..restored_at_s, |_| true);
-    fleet
-        .print_latency("second half of the recovery", restored_at_s + options.recovery.as_secs_f64() / 2.0.., |_| true);
-    for series in ["quirelog_throttled_steps_total", "quirelog_credit_timeouts_total", "quirelog_promotions_total"] {
-        println!("{series}: {}", fleet.sum_metric(series).await?);
-    }
-    let peak_usage = print_hot_tier_usage(&fleet, restored_at_s);
+    let phases = tokio::select! {
+        phases = fleet.run_load(duration, inject_faults(&cluster, &fleet, &options)) => phases?,
+        never = observations.record_samples(&fleet) => match never {},
+    };
+    observations.print_report(&fleet, &phases, options.recovery);
+    print_stored_bytes("at the end", &cluster, &fleet).await?;
     // The audit waits for workflows, which a tier that stayed full would block.
-    set_hot_budget(&cluster.client, AUDIT_BUDGET_BYTES).await?;
+    set_hot_budget(&cluster.client, UNLIMITED_BUDGET_BYTES).await?;
     fleet.finish().await?;
-    ensure!(peak_usage <= 1.0, "the hot tier reached {:.1}% of its budget", 100.0 * peak_usage);
-    Ok(())
+    observations.check_budget(&fleet, &phases)
 }
 
-async fn set_hot_budget(client: &Client, hot_budget_bytes: u64) -> anyhow::Result<()> {
-    let request = Request::new(Method::PUT, "/v1/cluster/hot_budget");
-    client.send(request.with_body(json!({ "hot_budget_bytes": hot_budget_bytes }))).await?;
-    Ok(())
+async fn inject_faults(cluster: &FleetCluster, fleet: &Fleet, options: &BulkSlowdownOptions) -> anyhow::Result<Phases> {
+    sleep(options.warm_up / 2).await;
+    let (first_io, first) = (IoCounters::read(cluster, fleet).await?, fleet.monitor.take_sample().await?);
+    sleep(options.warm_up / 2).await;
+    let (last_io, last) = (IoCounters::read(cluster, fleet).await?, fleet.monitor.take_sample().await?);
+    let needed_bytes_per_s = last_io.compute_needed_bytes_per_s(&first_io);
+    ensure!(needed_bytes_per_s > 0.0, "the warm-up caused no bulk traffic; raise --rate or --warm-up");
+    let [first_hot_bytes, hot_bytes] = [&first, &last].map(|sample| sample.usage.hot_bytes as f64);
+    let hot_budget_bytes = (hot_bytes * options.budget_factor) as u64;
+    println!(
+        "steady state: {:.0} MiB hot, changing by {:+.2}% a minute; {:.2} MiB/s of bulk traffic without prefetch; \
+        budget {:.0} MiB",
+        hot_bytes / BYTES_PER_MIB,
+        100.0 * (hot_bytes / first_hot_bytes - 1.0) * 60.0 / (last.time_s - first.time_s),
+        needed_bytes_per_s / BYTES_PER_MIB,
+        hot_budget_bytes as f64 / BYTES_PER_MIB,
+    );
+    let limited_at_s = fleet.record_event("budget");
+    set_hot_budget(&cluster.client, hot_budget_bytes).await?;
+    sleep(options.settle).await;
+
+    let bandwidth_bytes_per_s = needed_bytes_per_s * SLOW_BANDWIDTH_SHARE;
+    let slow_settings = FaultSettings { latency_ms: SLOW_LATENCY_MS, bandwidth_bytes_per_s, ..Default::default() };
+    cluster.bulk.set_faults(slow_settings).await?;
+    let slowed_at_s = fleet.record_event("slow");
+    sleep(options.slowdown).await;
+    cluster.bulk.set_faults(FaultSettings { outage: true, ..FaultSettings::default() }).await?;
+    fleet.record_event("down");
+    sleep(options.outage).await;
+    cluster.bulk.set_faults(build_normal_bulk_settings()).await?;
+    let fault_s = slowed_at_s..fleet.record_event("healthy");
+    Ok(Phases { baseline_s: first.time_s..limited_at_s, fault_s, hot_budget_bytes })
 }
 
-/// Returns the highest ratio of hot bytes to the budget.
-fn print_hot_tier_usage(fleet: &Fleet, restored_at_s: f64) -> f64 {
-    let samples = &fleet.recording.lock().cluster_samples;
-    let ratios = samples.iter().map(|sample| sample.usage.hot_bytes as f64 / sample.usage.hot_budget_bytes as f64);
-    let peak_usage = ratios.fold(0.0, f64::max);
-    let peak_backlog_bytes = samples.iter().map(|sample| sample.usage.promotion_backlog_bytes).max().unwrap_or(0);
-    let peak_backlog_mib = peak_backlog_bytes as f64 / BYTES_PER_MIB;
-    println!("peak: {:.1}% of the budget, {peak_backlog_mib:.0} MiB of promotion backlog", 100.0 * peak_usage);
-    match samples.iter().find(|sample| sample.time_s > restored_at_s && sample.usage.promotion_backlog_bytes == 0) {
-        Some(sample) => println!("the backlog was empty {:.1} s after the outage", sample.time_s - restored_at_s),
-        None => println!("the backlog was never empty after the outage"),
+impl Observations {
+    async fn record_samples(&mut self, fleet: &Fleet) -> Infallible {
+        loop {
+            if let Err(error) = self.record_sample(fleet).await {
+                eprintln!("skipped a budget sample: {error:#}");
+            }
+            sleep(SAMPLE_INTERVAL).await;
+        }
     }
-    peak_usage
+
+    async fn record_sample(&mut self, fleet: &Fleet) -> anyhow::Result<()> {
+        self.samples.push(BudgetSample::take(fleet).await?);
+        for (index, ledger) in fleet.ledgers.iter().take_while(|ledger| !ledger.is_large).enumerate() {
+            if index < WATCHED_LEDGER_COUNT
+                && fleet.client.session(&ledger.session_id).get_status().await?.size_bytes > PROMOTION_THRESHOLD_BYTES
+            {
+                self.outgrown_at_s.entry(index).or_insert(fleet.get_time_s());
+            }
+        }
+        Ok(())
+    }
+
+    fn print_report(&self, fleet: &Fleet, phases: &Phases, recovery: Duration) {
+        let restored_at_s = phases.fault_s.end;
+        let recovered_at_s = restored_at_s + recovery.as_secs_f64() / 2.0;
+        let mut baseline_p99_ms = None;
+        for (label, period_s) in [
+            ("baseline", phases.baseline_s.clone()),
+            ("after setting the budget", phases.baseline_s.end..phases.fault_s.start),
+            ("slowdown and outage", phases.fault_s.clone()),
+            ("first half of the recovery", restored_at_s..recovered_at_s),
+            ("second half of the recovery", recovered_at_s..f64::INFINITY),
+        ] {
+            print_shard_usage(label, &self.samples, period_s.clone());
+            let [small, large] = self.collect_latencies(fleet, period_s);
+            let p99_ms = small.get_quantile_ms(0.99);
+            let p99_ratio = p99_ms / *baseline_p99_ms.get_or_insert(p99_ms);
+            println!("  small ledgers: {}; p99 is {p99_ratio:.2} times the baseline", format_success_rate(&small));
+            println!("  large ledgers: {}", format_success_rate(&large));
+        }
+        println!("{} small ledgers outgrew the promotion threshold", self.outgrown_at_s.len());
+        let is_drained = |sample: &&BudgetSample| {
+            sample.time_s > restored_at_s && sample.shards.iter().all(|shard| shard.promotion_backlog_bytes == 0)
+        };
+        match self.samples.iter().find(is_drained) {
+            Some(sample) => println!("no shard had a backlog {:.0} s after the outage", sample.time_s - restored_at_s),
+            None => println!("the backlog was never empty after the outage"),
+        }
+    }
+
+    /// Returns the latencies of small ledgers, then of large ones.
+    fn collect_latencies(&self, fleet: &Fleet, period_s: Range<f64>) -> [LatencyStats; 2] {
+        let mut stats = [LatencyStats::default(), LatencyStats::default()];
+        for step in fleet.recording.lock().steps.iter().filter(|step| period_s.contains(&step.sent_at_s)) {
+            let has_outgrown =
+                self.outgrown_at_s.get(&step.ledger_index).is_some_and(|&time_s| time_s < step.sent_at_s);
+            step.add_to(&mut stats[usize::from(fleet.ledgers[step.ledger_index].is_large || has_outgrown)]);
+        }
+        stats
+    }
+
+    /// Fails if a shard ever exceeded the share that it enforced, or the cluster the budget that was set.
+    fn check_budget(&self, fleet: &Fleet, phases: &Phases) -> anyhow::Result<()> {
+        let shards = self.samples.iter().flat_map(|sample| &sample.shards);
+        let shard_percent = shards.map(|shard| shard.get_usage_percent()).fold(0.0, f64::max);
+        let recording = fleet.recording.lock();
+        let limited_samples = recording.cluster_samples.iter().filter(|sample| sample.time_s > phases.baseline_s.end);
+        let peak_bytes = limited_samples.map(|sample| sample.usage.hot_bytes).max().unwrap_or(0);
+        let cluster_percent = 100.0 * peak_bytes as f64 / phases.hot_budget_bytes as f64;
+        println!("peak use: {cluster_percent:.1}% of the budget, and {shard_percent:.1}% of a shard's share");
+        ensure!(cluster_percent.max(shard_percent) <= 100.0, "the hot tier exceeded its budget");
+        Ok(())
+    }
+}
+
+fn format_success_rate(stats: &LatencyStats) -> String {
+    let success_count = stats.get_success_count() as f64;
+    format!("{} ({:.3}%)", format_stats(stats), 100.0 * success_count / (success_count + stats.error_count as f64))
 }

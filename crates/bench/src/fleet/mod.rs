@@ -1,9 +1,11 @@
 //! The fleet workload, a mix of small and multi-gigabyte ledgers, and its failure scenarios. docs/large-ledgers.md
 //! describes them.
 
+mod aging;
 mod bulk_slowdown;
 pub(crate) mod cluster;
 mod generator;
+mod hot_budget;
 mod large_ledger;
 mod ledger;
 pub(crate) mod ledger_file;
@@ -13,6 +15,8 @@ mod remote_generator;
 mod run;
 mod steady;
 mod step;
+mod storage_cost;
+mod store_rebuild;
 mod timeline;
 mod timers;
 
@@ -28,6 +32,10 @@ pub enum FleetCommand {
     StoreKill(node_failure::NodeFailureOptions),
     /// Slow down and then stop bulk storage under the fleet workload, with a tight hot budget
     F3(bulk_slowdown::BulkSlowdownOptions),
+    /// Report the bytes that each tier holds under the fleet workload, and the I/O per million steps
+    StorageCost(storage_cost::StorageCostOptions),
+    /// Wipe each store node in turn under the fleet workload, and time its rebuild
+    StoreRebuild(store_rebuild::StoreRebuildOptions),
     /// Make many timers due in the same second under the fleet workload
     Timers(timers::TimersOptions),
     /// Generate a part of the load of a fleet scenario that was started with --generators
@@ -42,6 +50,8 @@ pub async fn run_fleet_command(command: FleetCommand) -> anyhow::Result<()> {
         FleetCommand::F2(options) => node_failure::run_server_failure(options).await,
         FleetCommand::StoreKill(options) => node_failure::run_store_failure(options).await,
         FleetCommand::F3(options) => bulk_slowdown::run_scenario(options).await,
+        FleetCommand::StorageCost(options) => storage_cost::run_scenario(options).await,
+        FleetCommand::StoreRebuild(options) => store_rebuild::run_scenario(options).await,
         FleetCommand::Timers(options) => timers::run_scenario(options).await,
     }
 }

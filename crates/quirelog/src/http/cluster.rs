@@ -100,10 +100,19 @@ async fn get_store_status(engine: &Engine, name: &str) -> Result<Response> {
 
 async fn get_cluster_status(engine: &Engine) -> Result<Response> {
     let queries = engine.list_shards().map(|shard| timeout(USAGE_TIMEOUT, engine.store.query(shard, Query::GetUsage)));
-    let (mut usages, mut unavailable_shards) = (Vec::new(), Vec::new());
+    let (mut usages, mut shards, mut unavailable_shards) = (Vec::new(), Vec::new(), Vec::new());
     for (shard, reply) in engine.list_shards().zip(join_all(queries).await) {
         match reply {
-            Ok(Ok(Reply::Usage(usage))) => usages.push(usage),
+            Ok(Ok(Reply::Usage(usage))) => {
+                let ShardUsage { hot_bytes, hot_budget_bytes, promotion_backlog_bytes, .. } = usage;
+                shards.push(json!({
+                    "shard": shard,
+                    "hot_bytes": hot_bytes,
+                    "hot_budget_bytes": hot_budget_bytes,
+                    "promotion_backlog_bytes": promotion_backlog_bytes,
+                }));
+                usages.push(usage);
+            }
             _ => unavailable_shards.push(shard),
         }
     }
@@ -115,6 +124,7 @@ async fn get_cluster_status(engine: &Engine) -> Result<Response> {
     status["bulk_object_count"] = sum(|usage| usage.bulk_object_count);
     status["garbage_object_count"] = sum(|usage| usage.garbage_object_count);
     status["promotion_backlog_bytes"] = sum(|usage| usage.promotion_backlog_bytes);
+    status["shards"] = json!(shards);
     status["unavailable_shards"] = json!(unavailable_shards);
     Ok(build_json_response(&status))
 }

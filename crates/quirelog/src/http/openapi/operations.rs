@@ -72,6 +72,7 @@ const USAGE: Body = Body::Json(|_| {
     describe_object(json!({
         "nodes": "array", "hot_budget_bytes": "integer", "hot_bytes": "integer", "bulk_bytes": "integer",
         "session_count": "integer", "promotion_backlog_bytes": "integer", "unavailable_shards": "array",
+        "shards": "array", "enforced_hot_budget_bytes": "integer",
     }))
 });
 const STORE: Body = Body::Json(|_| describe_object(json!({"name": "string", "held_replica_count": "integer"})));
