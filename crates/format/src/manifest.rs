@@ -49,3 +49,17 @@ pub struct Manifest {
     /// Oldest first.
     pub packs: Vec<PackInfo>,
 }
+
+impl Manifest {
+    /// The hot packs without the warm set.
+    pub fn iterate_unpromoted_packs(&self) -> impl Iterator<Item = &PackInfo> {
+        self.packs.iter().filter(|pack| pack.tier == Tier::Hot && !pack.is_warm_set)
+    }
+
+    /// The bytes of superseded pages in the hot packs, as far as page counts prove them, at the mean size of a page.
+    pub fn estimate_hot_garbage_bytes(&self) -> u64 {
+        let size_bytes: u64 = self.iterate_unpromoted_packs().map(|pack| pack.size_bytes).sum();
+        let page_count: u64 = self.iterate_unpromoted_packs().map(|pack| u64::from(pack.page_count)).sum();
+        size_bytes / page_count.max(1) * page_count.saturating_sub(self.state.page_count.into())
+    }
+}

@@ -11,14 +11,15 @@ use parking_lot::Mutex;
 use quirelog_format::ShardId;
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
-use quirelog_protocol::shard::{CREDIT_VALIDITY_MS, Command, CreditClass, Reply, ShardUsage};
+use quirelog_protocol::shard::{CREDIT_VALIDITY_MS, Command, CreditClass, CreditGrant, Reply, ShardUsage};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::{Error, Result};
 
 const VALIDITY: Duration = Duration::from_millis(CREDIT_VALIDITY_MS);
-/// Credit that must be at hand before a step runs, which covers a typical record.
+/// Room that the account or its shard must have before a step runs, which covers a typical record. It is not reserved:
+/// in a tiny share, the reservations of all servers would leave none.
 const ADMISSION_BYTES: u64 = 4 << 10;
 const MIN_TARGET_BYTES: u64 = 64 << 10;
 const MAX_TARGET_BYTES: u64 = 16 << 20;
@@ -57,12 +58,29 @@ struct Balance {
     /// The largest charge that a waiting step needs.
     minimum_bytes: u64,
     target_bytes: u64,
+    /// The total of the credit given up so far.
+    returned_bytes: u64,
     /// Falling below this triggers the next request.
     low_water_bytes: u64,
     is_requesting: bool,
     /// Why the last request did not yield enough.
     denial: Option<Error>,
-    usage: ShardUsage,
+    /// The last reply.
+    grant: CreditGrant,
+}
+
+impl Balance {
+    fn has_room_for_step(&self) -> bool {
+        self.granted_at.elapsed() < VALIDITY && self.available_bytes + self.grant.free_bytes >= ADMISSION_BYTES
+    }
+
+    /// Gives up what was granted for a record that was abandoned, or under a larger budget. Each request renews the
+    /// whole balance, so it would otherwise keep other servers from the room.
+    fn return_excess_credit(&mut self) {
+        let excess_bytes = self.available_bytes.saturating_sub(self.grant.spare_limit_bytes.max(self.minimum_bytes));
+        self.available_bytes -= excess_bytes;
+        self.returned_bytes += excess_bytes;
+    }
 }
 
 /// Credit taken for one record. Drop it after submitting the record.
@@ -86,12 +104,17 @@ impl Credit {
                 unreported_bytes: 0,
                 minimum_bytes: 0,
                 target_bytes: MIN_TARGET_BYTES,
+                returned_bytes: 0,
                 low_water_bytes: 1,
                 is_requesting: false,
                 denial: None,
-                usage: ShardUsage {
-                    promotion_threshold_bytes: settings.promotion_threshold_bytes,
-                    ..ShardUsage::default()
+                grant: CreditGrant {
+                    usage: ShardUsage {
+                        promotion_threshold_bytes: settings.promotion_threshold_bytes,
+                        max_hot_database_bytes: settings.promotion_threshold_bytes,
+                        ..ShardUsage::default()
+                    },
+                    ..CreditGrant::default()
                 },
             });
             let (store, unsent_bytes, replied) = (store.clone(), AtomicU64::new(0), Notify::new());
@@ -109,34 +132,34 @@ impl Credit {
     /// Overlaps the first request for credit with the open of a session.
     pub fn prefetch(&self, shard: ShardId) {
         for account in &self.accounts[usize::from(shard.0)] {
-            account.check_balance(&mut account.balance.lock(), ADMISSION_BYTES);
+            account.check_room(&mut account.balance.lock());
         }
     }
 }
 
 impl Account {
-    /// The shard's threshold as of the last reply.
-    pub fn get_promotion_threshold_bytes(&self) -> u64 {
-        self.balance.lock().usage.promotion_threshold_bytes
+    /// The shard's use and thresholds as of the last reply.
+    pub fn get_usage(&self) -> ShardUsage {
+        self.balance.lock().grant.usage
     }
 
     /// Delays a step of a large session in proportion to its unpromoted bytes and to the shard's use, then waits for
-    /// credit.
+    /// room.
     pub async fn admit_step(self: &Arc<Self>, unpromoted_bytes: u64, timeout: Duration) -> Result<()> {
-        let (has_credit, usage) = {
+        let (has_room, usage) = {
             let mut balance = self.balance.lock();
-            (self.check_balance(&mut balance, ADMISSION_BYTES), balance.usage)
+            (self.check_room(&mut balance), balance.grant.usage)
         };
-        let fraction = usage.hot_bytes as f64 / usage.hot_budget_bytes.max(1) as f64;
+        let fraction = usage.hot_bytes as f64 / usage.share_bytes.max(1) as f64;
         if self.class == CreditClass::Large && fraction > THROTTLE_START {
             let strength = ((fraction - THROTTLE_START) / (THROTTLE_END - THROTTLE_START)).min(1.0);
             let backlog = unpromoted_bytes as f64 / usage.promotion_threshold_bytes.max(1) as f64;
             metrics::counter!("quirelog_throttled_steps_total").increment(1);
             tokio::time::sleep(THROTTLE_DELAY.mul_f64(strength * backlog).min(timeout)).await;
         }
-        if !has_credit {
-            let check_credit = || self.check_balance(&mut self.balance.lock(), ADMISSION_BYTES).then_some(());
-            Box::pin(self.wait_for_credit(check_credit, timeout)).await?;
+        if !has_room {
+            let check_room = || self.check_room(&mut self.balance.lock()).then_some(());
+            Box::pin(self.wait_for_credit(check_room, timeout)).await?;
         }
         Ok(())
     }
@@ -178,6 +201,15 @@ impl Account {
         Some(Debit { account: self, size_bytes })
     }
 
+    /// Returns whether a step may run, and starts a request if it may not or the last reply is half expired.
+    fn check_room(self: &Arc<Self>, balance: &mut Balance) -> bool {
+        let has_room = balance.has_room_for_step();
+        if !has_room || balance.granted_at.elapsed() > VALIDITY / 2 {
+            self.start_request(balance);
+        }
+        has_room
+    }
+
     /// Returns whether `size_bytes` can be spent, and starts a request if credit is low or half expired.
     fn check_balance(self: &Arc<Self>, balance: &mut Balance, size_bytes: u64) -> bool {
         let age = balance.granted_at.elapsed();
@@ -185,27 +217,41 @@ impl Account {
         if !is_enough {
             balance.minimum_bytes = balance.minimum_bytes.max(size_bytes);
         }
-        let is_low = balance.available_bytes < balance.low_water_bytes + size_bytes;
-        if !balance.is_requesting && (is_low || age > VALIDITY / 2) {
-            if age < TARGET_REQUEST_INTERVAL {
-                balance.target_bytes = (balance.target_bytes * 2).min(MAX_TARGET_BYTES);
-            } else if age > 10 * TARGET_REQUEST_INTERVAL {
-                balance.target_bytes = (balance.target_bytes / 2).max(MIN_TARGET_BYTES);
-            }
-            balance.is_requesting = true;
-            tokio::spawn(self.clone().request_credit());
+        if balance.available_bytes < balance.low_water_bytes + size_bytes || age > VALIDITY / 2 {
+            self.start_request(balance);
         }
         is_enough
     }
 
+    fn start_request(self: &Arc<Self>, balance: &mut Balance) {
+        if std::mem::replace(&mut balance.is_requesting, true) {
+            return;
+        }
+        let age = balance.granted_at.elapsed();
+        if age < TARGET_REQUEST_INTERVAL {
+            balance.target_bytes = (balance.target_bytes * 2).min(MAX_TARGET_BYTES);
+        } else if age > 10 * TARGET_REQUEST_INTERVAL {
+            balance.target_bytes = (balance.target_bytes / 2).max(MIN_TARGET_BYTES);
+        }
+        tokio::spawn(self.clone().request_credit());
+    }
+
     async fn request_credit(self: Arc<Self>) {
-        let (minimum_bytes, target_bytes) = {
+        let (minimum_bytes, target_bytes, returned_bytes) = {
             let mut balance = self.balance.lock();
+            balance.return_excess_credit();
             balance.unreported_bytes = self.unsent_bytes.load(Ordering::Acquire);
-            (std::mem::take(&mut balance.minimum_bytes).max(1) + balance.unreported_bytes, balance.target_bytes)
+            let minimum_bytes = std::mem::take(&mut balance.minimum_bytes) + balance.unreported_bytes;
+            (minimum_bytes, balance.target_bytes, balance.returned_bytes)
         };
         let sent_at = Instant::now();
-        let command = Command::RequestCredit { server: self.server, class: self.class, minimum_bytes, target_bytes };
+        let command = Command::RequestCredit {
+            server: self.server,
+            class: self.class,
+            minimum_bytes,
+            target_bytes,
+            returned_bytes,
+        };
         let reply = self.store.submit(self.shard, command).await;
         let is_denied = {
             let mut balance = self.balance.lock();
@@ -214,8 +260,9 @@ impl Account {
                     balance.available_bytes = grant.granted_bytes.saturating_sub(balance.unreported_bytes);
                     balance.low_water_bytes = (grant.granted_bytes / 2).max(1);
                     balance.granted_at = sent_at;
-                    balance.usage = grant.usage;
-                    (grant.granted_bytes < minimum_bytes).then_some(Error::HotTierFull)
+                    balance.grant = grant;
+                    let is_full = balance.available_bytes + grant.free_bytes < ADMISSION_BYTES;
+                    (is_full || grant.granted_bytes < minimum_bytes).then_some(Error::HotTierFull)
                 }
                 Ok(_) => Some(Error::Corrupt("shard did not reply with Reply::Credit".into())),
                 Err(error) => Some(error.into()),

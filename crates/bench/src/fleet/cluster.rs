@@ -68,6 +68,11 @@ impl FleetCluster {
         Ok(processes)
     }
 
+    /// Returns none for a cluster at `--urls`.
+    pub fn list_local_nodes(&self, role: Role) -> Vec<Node> {
+        self.base.local.iter().flat_map(|(processes, _)| processes.list_nodes(role)).collect()
+    }
+
     pub fn create_client(
         &self,
         urls: &[String],

@@ -63,7 +63,7 @@ pub struct IoCounters {
 impl IoCounters {
     pub async fn read(cluster: &FleetCluster, fleet: &Fleet) -> anyhow::Result<Self> {
         let sum_written_bytes =
-            |role| cluster.processes.list_nodes(role).iter().map(read_written_bytes).sum::<anyhow::Result<u64>>();
+            |role| cluster.list_local_nodes(role).iter().map(read_written_bytes).sum::<anyhow::Result<u64>>();
         let prefetch_series = r#"quirelog_bulk_bytes_total{operation="get",priority="prefetch"}"#;
         Ok(Self {
             time_s: fleet.get_time_s(),
@@ -110,7 +110,7 @@ impl IoCounters {
 }
 
 pub async fn print_stored_bytes(label: &str, cluster: &FleetCluster, fleet: &Fleet) -> anyhow::Result<()> {
-    let requests = stream::iter(&fleet.ledgers).map(async |ledger| {
+    let requests = stream::iter(fleet.ledgers.iter()).map(async |ledger| {
         cluster.client.session(&ledger.session_id).get_status().await.map(|status| (ledger.is_large, status))
     });
     let statuses: Vec<_> = requests.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
@@ -127,7 +127,7 @@ pub async fn print_stored_bytes(label: &str, cluster: &FleetCluster, fleet: &Fle
         sum_mib(&|is_large, status| if is_large { status.hot_bytes } else { 0 }),
         bulk_mib / promoted_mib,
     );
-    for node in cluster.processes.list_nodes(Role::Store) {
+    for node in cluster.list_local_nodes(Role::Store) {
         let disk_mib = measure_disk_usage(&node.data_dir.context("a store node has no data directory")?) as f64;
         println!("  {} occupies {:.0} MiB of disk", node.name, disk_mib / BYTES_PER_MIB);
     }

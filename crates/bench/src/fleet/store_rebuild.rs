@@ -27,7 +27,7 @@ pub struct StoreRebuildOptions {
 pub async fn run_scenario(options: StoreRebuildOptions) -> anyhow::Result<()> {
     let (mut cluster, fleet) = Fleet::create("store-rebuild", &options.fleet, ATTEMPT_TIMEOUT).await?;
     age_ledgers(&cluster, &fleet, &options.aging).await?;
-    let stores = cluster.processes.list_nodes(Role::Store);
+    let stores = cluster.get_processes()?.list_nodes(Role::Store);
     let duration = options.interval * (stores.len() as u32 + 1);
     let script = async {
         let mut wiped_at = Instant::now();
@@ -36,14 +36,14 @@ pub async fn run_scenario(options: StoreRebuildOptions) -> anyhow::Result<()> {
             wiped_at = Instant::now();
             let sample = fleet.monitor.take_sample().await?;
             let wiped_at_s = fleet.record_event("wipe");
-            cluster.processes.kill_node(&node.name)?;
+            cluster.get_processes()?.kill_node(&node.name)?;
             let data_directory = node.data_dir.context("a store node has no data directory")?;
             tokio::fs::remove_dir_all(&data_directory).await?;
             tokio::fs::create_dir(&data_directory).await?;
 
             let started_at_s = fleet.get_time_s();
-            cluster.processes.start_node(&node.name)?;
-            cluster.processes.wait_until_ready().await?;
+            cluster.get_processes()?.start_node(&node.name)?;
+            cluster.get_processes()?.wait_until_ready().await?;
             let ready_at_s = fleet.record_event("ready");
             println!(
                 "{} was rebuilt in {:.2} s, with {:.0} MiB in the hot tier and {:.0} MiB in bulk storage",

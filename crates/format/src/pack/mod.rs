@@ -32,6 +32,8 @@ pub struct PackOptions {
 impl PackOptions {
     /// For hot packs, which are written often and soon replaced.
     pub const HOT: Self = Self { compression: Compression::Lz4, block_size_bytes: 16 << 10 };
+    /// For hot packs that are rewritten because their shard is short of room.
+    pub const DENSE: Self = Self { compression: Compression::Zstd, ..Self::HOT };
     /// For bulk packs, whose index counts against the hot tier's budget.
     pub const BULK: Self = Self { compression: Compression::Zstd, block_size_bytes: 64 << 10 };
 

@@ -14,14 +14,15 @@ use crate::{Error, Result, View};
 const BATCH_PAGE_COUNT: usize = 128;
 
 impl Session {
-    /// The caller holds the lock of `Job::Hot`, which also keeps the session in memory.
-    pub(super) async fn write_checkpoint(self: &Arc<Self>) -> Result<()> {
+    /// Returns the state to checkpoint and the bytes of its tail, unless there is no tail. The caller holds the lock of
+    /// `Job::Hot`, which also keeps the session in memory, until the checkpoint has ended.
+    pub(super) async fn begin_checkpoint(self: &Arc<Self>) -> Result<Option<(View, u64)>> {
         {
             let mut state = self.state.lock();
             state.check_not_lost()?;
             if state.current.lsn == state.manifest.state.lsn {
                 state.maintenance.is_checkpoint_requested = false;
-                return Ok(());
+                return Ok(None);
             }
         }
         self.get_view().await?;
@@ -31,15 +32,27 @@ impl Session {
         };
         let tail_pages = view.0.tail.iterate_pages().map(|(number, page)| (number, page.write_count));
         self.record_page_usage(&view.0.state, tail_pages);
+        Ok(Some((view, tail_bytes)))
+    }
+
+    /// The caller holds the lock of `Job::Hot`.
+    pub(super) async fn write_checkpoint(self: &Arc<Self>) -> Result<()> {
+        let Some((view, tail_bytes)) = self.begin_checkpoint().await? else { return Ok(()) };
         match self.publish_checkpoint(&view, Tier::Hot).await {
             // Pages can take more room than the records that they replace, but a bulk pack takes almost none.
             Err(Error::HotTierFull)
-                if view.0.state.size_bytes() > self.get_account(&view.0.state).get_promotion_threshold_bytes() =>
+                if view.0.state.size_bytes() > self.get_account(&view.0.state).get_usage().max_hot_database_bytes =>
             {
                 self.publish_checkpoint(&view, Tier::Bulk).await?;
             }
             result => result?,
         }
+        self.finish_checkpoint(tail_bytes);
+        Ok(())
+    }
+
+    /// Follows the edit that dropped `tail_bytes` of the tail.
+    pub(super) fn finish_checkpoint(&self, tail_bytes: u64) {
         let mut state = self.state.lock();
         state.tail_bytes -= tail_bytes;
         state.maintenance.is_checkpoint_requested = false;
@@ -48,7 +61,6 @@ impl Session {
         drop(state);
         self.changed.notify_waiters();
         metrics::counter!("quirelog_checkpoints_total").increment(1);
-        Ok(())
     }
 
     async fn publish_checkpoint(self: &Arc<Self>, view: &View, tier: Tier) -> Result<()> {

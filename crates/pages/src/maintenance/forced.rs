@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use quirelog_format::Tier;
-use quirelog_protocol::shard::{Query, Reply, is_tail_reclaimable};
+use quirelog_protocol::shard::{Query, Reply, get_reclaimable_bytes};
 
 use super::Job;
 use super::policy::MergeGoal;
@@ -22,7 +22,14 @@ impl Session {
     pub async fn force_checkpoint(self: &Arc<Self>) -> Result<()> {
         let session = self.clone();
         run_detached(async move {
-            let _job_guard = session.lock_job(Job::Hot).await;
+            let _job_guard = match session.job_locks[Job::Hot as usize].try_lock() {
+                Ok(guard) => guard,
+                Err(_) => {
+                    // Makes a promotion of the tail give up the lock.
+                    session.state.lock().maintenance.is_checkpoint_requested = true;
+                    session.lock_job(Job::Hot).await
+                }
+            };
             session.write_checkpoint().await
         })
         .await
@@ -79,21 +86,30 @@ impl Session {
 
     async fn reduce_stored_bytes(self: &Arc<Self>) -> Result<()> {
         expect_reply!(Reply::Usage(usage) = self.send_query(Query::GetUsage).await?);
-        let threshold_bytes = usage.promotion_threshold_bytes;
-        let (size_bytes, tail_bytes, unpromoted_bytes) = {
+        let (size_bytes, unpromoted_bytes, reclaimable_bytes) = {
             let state = self.state.lock();
-            (state.current.size_bytes(), state.tail_bytes, state.tail_bytes + state.get_hot_pack_bytes())
+            let (size_bytes, garbage_bytes) = (state.current.size_bytes(), state.manifest.estimate_hot_garbage_bytes());
+            let reclaimable_bytes = get_reclaimable_bytes(state.tail_bytes, garbage_bytes, size_bytes);
+            (size_bytes, state.tail_bytes + state.get_hot_pack_bytes(), reclaimable_bytes)
         };
-        // Background jobs may have done the work since the shard made its list.
-        if unpromoted_bytes > threshold_bytes.min(size_bytes) || is_tail_reclaimable(tail_bytes, size_bytes) {
-            // Promoting or merging the packs that exist frees the room that a refused checkpoint needs.
-            let checkpoint_result = self.force_checkpoint().await;
-            if size_bytes > threshold_bytes {
-                self.promote_now().await?;
-            } else {
-                self.merge_until(Tier::Hot, MergeGoal::Complete).await?;
+        // Background jobs may have done the work since the shard made its list. If the single edit is not possible,
+        // promoting or merging the packs that exist frees the room that a refused checkpoint needs.
+        if size_bytes > usage.max_hot_database_bytes {
+            let is_under_pressure = usage.promotion_threshold_bytes < self.services.settings.promotion_threshold_bytes;
+            if unpromoted_bytes > usage.promotion_threshold_bytes
+                && !(is_under_pressure && self.promote_tail_and_packs().await?)
+            {
+                let checkpoint_result = self.force_checkpoint().await;
+                self.promote_now().await.and(checkpoint_result)?;
             }
-            checkpoint_result?;
+        } else if unpromoted_bytes > size_bytes || reclaimable_bytes > 0 {
+            match self.merge_tail_and_packs().await {
+                Err(Error::HotTierFull) => {
+                    let checkpoint_result = self.force_checkpoint().await;
+                    self.merge_until(Tier::Hot, MergeGoal::Complete).await.and(checkpoint_result)?;
+                }
+                result => result?,
+            }
         }
         // The manifest's page count decides what is garbage, so a shrink must be checkpointed first.
         if self.state.lock().manifest.state.size_bytes() > size_bytes {

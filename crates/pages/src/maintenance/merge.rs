@@ -4,17 +4,18 @@
 //! newest input even if other packs lie between the inputs, and merges of disjoint inputs can run at the same time.
 //! The warm set does not count as a newer pack: it holds copies, and may be dropped at any time.
 
+use std::iter::Peekable;
 use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
-use quirelog_format::{PackId, PackInfo, Page, Tier};
+use quirelog_format::{PackId, PackInfo, Page, PageNumber, PageSource, Tier};
 use quirelog_protocol::shard::EditKind;
 use roaring::RoaringBitmap;
 
 use super::policy::{MergeGoal, MergeLimits, PackSize, select_packs};
-use super::{Job, PackBuilder};
+use super::{BuiltPack, Job, PackBuilder, load_tail_pages};
 use crate::bulk::Priority;
 use crate::read::{PackError, PageSelection};
 use crate::session::Session;
@@ -49,11 +50,12 @@ pub(super) async fn find_live_pages(view: &View, is_selected: impl Fn(&PackInfo)
     Ok(live_packs)
 }
 
-/// Reads the live pages of some packs in order, and fails unless it gets every one of them.
+/// Reads the live pages of some packs, and optionally the pages of a tail, in order, and fails unless it gets every one of them.
 pub(super) struct MergeInput<'a> {
     view: &'a View,
     pages: BoxStream<'static, Result<Page, PackError>>,
-    expected_numbers: roaring::bitmap::IntoIter,
+    expected_numbers: Peekable<roaring::bitmap::IntoIter>,
+    tail_pages: Peekable<std::vec::IntoIter<Page>>,
 }
 
 impl<'a> MergeInput<'a> {
@@ -67,16 +69,48 @@ impl<'a> MergeInput<'a> {
             fill_caches: false,
         };
         let pages = view.0.packs.stream_filtered_pages(selection, numbers.clone());
-        Self { view, pages, expected_numbers: numbers.into_iter() }
+        Self {
+            view,
+            pages,
+            expected_numbers: numbers.into_iter().peekable(),
+            tail_pages: Vec::new().into_iter().peekable(),
+        }
+    }
+
+    /// Also reads the pages of `view`'s tail. The pages that the tail replaced or truncated leave `packs`.
+    pub async fn with_tail(view: &'a View, packs: &mut [LivePack]) -> Result<Self> {
+        let tail_pages = load_tail_pages(view).await?;
+        let mut superseded_pages: RoaringBitmap = tail_pages.iter().map(|page| page.number().0).collect();
+        superseded_pages.insert_range(view.0.state.page_count + 1..=view.0.packs.manifest().state.page_count);
+        packs.iter_mut().for_each(|pack| pack.live_pages -= &superseded_pages);
+        Ok(Self { tail_pages: tail_pages.into_iter().peekable(), ..Self::new(view, packs, false) })
     }
 
     pub async fn read_next_page(&mut self) -> Result<Option<Page>> {
+        let next_stored_number = self.expected_numbers.peek().copied();
+        if let Some(page) = self.tail_pages.next_if(|page| next_stored_number.is_none_or(|next| page.number().0 < next))
+        {
+            return Ok(Some(page));
+        }
         let Some(number) = self.expected_numbers.next() else { return Ok(None) };
         let page = self.pages.next().await.transpose();
         match self.view.check_read(page).await? {
             Some(page) if page.number().0 == number => Ok(Some(page)),
             _ => Err(Error::Corrupt(format!("input packs of a merge lack page {number}"))),
         }
+    }
+
+    /// The cache is keyed by pack, so the pages in use must move with a merge.
+    pub fn is_page_in_memory(&self, number: PageNumber) -> bool {
+        self.view.read_page(number).is_ok()
+    }
+
+    pub async fn write_packs(mut self, mut builder: PackBuilder<'_>) -> Result<Vec<BuiltPack>> {
+        while let Some(page) = self.read_next_page().await? {
+            let should_cache = self.is_page_in_memory(page.number());
+            builder.add_page(page, should_cache).await?;
+        }
+        builder.finish().await
     }
 }
 
@@ -113,20 +147,31 @@ impl Session {
             .map(|(_, pack)| pack)
             .collect();
 
-        let mut input = MergeInput::new(&view, &inputs, false);
-        let mut builder = PackBuilder::new(self, tier, page_size);
-        while let Some(page) = input.read_next_page().await? {
-            // The cache is keyed by pack, so the pages in use must move with the merge.
-            let should_cache = view.0.packs.try_read_page(page.number()).is_some();
-            builder.add_page(page, should_cache).await?;
-        }
-        let mut packs = builder.finish().await?;
+        let input = MergeInput::new(&view, &inputs, false);
+        let mut packs = input.write_packs(PackBuilder::new(self, tier, page_size)).await?;
         quirelog_faults::reach(if tier == Tier::Hot { "merge.packed" } else { "compaction.uploaded" });
-        self.publish_edit(EditKind::Merge, &list_pack_ids(&inputs), &mut packs).await.map_err(|error| error.cause)?;
+        self.publish_merge(&view, &list_pack_ids(&inputs), &mut packs).await?;
         quirelog_faults::reach(if tier == Tier::Hot { "merge.published" } else { "compaction.published" });
         let counter_name = if tier == Tier::Hot { "quirelog_hot_merges_total" } else { "quirelog_compactions_total" };
         metrics::counter!(counter_name).increment(1);
         Ok(true)
+    }
+
+    /// Replaces the packs `input_ids` with `packs`. If `view` has a tail, they hold its pages too, and the edit is a
+    /// checkpoint: its output goes above all packs, which is also safe for live pages.
+    pub(super) async fn publish_merge(
+        self: &Arc<Self>,
+        view: &View,
+        input_ids: &[PackId],
+        packs: &mut [BuiltPack],
+    ) -> Result<()> {
+        let kind = if view.0.state == view.0.packs.manifest().state {
+            EditKind::Merge
+        } else {
+            self.wait_until_durable(view.0.state.lsn).await.map_err(|error| error.cause)?;
+            EditKind::Checkpoint(view.0.state)
+        };
+        self.publish_edit(kind, input_ids, packs).await.map_err(|error| error.cause)
     }
 
     /// A view of the manifest alone, so that a long job does not keep a tail in memory.

@@ -10,6 +10,7 @@ mod pack_builder;
 mod policy;
 mod promotion;
 mod publish;
+mod reclaim;
 mod warm_set;
 
 use std::sync::{Arc, Weak};
@@ -93,7 +94,11 @@ impl State {
     fn is_checkpoint_due(&self, config: &PagesConfig) -> bool {
         let is_worthwhile = self.tail_bytes >= config.min_checkpoint_tail_bytes.max(self.get_tail_page_bytes())
             && self.maintenance.last_checkpoint_at.is_none_or(|time| time.elapsed() >= config.checkpoint_interval);
-        is_worthwhile || self.maintenance.is_checkpoint_requested || self.is_tail_above_maximum(config, 1)
+        is_worthwhile || self.is_checkpoint_urgent(config)
+    }
+
+    fn is_checkpoint_urgent(&self, config: &PagesConfig) -> bool {
+        self.maintenance.is_checkpoint_requested || self.is_tail_above_maximum(config, 1)
     }
 }
 
@@ -126,12 +131,13 @@ impl Session {
         let is_due = match job {
             Job::Hot => state.maintenance.should_check_hot_packs || state.is_checkpoint_due(config),
             Job::Promotion => {
-                let threshold_bytes = self.get_account(&state.current).get_promotion_threshold_bytes();
+                let usage = self.get_account(&state.current).get_usage();
                 let warm_packs = state.manifest.packs.iter().filter(|pack| pack.is_warm_set);
                 let warm_page_count: u64 = warm_packs.map(|pack| u64::from(pack.page_count)).sum();
                 // Each staged commit brings a warm set of its own, and a promotion combines them.
                 warm_page_count * u64::from(state.current.page_size) > config.warm_set_bytes
-                    || state.current.size_bytes().min(state.get_hot_pack_bytes()) > threshold_bytes
+                    || (state.current.size_bytes() > usage.max_hot_database_bytes
+                        && state.get_hot_pack_bytes() > usage.promotion_threshold_bytes)
             }
             Job::Compaction => state.maintenance.should_check_bulk_packs,
         };

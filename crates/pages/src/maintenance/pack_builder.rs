@@ -50,6 +50,7 @@ pub(crate) struct PackBuilder<'a> {
     session: &'a Session,
     tier: Tier,
     page_size: u32,
+    hot_options: PackOptions,
     writer: Option<Writer>,
     /// The previous bulk packs, whose uploads complete while the next one is compressed.
     finishing_packs: VecDeque<RemoteHandle<Result<BuiltPack>>>,
@@ -63,6 +64,7 @@ impl<'a> PackBuilder<'a> {
             session,
             tier,
             page_size,
+            hot_options: PackOptions::HOT,
             writer: None,
             finishing_packs: VecDeque::new(),
             packs: Vec::new(),
@@ -70,12 +72,16 @@ impl<'a> PackBuilder<'a> {
         }
     }
 
+    pub fn with_hot_options(self, hot_options: PackOptions) -> Self {
+        Self { hot_options, ..self }
+    }
+
     pub async fn add_page(&mut self, page: Page, should_cache: bool) -> Result<()> {
         let services = &self.session.services;
         let page_size = u64::from(self.page_size);
         let writer = match &mut self.writer {
             Some(writer) => writer,
-            empty => empty.insert(create_writer(self.session, self.tier, self.page_size).await?),
+            empty => empty.insert(create_writer(self.session, self.tier, self.page_size, self.hot_options).await?),
         };
         let is_full = match writer {
             Writer::Hot { writer, cached_pages } => {
@@ -155,9 +161,9 @@ impl Session {
     }
 }
 
-async fn create_writer(session: &Session, tier: Tier, page_size: u32) -> Result<Writer> {
+async fn create_writer(session: &Session, tier: Tier, page_size: u32, hot_options: PackOptions) -> Result<Writer> {
     Ok(match tier {
-        Tier::Hot => Writer::Hot { writer: PackWriter::new(page_size, PackOptions::HOT), cached_pages: Vec::new() },
+        Tier::Hot => Writer::Hot { writer: PackWriter::new(page_size, hot_options), cached_pages: Vec::new() },
         Tier::Bulk => {
             let hold = session.reserve_pack().await?;
             quirelog_faults::reach("upload.reserved");

@@ -129,7 +129,7 @@ impl<'a> WarmSetBuilder<'a> {
 impl Session {
     fn get_warm_set_capacity(&self, page_size: u32) -> usize {
         let current = self.state.lock().current;
-        let threshold_bytes = self.get_account(&current).get_promotion_threshold_bytes();
+        let threshold_bytes = self.get_account(&current).get_usage().promotion_threshold_bytes;
         (self.services.config.warm_set_bytes.min(threshold_bytes / 4) / u64::from(page_size.max(1))) as usize
     }
 

@@ -47,7 +47,7 @@ impl<'a> ImportWriter<'a> {
         }
         self.buffered_pages.extend(pages);
         if self.bulk_builders.is_none()
-            && state.size_bytes() <= session.get_account(state).get_promotion_threshold_bytes()
+            && state.size_bytes() <= session.get_account(state).get_usage().max_hot_database_bytes
         {
             return Ok(());
         }

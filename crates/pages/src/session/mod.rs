@@ -22,7 +22,7 @@ pub use import::{ImportWriter, StagedImport};
 use parking_lot::Mutex;
 use pipeline::Pipeline;
 pub(crate) use pipeline::ReplyQueues;
-use quirelog_format::{DatabaseState, Epoch, Lsn, Manifest, SessionId, ShardId, Tier, WorkflowSummary};
+use quirelog_format::{DatabaseState, Epoch, Lsn, Manifest, SessionId, ShardId, WorkflowSummary};
 use quirelog_protocol::shard::{
     Command, CreditClass, Ownership, Query, Rejection, Reply, SessionImage, get_record_charge,
 };
@@ -88,8 +88,7 @@ impl State {
 
     /// The size of the hot packs, without the warm set.
     pub fn get_hot_pack_bytes(&self) -> u64 {
-        let packs = self.manifest.packs.iter().filter(|pack| pack.tier == Tier::Hot && !pack.is_warm_set);
-        packs.map(|pack| pack.size_bytes).sum()
+        self.manifest.iterate_unpromoted_packs().map(|pack| pack.size_bytes).sum()
     }
 }
 

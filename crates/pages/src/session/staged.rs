@@ -42,7 +42,8 @@ impl Session {
             }
         };
         let size_bytes = u64::from(source.page_count()) * u64::from(state.page_size);
-        let is_bulk = size_bytes > self.get_account(state).get_promotion_threshold_bytes();
+        let usage = self.get_account(state).get_usage();
+        let is_bulk = size_bytes > usage.promotion_threshold_bytes && state.size_bytes() > usage.max_hot_database_bytes;
         let mut builder = PackBuilder::new(self, if is_bulk { Tier::Bulk } else { Tier::Hot }, state.page_size);
         let mut warm_set = WarmSetBuilder::new(self, state.page_size);
         loop {

@@ -1,4 +1,8 @@
-use quirelog_pages::{Error, Outcome, OwnedSession};
+use std::time::Duration;
+
+use quirelog_pages::{Error, Outcome, OwnedSession, PagesConfig};
+use quirelog_protocol::Store;
+use quirelog_protocol::shard::{Command, LeaderCommand};
 use tokio::time::Instant;
 
 use crate::fixture::*;
@@ -56,28 +60,179 @@ async fn bulk_outage_throttles_then_refuses_large_sessions_while_small_ones_run(
     small_model.assert_session_matches(&small).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn nearly_full_shard_reclaims_the_tails_of_small_sessions() {
-    let cluster = Cluster::with_budget(BUDGET_BYTES);
-    let server = cluster.start_server(create_manual_config());
+/// Adds small sessions with a tail of 40 KiB each until the shard uses `usage_percent` of its budget.
+async fn fill_with_small_sessions(
+    cluster: &Cluster,
+    server: &Server,
+    usage_percent: u64,
+) -> Vec<(String, OwnedSession, Model)> {
     let mut sessions = Vec::new();
-    while cluster.get_usage().await.hot_bytes < BUDGET_BYTES * 7 / 10 {
-        if cluster.get_usage().await.hot_bytes < BUDGET_BYTES * 6 / 10 {
-            assert!(!cluster.needs_maintenance("session-0").await);
-        }
+    while cluster.get_usage().await.hot_bytes < BUDGET_BYTES * usage_percent / 100 {
         let name = format!("session-{}", sessions.len());
         let (session, mut model) = (server.open_session(&name).await, Model::new(1));
         model.resize(&session, 8).await;
         while cluster.get_status(&name).await.tail_bytes < 40 << 10 {
             model.update_random_pages(&session, 10).await;
         }
-        sessions.push((session, model));
+        sessions.push((name, session, model));
     }
+    sessions
+}
 
-    assert!(cluster.needs_maintenance("session-0").await);
-    let (session, model) = &sessions[0];
-    session.run_maintenance().await.unwrap();
-    assert_eq!(cluster.get_status("session-0").await.tail_bytes, 0);
-    assert!(!cluster.needs_maintenance("session-0").await);
+/// Runs the maintenance of each listed session until none is listed, and returns their number.
+async fn maintain_listed_sessions(cluster: &Cluster, sessions: &[(String, OwnedSession, Model)]) -> usize {
+    let mut maintained_count = 0;
+    for (name, session, _) in sessions.iter().cycle().take(sessions.len().pow(2)) {
+        if cluster.needs_maintenance(name).await {
+            session.run_maintenance().await.unwrap();
+            wait_until_idle().await;
+            assert!(!cluster.needs_maintenance(name).await);
+            let usage = cluster.get_usage().await;
+            assert!(usage.hot_bytes <= usage.hot_budget_bytes, "{usage:?}");
+            maintained_count += 1;
+        }
+    }
+    maintained_count
+}
+
+async fn set_budget(cluster: &Cluster, hot_budget_bytes: u64) {
+    let command = LeaderCommand::SetHotBudget { hot_budget_bytes, map_version: u64::MAX };
+    cluster.store.submit(SHARD, Command::Leader(command)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn nearly_full_shard_merges_only_as_many_small_sessions_as_it_must() {
+    let cluster = Cluster::with_budget(BUDGET_BYTES);
+    let server = cluster.start_server(create_manual_config());
+    cluster.set_bulk_outage(true);
+    let sessions = fill_with_small_sessions(&cluster, &server, 80).await;
+    let maintained_count = maintain_listed_sessions(&cluster, &sessions).await;
+    assert!(maintained_count < sessions.len() / 2, "{maintained_count} of {} were merged", sessions.len());
+    assert!(cluster.get_usage().await.hot_bytes <= BUDGET_BYTES * 66 / 100);
+    for (name, _, model) in &sessions {
+        model.assert_session_matches(&cluster.open_session(name).await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn budget_lowered_below_use_in_one_step_is_reached_without_bulk_storage() {
+    let cluster = Cluster::with_budget(BUDGET_BYTES);
+    let server = cluster.start_server(create_manual_config());
+    cluster.set_bulk_outage(true);
+    let mut sessions = fill_with_small_sessions(&cluster, &server, 60).await;
+    set_budget(&cluster, BUDGET_BYTES / 4).await;
+    maintain_listed_sessions(&cluster, &sessions).await;
+    assert_eq!(cluster.get_usage().await.hot_budget_bytes, BUDGET_BYTES / 4);
+    let (_, session, model) = &mut sessions[0];
+    try_grow(session, model).await.unwrap();
     model.assert_session_matches(session).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn tail_and_garbage_of_a_small_session_are_reclaimed_in_one_edit() {
+    let cluster = Cluster::with_budget(BUDGET_BYTES);
+    let server = cluster.start_server(PagesConfig { merge_fan_in: 100, ..create_manual_config() });
+    let (session, mut model) = (server.open_session("a").await, Model::new(1));
+    model.resize(&session, 60).await;
+    session.checkpoint().await.unwrap();
+    model.update_pages(&session, 1..=40).await;
+    session.checkpoint().await.unwrap();
+    while cluster.get_status("a").await.tail_bytes < 24 << 10 {
+        model.update_random_pages(&session, 10).await;
+    }
+    assert!(cluster.get_status("a").await.manifest.estimate_hot_garbage_bytes() > 0);
+    let version = cluster.get_status("a").await.manifest.version;
+    session.run_maintenance().await.unwrap();
+    let status = cluster.get_status("a").await;
+    assert_eq!(status.manifest.version, version + 1);
+    assert_eq!((status.tail_bytes, status.manifest.estimate_hot_garbage_bytes()), (0, 0));
+    model.assert_session_matches(&cluster.open_session("a").await).await;
+}
+
+/// Returns a large session with a hot pack and a tail, in a shard that other sessions keep under pressure.
+async fn create_session_under_pressure(cluster: &Cluster, server: &Server) -> (OwnedSession, Model) {
+    let (session, mut model) = (server.open_session("large").await, Model::new(1));
+    model.resize(&session, 400).await;
+    session.promote().await.unwrap();
+    model.update_pages(&session, [3, 200, 399]).await;
+    session.checkpoint().await.unwrap();
+    wait_until_idle().await;
+    fill_with_small_sessions(cluster, server, 56).await;
+    model.resize(&session, 390).await;
+    while !cluster.needs_maintenance("large").await {
+        model.update_random_pages(&session, 10).await;
+    }
+    (session, model)
+}
+
+#[tokio::test(start_paused = true)]
+async fn tail_goes_to_bulk_storage_without_a_hot_checkpoint_under_pressure() {
+    let cluster = Cluster::with_budget(BUDGET_BYTES);
+    let server = cluster.start_server(create_manual_config());
+    let (session, mut model) = create_session_under_pressure(&cluster, &server).await;
+    let status = cluster.get_status("large").await;
+    cluster.set_bulk_outage(true);
+    assert!(matches!(session.run_maintenance().await, Err(Error::BulkUnavailable(_))));
+    assert_eq!(cluster.get_status("large").await, status);
+
+    cluster.set_bulk_outage(false);
+    cluster.bulk.state.lock().median_latency = Duration::from_secs(1);
+    let commit_during_upload = async {
+        wait_until_idle().await;
+        model.update_random_pages(&session, 1).await;
+    };
+    tokio::join!(session.run_maintenance(), commit_during_upload).0.unwrap();
+    let manifest = cluster.get_status("large").await.manifest;
+    assert_eq!((manifest.state, manifest.iterate_unpromoted_packs().count()), (status.state, 0));
+    assert!(manifest.packs.iter().any(|pack| pack.is_warm_set));
+    model.assert_session_matches(&session).await;
+    model.assert_session_matches(&cluster.open_session("large").await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoint_does_not_wait_for_the_upload_of_a_tail() {
+    let cluster = Cluster::with_budget(BUDGET_BYTES);
+    let server = cluster.start_server(create_manual_config());
+    let (session, model) = create_session_under_pressure(&cluster, &server).await;
+    cluster.bulk.state.lock().median_latency = Duration::from_secs(3);
+    let bulk_bytes = cluster.get_status("large").await.bulk_bytes;
+    let checkpoint_during_upload = async {
+        wait_until_idle().await;
+        session.checkpoint().await.unwrap();
+        let status = cluster.get_status("large").await;
+        assert_eq!((status.tail_bytes, status.bulk_bytes), (0, bulk_bytes));
+    };
+    tokio::join!(session.run_maintenance(), checkpoint_during_upload).0.unwrap();
+    model.assert_session_matches(&cluster.open_session("large").await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unspent_credit_of_many_servers_blocks_no_step_in_a_tiny_share() {
+    let cluster = Cluster::with_budget(128 << 10);
+    let mut sessions = Vec::new();
+    for index in 0..60 {
+        let (session, mut model) = (cluster.open_session(&format!("session-{index}")).await, Model::new(1));
+        session.admit_step().await.unwrap();
+        model.resize(&session, 1).await;
+        sessions.push(session);
+    }
+    for session in &sessions {
+        session.admit_step().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn credit_granted_under_a_larger_budget_is_returned() {
+    let cluster = Cluster::with_budget(1 << 30);
+    let (session, mut model) = (cluster.open_session("a").await, Model::new(1));
+    model.resize(&session, 1).await;
+    set_budget(&cluster, 64 << 10).await;
+    let other = cluster.open_session("b").await;
+    assert_eq!(other.admit_step().await, Err(Error::HotTierFull));
+    // These steps renew the first server's credit, so it never expires.
+    for _ in 0..10 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        session.admit_step().await.unwrap();
+    }
+    other.admit_step().await.unwrap();
 }

@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use quirelog_format::{Tier, WorkflowSummary};
 use quirelog_pages::{Error, PagesConfig};
+use quirelog_protocol::Store;
+use quirelog_protocol::control::ServerId;
+use quirelog_protocol::shard::{Command, CreditClass};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -29,7 +32,16 @@ fn start_random_server(cluster: &Cluster, random: &mut ChaCha8Rng) -> Server {
     server
 }
 
-async fn run_history(seed: u64) {
+/// Takes so much credit that the promotion threshold falls, while sessions still have room.
+async fn apply_pressure(cluster: &Cluster) {
+    let minimum_bytes = cluster.store.get_settings().hot_budget_bytes / 100 * 65;
+    let (server, class) = (ServerId(u64::MAX), CreditClass::Large);
+    let command = Command::RequestCredit { server, class, minimum_bytes, target_bytes: 0, returned_bytes: 0 };
+    cluster.store.submit(SHARD, command).await.unwrap();
+    assert!(cluster.get_usage().await.promotion_threshold_bytes < THRESHOLD_BYTES);
+}
+
+async fn run_history(seed: u64, is_under_pressure: bool) {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let cluster = Cluster::new();
     cluster.bulk.state.lock().median_latency = Duration::from_millis(random.random_range(0..20));
@@ -40,6 +52,13 @@ async fn run_history(seed: u64) {
     let mut maintenance_tasks = Vec::new();
 
     for index in 0..OPERATION_COUNT {
+        if is_under_pressure {
+            apply_pressure(&cluster).await;
+            if random.random_ratio(1, 4) {
+                let session = session.clone();
+                maintenance_tasks.push(tokio::spawn(async move { session.run_maintenance().await }));
+            }
+        }
         match random.random_range(0..100) {
             0..45 => {
                 session.admit_step().await.unwrap();
@@ -101,12 +120,21 @@ async fn run_history(seed: u64) {
     assert_eq!(cluster.list_objects().await.len(), cluster.list_packs(&name, Tier::Bulk).await.len());
 }
 
-#[test]
-fn random_histories_match_the_model() {
+fn run_histories(is_under_pressure: bool) {
     let seed_count = std::env::var("QUIRELOG_SEED_COUNT").map_or(30, |count| count.parse().unwrap());
     for seed in 0..seed_count {
         println!("seed {seed}");
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-        runtime.block_on(run_history(seed));
+        runtime.block_on(run_history(seed, is_under_pressure));
     }
+}
+
+#[test]
+fn random_histories_match_the_model() {
+    run_histories(false);
+}
+
+#[test]
+fn random_histories_match_the_model_in_a_shard_under_pressure() {
+    run_histories(true);
 }

@@ -46,9 +46,12 @@ pub enum Command {
     Unpin(PinId),
     /// Removes objects from the garbage list after their deletion from bulk storage. Replies `Done`.
     ForgetGarbage(Vec<PackId>),
-    /// Raises the unspent credit that `server` holds of `class`, and never lowers it: to `minimum_bytes` if the
-    /// budget has room for that, and toward `target_bytes` as far as the server's fair share allows. Replies `Credit`.
-    RequestCredit { server: ServerId, class: CreditClass, minimum_bytes: u64, target_bytes: u64 },
+    /// Raises the unspent credit that `server` holds of `class`: to `minimum_bytes` if the budget has room for that,
+    /// and toward `target_bytes` as far as the server's fair share allows. Replies `Credit`.
+    ///
+    /// `returned_bytes` is the total of the credit that the server has given up so far. Its increase is deducted
+    /// first, so a copy or a delayed request revokes nothing.
+    RequestCredit { server: ServerId, class: CreditClass, minimum_bytes: u64, target_bytes: u64, returned_bytes: u64 },
     /// A decision of the shard's leader. Replies `Done`.
     Leader(LeaderCommand),
 }

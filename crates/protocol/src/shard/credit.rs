@@ -28,8 +28,9 @@ pub fn get_record_charge(record: &CommitRecord) -> u64 {
     record.deltas.len() as u64 + RECORD_OVERHEAD_BYTES
 }
 
-/// Whether a nearly full shard asks for a tail of `tail_bytes` to be merged into the session's packs. The share of
-/// `database_size_bytes` bounds the write amplification, since the merge rewrites a small database whole.
-pub fn is_tail_reclaimable(tail_bytes: u64, database_size_bytes: u64) -> bool {
-    tail_bytes > (32 << 10) + database_size_bytes / 16
+/// The hot bytes that merging a session's tail and hot packs would free, or 0 if they are not worth a merge. The share
+/// of `database_size_bytes` bounds the write amplification, since the merge rewrites a small database whole.
+pub fn get_reclaimable_bytes(tail_bytes: u64, garbage_bytes: u64, database_size_bytes: u64) -> u64 {
+    let reclaimable_bytes = tail_bytes + garbage_bytes;
+    if reclaimable_bytes > (32 << 10) + database_size_bytes / 16 { reclaimable_bytes } else { 0 }
 }

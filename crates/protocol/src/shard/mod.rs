@@ -6,7 +6,7 @@ mod query;
 mod reply;
 
 pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
-pub use credit::{CREDIT_VALIDITY_MS, CreditClass, get_record_charge, is_tail_reclaimable};
+pub use credit::{CREDIT_VALIDITY_MS, CreditClass, get_reclaimable_bytes, get_record_charge};
 pub use query::{Query, SessionFilter};
 pub use reply::{
     CreditGrant, DueSession, GarbageObject, PackStatus, Rejection, Reply, SessionImage, SessionStatus, ShardUsage,

@@ -99,10 +99,14 @@ pub enum PackStatus {
     Dead,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CreditGrant {
     /// Bytes of commit records that the server may send and that the shard will not refuse.
     pub granted_bytes: u64,
+    /// What the shard could still grant in this class.
+    pub free_bytes: u64,
+    /// The credit that this account may hold without a record that needs it.
+    pub spare_limit_bytes: u64,
     pub usage: ShardUsage,
 }
 
@@ -110,11 +114,18 @@ pub struct CreditGrant {
 pub struct ShardUsage {
     pub session_count: u64,
     pub hot_bytes: u64,
+    /// The limit in force, which `hot_bytes` never exceeds.
     pub hot_budget_bytes: u64,
+    /// The shard's share of the configured budget. It is below `hot_budget_bytes` while the shard drains after the
+    /// budget was lowered.
+    pub share_bytes: u64,
     pub bulk_bytes: u64,
     pub bulk_object_count: u64,
     pub garbage_object_count: u64,
     pub promotion_backlog_bytes: u64,
     /// The configured threshold, lowered as `hot_bytes` approaches the budget.
     pub promotion_threshold_bytes: u64,
+    /// A database up to this size is not promoted. It is the configured threshold, lowered only if such databases
+    /// would otherwise fill the shard.
+    pub max_hot_database_bytes: u64,
 }

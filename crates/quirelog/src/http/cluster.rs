@@ -120,6 +120,7 @@ async fn get_cluster_status(engine: &Engine) -> Result<Response> {
     let mut status = describe_map(&engine.membership.get_routes().map);
     status["session_count"] = sum(|usage| usage.session_count);
     status["hot_bytes"] = sum(|usage| usage.hot_bytes);
+    status["enforced_hot_budget_bytes"] = sum(|usage| usage.hot_budget_bytes);
     status["bulk_bytes"] = sum(|usage| usage.bulk_bytes);
     status["bulk_object_count"] = sum(|usage| usage.bulk_object_count);
     status["garbage_object_count"] = sum(|usage| usage.garbage_object_count);

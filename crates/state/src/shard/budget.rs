@@ -2,6 +2,7 @@
 //!
 //! Committed bytes are the stored bytes plus all unspent credit. Whatever raises them is checked against the limit of
 //! its purpose, so stored bytes never exceed the budget, and spending credit, which does not raise them, never fails.
+//! A lower share applies to steps at once, and the enforced limit follows it down as fast as the shard drains.
 
 use std::collections::BTreeMap;
 
@@ -12,14 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use super::ShardMachine;
 
-/// Above this use the promotion threshold falls, and sessions that a merge would shrink are due. Use includes unspent
-/// credit, as it does for the limits, or steps could be refused while no maintenance is due.
-const PRESSURE_PERCENT: u64 = 50;
-/// Above this use, sessions with a long tail are due too. It is below the limit for the steps of large sessions.
-const NEARLY_FULL_PERCENT: u64 = 66;
-/// The promotion threshold reaches its floor at this use.
-const FLOOR_PERCENT: u64 = 75;
-const THRESHOLD_FLOOR_BYTES: u64 = 2 << 20;
 /// Bounds the credit granted beyond servers' immediate needs, so that steps are refused only above 75% use.
 const SPARE_CREDIT_PERCENT: u64 = 3;
 /// Keeps the first servers that ask from taking all the spare credit.
@@ -56,6 +49,8 @@ pub type AccountKey = (ServerId, CreditClass);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
     balance_bytes: u64,
+    /// The highest `returned_bytes` of any request.
+    returned_bytes: u64,
     /// The sequence number of the last request.
     pub sequence: u64,
 }
@@ -63,9 +58,9 @@ pub struct Account {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Budget {
     pub settings: ClusterSettings,
-    /// The share before the budget was lowered, until use fits the new one. Without it, a shard above its new share
-    /// could not store the pack indexes of the promotions that drain it.
-    previous_share_bytes: u64,
+    /// Above the share only after the budget was lowered, until use fits the new one. The room that it leaves is for
+    /// the merges and promotions that drain the shard.
+    draining_limit_bytes: u64,
     /// The version of the cluster map that last changed the budget. A leader with an older map cannot undo that.
     pub map_version: u64,
     pub accounts: BTreeMap<AccountKey, Account>,
@@ -73,17 +68,21 @@ pub struct Budget {
     pub credit_bytes: u64,
 }
 
-fn take_percent(size_bytes: u64, percent: u64) -> u64 {
+pub fn take_percent(size_bytes: u64, percent: u64) -> u64 {
     (u128::from(size_bytes) * u128::from(percent) / 100) as u64
 }
 
 impl Budget {
     pub fn new(settings: ClusterSettings) -> Self {
-        Self { settings, previous_share_bytes: 0, map_version: 0, accounts: BTreeMap::new(), credit_bytes: 0 }
+        Self { settings, draining_limit_bytes: 0, map_version: 0, accounts: BTreeMap::new(), credit_bytes: 0 }
     }
 
     pub fn get_share_bytes(&self) -> u64 {
         self.settings.hot_budget_bytes / u64::from(self.settings.shard_count)
+    }
+
+    pub fn get_enforced_bytes(&self) -> u64 {
+        self.get_share_bytes().max(self.draining_limit_bytes)
     }
 
     pub fn resize(&mut self, hot_budget_bytes: u64, map_version: u64) {
@@ -91,14 +90,15 @@ impl Budget {
             return;
         }
         self.map_version = map_version;
-        self.previous_share_bytes = self.previous_share_bytes.max(self.get_share_bytes());
+        self.draining_limit_bytes = self.get_enforced_bytes();
         self.settings.hot_budget_bytes = hot_budget_bytes;
     }
 
+    /// Lowers the enforced limit as far as leaves the reserves for draining intact.
     pub fn observe_usage(&mut self, hot_bytes: u64) {
-        if self.get_free_bytes(hot_bytes, Purpose::Growth(CreditClass::Small)) > 0 {
-            self.previous_share_bytes = 0;
-        }
+        let growth_limit_percent = Purpose::Growth(CreditClass::Small).get_limit_percent();
+        let needed_bytes = (hot_bytes + self.credit_bytes).saturating_mul(100).div_ceil(growth_limit_percent);
+        self.draining_limit_bytes = self.draining_limit_bytes.min(needed_bytes);
     }
 
     pub fn get_class(&self, state: &DatabaseState) -> CreditClass {
@@ -107,13 +107,9 @@ impl Budget {
 
     fn get_free_bytes(&self, hot_bytes: u64, purpose: Purpose) -> u64 {
         let committed_bytes = hot_bytes + self.credit_bytes;
-        let growth_limit_percent = Purpose::Growth(CreditClass::Small).get_limit_percent();
-        let is_over_share = committed_bytes > take_percent(self.get_share_bytes(), growth_limit_percent);
         let share_bytes = match purpose {
-            Purpose::Shrink | Purpose::Promotion if is_over_share => {
-                self.get_share_bytes().max(self.previous_share_bytes)
-            }
-            _ => self.get_share_bytes(),
+            Purpose::Shrink | Purpose::Promotion => self.get_enforced_bytes(),
+            Purpose::Step(_) | Purpose::Growth(_) => self.get_share_bytes(),
         };
         take_percent(share_bytes, purpose.get_limit_percent()).saturating_sub(committed_bytes)
     }
@@ -136,31 +132,19 @@ impl Budget {
         Ok(())
     }
 
+    pub fn return_credit(&mut self, key: AccountKey, returned_bytes: u64) {
+        let account = self.accounts.entry(key).or_default();
+        let size_bytes = returned_bytes.saturating_sub(account.returned_bytes).min(account.balance_bytes);
+        account.returned_bytes = account.returned_bytes.max(returned_bytes);
+        account.balance_bytes -= size_bytes;
+        self.credit_bytes -= size_bytes;
+    }
+
     pub fn expire_credit(&mut self, key: AccountKey, sequence: u64) {
         if let Some(account) = self.accounts.get(&key).filter(|account| account.sequence == sequence) {
             self.credit_bytes -= account.balance_bytes;
             self.accounts.remove(&key);
         }
-    }
-
-    pub fn is_nearly_full(&self, hot_bytes: u64) -> bool {
-        hot_bytes > take_percent(self.get_share_bytes(), NEARLY_FULL_PERCENT)
-    }
-
-    pub fn is_under_pressure(&self, hot_bytes: u64) -> bool {
-        hot_bytes + self.credit_bytes > take_percent(self.get_share_bytes(), PRESSURE_PERCENT)
-    }
-
-    pub fn get_promotion_threshold_bytes(&self, hot_bytes: u64) -> u64 {
-        let configured_bytes = self.settings.promotion_threshold_bytes;
-        let share_bytes = self.get_share_bytes();
-        // In a small share, a few sessions just under a floor of 2 MiB would fill the shard for good.
-        let floor_bytes = THRESHOLD_FLOOR_BYTES.min(configured_bytes / 4).min(share_bytes / 32);
-        let start_bytes = take_percent(share_bytes, PRESSURE_PERCENT);
-        let span_bytes = (take_percent(share_bytes, FLOOR_PERCENT) - start_bytes).max(1);
-        let excess_bytes = (hot_bytes + self.credit_bytes).saturating_sub(start_bytes).min(span_bytes);
-        let reduction = u128::from(configured_bytes - floor_bytes) * u128::from(excess_bytes) / u128::from(span_bytes);
-        configured_bytes - reduction as u64
     }
 }
 
@@ -169,7 +153,7 @@ impl ShardMachine {
         let sequence = self.header.allocate_sequence();
         let budget = &mut self.header.budget;
         let free_bytes = budget.get_free_bytes(self.index.hot_bytes, Purpose::Step(key.1));
-        let balance_bytes = budget.accounts.entry(key).or_default().balance_bytes;
+        let Account { balance_bytes, returned_bytes, .. } = *budget.accounts.entry(key).or_default();
 
         let spare_bytes = take_percent(budget.get_share_bytes(), SPARE_CREDIT_PERCENT);
         let fair_share_bytes = spare_bytes / budget.accounts.len().max(MIN_SHARE_COUNT) as u64;
@@ -180,7 +164,12 @@ impl ShardMachine {
             granted_bytes = granted_bytes.max(minimum_bytes);
         }
         budget.credit_bytes += granted_bytes - balance_bytes;
-        budget.accounts.insert(key, Account { balance_bytes: granted_bytes, sequence });
-        CreditGrant { granted_bytes, usage: self.get_usage() }
+        budget.accounts.insert(key, Account { balance_bytes: granted_bytes, returned_bytes, sequence });
+        CreditGrant {
+            granted_bytes,
+            free_bytes: free_bytes - (granted_bytes - balance_bytes),
+            spare_limit_bytes: fair_share_bytes,
+            usage: self.get_usage(),
+        }
     }
 }

@@ -13,6 +13,7 @@ mod merge_order;
 mod packs;
 mod persistence;
 mod pins;
+mod pressure;
 mod query;
 mod read;
 mod session;
@@ -123,7 +124,8 @@ impl ShardMachine {
             Command::RenewPin(pin) => self.renew_pin(pin)?,
             Command::Unpin(pin) => self.remove_pin(pin),
             Command::ForgetGarbage(packs) => self.forget_garbage(&packs),
-            Command::RequestCredit { server, class, minimum_bytes, target_bytes } => {
+            Command::RequestCredit { server, class, minimum_bytes, target_bytes, returned_bytes } => {
+                self.header.budget.return_credit((server, class), returned_bytes);
                 let grant = self.grant_credit((server, class), minimum_bytes, target_bytes);
                 return Ok(Answer::Ready(Reply::Credit(grant)));
             }

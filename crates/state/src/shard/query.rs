@@ -8,7 +8,6 @@ use quirelog_protocol::shard::{
     DueSession, GarbageObject, Query, Rejection, Reply, SessionFilter, SessionStatus, ShardUsage,
 };
 
-use super::index::MERGE_SLACK_BYTES;
 use super::read::ImageReply;
 use super::session::Session;
 use super::{Answer, ShardMachine};
@@ -42,20 +41,23 @@ impl ShardMachine {
     }
 
     pub fn get_usage(&self) -> ShardUsage {
-        let threshold_bytes = self.header.budget.get_promotion_threshold_bytes(self.index.hot_bytes);
+        let budget = &self.header.budget;
+        let thresholds = self.get_thresholds();
         let promotion_backlog_bytes = self
-            .iterate_over_threshold(threshold_bytes)
-            .map(|session| session.get_unpromoted_bytes() - threshold_bytes)
+            .iterate_over_threshold(thresholds)
+            .map(|session| session.get_unpromoted_bytes() - thresholds.promotion_bytes)
             .sum();
         ShardUsage {
             session_count: self.index.session_count,
             hot_bytes: self.index.hot_bytes,
-            hot_budget_bytes: self.header.budget.get_share_bytes(),
+            hot_budget_bytes: budget.get_enforced_bytes(),
+            share_bytes: budget.get_share_bytes(),
             bulk_bytes: self.index.bulk_bytes,
             bulk_object_count: self.index.bulk_object_count,
             garbage_object_count: self.garbage.len() as u64,
             promotion_backlog_bytes,
-            promotion_threshold_bytes: threshold_bytes,
+            promotion_threshold_bytes: thresholds.promotion_bytes,
+            max_hot_database_bytes: thresholds.hot_database_bytes,
         }
     }
 
@@ -122,27 +124,6 @@ impl ShardMachine {
                 needs_maintenance: maintenance_uids.contains(&uid),
             })
             .collect()
-    }
-
-    /// Returns only sessions whose maintenance takes them off this list. A session can appear more than once.
-    fn iterate_maintenance_due(&self) -> impl Iterator<Item = (SlotId, SessionUid)> {
-        let budget = &self.header.budget;
-        let threshold_bytes = budget.get_promotion_threshold_bytes(self.index.hot_bytes);
-        let mergeable = budget.is_under_pressure(self.index.hot_bytes).then_some(&self.index.mergeable);
-        let reclaimable = budget.is_nearly_full(self.index.hot_bytes).then_some(&self.index.with_reclaimable_tail);
-        self.iterate_over_threshold(threshold_bytes)
-            .map(|session| (session.id.slot(), session.uid))
-            .chain(mergeable.into_iter().chain(reclaimable).flatten().copied())
-            .chain(self.index.needing_compaction.iter().copied())
-    }
-
-    /// A database under the threshold stays wholly hot, so it is listed only once a merge would shrink it.
-    fn iterate_over_threshold(&self, threshold_bytes: u64) -> impl Iterator<Item = &Session> {
-        let merge_limit_bytes = threshold_bytes.saturating_mul(2).saturating_add(MERGE_SLACK_BYTES);
-        self.index.iterate_largest(threshold_bytes).map(|uid| &*self.sessions[&uid]).filter(move |session| {
-            let is_promotable = session.state.size_bytes() > threshold_bytes;
-            session.get_unpromoted_bytes() > if is_promotable { threshold_bytes } else { merge_limit_bytes }
-        })
     }
 }
 

@@ -9,7 +9,23 @@ const BUDGET_BYTES: u64 = 10_000_000;
 const TIGHT_SETTINGS: ClusterSettings = ClusterSettings { hot_budget_bytes: BUDGET_BYTES, ..SETTINGS };
 
 fn request_credit(shard: &mut Shard, server: u64, class: CreditClass, minimum_bytes: u64) -> u64 {
-    let command = Command::RequestCredit { server: ServerId(server), class, minimum_bytes, target_bytes: 1 << 20 };
+    return_and_request_credit(shard, server, class, minimum_bytes, 0)
+}
+
+fn return_and_request_credit(
+    shard: &mut Shard,
+    server: u64,
+    class: CreditClass,
+    minimum_bytes: u64,
+    returned_bytes: u64,
+) -> u64 {
+    let command = Command::RequestCredit {
+        server: ServerId(server),
+        class,
+        minimum_bytes,
+        target_bytes: 1 << 20,
+        returned_bytes,
+    };
     expect_reply!(shard.apply(command), Reply::Credit(grant) => grant.granted_bytes)
 }
 
@@ -165,4 +181,58 @@ fn shard_above_a_lowered_budget_can_drain() {
     assert_eq!(shard.commit_record(&mut owner, 100), Err(Rejection::HotTierFull));
     shard.promote_session(&mut owner).unwrap();
     shard.commit_record(&mut owner, 100).unwrap();
+}
+
+#[test]
+fn returned_credit_is_deducted_once() {
+    let mut shard = Shard::with_settings(TIGHT_SETTINGS);
+    request_credit(&mut shard, 1, CreditClass::Large, 7_000_000);
+    assert!(request_credit(&mut shard, 2, CreditClass::Large, 2_000_000) < 2_000_000);
+    assert_eq!(return_and_request_credit(&mut shard, 1, CreditClass::Large, 0, 3_000_000), 4_000_000);
+    shard.restart();
+    for delayed_returned_bytes in [3_000_000, 0, 3_000_000] {
+        assert_eq!(return_and_request_credit(&mut shard, 1, CreditClass::Large, 0, delayed_returned_bytes), 4_000_000);
+    }
+    assert_eq!(request_credit(&mut shard, 2, CreditClass::Large, 2_000_000), 2_000_000);
+}
+
+#[test]
+fn enforced_limit_follows_a_lowered_budget_down_and_is_never_exceeded() {
+    let mut shard = Shard::with_settings(TIGHT_SETTINGS);
+    let mut owners: Vec<_> = (0..5).map(|index| shard.create_session(&format!("s{index}"), LARGE_PAGE_COUNT)).collect();
+    for owner in &mut owners {
+        shard.checkpoint_session(owner, 1_000_000).unwrap();
+    }
+    shard.apply(Command::Leader(LeaderCommand::SetHotBudget { hot_budget_bytes: 1_500_000, map_version: 9 })).unwrap();
+    let mut previous_limit_bytes = BUDGET_BYTES;
+    for owner in &mut owners {
+        shard.restart();
+        let usage = shard.machine.get_usage();
+        assert_eq!(usage.share_bytes, 1_500_000);
+        assert!(
+            usage.hot_bytes <= usage.hot_budget_bytes && usage.hot_budget_bytes < previous_limit_bytes,
+            "{usage:?}"
+        );
+        assert!(usage.hot_budget_bytes <= usage.share_bytes.max(usage.hot_bytes * 11 / 10), "{usage:?}");
+        previous_limit_bytes = usage.hot_budget_bytes;
+        shard.promote_session(owner).unwrap();
+    }
+    assert_eq!(shard.machine.get_usage().hot_budget_bytes, 1_500_000);
+}
+
+#[test]
+fn small_databases_are_promoted_only_if_nothing_else_can_free_room() {
+    let mut shard = Shard::with_settings(TIGHT_SETTINGS);
+    let mut large = shard.create_session("large", LARGE_PAGE_COUNT);
+    fill_shard(&mut shard, &mut large);
+    let usage = shard.machine.get_usage();
+    assert_eq!(usage.promotion_threshold_bytes, BUDGET_BYTES / 32);
+    assert_eq!(usage.max_hot_database_bytes, SETTINGS.promotion_threshold_bytes);
+
+    shard.promote_session(&mut large).unwrap();
+    for index in 0..8 {
+        let mut owner = shard.create_session(&format!("s{index}"), SMALL_PAGE_COUNT);
+        shard.checkpoint_session(&mut owner, 950_000).unwrap();
+    }
+    assert_eq!(shard.machine.get_usage().max_hot_database_bytes, BUDGET_BYTES / 32);
 }

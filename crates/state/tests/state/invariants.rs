@@ -160,6 +160,7 @@ impl Model {
                 class: CreditClass::Small,
                 minimum_bytes: size_bytes as u64,
                 target_bytes: 0,
+                returned_bytes: choice as u64,
             },
             Action::ForgetGarbage => Command::ForgetGarbage(self.steady.list_garbage()),
             Action::Resend => self.sent_commands[choice % self.sent_commands.len()].clone(),

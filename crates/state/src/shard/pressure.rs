@@ -1,0 +1,93 @@
+//! How a shard frees space as it fills: the thresholds that fall, and the sessions that become due for maintenance.
+//!
+//! Use includes unspent credit, as it does for the limits, or steps could be refused while no maintenance is due.
+
+use quirelog_format::{SessionUid, SlotId};
+
+use super::ShardMachine;
+use super::budget::take_percent;
+use super::index::MERGE_SLACK_BYTES;
+use super::session::Session;
+
+/// Over this range of use the promotion threshold falls to its floor. From its start, sessions that a merge would halve
+/// are due.
+const PROMOTION_PERCENTS: [u64; 2] = [50, 75];
+/// Above this use, enough sessions that stay hot are due for a merge to get back to it.
+const RECLAIM_PERCENT: u64 = 66;
+/// Over this range of the use that no other maintenance can free, ever smaller databases are promoted. That is the last
+/// resort, because their steps then depend on bulk storage. It ends before the steps of large sessions are refused.
+const HOT_DATABASE_PERCENTS: [u64; 2] = [66, 75];
+const THRESHOLD_FLOOR_BYTES: u64 = 2 << 20;
+
+#[derive(Clone, Copy)]
+pub struct Thresholds {
+    pub promotion_bytes: u64,
+    /// At least `promotion_bytes`.
+    pub hot_database_bytes: u64,
+}
+
+impl ShardMachine {
+    fn get_used_bytes(&self) -> u64 {
+        self.index.hot_bytes + self.header.budget.credit_bytes
+    }
+
+    fn get_bytes_above(&self, percent: u64) -> u64 {
+        self.get_used_bytes().saturating_sub(take_percent(self.header.budget.get_share_bytes(), percent))
+    }
+
+    pub(super) fn get_thresholds(&self) -> Thresholds {
+        let configured_bytes = self.header.budget.settings.promotion_threshold_bytes;
+        let share_bytes = self.header.budget.get_share_bytes();
+        // In a small share, a few sessions just under a floor of 2 MiB would fill the shard for good.
+        let floor_bytes = THRESHOLD_FLOOR_BYTES.min(configured_bytes / 4).min(share_bytes / 32);
+        let interpolate = |used_bytes: u64, percents: [u64; 2]| {
+            let [start_bytes, end_bytes] = percents.map(|percent| take_percent(share_bytes, percent));
+            let span_bytes = (end_bytes - start_bytes).max(1);
+            let excess_bytes = used_bytes.saturating_sub(start_bytes).min(span_bytes);
+            let reduction = u128::from(configured_bytes - floor_bytes) * u128::from(excess_bytes);
+            configured_bytes - (reduction / u128::from(span_bytes)) as u64
+        };
+        let used_bytes = self.get_used_bytes();
+        Thresholds {
+            promotion_bytes: interpolate(used_bytes, PROMOTION_PERCENTS),
+            hot_database_bytes: interpolate(used_bytes - self.index.transient_bytes, HOT_DATABASE_PERCENTS),
+        }
+    }
+
+    /// Returns only sessions whose maintenance takes them off this list. A session can appear more than once.
+    pub(super) fn iterate_maintenance_due(&self) -> impl Iterator<Item = (SlotId, SessionUid)> {
+        let thresholds = self.get_thresholds();
+        let mergeable = (self.get_bytes_above(PROMOTION_PERCENTS[0]) > 0).then_some(&self.index.mergeable);
+        // Merges come first, because they never wait for bulk storage.
+        self.iterate_reclaimable(thresholds)
+            .chain(self.iterate_over_threshold(thresholds))
+            .map(|session| (session.id.slot(), session.uid))
+            .chain(mergeable.into_iter().flatten().copied())
+            .chain(self.index.needing_compaction.iter().copied())
+    }
+
+    /// Returns the sessions that stay hot and free the most, and no more than the excess calls for. Merging all at once
+    /// would slow their steps.
+    fn iterate_reclaimable(&self, thresholds: Thresholds) -> impl Iterator<Item = &Session> {
+        let mut excess_bytes = self.get_bytes_above(RECLAIM_PERCENT);
+        let sessions = self.index.by_reclaim_class.iter().rev().map(|(_, uid)| &*self.sessions[uid]);
+        let sessions = (excess_bytes > 0).then_some(sessions).into_iter().flatten();
+        sessions.filter(move |session| session.state.size_bytes() <= thresholds.hot_database_bytes).take_while(
+            move |session| {
+                let is_needed = excess_bytes > 0;
+                excess_bytes = excess_bytes.saturating_sub(session.get_reclaimable_bytes());
+                is_needed
+            },
+        )
+    }
+
+    /// A database that stays hot is listed only once a merge would shrink it.
+    pub(super) fn iterate_over_threshold(&self, thresholds: Thresholds) -> impl Iterator<Item = &Session> {
+        let Thresholds { promotion_bytes, hot_database_bytes } = thresholds;
+        let merge_limit_bytes = hot_database_bytes.saturating_mul(2).saturating_add(MERGE_SLACK_BYTES);
+        self.index.iterate_largest(promotion_bytes).map(|uid| &*self.sessions[&uid]).filter(move |session| {
+            let is_promotable = session.state.size_bytes() > hot_database_bytes;
+            session.get_unpromoted_bytes() > if is_promotable { promotion_bytes } else { merge_limit_bytes }
+        })
+    }
+}
