@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -153,11 +154,11 @@ impl Observations {
             ("second half of the recovery", recovered_at_s..f64::INFINITY),
         ] {
             print_shard_usage(label, &self.samples, period_s.clone());
-            let [small, large] = self.collect_latencies(fleet, period_s);
-            let p99_ms = small.get_quantile_ms(0.99);
+            let [small, large] = self.summarize_steps(fleet, period_s);
+            let p99_ms = small.latencies.get_quantile_ms(0.99);
             let p99_ratio = p99_ms / *baseline_p99_ms.get_or_insert(p99_ms);
-            println!("  small ledgers: {}; p99 is {p99_ratio:.2} times the baseline", format_success_rate(&small));
-            println!("  large ledgers: {}", format_success_rate(&large));
+            println!("  small ledgers: {small}; p99 is {p99_ratio:.2} times the baseline");
+            println!("  large ledgers: {large}");
         }
         println!("{} small ledgers outgrew the promotion threshold", self.outgrown_at_s.len());
         let is_drained = |sample: &&BudgetSample| {
@@ -169,15 +170,19 @@ impl Observations {
         }
     }
 
-    /// Returns the latencies of small ledgers, then of large ones.
-    fn collect_latencies(&self, fleet: &Fleet, period_s: Range<f64>) -> [LatencyStats; 2] {
-        let mut stats = [LatencyStats::default(), LatencyStats::default()];
+    /// Returns the summary of small ledgers, then of large ones.
+    fn summarize_steps(&self, fleet: &Fleet, period_s: Range<f64>) -> [StepSummary; 2] {
+        let mut summaries = [StepSummary::default(), StepSummary::default()];
         for step in fleet.recording.lock().steps.iter().filter(|step| period_s.contains(&step.sent_at_s)) {
             let has_outgrown =
                 self.outgrown_at_s.get(&step.ledger_index).is_some_and(|&time_s| time_s < step.sent_at_s);
-            step.add_to(&mut stats[usize::from(fleet.ledgers[step.ledger_index].is_large || has_outgrown)]);
+            let summary = &mut summaries[usize::from(fleet.ledgers[step.ledger_index].is_large || has_outgrown)];
+            step.add_to(&mut summary.latencies);
+            if let Some(code) = &step.error_code {
+                *summary.error_counts.entry(code.clone()).or_default() += 1;
+            }
         }
-        stats
+        summaries
     }
 
     /// Fails if a shard ever exceeded the share that it enforced, or the cluster the budget that was set.
@@ -194,7 +199,16 @@ impl Observations {
     }
 }
 
-fn format_success_rate(stats: &LatencyStats) -> String {
-    let success_count = stats.get_success_count() as f64;
-    format!("{} ({:.3}%)", format_stats(stats), 100.0 * success_count / (success_count + stats.error_count as f64))
+#[derive(Default)]
+struct StepSummary {
+    latencies: LatencyStats,
+    error_counts: BTreeMap<Box<str>, u64>,
+}
+
+impl fmt::Display for StepSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let success_count = self.latencies.get_success_count() as f64;
+        let success_percent = 100.0 * success_count / (success_count + self.latencies.error_count as f64);
+        write!(formatter, "{} {:?} ({success_percent:.3}% succeeded)", format_stats(&self.latencies), self.error_counts)
+    }
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use quirelog_format::Tier;
-use quirelog_protocol::shard::{Query, Reply, get_reclaimable_bytes};
+use quirelog_protocol::shard::{Query, Reply, ShardUsage, get_reclaimable_bytes};
 
 use super::Job;
 use super::policy::MergeGoal;
@@ -84,6 +84,16 @@ impl Session {
         .await
     }
 
+    async fn promote_listed_session(self: &Arc<Self>, usage: &ShardUsage) -> Result<()> {
+        let is_under_pressure = usage.promotion_threshold_bytes < self.services.settings.promotion_threshold_bytes;
+        if is_under_pressure && self.promote_tail_and_packs().await? {
+            return Ok(());
+        }
+        // Promoting the packs that exist frees the room that a refused checkpoint needs.
+        let checkpoint_result = self.force_checkpoint().await;
+        self.promote_now().await.and(checkpoint_result)
+    }
+
     async fn reduce_stored_bytes(self: &Arc<Self>) -> Result<()> {
         expect_reply!(Reply::Usage(usage) = self.send_query(Query::GetUsage).await?);
         let (size_bytes, unpromoted_bytes, reclaimable_bytes) = {
@@ -92,22 +102,16 @@ impl Session {
             let reclaimable_bytes = get_reclaimable_bytes(state.tail_bytes, garbage_bytes, size_bytes);
             (size_bytes, state.tail_bytes + state.get_hot_pack_bytes(), reclaimable_bytes)
         };
-        // Background jobs may have done the work since the shard made its list. If the single edit is not possible,
-        // promoting or merging the packs that exist frees the room that a refused checkpoint needs.
+        // Background jobs may have done the work since the shard made its list.
+        let is_over_threshold = unpromoted_bytes.min(size_bytes) > usage.promotion_threshold_bytes;
         if size_bytes > usage.max_hot_database_bytes {
-            let is_under_pressure = usage.promotion_threshold_bytes < self.services.settings.promotion_threshold_bytes;
-            if unpromoted_bytes > usage.promotion_threshold_bytes
-                && !(is_under_pressure && self.promote_tail_and_packs().await?)
-            {
-                let checkpoint_result = self.force_checkpoint().await;
-                self.promote_now().await.and(checkpoint_result)?;
+            if is_over_threshold {
+                self.promote_listed_session(&usage).await?;
             }
         } else if unpromoted_bytes > size_bytes || reclaimable_bytes > 0 {
             match self.merge_tail_and_packs().await {
-                Err(Error::HotTierFull) => {
-                    let checkpoint_result = self.force_checkpoint().await;
-                    self.merge_until(Tier::Hot, MergeGoal::Complete).await.and(checkpoint_result)?;
-                }
+                // A merge needs room for its output, and a promotion only for an index.
+                Err(Error::HotTierFull) if is_over_threshold => self.promote_listed_session(&usage).await?,
                 result => result?,
             }
         }

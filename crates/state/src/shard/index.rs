@@ -18,7 +18,7 @@ pub const MERGE_SLACK_BYTES: u64 = 64 << 10;
 #[derive(Debug, Default)]
 pub struct IndexEntry {
     hot_bytes: u64,
-    transient_bytes: u64,
+    reclaimable_bytes: u64,
     bulk_bytes: u64,
     bulk_object_count: u64,
     is_visible: bool,
@@ -28,7 +28,6 @@ pub struct IndexEntry {
     has_failed_workflows: bool,
     needs_compaction: bool,
     is_mergeable: bool,
-    reclaim_class: Option<u32>,
     has_epoch_resources: bool,
 }
 
@@ -42,11 +41,9 @@ impl Session {
     }
 
     pub fn get_index_entry(&self) -> IndexEntry {
-        let transient_pack_bytes =
-            if self.bytes.bulk_page_count > 0 { self.bytes.hot_packs } else { self.bytes.hot_garbage };
         IndexEntry {
             hot_bytes: self.bytes.hot,
-            transient_bytes: self.bytes.tail + transient_pack_bytes,
+            reclaimable_bytes: self.get_reclaimable_bytes(),
             bulk_bytes: self.bytes.bulk,
             bulk_object_count: self.bytes.bulk_object_count,
             is_visible: self.is_visible(),
@@ -56,7 +53,6 @@ impl Session {
             has_failed_workflows: self.summary.failed_count > 0,
             needs_compaction: self.bytes.bulk_page_count > 2 * u64::from(self.state.page_count),
             is_mergeable: self.get_unpromoted_bytes() > 2 * self.state.size_bytes() + MERGE_SLACK_BYTES,
-            reclaim_class: self.get_reclaimable_bytes().checked_ilog2(),
             has_epoch_resources: self.owner.is_some() && (!self.is_visible() || self.bytes.epoch_pack_count > 0),
         }
     }
@@ -66,8 +62,8 @@ impl Session {
 pub struct SessionIndex {
     pub session_count: u64,
     pub hot_bytes: u64,
-    /// The part of `hot_bytes` that maintenance frees without giving any session its first bulk pack.
-    pub transient_bytes: u64,
+    /// The part of `hot_bytes` that merges would free.
+    pub reclaimable_bytes: u64,
     pub bulk_bytes: u64,
     pub bulk_object_count: u64,
     by_wake_time: BTreeSet<(SlotId, u64, SessionUid)>,
@@ -91,7 +87,7 @@ impl SessionIndex {
     pub fn replace_entry(&mut self, session: &Session, old: &IndexEntry, new: &IndexEntry) {
         self.session_count = self.session_count + u64::from(new.is_visible) - u64::from(old.is_visible);
         self.hot_bytes = self.hot_bytes + new.hot_bytes - old.hot_bytes;
-        self.transient_bytes = self.transient_bytes + new.transient_bytes - old.transient_bytes;
+        self.reclaimable_bytes = self.reclaimable_bytes + new.reclaimable_bytes - old.reclaimable_bytes;
         self.bulk_bytes = self.bulk_bytes + new.bulk_bytes - old.bulk_bytes;
         self.bulk_object_count = self.bulk_object_count + new.bulk_object_count - old.bulk_object_count;
 
@@ -110,7 +106,8 @@ impl SessionIndex {
         toggle_key(&mut self.failed, old.has_failed_workflows, new.has_failed_workflows, || id.clone());
         toggle_key(&mut self.needing_compaction, old.needs_compaction, new.needs_compaction, || (id.slot(), uid));
         toggle_key(&mut self.mergeable, old.is_mergeable, new.is_mergeable, || (id.slot(), uid));
-        move_key(&mut self.by_reclaim_class, old.reclaim_class, new.reclaim_class, |class| (class, uid));
+        let [old_class, new_class] = [old, new].map(|entry| entry.reclaimable_bytes.checked_ilog2());
+        move_key(&mut self.by_reclaim_class, old_class, new_class, |class| (class, uid));
         toggle_key(&mut self.with_epoch_resources, old.has_epoch_resources, new.has_epoch_resources, || uid);
     }
 

@@ -16,7 +16,7 @@ const PROMOTION_PERCENTS: [u64; 2] = [50, 75];
 const RECLAIM_PERCENT: u64 = 66;
 /// Over this range of the use that no other maintenance can free, ever smaller databases are promoted. That is the last
 /// resort, because their steps then depend on bulk storage. It ends before the steps of large sessions are refused.
-const HOT_DATABASE_PERCENTS: [u64; 2] = [66, 75];
+const HOT_DATABASE_PERCENTS: [u64; 2] = [70, 75];
 const THRESHOLD_FLOOR_BYTES: u64 = 2 << 20;
 
 #[derive(Clone, Copy)]
@@ -47,11 +47,17 @@ impl ShardMachine {
             let reduction = u128::from(configured_bytes - floor_bytes) * u128::from(excess_bytes);
             configured_bytes - (reduction / u128::from(span_bytes)) as u64
         };
-        let used_bytes = self.get_used_bytes();
-        Thresholds {
-            promotion_bytes: interpolate(used_bytes, PROMOTION_PERCENTS),
-            hot_database_bytes: interpolate(used_bytes - self.index.transient_bytes, HOT_DATABASE_PERCENTS),
+        let mut used_bytes = self.get_used_bytes();
+        let promotion_bytes = interpolate(used_bytes, PROMOTION_PERCENTS);
+        if self.get_bytes_above(HOT_DATABASE_PERCENTS[0]) > 0 {
+            let backlog =
+                self.iterate_over_threshold(Thresholds { promotion_bytes, hot_database_bytes: configured_bytes });
+            let promotable_bytes: u64 = (backlog.filter(|session| session.state.size_bytes() > configured_bytes))
+                .map(|session| session.get_unpromoted_bytes() - session.get_reclaimable_bytes())
+                .sum();
+            used_bytes -= self.index.reclaimable_bytes + promotable_bytes;
         }
+        Thresholds { promotion_bytes, hot_database_bytes: interpolate(used_bytes, HOT_DATABASE_PERCENTS) }
     }
 
     /// Returns only sessions whose maintenance takes them off this list. A session can appear more than once.
