@@ -17,6 +17,7 @@ const STATUS_FIELDS: &[&str] = &[
     "session_count",
     "hot_bytes",
     "hot_budget_bytes",
+    "enforced_hot_budget_bytes",
     "bulk_bytes",
     "promotion_backlog_bytes",
     "shard_count",
