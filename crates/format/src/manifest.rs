@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DatabaseState, PackId, PageNumber};
+use crate::{Compression, DatabaseState, PackId, PageNumber};
+
+/// The size of a ledger's pages under Zstandard, relative to LZ4.
+const ZSTD_PERCENT_OF_LZ4: u64 = 70;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Tier {
@@ -19,6 +22,8 @@ pub struct PackInfo {
     pub tier: Tier,
     /// Marks a hot pack that holds the warm set: copies of pages that bulk packs also hold.
     pub is_warm_set: bool,
+    /// Repeats the index, so that a shard can tell which hot packs a rewrite would shrink.
+    pub compression: Compression,
     /// Size of the blocks and the index together.
     pub size_bytes: u64,
     pub index_size_bytes: u32,
@@ -56,10 +61,19 @@ impl Manifest {
         self.packs.iter().filter(|pack| pack.tier == Tier::Hot && !pack.is_warm_set)
     }
 
-    /// The bytes of superseded pages in the hot packs, as far as page counts prove them, at the mean size of a page.
-    pub fn estimate_hot_garbage_bytes(&self) -> u64 {
-        let size_bytes: u64 = self.iterate_unpromoted_packs().map(|pack| pack.size_bytes).sum();
-        let page_count: u64 = self.iterate_unpromoted_packs().map(|pack| u64::from(pack.page_count)).sum();
-        size_bytes / page_count.max(1) * page_count.saturating_sub(self.state.page_count.into())
+    /// What rewriting the hot packs with `PackOptions::DENSE` would free: the superseded pages that page counts prove,
+    /// at the mean size of a page, and the gain over LZ4.
+    pub fn estimate_rewrite_gain_bytes(&self) -> u64 {
+        let (mut size_bytes, mut dense_bytes, mut page_count) = (0, 0, 0);
+        for pack in self.iterate_unpromoted_packs() {
+            size_bytes += pack.size_bytes;
+            dense_bytes += match pack.compression {
+                Compression::Lz4 => pack.size_bytes * ZSTD_PERCENT_OF_LZ4 / 100,
+                Compression::Zstd => pack.size_bytes,
+            };
+            page_count += u64::from(pack.page_count);
+        }
+        let garbage_page_count = page_count.saturating_sub(self.state.page_count.into());
+        size_bytes - dense_bytes + dense_bytes / page_count.max(1) * garbage_page_count
     }
 }

@@ -34,7 +34,8 @@ pub struct PagesConfig {
     pub warm_set_bytes: u64,
     /// Upper bound on the uncompressed size of one bulk pack, and on the input of one compaction.
     pub max_bulk_pack_bytes: u64,
-    /// Most checkpoints and hot merges that run at once.
+    /// Most checkpoints and hot merges that run at once. An eighth as many rewrites under pressure run beside them:
+    /// hundreds can become due together, and they compete with steps for the CPU and the log.
     pub hot_job_count: usize,
     /// Most promotions that run at once. A quarter as many compactions run beside them.
     pub bulk_job_count: usize,

@@ -36,6 +36,8 @@ pub(crate) struct Services {
     pub reply_queues: ReplyQueues,
     /// Indexed by `Job`.
     pub job_permits: [Semaphore; Job::ALL.len()],
+    /// For rewrites of small sessions under pressure.
+    pub reclaim_permits: Semaphore,
 }
 
 impl Pages {
@@ -54,6 +56,7 @@ impl Pages {
             releaser: Releaser::start(store.clone(), config.retry_delay),
             reply_queues: ReplyQueues::start(settings.shard_count),
             job_permits: Job::ALL.map(|job| Semaphore::new(job.get_concurrency(&config))),
+            reclaim_permits: Semaphore::new(config.hot_job_count.div_ceil(8)),
             store,
             settings,
             server,

@@ -18,7 +18,7 @@ thread_local! {
 }
 
 /// The discriminants are stored in the pack index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Compression {
     Lz4 = 1,
     Zstd = 2,

@@ -98,6 +98,7 @@ impl PackWriter {
             id,
             tier,
             is_warm_set: false,
+            compression: self.index.compression,
             size_bytes: self.size_bytes() + index.len() as u64,
             index_size_bytes: index.len() as u32,
             index_hash: xxhash_rust::xxh3::xxh3_64(&index),

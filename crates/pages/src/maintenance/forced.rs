@@ -98,8 +98,9 @@ impl Session {
         expect_reply!(Reply::Usage(usage) = self.send_query(Query::GetUsage).await?);
         let (size_bytes, unpromoted_bytes, reclaimable_bytes) = {
             let state = self.state.lock();
-            let (size_bytes, garbage_bytes) = (state.current.size_bytes(), state.manifest.estimate_hot_garbage_bytes());
-            let reclaimable_bytes = get_reclaimable_bytes(state.tail_bytes, garbage_bytes, size_bytes);
+            let (size_bytes, rewrite_gain_bytes) =
+                (state.current.size_bytes(), state.manifest.estimate_rewrite_gain_bytes());
+            let reclaimable_bytes = get_reclaimable_bytes(state.tail_bytes, rewrite_gain_bytes, size_bytes);
             (size_bytes, state.tail_bytes + state.get_hot_pack_bytes(), reclaimable_bytes)
         };
         // Background jobs may have done the work since the shard made its list.

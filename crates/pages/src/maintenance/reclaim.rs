@@ -32,7 +32,7 @@ impl Session {
             return Ok(());
         }
         let input = MergeInput::with_tail(&view, &mut inputs).await?;
-        let _permit = self.acquire_permit(Job::Hot).await;
+        let _permit = self.services.reclaim_permits.acquire().await;
         let builder = PackBuilder::new(self, Tier::Hot, view.0.state.page_size);
         let mut packs = input.write_packs(builder.with_hot_options(PackOptions::DENSE)).await?;
         quirelog_faults::reach("merge.packed");

@@ -140,12 +140,12 @@ async fn tail_and_garbage_of_a_small_session_are_reclaimed_in_one_edit() {
     while cluster.get_status("a").await.tail_bytes < 24 << 10 {
         model.update_random_pages(&session, 10).await;
     }
-    assert!(cluster.get_status("a").await.manifest.estimate_hot_garbage_bytes() > 0);
+    assert!(cluster.get_status("a").await.manifest.estimate_rewrite_gain_bytes() > 0);
     let version = cluster.get_status("a").await.manifest.version;
     session.run_maintenance().await.unwrap();
     let status = cluster.get_status("a").await;
     assert_eq!(status.manifest.version, version + 1);
-    assert_eq!((status.tail_bytes, status.manifest.estimate_hot_garbage_bytes()), (0, 0));
+    assert_eq!((status.tail_bytes, status.manifest.estimate_rewrite_gain_bytes()), (0, 0));
     model.assert_session_matches(&cluster.open_session("a").await).await;
 }
 

@@ -30,7 +30,7 @@ pub fn get_record_charge(record: &CommitRecord) -> u64 {
 
 /// The hot bytes that merging a session's tail and hot packs would free, or 0 if they are not worth a merge. The share
 /// of `database_size_bytes` bounds the write amplification, since the merge rewrites a small database whole.
-pub fn get_reclaimable_bytes(tail_bytes: u64, garbage_bytes: u64, database_size_bytes: u64) -> u64 {
-    let reclaimable_bytes = tail_bytes + garbage_bytes;
+pub fn get_reclaimable_bytes(tail_bytes: u64, rewrite_gain_bytes: u64, database_size_bytes: u64) -> u64 {
+    let reclaimable_bytes = tail_bytes + rewrite_gain_bytes;
     if reclaimable_bytes > (32 << 10) + database_size_bytes / 16 { reclaimable_bytes } else { 0 }
 }

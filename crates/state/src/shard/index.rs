@@ -37,7 +37,7 @@ impl Session {
     }
 
     pub fn get_reclaimable_bytes(&self) -> u64 {
-        get_reclaimable_bytes(self.bytes.tail, self.bytes.hot_garbage, self.state.size_bytes())
+        get_reclaimable_bytes(self.bytes.tail, self.bytes.rewrite_gain, self.state.size_bytes())
     }
 
     pub fn get_index_entry(&self) -> IndexEntry {

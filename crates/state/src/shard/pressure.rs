@@ -16,8 +16,9 @@ const PROMOTION_PERCENTS: [u64; 2] = [50, 75];
 const RECLAIM_PERCENT: u64 = 66;
 /// Over this range of the use that no other maintenance can free, ever smaller databases are promoted. That is the last
 /// resort, because their steps then depend on bulk storage. It ends before the steps of large sessions are refused.
-const HOT_DATABASE_PERCENTS: [u64; 2] = [70, 75];
-const THRESHOLD_FLOOR_BYTES: u64 = 2 << 20;
+const HOT_DATABASE_PERCENTS: [u64; 2] = [73, 77];
+/// A database up to this size is never promoted. The floor of the promotion threshold is a quarter of it.
+const HOT_DATABASE_FLOOR_BYTES: u64 = 2 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Thresholds {
@@ -39,8 +40,8 @@ impl ShardMachine {
         let configured_bytes = self.header.budget.settings.promotion_threshold_bytes;
         let share_bytes = self.header.budget.get_share_bytes();
         // In a small share, a few sessions just under a floor of 2 MiB would fill the shard for good.
-        let floor_bytes = THRESHOLD_FLOOR_BYTES.min(configured_bytes / 4).min(share_bytes / 32);
-        let interpolate = |used_bytes: u64, percents: [u64; 2]| {
+        let floor_bytes = HOT_DATABASE_FLOOR_BYTES.min(configured_bytes / 4).min(share_bytes / 32);
+        let interpolate = |used_bytes: u64, percents: [u64; 2], floor_bytes: u64| {
             let [start_bytes, end_bytes] = percents.map(|percent| take_percent(share_bytes, percent));
             let span_bytes = (end_bytes - start_bytes).max(1);
             let excess_bytes = used_bytes.saturating_sub(start_bytes).min(span_bytes);
@@ -48,7 +49,7 @@ impl ShardMachine {
             configured_bytes - (reduction / u128::from(span_bytes)) as u64
         };
         let mut used_bytes = self.get_used_bytes();
-        let promotion_bytes = interpolate(used_bytes, PROMOTION_PERCENTS);
+        let promotion_bytes = interpolate(used_bytes, PROMOTION_PERCENTS, floor_bytes / 4);
         if self.get_bytes_above(HOT_DATABASE_PERCENTS[0]) > 0 {
             let backlog =
                 self.iterate_over_threshold(Thresholds { promotion_bytes, hot_database_bytes: configured_bytes });
@@ -57,7 +58,7 @@ impl ShardMachine {
                 .sum();
             used_bytes -= self.index.reclaimable_bytes + promotable_bytes;
         }
-        Thresholds { promotion_bytes, hot_database_bytes: interpolate(used_bytes, HOT_DATABASE_PERCENTS) }
+        Thresholds { promotion_bytes, hot_database_bytes: interpolate(used_bytes, HOT_DATABASE_PERCENTS, floor_bytes) }
     }
 
     /// Returns only sessions whose maintenance takes them off this list. A session can appear more than once.

@@ -36,8 +36,8 @@ pub struct SessionBytes {
     pub tail: u64,
     /// The manifest's hot packs, without the warm set.
     pub hot_packs: u64,
-    /// The superseded part of `hot_packs`.
-    pub hot_garbage: u64,
+    /// The part of `hot_packs` that a rewrite would free.
+    pub rewrite_gain: u64,
     pub bulk: u64,
     pub bulk_object_count: u64,
     /// Pages in the manifest's bulk packs, superseded ones included.
@@ -109,7 +109,7 @@ impl Session {
         let mut bytes = SessionBytes {
             hot: self.tail.sum_charges(|_| true),
             tail: self.tail.sum_charges(|lsn| lsn > self.manifest.state.lsn),
-            hot_garbage: self.manifest.estimate_hot_garbage_bytes(),
+            rewrite_gain: self.manifest.estimate_rewrite_gain_bytes(),
             ..SessionBytes::default()
         };
         for pack in self.packs.values() {

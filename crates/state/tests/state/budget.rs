@@ -52,7 +52,7 @@ fn promotion_threshold_is_at_its_floor_when_unspent_credit_causes_refusals() {
     assert_eq!(request_credit(&mut shard, 2, CreditClass::Large, 4_000_000), 4_000_000);
     assert!(fill_shard(&mut shard, &mut large) < 50);
     let usage = shard.machine.get_usage();
-    assert_eq!(usage.promotion_threshold_bytes, BUDGET_BYTES / 32);
+    assert_eq!(usage.promotion_threshold_bytes, BUDGET_BYTES / 128);
     assert!(usage.promotion_backlog_bytes > 0);
 }
 
@@ -155,14 +155,14 @@ fn credit_of_a_silent_server_is_reclaimed() {
 fn promotion_threshold_falls_to_its_floor_before_steps_are_refused() {
     let mut shard = Shard::with_settings(ClusterSettings { hot_budget_bytes: 100 << 20, ..SETTINGS });
     let mut owner = shard.open_session("a", 1);
-    let mut thresholds_mib = Vec::new();
+    let mut thresholds_kib = Vec::new();
     for _ in 0..6 {
         for _ in 0..10 {
             shard.commit_record(&mut owner, 5 << 18).unwrap();
         }
-        thresholds_mib.push(shard.machine.get_usage().promotion_threshold_bytes >> 20);
+        thresholds_kib.push(shard.machine.get_usage().promotion_threshold_bytes >> 10);
     }
-    assert_eq!(thresholds_mib, [8, 8, 8, 8, 5, 2]);
+    assert_eq!(thresholds_kib, [8192, 8192, 8192, 8192, 4352, 512]);
 }
 
 #[test]
@@ -226,13 +226,13 @@ fn small_databases_are_promoted_only_if_nothing_else_can_free_room() {
     let mut large = shard.create_session("large", LARGE_PAGE_COUNT);
     fill_shard(&mut shard, &mut large);
     let usage = shard.machine.get_usage();
-    assert_eq!(usage.promotion_threshold_bytes, BUDGET_BYTES / 32);
+    assert_eq!(usage.promotion_threshold_bytes, BUDGET_BYTES / 128);
     assert_eq!(usage.max_hot_database_bytes, SETTINGS.promotion_threshold_bytes);
 
     shard.promote_session(&mut large).unwrap();
     for index in 0..8 {
         let mut owner = shard.create_session(&format!("s{index}"), SMALL_PAGE_COUNT);
-        shard.checkpoint_session(&mut owner, 950_000).unwrap();
+        shard.checkpoint_session(&mut owner, 970_000).unwrap();
     }
     assert_eq!(shard.machine.get_usage().max_hot_database_bytes, BUDGET_BYTES / 32);
 }

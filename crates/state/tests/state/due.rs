@@ -97,3 +97,19 @@ fn listing_pages_by_prefix_and_filter() {
     assert_eq!(list_ids("", None, SessionFilter::HasFailedWorkflows, 9), ["b2"]);
     assert!(list_ids(&"b".repeat(300), None, SessionFilter::All, 9).is_empty());
 }
+
+#[test]
+fn idle_small_session_is_due_in_a_nearly_full_shard_until_it_is_recompressed() {
+    for (compression, expected) in [(Compression::Lz4, vec!["idle maintenance"]), (Compression::Zstd, vec![])] {
+        let mut shard = Shard::with_settings(ClusterSettings { hot_budget_bytes: 10 << 20, ..SETTINGS });
+        let mut owner = shard.create_session("idle", 256);
+        let mut edit = owner.create_checkpoint(500_000);
+        let [NewPack::Inline { info, .. }] = &mut edit.add[..] else { panic!("a checkpoint adds one pack") };
+        info.compression = compression;
+        shard.edit_manifest(&mut owner, edit).unwrap();
+        assert!(list_due(&shard, &["idle"], 0, 9).is_empty());
+        let mut busy = shard.create_session("busy", LARGE_PAGE_COUNT);
+        while shard.commit_record(&mut busy, 100_000).is_ok() {}
+        assert_eq!(list_due(&shard, &["idle"], 0, 9), expected);
+    }
+}

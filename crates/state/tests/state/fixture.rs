@@ -88,6 +88,7 @@ impl Owner {
             id,
             tier,
             is_warm_set: false,
+            compression: Compression::Zstd,
             size_bytes: if tier == Tier::Hot { blob_bytes as u64 } else { 1 << 20 },
             index_size_bytes: blob_bytes as u32,
             index_hash: 0,
