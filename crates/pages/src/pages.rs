@@ -38,6 +38,8 @@ pub(crate) struct Services {
     pub job_permits: [Semaphore; Job::ALL.len()],
     /// For rewrites of small sessions under pressure.
     pub reclaim_permits: Semaphore,
+    /// The earliest start of the next promotion under pressure.
+    pub next_promotion_at: tokio::sync::Mutex<tokio::time::Instant>,
 }
 
 impl Pages {
@@ -57,6 +59,7 @@ impl Pages {
             reply_queues: ReplyQueues::start(settings.shard_count),
             job_permits: Job::ALL.map(|job| Semaphore::new(job.get_concurrency(&config))),
             reclaim_permits: Semaphore::new(config.hot_job_count.div_ceil(8)),
+            next_promotion_at: tokio::time::Instant::now().into(),
             store,
             settings,
             server,

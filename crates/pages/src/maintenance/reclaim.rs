@@ -13,6 +13,8 @@ use super::{Job, PackBuilder};
 use crate::Result;
 use crate::session::Session;
 
+/// The whole backlog becomes due when an outage ends, and compressing it at once would take every core from the steps.
+const PROMOTION_START_INTERVAL: Duration = Duration::from_millis(200);
 const URGENCY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Session {
@@ -50,6 +52,11 @@ impl Session {
     pub(super) async fn promote_tail_and_packs(self: &Arc<Self>) -> Result<bool> {
         let _promotion_guard = self.lock_job(Job::Promotion).await;
         let _permit = self.acquire_permit(Job::Promotion).await;
+        {
+            let mut start_at = self.services.next_promotion_at.lock().await;
+            tokio::time::sleep_until(*start_at).await;
+            *start_at = tokio::time::Instant::now() + PROMOTION_START_INTERVAL;
+        }
         let _hot_guard = self.lock_job(Job::Hot).await;
         let Some((view, tail_bytes)) = self.begin_checkpoint().await? else { return Ok(false) };
         let packs = tokio::select! {
