@@ -4,6 +4,7 @@
 
 The hot tier must never exceed its budget, a step that has run must not be refused afterwards, and a full tier must still
 be able to drain. With 60 servers and 64 MiB over 16 shards, a shard has about 35 KB per server and credit class.
+[hot-tier-pressure.md](hot-tier-pressure.md) covers how a shard frees space.
 
 ## Decision
 
@@ -20,23 +21,38 @@ fail. Everything else is checked against a limit for its purpose:
 | The same with only bulk packs (promotions) | 100% |
 
 One shared maintenance reserve would not do: growing checkpoints would fill it, and leave no room for the index of the
-promotion that frees space. These limits are reasoned, not tuned under load.
+promotion that frees space.
 
-## Wrong guesses
+## Wrong guesses about credit
 
 - The first version granted spare credit out of a quarter of the free room, to save round trips. Servers that asked early
   could then hold well over a tenth of the share unspent, and steps would be refused with the tier under 75% full. Spare
   credit is now at most 3% in total, and a request states separately the minimum that it needs at once. In the test with
   60 servers and a 4 MiB share, the first refusal comes within one record of 75% use or later. At that size a server
   needs a credit round trip for nearly every step.
-- Letting a request lower a balance looked like a cheap way to return credit, but a delayed copy could revoke credit that
-  a step relies on. Balances fall only by spending, or after 10 s without a request; a server trusts a grant for 5 s.
-- A fixed floor of 2 MiB for the promotion threshold lets two sessions fill a 4 MiB share for good. The floor is now the
-  least of 2 MiB, a quarter of the configured threshold, and 1/32 of the share.
-- After the budget is lowered below current use, no promotion could store its index. Shrinking edits therefore use the
-  previous share until use fits the new one.
+- That was not enough. Admitting a step asked for 4 KiB as a minimum, in both classes, which for 60 servers is 480 KiB
+  outside the 3%. Admission now only checks the free room that the last grant reported, and a minimum is requested for a
+  record that exists.
+- Letting a request set a lower balance looked like a cheap way to return credit, but a delayed copy could revoke credit
+  that a step relies on. So balances fell only by spending, or after 10 s without a request. But each request renews the
+  whole balance, so a slow server kept what it had been granted under a larger budget for as long as it ran steps.
+- The next attempt was a separate command that named the grant's sequence number. The state machine's property test
+  rejected it: a copy of a request must get the same reply. A request now carries the running total of what its server
+  has given up, and the shard deducts the increase. Copies and delayed requests change nothing.
+
+## Lowering the budget
+
+After the budget is lowered below current use, no promotion could store its index. The first fix let shrinking edits use
+the previous share until use fitted the new one. The shard then reported a budget that it did not enforce, could exceed it
+by any amount up to the old one, and the manual told operators to lower it in steps.
+
+Refusing a budget that does not fit was the alternative. It would make an operator who needs the disk space find the
+steps by trial, since only a lower budget makes a shard drain. Instead a shard has a second number, the enforced limit.
+It is the share, or while draining the lowest value so far of committed bytes / 0.92, which leaves the usual 8% for
+merges and promotions. It is what the shard reports and never exceeds. Steps are judged against the new share at once.
 
 ## Limits
 
-Databases under the floor are never promoted, so a budget smaller than their total stays full until it is raised. Session
-metadata is not counted. On disk, a partly checkpointed segment keeps up to 256 KiB of dropped records.
+Databases under 2 MiB (less in a share under 64 MiB) are never promoted, so a budget smaller than their compressed total
+stays full until it is raised. A server that goes silent keeps its credit for 10 s. Session metadata is not counted. On
+disk, a partly checkpointed segment keeps up to 256 KiB of dropped records.

@@ -1,7 +1,7 @@
 //! Frees hot bytes in a shard under pressure, by replacing a session's tail and hot packs in one edit.
 //!
 //! A checkpoint is often several times larger than its tail. Followed by a merge or a promotion, it would take room
-//! first and free it later, or never while bulk storage is down. journal/hot-budget-accounting.md has the measurements.
+//! first and free it later, or never while bulk storage is down. journal/hot-tier-pressure.md has the measurements.
 
 use std::sync::Arc;
 use std::time::Duration;
