@@ -30,7 +30,7 @@ pub async fn run_scenario(options: StoreRebuildOptions) -> anyhow::Result<()> {
     let stores = cluster.get_processes()?.list_nodes(Role::Store);
     let duration = options.interval * (stores.len() as u32 + 1);
     let script = async {
-        let mut wiped_at = Instant::now();
+        let (mut wiped_at, mut periods_s) = (Instant::now(), Vec::new());
         for node in stores {
             sleep_until(wiped_at + options.interval).await;
             wiped_at = Instant::now();
@@ -52,12 +52,14 @@ pub async fn run_scenario(options: StoreRebuildOptions) -> anyhow::Result<()> {
                 sample.usage.hot_bytes as f64 / BYTES_PER_MIB,
                 sample.bulk.stored_bytes as f64 / BYTES_PER_MIB,
             );
-            fleet.print_latency("  meanwhile", wiped_at_s..ready_at_s, |_| true);
+            periods_s.push((node.name, wiped_at_s..ready_at_s));
             ensure!(wiped_at.elapsed() < options.interval, "the rebuild outlasted --interval {:?}", options.interval);
         }
-        Ok(())
+        Ok(periods_s)
     };
-    fleet.run_load(duration, script).await?;
+    for (name, period_s) in fleet.run_load(duration, script).await? {
+        fleet.print_latency(&format!("while {name} was rebuilt"), period_s, |_| true);
+    }
     // Every replica that the audit reads is now a rebuilt one, and empty caches make it read them.
     cluster.restart_servers().await?;
     fleet.finish().await.map(drop)
