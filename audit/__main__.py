@@ -1,0 +1,73 @@
+"""The command line: `python3 -m audit record` and `python3 -m audit check`."""
+
+import argparse
+import ssl
+import sys
+import uuid
+from collections import Counter
+from pathlib import Path
+
+from audit.checker import check_record
+from audit.client import Cluster
+from audit.record import RecordWriter, read_record
+from audit.recorder import RunOptions, record_run
+
+PRINTED_VIOLATIONS_PER_RULE = 5
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m audit")
+    commands = parser.add_subparsers(dest="command", required=True)
+    record = commands.add_parser("record", help="put load on a cluster of `ledger` servers and record every request")
+    record.add_argument("record_file", type=Path, help="file to create")
+    record.add_argument("--urls", required=True, help="serving processes, separated by commas")
+    record.add_argument("--ca-file", help="the cluster's CA certificate")
+    record.add_argument("--token-file", type=Path, help="file with an admin token")
+    record.add_argument("--bulk-url", help="URL of `quirelog s3`, to read its count of overwritten keys")
+    record.add_argument("--duration", type=float, default=600, help="seconds of load; end all faults within them")
+    record.add_argument("--settle", type=float, default=60, help="seconds for workflows to finish after the load")
+    record.add_argument("--processes", type=int, default=3, help="client processes")
+    record.add_argument("--large-rows", type=int, default=6000, help="rows, of one page each, in the largest ledgers")
+    check = commands.add_parser("check", help="check a record; the exit code is 1 if a promise is violated")
+    check.add_argument("record_file", type=Path)
+    return parser.parse_args()
+
+
+def run_recorder(arguments: argparse.Namespace) -> int:
+    arguments.record_file.touch(exist_ok=False)
+    token = arguments.token_file.read_text().strip() if arguments.token_file else None
+    tls_context = ssl.create_default_context(cafile=arguments.ca_file)
+    cluster = Cluster(arguments.urls.split(","), token, tls_context, RecordWriter(arguments.record_file))
+    options = RunOptions(
+        prefix=f"audit-{uuid.uuid4().hex[:6]}",
+        duration_s=arguments.duration,
+        settle_s=arguments.settle,
+        process_count=arguments.processes,
+        large_row_count=arguments.large_rows,
+        bulk_url=arguments.bulk_url,
+    )
+    record_run(cluster, options)
+    return 0
+
+
+def run_checker(arguments: argparse.Namespace) -> int:
+    attempts = read_record(arguments.record_file)
+    replies: dict[str, Counter[str]] = {}
+    for attempt in attempts:
+        result = "ok" if attempt.is_success else f"{attempt.error_code or 'no_reply'}"
+        outcome = f"/{attempt.reply['outcome']}" if "outcome" in attempt.reply else ""
+        replies.setdefault(attempt.operation, Counter())[result + outcome] += 1
+    for operation, counts in sorted(replies.items()):
+        print(operation, dict(counts.most_common()))
+    violation_counts: Counter[str] = Counter()
+    for rule, detail in check_record(attempts):
+        violation_counts[rule] += 1
+        if violation_counts[rule] <= PRINTED_VIOLATIONS_PER_RULE:
+            print(f"VIOLATION {rule}: {detail}")
+    print(f"{len(attempts)} attempts, {violation_counts.total()} violations {dict(violation_counts)}")
+    return 1 if violation_counts else 0
+
+
+if __name__ == "__main__":
+    parsed_arguments = parse_arguments()
+    sys.exit(run_recorder(parsed_arguments) if parsed_arguments.command == "record" else run_checker(parsed_arguments))

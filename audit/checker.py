@@ -1,0 +1,25 @@
+"""Applies every check to a record."""
+
+from audit.checks.copies import check_copies, list_clone_observations
+from audit.checks.ledgers import check_ledger
+from audit.checks.replies import check_reply
+from audit.checks.violation import Violations, group_attempts
+from audit.checks.workflows import check_workflows
+from audit.record import Attempt
+
+REQUIRED_OPERATIONS = ["step", "query", "snapshot_query", "export", "copy_export", "start_workflow", "cluster"]
+
+
+def check_record(attempts: list[Attempt]) -> Violations:
+    successful_operations = {attempt.operation for attempt in attempts if attempt.is_success}
+    for operation in REQUIRED_OPERATIONS:
+        if operation not in successful_operations:
+            yield "coverage", f"no {operation} succeeded, so the record cannot show that it is correct"
+    for attempt in attempts:
+        yield from check_reply(attempt)
+    cycles = group_attempts((a for a in attempts if "cycle" in a.arguments), lambda a: a.arguments["cycle"]).values()
+    yield from check_copies(cycles)
+    for session_attempts in group_attempts(attempts + list_clone_observations(cycles), lambda a: a.session).values():
+        if session_attempts[0].operation == "create":
+            yield from check_ledger(session_attempts)
+    yield from check_workflows(attempts)

@@ -1,0 +1,1 @@
+"""Checks of a record against the documented promises. They send no requests."""

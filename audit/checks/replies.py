@@ -1,0 +1,51 @@
+"""Checks that need only one reply: documented errors, the hot budget, `verify` and object keys."""
+
+from audit.checks.violation import Violations
+from audit.record import NO_REPLY, Attempt
+
+RETRYABLE_STATUSES = {"overloaded": 429, "hot_tier_full": 503, "bulk_unavailable": 503, "unavailable": 503}
+# The requests of the workloads are valid, so only these may get an error that is not retryable.
+EXPECTED_ERRORS = {
+    "conflict": (409, "idempotency_conflict"),
+    "released_query": (410, "snapshot_expired"),
+    "copy_export": (404, "not_found"),
+    "deleted_query": (404, "not_found"),
+    "delete": (404, "not_found"),
+}
+WRITE_OPERATIONS = {"step", "conflict", "copy_step", "clone", "import", "delete", "start_workflow", "signal"}
+
+
+def check_reply(attempt: Attempt) -> Violations:
+    if attempt.is_success:
+        yield from check_success(attempt)
+    elif attempt.status != NO_REPLY:
+        yield from check_error(attempt)
+
+
+def check_success(attempt: Attempt) -> Violations:
+    reply = attempt.reply
+    if attempt.operation == "conflict":
+        yield "idempotency_conflict", f"a used key was accepted with another body: {attempt}"
+    if attempt.operation == "released_query":
+        yield "snapshot_release", f"a released snapshot answered: {attempt}"
+    if attempt.operation == "verify" and not reply["ok"]:
+        yield "verify", str(attempt)
+    if attempt.operation == "bulk_stats" and reply["overwrite_count"] != 0:
+        yield "object_keys", f"an object key was written twice: {attempt}"
+    if attempt.operation == "cluster":
+        for usage in [reply, *reply.get("shards", [])]:
+            if usage["hot_bytes"] > usage["hot_budget_bytes"]:
+                yield "hot_budget", f"hot_bytes {usage['hot_bytes']} exceeds {usage['hot_budget_bytes']}: {attempt}"
+
+
+def check_error(attempt: Attempt) -> Violations:
+    reply, code = attempt.reply, attempt.error_code
+    expected_error = EXPECTED_ERRORS.get(attempt.operation)
+    if attempt.arguments.get("kind") == "fail":
+        expected_error = (400, "sql_error")
+    if RETRYABLE_STATUSES.get(code or "") != attempt.status and (attempt.status, code) != expected_error:
+        yield "error_code", f"a valid request got an error that is not retryable: {attempt}"
+    elif reply.get("retryable") != attempt.is_retryable or (attempt.is_retryable and not reply["retry_after"]):
+        yield "error_format", f"`retryable` or Retry-After does not match the status: {attempt}"
+    elif attempt.operation in WRITE_OPERATIONS and reply.get("outcome") not in ("not_committed", "unknown"):
+        yield "error_format", f"a failed write has no `outcome`: {attempt}"

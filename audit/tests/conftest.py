@@ -1,0 +1,30 @@
+"""Records a short run on `quirelog dev`, with the debug builds of `quirelog` and `ledger`."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+REPOSITORY = Path(__file__).parents[2]
+
+
+@pytest.fixture(scope="session")
+def record_path(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory, binaries = tmp_path_factory.mktemp("audit"), REPOSITORY / "target/debug"
+    data_directory, path = directory / "cluster", directory / "record.jsonl"
+    options = ["--data-dir", str(data_directory), "--port", "0", "--server-binary", str(binaries / "ledger")]
+    with subprocess.Popen([str(binaries / "quirelog"), "dev", *options], stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout is not None
+            assert "ready" in process.stdout.readline()
+            nodes = json.loads((data_directory / "cluster.json").read_text())["nodes"]
+            urls = ",".join(node["url"] for node in nodes if node["role"] == "server")
+            bulk_url = next(node["url"] for node in nodes if node["role"] == "s3")
+            command = [sys.executable, "-m", "audit", "record", str(path), "--urls", urls, "--bulk-url", bulk_url]
+            command += ["--duration", "12", "--settle", "5", "--processes", "2", "--large-rows", "200"]
+            subprocess.run(command, cwd=REPOSITORY, check=True, timeout=300)
+        finally:
+            process.terminate()
+    return path

@@ -1,0 +1,132 @@
+"""A real record passes, and each rule reports a copy of it that was corrupted to violate that rule."""
+
+import copy
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from audit.checker import check_record
+from audit.record import Attempt, Json, read_record
+
+Record = list[Attempt]
+Corruption = Callable[[Record], object]
+REFUSAL = {"code": "unavailable", "outcome": "not_committed", "retryable": True, "retry_after": "1"}
+
+
+def select_successes(record: Record, operation: str, **arguments: Json) -> Record:
+    return [a for a in record if a.operation == operation and a.is_success and arguments.items() <= a.arguments.items()]
+
+
+def edit_attempts(operation: str, edit: Callable[[Attempt], object], **arguments: Json) -> Corruption:
+    return lambda record: [edit(attempt) for attempt in select_successes(record, operation, **arguments)]
+
+
+def set_fields(operation: str, **fields: Json) -> Corruption:
+    return edit_attempts(operation, lambda attempt: attempt.reply.update(fields))
+
+
+def replace_reply(operation: str, status: int, reply: Json) -> Corruption:
+    def replace_replies(record: Record) -> None:
+        for attempt in record:
+            if attempt.operation == operation:
+                attempt.status, attempt.reply = status, reply
+
+    return replace_replies
+
+
+def edit_rows(operation: str, result_index: int, edit: Callable[[list[Json]], object]) -> Corruption:
+    return edit_attempts(operation, lambda attempt: edit(attempt.reply["results"][result_index]["rows"]))
+
+
+def increment_cell(operation: str, result_index: int, column_index: int) -> Corruption:
+    def increment(rows: list[Json]) -> None:
+        rows[0][column_index] += 1
+
+    return edit_rows(operation, result_index, increment)
+
+
+def shift_time(operation: str, offset_s: float) -> Corruption:
+    """Moves the first attempt later, which makes it stale, or the last one earlier."""
+
+    def shift(record: Record) -> None:
+        for attempt in select_successes(record, operation)[:: 1 if offset_s > 0 else -1][:20]:
+            attempt.start_time += offset_s
+            attempt.end_time += offset_s
+
+    return shift
+
+
+def add_different_retry(record: Record) -> None:
+    retry = copy.deepcopy(select_successes(record, "step")[0])
+    retry.reply["lsn"] += 1
+    record.append(retry)
+
+
+def drop_signals(record: Record) -> None:
+    record[:] = [attempt for attempt in record if attempt.operation != "signal"]
+
+
+def delay_timer(start: Attempt) -> None:
+    start.arguments["wake_time"] += 60
+
+
+CORRUPTIONS: list[tuple[str, Corruption]] = [
+    ("durability", edit_attempts("final_export", lambda a: a.reply["keys"].pop())),
+    ("exactly_once", edit_attempts("final_export", lambda a: a.reply["keys"].extend(a.reply["keys"][:1]))),
+    ("foreign_step", edit_attempts("final_export", lambda a: a.reply["keys"].append("other"))),
+    ("not_committed", replace_reply("step", 503, REFUSAL)),
+    ("atomicity", edit_attempts("step", lambda a: a.arguments.update(kind="fail"))),
+    ("first_reply", add_different_retry),
+    ("idempotency_conflict", replace_reply("conflict", 200, {})),
+    ("journal", edit_attempts("journal", lambda a: a.reply["entries"].reverse())),
+    ("journal", edit_attempts("step", lambda a: a.reply.update(lsn=a.reply["lsn"] + 1))),
+    ("single_history", increment_cell("step", 0, 1)),
+    ("single_history", edit_attempts("export", lambda a: a.reply.update(head=[10**9, 0]))),
+    ("lsn_order", set_fields("query", lsn=1)),
+    ("query_contents", increment_cell("query", 1, 1)),
+    ("query_contents", increment_cell("snapshot_query", 0, 2)),
+    *[("linearizability", shift_time(name, 100)) for name in ("step", "query", "snapshot", "export", "clone")],
+    ("linearizability", shift_time("query", -100)),
+    ("snapshot_stability", set_fields("snapshot", lsn=0)),
+    ("snapshot_release", replace_reply("released_query", 200, {})),
+    ("integrity", set_fields("export", integrity="page 3 is never used")),
+    *[("export_contents", set_fields(name, rows_hash=1)) for name in ("export", "final_export", "copy_export")],
+    ("import_contents", set_fields("copy_export", rows_hash=1)),
+    ("copy_durability", replace_reply("copy_export", 404, {"code": "not_found", "retryable": False})),
+    ("copy_not_committed", replace_reply("clone", 503, REFUSAL)),
+    ("copy_journal", set_fields("copy_journal", entries=[{"kind": "transaction"}])),
+    ("copy_snapshot", increment_cell("copy_snapshot_query", 0, 0)),
+    ("deletion", replace_reply("deleted_query", 200, {})),
+    ("deletion", replace_reply("delete", 404, {**REFUSAL, "code": "not_found", "retryable": False})),
+    ("verify", set_fields("verify", ok=False)),
+    ("object_keys", set_fields("bulk_stats", overwrite_count=1)),
+    ("hot_budget", set_fields("cluster", hot_budget_bytes=1)),
+    ("error_code", replace_reply("snapshot_query", 410, {"code": "snapshot_expired", "retryable": False})),
+    ("error_code", replace_reply("query", 500, {"code": "corrupt_data", "retryable": False})),
+    ("error_format", replace_reply("query", 503, {**REFUSAL, "retry_after": None})),
+    ("error_format", replace_reply("step", 503, {**REFUSAL, "outcome": None})),
+    ("availability", replace_reply("final_export", 503, REFUSAL)),
+    ("availability", replace_reply("final_company", 503, REFUSAL)),
+    ("coverage", replace_reply("query", 503, REFUSAL)),
+    ("conservation", increment_cell("final_company", 2, 0)),
+    ("transfer_postings", edit_rows("final_company", 1, lambda rows: rows.extend(rows[:1]))),
+    ("script_steps", edit_rows("final_company", 0, lambda rows: rows.extend(rows[:1]))),
+    ("script_steps", edit_rows("final_company", 0, list.clear)),
+    ("script_steps", drop_signals),
+    ("early_timer", edit_attempts("start_workflow", delay_timer, name="sql_script")),
+    ("workflow_status", drop_signals),
+    ("workflow_durability", set_fields("list_workflows", workflows=[])),
+    ("workflow_not_committed", replace_reply("start_workflow", 503, REFUSAL)),
+]
+
+
+def test_a_real_record_has_no_violation(record_path: Path) -> None:
+    assert list(check_record(read_record(record_path))) == []
+
+
+@pytest.mark.parametrize(("expected_rule", "corrupt_record"), CORRUPTIONS, ids=[rule for rule, _ in CORRUPTIONS])
+def test_a_corrupted_record_is_reported(record_path: Path, expected_rule: str, corrupt_record: Corruption) -> None:
+    record = read_record(record_path)
+    corrupt_record(record)
+    assert any(rule == expected_rule for rule, _ in check_record(record))

@@ -1,0 +1,1 @@
+"""Clients that send requests and record them. They draw no conclusions."""
