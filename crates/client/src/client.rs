@@ -13,6 +13,9 @@ use serde_json::Value;
 use crate::{Error, Outcome, Problem, Session};
 
 const OWNER_CACHE_CAPACITY: usize = 100_000;
+const FAILED_URL_CAPACITY: usize = 1_000;
+/// How long all requests avoid a process that did not reply, unless another process names it as an owner.
+const FAILED_URL_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -91,6 +94,7 @@ struct ClientState {
     urls: Vec<Arc<str>>,
     next_url_index: AtomicUsize,
     owner_urls: Cache<String, Arc<str>>,
+    failure_times: Cache<Arc<str>, Instant>,
 }
 
 impl Client {
@@ -114,8 +118,14 @@ impl Client {
             // Plain HTTP must work on a machine without a certificate store.
             builder = builder.tls_certs_only([]);
         }
-        let owner_urls = Cache::new(OWNER_CACHE_CAPACITY);
-        Ok(Self(Arc::new(ClientState { http: builder.build()?, options, urls, next_url_index: 0.into(), owner_urls })))
+        Ok(Self(Arc::new(ClientState {
+            http: builder.build()?,
+            options,
+            urls,
+            next_url_index: 0.into(),
+            owner_urls: Cache::new(OWNER_CACHE_CAPACITY),
+            failure_times: Cache::new(FAILED_URL_CAPACITY),
+        })))
     }
 
     pub fn session(&self, id: impl Into<String>) -> Session {
@@ -139,7 +149,7 @@ impl Client {
     /// Sends a streamed body, once: a stream cannot be read again.
     pub(crate) async fn upload(&self, request: Request, content_type: &str, body: Body) -> Result<Response, Error> {
         let builder =
-            self.build_attempt(&request, &self.choose_url(&request, &[])).header(CONTENT_TYPE, content_type).body(body);
+            self.build_attempt(&request, &self.choose_url(&request)).header(CONTENT_TYPE, content_type).body(body);
         self.send_attempt(&request, builder).await.map_err(|(error, _)| error)
     }
 
@@ -152,9 +162,8 @@ impl Client {
         let mut attempt_timeout = self.0.options.attempt_timeout;
         let mut backoff = INITIAL_BACKOFF;
         let mut may_have_committed = false;
-        let mut failed_urls = Vec::new();
         loop {
-            let url = self.choose_url(&request, &failed_urls);
+            let url = self.choose_url(&request);
             let mut builder = self.build_attempt(&request, &url);
             if !request.is_long_running {
                 builder = builder.timeout(attempt_timeout);
@@ -170,7 +179,7 @@ impl Client {
             if let Error::Transport { source, .. } = &error {
                 attempt_timeout *= if source.is_timeout() { 2 } else { 1 };
                 request.session.as_ref().and_then(|session| self.0.owner_urls.remove(session));
-                failed_urls.push(url);
+                self.0.failure_times.insert(url, Instant::now());
             }
             let delay = retry_after.unwrap_or_default().max(backoff);
             let is_retry_safe = request.is_idempotent || !may_have_committed;
@@ -182,14 +191,16 @@ impl Client {
         }
     }
 
-    /// Avoids `failed_urls` while there is another choice: a paused process costs a whole timeout on every attempt.
-    fn choose_url(&self, request: &Request, failed_urls: &[Arc<str>]) -> Arc<str> {
+    /// Avoids failed processes while there is another choice: a paused one costs a whole timeout on every attempt.
+    fn choose_url(&self, request: &Request) -> Arc<str> {
         let state = &self.0;
+        let get_failure_time =
+            |url: &str| state.failure_times.get(url).filter(|time| time.elapsed() < FAILED_URL_TIMEOUT);
         let owner_url = request.session.as_ref().and_then(|session| state.owner_urls.get(session));
-        owner_url.filter(|url| !failed_urls.contains(url)).unwrap_or_else(|| {
+        owner_url.filter(|url| get_failure_time(url).is_none()).unwrap_or_else(|| {
             let first_index = state.next_url_index.fetch_add(1, Ordering::Relaxed) % state.urls.len();
-            let mut urls = state.urls[first_index..].iter().chain(&state.urls[..first_index]);
-            urls.find(|url| !failed_urls.contains(url)).unwrap_or(&state.urls[first_index]).clone()
+            let urls = state.urls[first_index..].iter().chain(&state.urls[..first_index]);
+            urls.min_by_key(|url| get_failure_time(url)).unwrap_or(&state.urls[first_index]).clone()
         })
     }
 
@@ -220,9 +231,13 @@ impl Client {
         let has_same_scheme = |url: &&str| url.split_once("://").is_some_and(|(s, _)| s == response.url().scheme());
         if let (Some(session), Some(owner_url)) =
             (&request.session, get_header("quirelog-owner").filter(has_same_scheme))
-            && self.0.owner_urls.get(session).as_deref() != Some(owner_url)
         {
-            self.0.owner_urls.insert(session.clone(), owner_url.into());
+            if self.0.owner_urls.get(session).as_deref() != Some(owner_url) {
+                self.0.owner_urls.insert(session.clone(), owner_url.into());
+            }
+            if response.status().is_success() && self.0.failure_times.contains_key(owner_url) {
+                self.0.failure_times.remove(owner_url);
+            }
         }
         if response.status().is_success() {
             return Ok(response);

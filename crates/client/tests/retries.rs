@@ -49,3 +49,14 @@ async fn later_requests_of_a_session_go_to_its_owner() {
     }
     assert_eq!([request_count, owner_request_count].map(|count| count.load(Ordering::Relaxed)), [2, 2]);
 }
+
+#[tokio::test]
+async fn later_requests_avoid_a_process_that_did_not_reply() {
+    let (broken_url, broken_request_count) = start_server(Vec::new()).await;
+    let (working_url, _) = start_server(vec![SUCCESS; 4]).await;
+    let client = Client::new([broken_url, working_url]).unwrap();
+    for _ in 0..4 {
+        client.get_cluster().await.unwrap();
+    }
+    assert_eq!(broken_request_count.load(Ordering::Relaxed), 1);
+}
