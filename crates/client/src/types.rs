@@ -39,6 +39,8 @@ pub struct StepReply {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SessionStatus {
+    /// Part of the keys of the session's bulk objects.
+    pub uid: String,
     pub owner: Option<String>,
     pub epoch: u64,
     pub lsn: u64,

@@ -222,6 +222,7 @@ impl S3 for Api {
         let object = self.find_object(&input.bucket, &input.key)?;
         let range = input.range.map_or(Ok(0..object.size_bytes), |range| range.check(object.size_bytes))?;
         let file = self.storage.open_file(&object).map_err(convert_io_error)?;
+        *self.storage.get_bytes_by_key.lock().entry(input.key).or_default() += range.end - range.start;
         let mut stats = self.storage.request_stats.lock();
         stats.get_count += 1;
         stats.get_bytes += range.end - range.start;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use axum::body::{Body, Bytes};
-use axum::extract::{Request, State};
+use axum::extract::{Path, Request, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, put};
@@ -77,6 +77,7 @@ impl S3Server {
         let router = Router::new()
             .route("/_faults", put(replace_faults).get(get_faults))
             .route("/_stats", get(get_stats))
+            .route("/_stats/get_bytes/{key_part}", get(sum_get_bytes))
             .route("/healthz", get(async || "ok\n"))
             .route("/readyz", get(async || "ok\n"))
             .route("/metrics", get(render_metrics))
@@ -123,6 +124,11 @@ async fn get_faults(State(state): State<Arc<ServerState>>) -> Json<FaultSettings
 
 async fn get_stats(State(state): State<Arc<ServerState>>) -> Json<Stats> {
     Json(state.storage.get_stats())
+}
+
+async fn sum_get_bytes(State(state): State<Arc<ServerState>>, Path(key_part): Path<String>) -> Json<u64> {
+    let bytes_by_key = state.storage.get_bytes_by_key.lock();
+    Json(bytes_by_key.iter().filter(|(key, _)| key.contains(&key_part)).map(|(_, size_bytes)| size_bytes).sum())
 }
 
 async fn render_metrics(State(state): State<Arc<ServerState>>) -> String {

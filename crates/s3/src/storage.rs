@@ -1,7 +1,7 @@
 //! Object files on disk. Every method blocks. A file is synced before the catalog names it, and the catalog is synced
 //! before a method returns. Files that the catalog does not name, unfinished uploads included, are removed at start.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
@@ -34,6 +34,7 @@ pub struct Storage {
     object_directory: PathBuf,
     catalog: Mutex<Catalog>,
     pub request_stats: Mutex<Stats>,
+    pub get_bytes_by_key: Mutex<HashMap<String, u64>>,
 }
 
 /// A file that no catalog record names yet. Dropping it removes it.
@@ -68,7 +69,8 @@ impl Storage {
                 fs::remove_file(entry.path())?;
             }
         }
-        Ok(Self { object_directory, catalog: Mutex::new(catalog), request_stats: Mutex::default() })
+        let (request_stats, get_bytes_by_key) = Default::default();
+        Ok(Self { object_directory, catalog: Mutex::new(catalog), request_stats, get_bytes_by_key })
     }
 
     pub fn lock_catalog(&self) -> MutexGuard<'_, Catalog> {

@@ -23,6 +23,11 @@ impl BulkProbe {
     pub async fn get_stats(&self) -> anyhow::Result<Stats> {
         Ok(build_http_client()?.get(format!("{}/_stats", self.0)).send().await?.json().await?)
     }
+
+    /// The bytes that were read from the objects of the session whose status has `uid`.
+    pub async fn get_session_read_bytes(&self, uid: &str) -> anyhow::Result<u64> {
+        Ok(build_http_client()?.get(format!("{}/_stats/get_bytes/{uid}-", self.0)).send().await?.json().await?)
+    }
 }
 
 /// Returns `sum_samples` of the metrics of the node at `url`.

@@ -3,11 +3,11 @@
 //! With `--urls` the fault comes from outside, at `--start-at` plus `--before`. The serving process that fails must be
 //! the first of `--urls`.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_client::Client;
 use quirelog_dev::Signal;
@@ -27,6 +27,9 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Between this machine and the one that injects a fault from outside.
 const MAX_CLOCK_OFFSET: Duration = Duration::from_millis(50);
 const PROBE_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+/// The bytes that each ledger has read from bulk storage are counted from this long before the failure.
+const READ_COUNT_MARGIN: Duration = Duration::from_millis(200);
+const MEMORY_PERIOD_COUNT: usize = 10;
 const CONCURRENT_STATUS_COUNT: usize = 128;
 
 #[derive(clap::Args)]
@@ -61,13 +64,15 @@ pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<(
 
     let script = async {
         sleep(options.before / 4).await;
-        let moved_indexes = list_owned_ledgers(&fleet, &victim_name).await?;
-        let moved_ledgers = || moved_indexes.iter().map(|&index| &fleet.ledgers[index]);
+        let moved_uids = list_owned_ledgers(&fleet, &victim_name).await?;
+        let moved_ledgers = || moved_uids.keys().map(|&index| &fleet.ledgers[index]);
         let large_count = moved_ledgers().filter(|ledger| ledger.is_large).count();
         let moved_mib = moved_ledgers().map(|ledger| ledger.file.size_bytes as f64).sum::<f64>() / BYTES_PER_MIB;
-        println!("{victim_name}: {} ledgers, {large_count} of them large, {moved_mib:.0} MiB", moved_indexes.len());
+        println!("{victim_name}: {} ledgers, {large_count} of them large, {moved_mib:.0} MiB", moved_uids.len());
         ensure!(tokio::time::Instant::now() < failure_time, "listing the ledgers took too long; raise --before");
 
+        sleep_until(failure_time - READ_COUNT_MARGIN).await;
+        let probes = try_join_all(moved_uids.iter().map(|(&index, uid)| Probe::prepare(&fleet, index, uid))).await?;
         sleep_until(failure_time).await;
         let stats_before = cluster.bulk.get_stats().await?;
         let failed_at_s = fleet.record_event(signal_name);
@@ -79,7 +84,7 @@ pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<(
             // A probe that arrived before the signal would commit on the old owner.
             sleep(MAX_CLOCK_OFFSET).await;
         }
-        probe_ledgers(&fleet, &probe_client, &moved_indexes, failed_at).await?;
+        probe_ledgers(&fleet, &probe_client, probes, failed_at).await?;
         let stats = cluster.bulk.get_stats().await?;
         let fetched_mib = (stats.get_bytes - stats_before.get_bytes) as f64 / BYTES_PER_MIB;
         println!(
@@ -88,11 +93,12 @@ pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<(
             stats.get_count - stats_before.get_count,
             100.0 * fetched_mib / moved_mib
         );
-        Ok((moved_indexes, failed_at_s))
+        Ok((moved_uids, failed_at_s))
     };
-    let (moved_indexes, failed_at_s) = fleet.run_load(options.before + options.after, script).await?;
+    let (moved_uids, failed_at_s) = fleet.run_load(options.before + options.after, script).await?;
 
-    let (is_moved, recovered_at_s) = (|index| moved_indexes.contains(&index), failed_at_s + RECOVERY_S);
+    let (is_moved, recovered_at_s) = (|index| moved_uids.contains_key(&index), failed_at_s + RECOVERY_S);
+    print_resident_memory(&fleet, failed_at_s);
     fleet.print_latency("baseline", failed_at_s / 2.0..failed_at_s - 1.0, |_| true);
     fleet.print_latency("not moved, first 2 s", failed_at_s..failed_at_s + 2.0, |index| !is_moved(index));
     fleet.print_latency("not moved, first 10 s", failed_at_s..recovered_at_s, |index| !is_moved(index));
@@ -104,39 +110,82 @@ pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<(
     fleet.finish().await.map(drop)
 }
 
-async fn list_owned_ledgers(fleet: &Fleet, server_name: &str) -> anyhow::Result<BTreeSet<usize>> {
+fn print_resident_memory(fleet: &Fleet, failed_at_s: f64) {
+    let mut peaks_mib = [0.0_f64; MEMORY_PERIOD_COUNT + 1];
+    for sample in &fleet.recording.lock().cluster_samples {
+        let index = ((sample.time_s / failed_at_s * MEMORY_PERIOD_COUNT as f64) as usize).min(MEMORY_PERIOD_COUNT);
+        peaks_mib[index] = peaks_mib[index].max(sample.resident_mib);
+    }
+    let [before_mib @ .., after_mib] = peaks_mib;
+    let period_s = failed_at_s / MEMORY_PERIOD_COUNT as f64;
+    println!(
+        "peak resident MiB of any process, per {period_s:.0} s: {before_mib:.0?}; after the failure: {after_mib:.0}"
+    );
+}
+
+/// Returns the uid of each ledger, by its index.
+async fn list_owned_ledgers(fleet: &Fleet, server_name: &str) -> anyhow::Result<BTreeMap<usize, String>> {
     let requests = stream::iter(fleet.ledgers.iter())
         .map(async |ledger| fleet.client.session(&ledger.session_id).get_status().await);
     let statuses: Vec<_> = requests.buffered(CONCURRENT_STATUS_COUNT).try_collect().await?;
-    Ok((0..statuses.len()).filter(|&index| statuses[index].owner.as_deref() == Some(server_name)).collect())
+    let owned = statuses.into_iter().enumerate().filter(|(_, status)| status.owner.as_deref() == Some(server_name));
+    Ok(owned.map(|(index, status)| (index, status.uid)).collect())
+}
+
+struct Probe {
+    ledger_index: usize,
+    /// For a large ledger, its uid and the bytes that it has read from bulk storage before the failure.
+    earlier_reads: Option<(String, u64)>,
+}
+
+impl Probe {
+    async fn prepare(fleet: &Fleet, ledger_index: usize, uid: &str) -> anyhow::Result<Self> {
+        let earlier_reads = match fleet.ledgers[ledger_index].is_large {
+            true => Some((uid.to_owned(), fleet.monitor.bulk.get_session_read_bytes(uid).await?)),
+            false => None,
+        };
+        Ok(Self { ledger_index, earlier_reads })
+    }
 }
 
 /// Posts an invoice to every listed ledger at once, and prints the times from `failed_at` to the commits.
 async fn probe_ledgers(
     fleet: &std::sync::Arc<Fleet>,
     client: &Client,
-    ledger_indexes: &BTreeSet<usize>,
+    probes: Vec<Probe>,
     failed_at: Instant,
 ) -> anyhow::Result<()> {
-    let probes = ledger_indexes.iter().map(|&index| {
+    let probes = probes.into_iter().map(|Probe { ledger_index, earlier_reads }| {
         let (fleet, client) = (fleet.clone(), client.clone());
         tokio::spawn(async move {
-            let ledger = &fleet.ledgers[index];
+            let ledger = &fleet.ledgers[ledger_index];
             let result =
                 ledger.send_request(&client, Operation::PostInvoice(Invoice::generate(&mut rand::make_rng()))).await;
-            (ledger.is_large, failed_at.elapsed(), Completion { is_success: result.is_ok(), retry_count: 0 })
+            let (latency, completion) =
+                (failed_at.elapsed(), Completion { is_success: result.is_ok(), retry_count: 0 });
+            let Some((uid, earlier_bytes)) = earlier_reads else { return Ok((latency, completion, None)) };
+            let fetched_bytes = fleet.monitor.bulk.get_session_read_bytes(&uid).await? - earlier_bytes;
+            anyhow::Ok((latency, completion, Some((fetched_bytes as f64, ledger.file.size_bytes as f64))))
         })
     });
     let [mut all_stats, mut large_stats] = [LatencyStats::default(), LatencyStats::default()];
+    let (mut max_fetched_bytes, mut max_fetched_share) = (0.0_f64, 0.0_f64);
     for probe in join_all(probes).await {
-        let (is_large, latency, completion) = probe?;
+        let (latency, completion, large_ledger_bytes) = probe??;
         all_stats.record(latency, completion);
-        if is_large {
+        if let Some((fetched_bytes, size_bytes)) = large_ledger_bytes {
             large_stats.record(latency, completion);
+            max_fetched_bytes = max_fetched_bytes.max(fetched_bytes);
+            max_fetched_share = max_fetched_share.max(fetched_bytes / size_bytes);
         }
     }
     println!("failure to next commit, all moved ledgers: {}", format_stats(&all_stats));
     println!("failure to next commit, large ledgers: {}", format_stats(&large_stats));
+    println!(
+        "fetched for one large ledger until its probe committed: at most {:.2} MiB, and at most {:.3}% of the ledger",
+        max_fetched_bytes / BYTES_PER_MIB,
+        100.0 * max_fetched_share
+    );
     Ok(())
 }
 

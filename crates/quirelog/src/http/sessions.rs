@@ -41,6 +41,7 @@ fn describe_session(engine: &Engine, status: &SessionStatus) -> Value {
     let count_packs = |tier| status.manifest.packs.iter().filter(|pack| pack.tier == tier).count();
     json!({
         "id": status.session,
+        "uid": format!("{:016x}", status.uid.0),
         "owner": engine.membership.get_routes().find_owner(&status.session).map(|owner| &owner.name),
         "epoch": status.epoch,
         "lsn": status.state.lsn,
