@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quirelog_format::{DatabaseState, Epoch, Lsn, SessionId, SessionUid, WorkflowSummary, WriteSet};
+use quirelog_format::{DatabaseState, Epoch, Lsn, SessionId, SessionUid, Tier, WorkflowSummary, WriteSet};
 use quirelog_protocol::shard::Command;
 
 use super::{Gate, ImportWriter, Session, StagedImport, Verification};
@@ -28,6 +28,10 @@ impl OwnedSession {
     /// The state after the last commit, which may not be durable yet.
     pub fn get_state(&self) -> DatabaseState {
         self.0.state.lock().current
+    }
+
+    pub fn has_bulk_packs(&self) -> bool {
+        self.0.state.lock().manifest.packs.iter().any(|pack| pack.tier == Tier::Bulk)
     }
 
     pub fn get_summary(&self) -> WorkflowSummary {

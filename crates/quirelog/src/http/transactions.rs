@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use quirelog_format::Lsn;
 use serde::Deserialize;
 use serde_json::json;
@@ -12,34 +13,33 @@ use super::{Response, SessionRequest, build_json_response, build_raw_json_respon
 use crate::engine::Engine;
 use crate::error::{Error, Result};
 use crate::journal;
-use crate::session::Step;
-use crate::sql::{StatementList, restore_results, shorten_results};
+use crate::session::{Session, Step};
+use crate::sql::{Statement, StatementList, restore_results, shorten_results};
 
 const DEFAULT_PAGE_SIZE: u32 = 1_000;
 const MAX_PAGE_SIZE: u32 = 10_000;
+const MAX_CONCURRENT_PREFETCHES: usize = 16;
 
 pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
     let list = parse_statements(request)?;
     let (key, request_hash) = (&request.idempotency_key, list.compute_hash());
     let session = engine.open_session(&request.session, true).await?;
-    let lookup_failed = Notify::new();
+    let run_failed = Notify::new();
     let write = session.write(|step| {
-        if let Some(recorded) = step.find_keyed_step(key, request_hash).inspect_err(|_| lookup_failed.notify_one())? {
+        if let Some(recorded) = step.find_keyed_step(key, request_hash).inspect_err(|_| run_failed.notify_one())? {
             let mut reply = start_reply(recorded.lsn);
             reply.extend(restore_results(&recorded.reply));
             return Ok::<_, Error>(reply);
         }
         let mut reply = start_reply(step.lsn());
         let results_offset = reply.len();
-        step.execute_statements(&list.statements, &mut reply)?;
+        step.execute_statements(&list.statements, &mut reply).inspect_err(|_| run_failed.notify_one())?;
         step.append_keyed_journal("transaction", key, request_hash, &shorten_results(&reply[results_offset..]))?;
         Ok(reply)
     });
-    // If the key's index page is cold, the statements' own pages are fetched at the same time.
     let prefetch = async {
-        lookup_failed.notified().await;
-        let run_statements = |step: &mut Step<'_>| step.execute_statements(&list.statements, &mut Vec::new());
-        let _ = Box::pin(session.prefetch_pages(run_statements)).await;
+        run_failed.notified().await;
+        Box::pin(prefetch_statements(&session, &list.statements)).await;
         std::future::pending().await
     };
     let gated = tokio::select! {
@@ -50,6 +50,19 @@ pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> 
     // The next request reuses this memory while it is still in the CPU's cache.
     drop(list);
     Ok(finish_reply(gated.wait().await??))
+}
+
+/// A run of the transaction finds one cold page at a time. Running each statement by itself finds the cold pages of
+/// all of them at once, so the transaction waits for its longest chain of bulk reads instead of their sum.
+async fn prefetch_statements(session: &Session, statements: &[Statement<'_>]) {
+    if !session.pages().has_bulk_packs() {
+        return;
+    }
+    let group_size = statements.len().div_ceil(MAX_CONCURRENT_PREFETCHES).max(1);
+    let prefetches = statements
+        .chunks(group_size)
+        .map(|group| session.prefetch_pages(|step| step.execute_statements(group, &mut Vec::new())));
+    join_all(prefetches).await;
 }
 
 pub async fn run_query(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {

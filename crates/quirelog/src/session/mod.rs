@@ -15,7 +15,7 @@ use std::time::Duration;
 pub use gate::Gated;
 use quirelog_format::{Lsn, PageSource, SessionId, WorkflowSummary, WriteSet, WrittenPages};
 use quirelog_pages::{CommitError, Gate, OwnedSession, View};
-use runner::Execution;
+use runner::{Execution, MAX_INLINE_MISS_COUNT, Rerun};
 pub use runner::{Executor, Runner};
 pub use step::Step;
 use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore};
@@ -149,11 +149,12 @@ impl Session {
     /// Runs `body` without the lock and discards its changes, only to bring the pages that it reads into memory.
     pub async fn prefetch_pages(&self, mut body: impl FnMut(&mut Step<'_>) -> Result<()> + Send) -> Result<()> {
         let view = self.get_view().await?;
-        let mut execution = Execution::new(&self.executor);
-        while !execution.is_blocking
-            && let Err(rerun) = execution.write(&view, self.summary(), &mut body)?.map(drop)
-        {
-            execution.prepare_rerun(rerun, &view).await?;
+        let execution = Execution::new(&self.executor);
+        for _ in 0..MAX_INLINE_MISS_COUNT {
+            let Err(Rerun::PageMiss(page)) = execution.write(&view, self.summary(), &mut body)?.map(drop) else {
+                break;
+            };
+            view.fetch_pages(&[page]).await?;
         }
         Ok(())
     }

@@ -22,7 +22,7 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::journal::Journal;
 
 /// A scan misses on every block, and only a blocking source reads ahead.
-const MAX_INLINE_MISS_COUNT: u32 = 16;
+pub(super) const MAX_INLINE_MISS_COUNT: u32 = 16;
 /// Ends a transaction whose pages do not fit in the cache, where no thread may block.
 const MAX_MISS_COUNT: u32 = 100_000;
 /// Queries of one session that run at once inline, and the same number on blocking threads.
