@@ -1,7 +1,11 @@
-//! The process-wide budget for tails in memory. Above it, a clock sweep frees the sessions that were used least
-//! recently. The step path only updates a counter.
+//! The process-wide budget for tails in memory. The step path only updates a counter.
+//!
+//! Above the limit, a background sweep evicts or checkpoints sessions. Checkpoints load the store, so it starts few at
+//! a time, and the page cache gives up its memory meanwhile. Tails and cache together stay within the sum of their
+//! limits. journal/serving-memory.md has the measurements.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -11,10 +15,13 @@ use quirelog_protocol::shard::Ownership;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
+use crate::PagesConfig;
+use crate::read::PackStore;
 use crate::session::Session;
 
-/// Gives the checkpoints that a sweep started time to free their pages.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
+/// Sessions that are compared to choose one.
+const SAMPLE_COUNT: usize = 32;
 
 pub(crate) struct MemoryBudget {
     accounting: Arc<Accounting>,
@@ -30,14 +37,22 @@ struct Accounting {
 }
 
 impl MemoryBudget {
-    pub fn start(limit_bytes: u64) -> Self {
+    pub fn start(config: &PagesConfig, pack_store: PackStore) -> Self {
         let accounting = Arc::new(Accounting {
-            limit_bytes,
+            limit_bytes: config.tail_memory_bytes,
             used_bytes: AtomicU64::new(0),
             over_limit: Notify::new(),
             sessions: Mutex::default(),
         });
-        Self { sweep_task: tokio::spawn(run_sweeps(accounting.clone())).abort_handle(), accounting }
+        let sweeper = Sweeper {
+            accounting: accounting.clone(),
+            pack_store,
+            cache_limit_bytes: config.read.memory_cache_bytes,
+            max_checkpoint_count: config.hot_job_count as u64,
+            cursor: None,
+            checkpoints: Vec::new(),
+        };
+        Self { sweep_task: tokio::spawn(sweeper.run()).abort_handle(), accounting }
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -72,36 +87,70 @@ impl Drop for MemoryBudget {
     }
 }
 
-async fn run_sweeps(accounting: Arc<Accounting>) {
-    let mut cursor = None;
-    loop {
-        accounting.over_limit.notified().await;
-        while accounting.used_bytes.load(Ordering::Relaxed) > accounting.limit_bytes {
-            sweep_sessions(&accounting, &mut cursor).await;
-            tokio::time::sleep(SWEEP_INTERVAL).await;
-        }
+impl Accounting {
+    fn get_excess_bytes(&self) -> u64 {
+        self.used_bytes.load(Ordering::Relaxed).saturating_sub(self.limit_bytes)
     }
 }
 
-/// Frees down to 95% of the limit. It visits a session at most twice: the first visit only clears its use bit.
-async fn sweep_sessions(accounting: &Accounting, cursor: &mut Option<Ownership>) {
-    use std::ops::Bound::{Excluded, Unbounded};
+struct Sweeper {
+    accounting: Arc<Accounting>,
+    pack_store: PackStore,
+    cache_limit_bytes: u64,
+    max_checkpoint_count: u64,
+    cursor: Option<Ownership>,
+    /// Those that this sweep requested and that have not ended, with the bytes that each will free.
+    checkpoints: Vec<(Weak<Session>, u64)>,
+}
 
-    let target_bytes = accounting.limit_bytes - accounting.limit_bytes / 20;
-    let mut excess_bytes = accounting.used_bytes.load(Ordering::Relaxed).saturating_sub(target_bytes);
-    let visit_count = 2 * accounting.sessions.lock().len();
-    for _ in 0..visit_count {
-        let session = {
-            let sessions = accounting.sessions.lock();
-            let after_cursor = sessions.range((cursor.map_or(Unbounded, Excluded), Unbounded)).next();
-            let Some((ownership, session)) = after_cursor.or(sessions.first_key_value()) else { return };
-            *cursor = Some(*ownership);
-            session.upgrade()
-        };
-        excess_bytes = excess_bytes.saturating_sub(session.map_or(0, |session| session.free_memory()));
-        if excess_bytes == 0 {
-            return;
+impl Sweeper {
+    async fn run(mut self) {
+        loop {
+            self.free_sessions().await;
+            let excess_bytes = self.accounting.get_excess_bytes();
+            let borrowed_bytes = excess_bytes.min(self.get_borrowable_bytes());
+            self.pack_store.set_memory_cache_capacity(self.cache_limit_bytes - borrowed_bytes);
+            match excess_bytes {
+                0 => self.accounting.over_limit.notified().await,
+                _ => tokio::time::sleep(SWEEP_INTERVAL).await,
+            }
         }
-        tokio::task::coop::consume_budget().await;
+    }
+
+    fn get_borrowable_bytes(&self) -> u64 {
+        self.cache_limit_bytes / 2
+    }
+
+    async fn free_sessions(&mut self) {
+        self.checkpoints.retain(|(session, _)| session.upgrade().is_some_and(|session| session.is_freeing_memory()));
+        let session_count = self.accounting.sessions.lock().len();
+        for _ in 0..session_count {
+            let (excess_bytes, borrowable_bytes) = (self.accounting.get_excess_bytes(), self.get_borrowable_bytes());
+            let is_urgent = excess_bytes > borrowable_bytes;
+            let pending_bytes: u64 = self.checkpoints.iter().map(|(_, size_bytes)| size_bytes).sum();
+            let checkpoint_limit = 1 + self.max_checkpoint_count * excess_bytes / borrowable_bytes.max(1);
+            if !is_urgent && (excess_bytes <= pending_bytes || self.checkpoints.len() as u64 >= checkpoint_limit) {
+                return;
+            }
+            let Some(session) = self.choose_session(is_urgent) else { return };
+            if let Some(size_bytes) = session.free_memory(is_urgent) {
+                self.checkpoints.push((Arc::downgrade(&session), size_bytes));
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    /// Returns the best of the next sessions in a circular order.
+    fn choose_session(&mut self, is_urgent: bool) -> Option<Arc<Session>> {
+        let mut samples = Vec::with_capacity(SAMPLE_COUNT);
+        let sessions = self.accounting.sessions.lock();
+        let after_cursor = sessions.range((self.cursor.map_or(Unbounded, Excluded), Unbounded));
+        for (ownership, session) in after_cursor.chain(sessions.iter()).take(SAMPLE_COUNT.min(sessions.len())) {
+            self.cursor = Some(*ownership);
+            samples.extend(session.upgrade());
+        }
+        drop(sessions);
+        let scores = samples.into_iter().filter_map(|session| Some((session.score_for_sweep(is_urgent)?, session)));
+        scores.max_by_key(|(score, _)| *score).map(|(_, session)| session)
     }
 }

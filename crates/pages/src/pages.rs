@@ -51,10 +51,11 @@ impl Pages {
         server: ServerId,
         config: PagesConfig,
     ) -> io::Result<Self> {
+        let pack_store = PackStore::new(store.clone(), bulk, settings.cluster_id, config.read.clone())?;
         Ok(Self(Arc::new(Services {
-            pack_store: PackStore::new(store.clone(), bulk, settings.cluster_id, config.read.clone())?,
             credit: Credit::new(&store, server, &settings),
-            memory: MemoryBudget::start(config.tail_memory_bytes),
+            memory: MemoryBudget::start(&config, pack_store.clone()),
+            pack_store,
             releaser: Releaser::start(store.clone(), config.retry_delay),
             reply_queues: ReplyQueues::start(settings.shard_count),
             job_permits: Job::ALL.map(|job| Semaphore::new(job.get_concurrency(&config))),

@@ -29,10 +29,6 @@ impl PageDelta {
         self.number
     }
 
-    pub fn page_size(&self) -> u32 {
-        self.page_size
-    }
-
     /// The hash of the resulting page.
     pub fn hash(&self) -> Checksum {
         self.hash

@@ -2,7 +2,7 @@
 
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
-use quirelog_format::{Block, PackId, PackIndex, Page, PageNumber};
+use quirelog_format::{Block, Checksum, PackId, PackIndex, Page, PageNumber, SessionUid};
 use rustc_hash::FxBuildHasher;
 
 /// The cache's own slot and hash table entry, and the reference count of the bytes.
@@ -18,6 +18,8 @@ const FREQUENT_SHARE: f64 = 0.75;
 enum Key {
     Page(PackId, PageNumber),
     Block(PackId, u32),
+    /// The result of the deltas of a loaded tail, by its hash.
+    TailPage(SessionUid, Checksum),
 }
 
 #[derive(Clone)]
@@ -55,6 +57,19 @@ impl MemoryCache {
 
     pub fn size_bytes(&self) -> u64 {
         self.0.weight()
+    }
+
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.0.set_capacity(capacity_bytes);
+    }
+
+    pub fn get_tail_page(&self, uid: SessionUid, hash: Checksum) -> Option<Page> {
+        let Entry::Page(page) = self.0.get(&Key::TailPage(uid, hash))? else { return None };
+        Some(page)
+    }
+
+    pub fn insert_tail_page(&self, uid: SessionUid, page: Page) {
+        self.0.insert(Key::TailPage(uid, page.hash()), Entry::Page(page));
     }
 
     pub fn get_page(&self, pack: PackId, number: PageNumber) -> Option<Page> {

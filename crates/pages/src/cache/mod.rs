@@ -1,5 +1,5 @@
-//! Caches of pack contents. Keys start with a pack id, which is never reused and whose bytes never change, so no
-//! entry can become stale and nothing needs invalidating.
+//! Caches of pack contents. A key has a page's hash or a pack id, which is never reused and whose bytes never change,
+//! so no entry can become stale and nothing needs invalidating.
 
 mod disk;
 mod memory;

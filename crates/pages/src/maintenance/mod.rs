@@ -74,6 +74,10 @@ impl MaintenanceState {
         self.checkpoint_error.is_none()
     }
 
+    pub fn is_checkpoint_pending(&self) -> bool {
+        self.is_checkpoint_requested && self.can_checkpoint()
+    }
+
     pub fn get_checkpoint_error(&self) -> Option<Error> {
         self.checkpoint_error.clone()
     }

@@ -29,7 +29,7 @@ pub(crate) struct Shared {
     pub bulk: Arc<BulkScheduler>,
     pub cluster: ClusterId,
     pub(super) config: ReadConfig,
-    pub(super) memory: MemoryCache,
+    pub memory: MemoryCache,
     pub(super) disk: Option<Arc<DiskCache>>,
     /// One permit per byte.
     pub(super) read_ahead_budget: Arc<Semaphore>,
@@ -65,6 +65,10 @@ impl PackStore {
 
     pub fn get_memory_cache_bytes(&self) -> u64 {
         self.0.memory.size_bytes()
+    }
+
+    pub(crate) fn set_memory_cache_capacity(&self, capacity_bytes: u64) {
+        self.0.memory.set_capacity(capacity_bytes);
     }
 
     /// Copies the object of a bulk pack to the key of a reserved pack, without downloading it.

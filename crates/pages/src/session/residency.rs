@@ -15,6 +15,14 @@ use crate::{Error, Result, View};
 
 /// An estimate of what a snapshot occupies besides its pages and indexes.
 const SNAPSHOT_OVERHEAD_BYTES: u64 = 1024;
+/// The weight, in the memory sweep, of a session that was not used since the sweep's last visit.
+const IDLE_SCORE_FACTOR: u64 = 4;
+
+enum Reclaim<'a> {
+    Checkpoint,
+    /// Holds the lock of `Job::Hot`.
+    Eviction(tokio::sync::MutexGuard<'a, ()>),
+}
 
 impl Session {
     pub async fn get_view(self: &Arc<Self>) -> Result<View> {
@@ -78,28 +86,48 @@ impl Session {
         Some(snapshot)
     }
 
-    /// Called by the clock sweep. Returns the bytes that are freed, or soon will be.
-    pub fn free_memory(self: &Arc<Self>) -> u64 {
+    /// Returns how worthwhile it is to free this session's memory, or `None` if that is not possible now. A large tail
+    /// is mostly pages that were written once, while the few pages of a small one come back with the next step.
+    pub fn score_for_sweep(&self, is_urgent: bool) -> Option<u64> {
         let mut state = self.state.lock();
-        let charged_bytes = state.charged_bytes;
-        if std::mem::take(&mut state.was_used) {
-            return 0;
-        }
-        // A checkpoint frees as much, and spares every later reload a long tail.
-        if state.tail_bytes >= self.services.config.min_checkpoint_tail_bytes && state.maintenance.can_checkpoint() {
-            self.request_checkpoint(&mut state);
-            return charged_bytes;
-        }
+        let was_used = std::mem::take(&mut state.was_used);
+        self.choose_reclaim(&state, is_urgent)?;
+        Some(if was_used {
+            state.snapshot.as_ref()?.tail.memory_bytes()
+        } else {
+            IDLE_SCORE_FACTOR * state.charged_bytes
+        })
+    }
+
+    fn choose_reclaim(&self, state: &State, is_urgent: bool) -> Option<Reclaim<'_>> {
         // A tail that was reloaded during a checkpoint would have deltas whose base the checkpoint replaces.
-        let job_guard = self.job_locks[Job::Hot as usize].try_lock();
-        if job_guard.is_err() || state.pipeline.durable_lsn < state.current.lsn {
-            return 0;
+        let job_guard = self.job_locks[Job::Hot as usize].try_lock().ok()?;
+        let can_evict = state.pipeline.durable_lsn == state.current.lsn;
+        let is_long = state.tail_bytes >= self.services.config.min_checkpoint_tail_bytes;
+        // A checkpoint spares every later reload a long tail, but an eviction frees the memory at once.
+        if is_long && state.maintenance.can_checkpoint() && !(is_urgent && can_evict) {
+            return (!state.maintenance.is_checkpoint_pending()).then_some(Reclaim::Checkpoint);
         }
+        can_evict.then_some(Reclaim::Eviction(job_guard))
+    }
+
+    /// Evicts the session, or requests a checkpoint and returns the bytes that it will free.
+    pub fn free_memory(self: &Arc<Self>, is_urgent: bool) -> Option<u64> {
+        let mut state = self.state.lock();
+        let Reclaim::Eviction(_job_guard) = self.choose_reclaim(&state, is_urgent)? else {
+            self.request_checkpoint(&mut state);
+            return state.snapshot.as_ref().map(|snapshot| snapshot.tail.memory_bytes());
+        };
         let snapshot = self.take_snapshot(&mut state);
         drop(state);
         drop(snapshot);
         metrics::counter!("quirelog_session_evictions_total").increment(1);
-        charged_bytes
+        None
+    }
+
+    pub fn is_freeing_memory(&self) -> bool {
+        let state = self.state.lock();
+        state.snapshot.is_some() && state.maintenance.is_checkpoint_pending()
     }
 
     /// Notes pages that a step had to wait for: they are candidates for the warm set, and a sign that prefetch pays.

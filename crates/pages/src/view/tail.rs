@@ -2,12 +2,10 @@
 //! copies only the nodes that a snapshot still shares.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use imbl::OrdMap;
-use quirelog_format::{
-    CommitRecord, DatabaseState, FormatError, Lsn, Page, PageDelta, PageNumber, apply_deltas, split_deltas,
-};
+use quirelog_format::{CommitRecord, DatabaseState, FormatError, Lsn, Page, PageDelta, PageNumber, split_deltas};
 
 /// A step on a database with a longer tail reads too small a share of it.
 const MAX_PREFETCHED_PAGE_COUNT: usize = 16;
@@ -30,42 +28,16 @@ pub(crate) struct TailPage {
 #[derive(Clone)]
 pub(crate) enum PageVersion {
     Ready(Page),
-    Lazy(Arc<LazyPage>),
-}
-
-/// A page of a loaded tail. Its deltas are applied on first use, since their base may be in bulk storage.
-pub(crate) struct LazyPage {
-    /// Not empty. Only the first can be independent of the version before it.
-    deltas: Vec<PageDelta>,
-    page: OnceLock<Page>,
+    /// A page of a loaded tail, as deltas that are applied on use, since their base may be in bulk storage. Not empty.
+    /// Only the first can be independent of the version before it.
+    Lazy(Arc<[PageDelta]>),
 }
 
 impl PageVersion {
-    /// Counts a lazy page as if it were resolved, and its entry in the map.
+    /// Includes the entry in the map. The deltas of a lazy page are counted with their records.
     fn get_memory_bytes(&self) -> u64 {
-        let page_bytes = match self {
-            Self::Ready(page) => page.get_memory_bytes(),
-            Self::Lazy(lazy) => u64::from(lazy.deltas[0].page_size()),
-        };
+        let page_bytes = if let Self::Ready(page) = self { page.get_memory_bytes() } else { 0 };
         page_bytes + 2 * size_of::<TailPage>() as u64
-    }
-
-    /// Returns the page, or `None` if that takes the manifest's version of it and `get_base` does not have that.
-    pub fn resolve_page(&self, get_base: impl FnOnce() -> Option<Page>) -> Result<Option<Page>, FormatError> {
-        let lazy = match self {
-            Self::Ready(page) => return Ok(Some(page.clone())),
-            Self::Lazy(lazy) => lazy,
-        };
-        if let Some(page) = lazy.page.get() {
-            return Ok(Some(page.clone()));
-        }
-        let needs_base = lazy.deltas[0].needs_base();
-        let base = needs_base.then(get_base).flatten();
-        if needs_base && base.is_none() {
-            return Ok(None);
-        }
-        let page = apply_deltas(base.as_ref(), &lazy.deltas)?;
-        Ok(Some(lazy.page.get_or_init(|| page).clone()))
     }
 }
 
@@ -90,7 +62,7 @@ impl Tail {
         }
         let pages = chains.into_iter().map(|(number, (deltas, lsn))| {
             let write_count = deltas.len() as u32;
-            let version = PageVersion::Lazy(Arc::new(LazyPage { deltas, page: OnceLock::new() }));
+            let version = PageVersion::Lazy(deltas.into());
             (number, TailPage { version, lsn, write_count })
         });
         Ok(Self::from_pages(pages.collect(), delta_bytes))

@@ -212,6 +212,8 @@ pub async fn close_unused_sessions(engine: Arc<Engine>) {
             tokio::spawn(close_sessions(engine.clone(), unused_sessions));
         }
         metrics::gauge!("quirelog_open_sessions").set(engine.sessions.count_sessions() as f64);
+        metrics::gauge!("quirelog_tail_memory_bytes").set(engine.pages.get_tail_memory_bytes() as f64);
+        metrics::gauge!("quirelog_memory_cache_bytes").set(engine.pages.pack_store().get_memory_cache_bytes() as f64);
         let map_change = engine.membership.wait_for_routes(|newer| newer.map.version > routes.map.version);
         let _ = timeout(EVICTION_TICK, map_change).await;
     }
