@@ -126,14 +126,16 @@ impl Sweeper {
         let session_count = self.accounting.sessions.lock().len();
         for _ in 0..session_count {
             let (excess_bytes, borrowable_bytes) = (self.accounting.get_excess_bytes(), self.get_borrowable_bytes());
-            let is_urgent = excess_bytes > borrowable_bytes;
             let pending_bytes: u64 = self.checkpoints.iter().map(|(_, size_bytes)| size_bytes).sum();
-            let checkpoint_limit = 1 + self.max_checkpoint_count * excess_bytes / borrowable_bytes.max(1);
-            if !is_urgent && (excess_bytes <= pending_bytes || self.checkpoints.len() as u64 >= checkpoint_limit) {
+            let checkpoint_limit =
+                (1 + self.max_checkpoint_count * excess_bytes / borrowable_bytes.max(1)).min(self.max_checkpoint_count);
+            let may_checkpoint = excess_bytes > pending_bytes && (self.checkpoints.len() as u64) < checkpoint_limit;
+            // Beyond what the cache can lend, sessions are evicted instead of waiting for checkpoints.
+            if !may_checkpoint && excess_bytes <= borrowable_bytes {
                 return;
             }
-            let Some(session) = self.choose_session(is_urgent) else { return };
-            if let Some(size_bytes) = session.free_memory(is_urgent) {
+            let Some(session) = self.choose_session(may_checkpoint) else { return };
+            if let Some(size_bytes) = session.free_memory(may_checkpoint) {
                 self.checkpoints.push((Arc::downgrade(&session), size_bytes));
             }
             tokio::task::coop::consume_budget().await;
@@ -141,7 +143,7 @@ impl Sweeper {
     }
 
     /// Returns the best of the next sessions in a circular order.
-    fn choose_session(&mut self, is_urgent: bool) -> Option<Arc<Session>> {
+    fn choose_session(&mut self, may_checkpoint: bool) -> Option<Arc<Session>> {
         let mut samples = Vec::with_capacity(SAMPLE_COUNT);
         let sessions = self.accounting.sessions.lock();
         let after_cursor = sessions.range((self.cursor.map_or(Unbounded, Excluded), Unbounded));
@@ -150,7 +152,8 @@ impl Sweeper {
             samples.extend(session.upgrade());
         }
         drop(sessions);
-        let scores = samples.into_iter().filter_map(|session| Some((session.score_for_sweep(is_urgent)?, session)));
+        let scores =
+            samples.into_iter().filter_map(|session| Some((session.score_for_sweep(may_checkpoint)?, session)));
         scores.max_by_key(|(score, _)| *score).map(|(_, session)| session)
     }
 }

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod bulk_outage;
+mod cold_pages;
 mod dev_command;
 mod failover;
 mod fixture;

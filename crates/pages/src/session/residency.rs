@@ -88,10 +88,10 @@ impl Session {
 
     /// Returns how worthwhile it is to free this session's memory, or `None` if that is not possible now. A large tail
     /// is mostly pages that were written once, while the few pages of a small one come back with the next step.
-    pub fn score_for_sweep(&self, is_urgent: bool) -> Option<u64> {
+    pub fn score_for_sweep(&self, may_checkpoint: bool) -> Option<u64> {
         let mut state = self.state.lock();
         let was_used = std::mem::take(&mut state.was_used);
-        self.choose_reclaim(&state, is_urgent)?;
+        self.choose_reclaim(&state, may_checkpoint)?;
         Some(if was_used {
             state.snapshot.as_ref()?.tail.memory_bytes()
         } else {
@@ -99,22 +99,21 @@ impl Session {
         })
     }
 
-    fn choose_reclaim(&self, state: &State, is_urgent: bool) -> Option<Reclaim<'_>> {
+    fn choose_reclaim(&self, state: &State, may_checkpoint: bool) -> Option<Reclaim<'_>> {
         // A tail that was reloaded during a checkpoint would have deltas whose base the checkpoint replaces.
         let job_guard = self.job_locks[Job::Hot as usize].try_lock().ok()?;
-        let can_evict = state.pipeline.durable_lsn == state.current.lsn;
         let is_long = state.tail_bytes >= self.services.config.min_checkpoint_tail_bytes;
-        // A checkpoint spares every later reload a long tail, but an eviction frees the memory at once.
-        if is_long && state.maintenance.can_checkpoint() && !(is_urgent && can_evict) {
+        // A checkpoint spares every later reload a long tail.
+        if may_checkpoint && is_long && state.maintenance.can_checkpoint() {
             return (!state.maintenance.is_checkpoint_pending()).then_some(Reclaim::Checkpoint);
         }
-        can_evict.then_some(Reclaim::Eviction(job_guard))
+        (state.pipeline.durable_lsn == state.current.lsn).then_some(Reclaim::Eviction(job_guard))
     }
 
     /// Evicts the session, or requests a checkpoint and returns the bytes that it will free.
-    pub fn free_memory(self: &Arc<Self>, is_urgent: bool) -> Option<u64> {
+    pub fn free_memory(self: &Arc<Self>, may_checkpoint: bool) -> Option<u64> {
         let mut state = self.state.lock();
-        let Reclaim::Eviction(_job_guard) = self.choose_reclaim(&state, is_urgent)? else {
+        let Reclaim::Eviction(_job_guard) = self.choose_reclaim(&state, may_checkpoint)? else {
             self.request_checkpoint(&mut state);
             return state.snapshot.as_ref().map(|snapshot| snapshot.tail.memory_bytes());
         };

@@ -7,6 +7,7 @@ mod faulty_store;
 mod fencing;
 mod fixture;
 mod maintenance;
+mod memory;
 #[allow(dead_code)]
 #[path = "../reads/mock_bulk.rs"]
 mod mock_bulk;

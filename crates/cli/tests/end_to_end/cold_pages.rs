@@ -1,0 +1,31 @@
+//! Steps that need pages from bulk storage.
+
+use quirelog_client::Statement;
+use quirelog_testkit::{FaultSettings, TestCluster, read_metric, wait_until};
+
+use crate::fixture::*;
+
+const DEMAND_READS: &str = r#"quirelog_bulk_requests_in_flight{priority="demand"}"#;
+
+#[tokio::test]
+async fn cold_pages_of_different_statements_are_fetched_at_the_same_time() {
+    let cluster = TestCluster::start(|options| options.promotion_threshold = Some(PROMOTION_THRESHOLD_BYTES));
+    let mut cluster = cluster.await.unwrap();
+    let session = cluster.client.session("archive");
+    session.transact(&build_document_insert(1000)).await.unwrap();
+    session.run_maintenance("promote").await.unwrap();
+    drop_all_caches(&mut cluster).await;
+    let settings = FaultSettings { latency_ms: 1000.0, ..FaultSettings::default() };
+    cluster.get_bulk_probe().unwrap().set_faults(settings).await.unwrap();
+
+    let update = |index| Statement::new("UPDATE document SET body = ?1 WHERE rowid = ?1 * 100").bind(index);
+    let statements: Vec<_> = (1..=8).map(update).collect();
+    // One read and its hedge would be two requests.
+    let wait_for_reads = wait_until("three reads are in flight", async || {
+        let owner = cluster.find_node(&get_owner_name(&session).await).ok()?;
+        (read_metric(&owner.url, DEMAND_READS).await.ok()? >= 3.0).then_some(())
+    });
+    let (reply, ()) = tokio::join!(session.transact(&statements), wait_for_reads);
+    reply.unwrap();
+    assert_eq!(query_value(&session, "SELECT sum(body) FROM document WHERE typeof(body) = 'integer'").await, 36);
+}
