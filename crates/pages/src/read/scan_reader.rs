@@ -5,12 +5,13 @@
 
 use std::collections::VecDeque;
 
-use futures::TryStreamExt;
-use futures::stream::BoxStream;
+use futures::StreamExt;
+use futures::future::RemoteHandle;
 use quirelog_format::{Page, PageNumber};
+use tokio::sync::mpsc;
 
 use super::{PackError, PackSet, PageSelection};
-use crate::bulk::Priority;
+use crate::bulk::{Priority, spawn_cancellable};
 
 const MAX_SEQUENCE_COUNT: usize = 4;
 /// Number of ascending misses after which read-ahead starts.
@@ -19,6 +20,8 @@ const MIN_SEQUENCE_LENGTH: u32 = 3;
 const MAX_GAP_SEGMENTS: u32 = 4;
 /// Number of consumed segments that are kept for steps back.
 const KEPT_SEGMENT_COUNT: usize = 4;
+/// Number of decompressed segments that wait for the consumer.
+const QUEUED_SEGMENT_COUNT: usize = 3;
 
 pub struct ScanReader {
     set: PackSet,
@@ -34,8 +37,32 @@ struct Sequence {
     /// The highest page that was missed, or taken from `read_ahead`.
     last_page: u32,
     length: u32,
-    read_ahead: Option<BoxStream<'static, Result<Vec<Page>, PackError>>>,
+    read_ahead: Option<SegmentFeed>,
     segments: VecDeque<Vec<Page>>,
+}
+
+/// A task plans the reads and starts the decompression, because a scan is often limited by the consumer's thread.
+struct SegmentFeed {
+    receiver: mpsc::Receiver<Result<Vec<Page>, PackError>>,
+    _task: RemoteHandle<()>,
+}
+
+impl SegmentFeed {
+    fn start(set: &PackSet, first_page: PageNumber, fill_caches: bool) -> Self {
+        let pages = first_page.0..=set.manifest().state.page_count;
+        let selection =
+            PageSelection { packs: None, pages, priority: Priority::Scan, bypass_caches: false, fill_caches };
+        let mut segments = set.stream_segments(selection, None);
+        let (sender, receiver) = mpsc::channel(QUEUED_SEGMENT_COUNT);
+        let task = spawn_cancellable(async move {
+            while let Ok(permit) = sender.reserve().await
+                && let Some(segment) = segments.next().await
+            {
+                permit.send(segment);
+            }
+        });
+        Self { receiver, _task: task }
+    }
 }
 
 impl Sequence {
@@ -56,12 +83,14 @@ impl ScanReader {
         }
     }
 
+    /// Returns the page if it is in one of the last segments of read-ahead.
+    pub fn find_buffered_page(&self, number: PageNumber) -> Option<Page> {
+        self.sequences.iter().find_map(|sequence| sequence.find_page(number)).cloned()
+    }
+
     pub async fn read_page(&mut self, number: PageNumber) -> Result<Page, PackError> {
-        if let Some(page) = self.set.try_read_page(number) {
+        if let Some(page) = self.find_buffered_page(number).or_else(|| self.set.try_read_page(number)) {
             return Ok(page);
-        }
-        if let Some(page) = self.sequences.iter().find_map(|sequence| sequence.find_page(number)) {
-            return Ok(page.clone());
         }
         let mut sequence = self.take_sequence(number);
         sequence.length += 1;
@@ -93,22 +122,10 @@ impl ScanReader {
     }
 
     async fn advance_sequence(&self, sequence: &mut Sequence, number: PageNumber) -> Result<Option<Page>, PackError> {
-        let read_ahead = match &mut sequence.read_ahead {
-            Some(read_ahead) => read_ahead,
-            empty => {
-                let pages = number.0..=self.set.manifest().state.page_count;
-                let selection = PageSelection {
-                    packs: None,
-                    pages,
-                    priority: Priority::Scan,
-                    bypass_caches: false,
-                    fill_caches: self.fill_caches,
-                };
-                empty.insert(self.set.stream_segments(selection, None))
-            }
-        };
+        let read_ahead =
+            sequence.read_ahead.get_or_insert_with(|| SegmentFeed::start(&self.set, number, self.fill_caches));
         while sequence.last_page < number.0
-            && let Some(pages) = read_ahead.try_next().await?
+            && let Some(pages) = read_ahead.receiver.recv().await.transpose()?
         {
             sequence.last_page = pages.last().map_or(sequence.last_page, |page| page.number().0);
             if sequence.segments.len() == KEPT_SEGMENT_COUNT {

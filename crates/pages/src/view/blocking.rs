@@ -56,9 +56,10 @@ impl BlockingSource {
     }
 
     fn load_page(&self, number: PageNumber) -> Result<Page> {
-        let page = match self.view.0.try_read_page(number)? {
-            Some(page) => page,
-            None => self.fetch_page(number)?,
+        let buffered = self.reader.lock().find_buffered_page(number);
+        let page = match buffered {
+            Some(stored) => self.view.0.apply_tail(stored)?,
+            None => self.view.0.try_read_page(number)?.map_or_else(|| self.fetch_page(number), Ok)?,
         };
         self.predictor.lock().observe_page(&page);
         Ok(page)

@@ -113,8 +113,9 @@ async fn scan_uses_large_requests_and_bounded_read_ahead() {
     for number in (1..2000).step_by(3) {
         assert!(reader.read_page(PageNumber(number)).await.unwrap() == build_page(1, number));
     }
-    assert!(fixture.count_requests("get") < 25, "one request per block would be 125");
-    assert!(fixture.bulk.state.lock().transferred_bytes < 2000 * 2100 + (1 << 20));
+    assert!(fixture.count_requests("get") < 30, "one request per block would be 125");
+    // Eight segments of 64 pages are being decompressed or consumed, besides the read-ahead.
+    assert!(fixture.bulk.state.lock().transferred_bytes < (2000 + 8 * 64) * 2100 + (1 << 20));
 }
 
 #[tokio::test]
