@@ -7,7 +7,6 @@ use quirelog_bench::overload::{OverloadOptions, run_overload};
 use quirelog_bench::post_invoice::{PostInvoiceOptions, run_post_invoice};
 use quirelog_bench::workflows::long_workflow::{LongWorkflowOptions, run_long_workflows};
 use quirelog_bench::workflows::sleepers::{SleepersOptions, run_sleepers};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -33,9 +32,7 @@ enum Command {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let command = Command::parse();
-    // The connection pools can exceed the usual soft limit of 1,024 descriptors.
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    quirelog_process::reserve_descriptors()?;
     let benchmark = async {
         match command {
             Command::PostInvoice(options) => run_post_invoice(options).await,

@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::Context;
 use quirelog_protocol::net::TcpTransport;
 use quirelog_protocol::{Store, StoreClient, StoreClientConfig};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Handle};
 
 use crate::clock::SystemClock;
@@ -45,7 +44,9 @@ impl App {
     pub fn serve_with(self, options: ServeOptions) -> ExitCode {
         quirelog_process::init_logging();
         quirelog_process::install_metrics();
-        raise_open_file_limit();
+        if let Err(error) = quirelog_process::reserve_descriptors() {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
         quirelog_process::report_exit(self.run_runtimes(&options))
     }
 
@@ -86,14 +87,6 @@ impl App {
         tracing::info!("handing sessions over");
         server.stop().await;
         Ok(())
-    }
-}
-
-/// The usual soft limit of 1,024 is far below `--max-connections`, so connections would leave no descriptor for files.
-fn raise_open_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }
 
