@@ -21,7 +21,8 @@ pub use ids::{
 pub use manifest::{Manifest, PackInfo, Tier};
 pub use object_key::ObjectKey;
 pub use pack::{
-    Block, Compression, EncodedBlock, FinishedPack, PackIndex, PackOptions, PackWriter, PagePosition, verify_pack,
+    Block, ChunkedBlock, Compression, EncodedBlock, FinishedPack, PackIndex, PackOptions, PackWriter, PagePosition,
+    verify_pack,
 };
 pub use page::{Checksum, Page, PageReadError, PageSource};
 pub use write_set::{PageWrite, SpilledPages, WriteSet, WrittenPages};

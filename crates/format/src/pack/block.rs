@@ -1,5 +1,7 @@
 //! A block: consecutive pages of a pack, each compressed by itself, so that reading one page decompresses one page.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use super::Compression;
@@ -19,9 +21,10 @@ impl Block {
         &self.bytes
     }
 
-    /// Returns a block with its own allocation, so that keeping it does not keep a larger buffer alive.
-    pub fn copy_bytes(&self) -> Self {
-        Self { bytes: Bytes::copy_from_slice(&self.bytes), ..*self }
+    /// Returns a copy in allocations of at most `chunk_size_bytes`.
+    pub fn copy_to_chunks(&self, chunk_size_bytes: usize) -> ChunkedBlock {
+        let chunks = self.bytes.chunks(chunk_size_bytes).map(Box::from).collect();
+        ChunkedBlock { chunks, page_size: self.page_size, compression: self.compression }
     }
 
     /// Decompresses the page at `index_in_block`, which `PackIndex::locate_page` returned for `number`.
@@ -45,6 +48,24 @@ impl Block {
         }
         ensure_well_formed!(decoder.is_empty(), "block holds more than {} pages", expected.len());
         Ok(())
+    }
+}
+
+/// A `Block` for a cache. Cloning shares the bytes.
+#[derive(Clone)]
+pub struct ChunkedBlock {
+    chunks: Arc<[Box<[u8]>]>,
+    page_size: u32,
+    compression: Compression,
+}
+
+impl ChunkedBlock {
+    pub fn size_bytes(&self) -> usize {
+        self.chunks.iter().map(|chunk| chunk.len()).sum()
+    }
+
+    pub fn to_block(&self) -> Block {
+        Block { bytes: self.chunks.concat().into(), page_size: self.page_size, compression: self.compression }
     }
 }
 

@@ -2,12 +2,15 @@
 
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
-use quirelog_format::{Block, Checksum, PackId, PackIndex, Page, PageNumber, SessionUid};
+use quirelog_format::{Block, Checksum, ChunkedBlock, PackId, PackIndex, Page, PageNumber, SessionUid};
 use rustc_hash::FxBuildHasher;
 
 /// The cache's own slot and hash table entry, and the reference count of the bytes.
 const ENTRY_OVERHEAD_BYTES: u64 = 160;
 const TYPICAL_ENTRY_BYTES: u64 = 4096;
+/// Blocks are kept in the size class of pages. The allocator cannot give one class the memory that random eviction
+/// frees in another, so a mix of sizes occupied the sum of each size's peak. See journal/serving-memory.md.
+const CHUNK_BYTES: usize = 4096;
 /// The shard count follows the capacity, not the core count, so that a simulation evicts alike on every machine.
 const MIN_SHARD_BYTES: u64 = 4 << 20;
 const MAX_SHARD_COUNT: u64 = 256;
@@ -25,7 +28,7 @@ enum Key {
 #[derive(Clone)]
 enum Entry {
     Page(Page),
-    Block(Block),
+    Block(ChunkedBlock),
 }
 
 #[derive(Clone)]
@@ -35,7 +38,7 @@ impl Weighter<Key, Entry> for ByteWeighter {
     fn weight(&self, _: &Key, entry: &Entry) -> u64 {
         let size_bytes = match entry {
             Entry::Page(page) => page.get_memory_bytes(),
-            Entry::Block(block) => block.bytes().len() as u64,
+            Entry::Block(block) => block.size_bytes() as u64,
         };
         size_bytes + ENTRY_OVERHEAD_BYTES
     }
@@ -83,13 +86,13 @@ impl MemoryCache {
 
     pub fn get_block(&self, pack: PackId, block_index: u32) -> Option<Block> {
         let Entry::Block(block) = self.0.get(&Key::Block(pack, block_index))? else { return None };
-        Some(block)
+        Some(block.to_block())
     }
 
     /// Inserts copies of consecutive `blocks`: a slice of a larger buffer would hold more memory than it is charged.
     pub fn insert_blocks(&self, pack: PackId, first_block_index: u32, blocks: &[Block]) {
         for (block_index, block) in (first_block_index..).zip(blocks) {
-            self.0.insert(Key::Block(pack, block_index), Entry::Block(block.copy_bytes()));
+            self.0.insert(Key::Block(pack, block_index), Entry::Block(block.copy_to_chunks(CHUNK_BYTES)));
         }
     }
 
