@@ -14,6 +14,7 @@ mod garbage;
 mod holds;
 mod maintenance;
 mod memory;
+mod open_pacer;
 mod pages;
 mod pin;
 pub mod read;

@@ -16,6 +16,7 @@ use crate::error::expect_reply;
 use crate::holds::Releaser;
 use crate::maintenance::Job;
 use crate::memory::MemoryBudget;
+use crate::open_pacer::OpenPacer;
 use crate::read::PackStore;
 use crate::session::{ReplyQueues, Session};
 use crate::{OwnedSession, PagesConfig, Result, View, pin};
@@ -32,6 +33,7 @@ pub(crate) struct Services {
     pub config: PagesConfig,
     pub credit: Credit,
     pub memory: MemoryBudget,
+    open_pacer: OpenPacer,
     pub releaser: Releaser,
     pub reply_queues: ReplyQueues,
     /// Indexed by `Job`.
@@ -56,6 +58,7 @@ impl Pages {
             credit: Credit::new(&store, server, &settings),
             memory: MemoryBudget::start(&config, pack_store.clone()),
             pack_store,
+            open_pacer: OpenPacer::new(config.max_opens_per_s),
             releaser: Releaser::start(store.clone(), config.retry_delay),
             reply_queues: ReplyQueues::start(settings.shard_count),
             job_permits: Job::ALL.map(|job| Semaphore::new(job.get_concurrency(&config))),
@@ -75,13 +78,16 @@ impl Pages {
         assignment_version: u64,
         create: bool,
     ) -> Result<OwnedSession> {
-        let Services { store, settings, server, config, credit, .. } = &*self.0;
+        let Services { store, settings, server, config, credit, open_pacer, .. } = &*self.0;
         let shard = session.slot().shard(settings.shard_count);
         let preload_bytes = config.preload_bytes;
         let request = OpenRequest { session, server: *server, assignment_version, create, preload_bytes };
+        open_pacer.wait_for_turn().await;
         let reply = store.submit(shard, Command::Open(request));
         credit.prefetch(shard);
-        expect_reply!(Reply::Opened { epoch, image } = reply.await?);
+        let reply = reply.await;
+        open_pacer.refund_open(if let Ok(Reply::Opened { image, .. }) = &reply { Some(image) } else { None });
+        expect_reply!(Reply::Opened { epoch, image } = reply?);
         quirelog_faults::reach("open.accepted");
         metrics::counter!("quirelog_session_opens_total").increment(1);
         Ok(OwnedSession(Session::create(self.0.clone(), epoch, *image)?))

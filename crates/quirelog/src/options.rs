@@ -1,7 +1,7 @@
 //! The command-line options of a serving process.
 
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -58,6 +58,10 @@ pub struct ServeOptions {
     /// Open sessions above which idle ones are closed early
     #[arg(long, env = "QUIRELOG_MAX_OPEN_SESSIONS", value_name = "COUNT", default_value = "65536")]
     pub max_open_sessions: NonZeroUsize,
+    /// Sessions opened per second, where a tiny one counts less. A higher rate ends a large failover sooner, and delays
+    /// the other sessions more meanwhile
+    #[arg(long, env = "QUIRELOG_MAX_OPEN_RATE", value_name = "COUNT", default_value = "600")]
+    pub max_open_rate: NonZeroU32,
     /// SQLite connections kept between transactions
     #[arg(long, env = "QUIRELOG_MAX_IDLE_CONNECTIONS", value_name = "COUNT", default_value = "256")]
     pub max_idle_connections: usize,
@@ -140,6 +144,7 @@ impl ServeOptions {
         config.limits.sqlite.max_memory_bytes = self.sql_memory / 2;
         config.limits.sqlite.max_database_size_bytes = self.max_database_size;
         config.pool.max_idle_connections = self.max_idle_connections;
+        config.pages.max_opens_per_s = self.max_open_rate.get();
         config.pages.tail_memory_bytes = self.tail_memory;
         config.pages.read.memory_cache_bytes = self.memory_cache;
         if let Some(directory) = &self.cache_dir {

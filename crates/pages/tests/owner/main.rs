@@ -12,5 +12,6 @@ mod memory;
 #[path = "../reads/mock_bulk.rs"]
 mod mock_bulk;
 mod model;
+mod open_rate;
 mod random_history;
 mod staged;
