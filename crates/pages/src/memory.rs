@@ -1,8 +1,8 @@
 //! The process-wide budget for tails in memory. The step path only updates a counter.
 //!
-//! Above the limit, a background sweep evicts or checkpoints sessions. Checkpoints load the store, so it starts few at
-//! a time, and the page cache gives up its memory meanwhile. Tails and cache together stay within the sum of their
-//! limits. journal/serving-memory.md has the measurements.
+//! Above the limit, a background sweep checkpoints sessions. Checkpoints load the store, so it starts few at a time, and
+//! the page cache lends up to half of its memory meanwhile. Beyond that, sessions are evicted. Tails and cache together
+//! stay within the sum of their limits. journal/serving-memory.md has the measurements.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -22,6 +22,7 @@ use crate::session::Session;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
 /// Sessions that are compared to choose one.
 const SAMPLE_COUNT: usize = 32;
+const RECLAIMS_PER_YIELD: usize = 8;
 
 pub(crate) struct MemoryBudget {
     accounting: Arc<Accounting>,
@@ -93,6 +94,12 @@ impl Accounting {
     }
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct ReclaimMethods {
+    pub may_checkpoint: bool,
+    pub may_evict: bool,
+}
+
 struct Sweeper {
     accounting: Arc<Accounting>,
     pack_store: PackStore,
@@ -106,10 +113,10 @@ struct Sweeper {
 impl Sweeper {
     async fn run(mut self) {
         loop {
-            self.free_sessions().await;
             let excess_bytes = self.accounting.get_excess_bytes();
             let borrowed_bytes = excess_bytes.min(self.get_borrowable_bytes());
             self.pack_store.set_memory_cache_capacity(self.cache_limit_bytes - borrowed_bytes);
+            self.free_sessions().await;
             match excess_bytes {
                 0 => self.accounting.over_limit.notified().await,
                 _ => tokio::time::sleep(SWEEP_INTERVAL).await,
@@ -124,26 +131,29 @@ impl Sweeper {
     async fn free_sessions(&mut self) {
         self.checkpoints.retain(|(session, _)| session.upgrade().is_some_and(|session| session.is_freeing_memory()));
         let session_count = self.accounting.sessions.lock().len();
-        for _ in 0..session_count {
+        for reclaim_count in 1..=session_count {
             let (excess_bytes, borrowable_bytes) = (self.accounting.get_excess_bytes(), self.get_borrowable_bytes());
             let pending_bytes: u64 = self.checkpoints.iter().map(|(_, size_bytes)| size_bytes).sum();
             let checkpoint_limit =
                 (1 + self.max_checkpoint_count * excess_bytes / borrowable_bytes.max(1)).min(self.max_checkpoint_count);
             let may_checkpoint = excess_bytes > pending_bytes && (self.checkpoints.len() as u64) < checkpoint_limit;
-            // Beyond what the cache can lend, sessions are evicted instead of waiting for checkpoints.
-            if !may_checkpoint && excess_bytes <= borrowable_bytes {
+            // A reload delays a step, so nothing is evicted while the cache can lend its memory instead.
+            let methods = ReclaimMethods { may_checkpoint, may_evict: excess_bytes > borrowable_bytes };
+            if !methods.may_checkpoint && !methods.may_evict {
                 return;
             }
-            let Some(session) = self.choose_session(may_checkpoint) else { return };
-            if let Some(size_bytes) = session.free_memory(may_checkpoint) {
+            let Some(session) = self.choose_session(methods) else { return };
+            if let Some(size_bytes) = session.free_memory(methods) {
                 self.checkpoints.push((Arc::downgrade(&session), size_bytes));
             }
-            tokio::task::coop::consume_budget().await;
+            if reclaim_count.is_multiple_of(RECLAIMS_PER_YIELD) {
+                tokio::task::yield_now().await;
+            }
         }
     }
 
     /// Returns the best of the next sessions in a circular order.
-    fn choose_session(&mut self, may_checkpoint: bool) -> Option<Arc<Session>> {
+    fn choose_session(&mut self, methods: ReclaimMethods) -> Option<Arc<Session>> {
         let mut samples = Vec::with_capacity(SAMPLE_COUNT);
         let sessions = self.accounting.sessions.lock();
         let after_cursor = sessions.range((self.cursor.map_or(Unbounded, Excluded), Unbounded));
@@ -152,8 +162,7 @@ impl Sweeper {
             samples.extend(session.upgrade());
         }
         drop(sessions);
-        let scores =
-            samples.into_iter().filter_map(|session| Some((session.score_for_sweep(may_checkpoint)?, session)));
+        let scores = samples.into_iter().filter_map(|session| Some((session.score_for_sweep(methods)?, session)));
         scores.max_by_key(|(score, _)| *score).map(|(_, session)| session)
     }
 }

@@ -75,6 +75,10 @@ impl MemoryCache {
         self.0.insert(Key::TailPage(uid, page.hash()), Entry::Page(page));
     }
 
+    pub fn remove_tail_page(&self, uid: SessionUid, hash: Checksum) {
+        self.0.remove(&Key::TailPage(uid, hash));
+    }
+
     pub fn get_page(&self, pack: PackId, number: PageNumber) -> Option<Page> {
         let Entry::Page(page) = self.0.get(&Key::Page(pack, number))? else { return None };
         Some(page)

@@ -14,7 +14,6 @@ use quirelog_format::{Manifest, PackId, PackIndex, Page, PageNumber, SessionUid}
 use super::pack::Pack;
 use super::{PackError, PackStore};
 use crate::bulk::Priority;
-use crate::cache::MemoryCache;
 
 /// Limit on the concurrent reads of one `fetch_pages` call.
 const MAX_CONCURRENT_READS: usize = 64;
@@ -75,10 +74,6 @@ impl PackSet {
 
     pub fn manifest(&self) -> &Manifest {
         &self.0.manifest
-    }
-
-    pub(crate) fn memory_cache(&self) -> &MemoryCache {
-        &self.0.store.0.memory
     }
 
     /// Returns the page if that needs no I/O.

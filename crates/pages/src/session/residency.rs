@@ -10,6 +10,7 @@ use quirelog_protocol::shard::{Query, Reply, SessionImage};
 use super::{Session, State};
 use crate::error::expect_reply;
 use crate::maintenance::Job;
+use crate::memory::ReclaimMethods;
 use crate::view::Snapshot;
 use crate::{Error, Result, View};
 
@@ -88,10 +89,10 @@ impl Session {
 
     /// Returns how worthwhile it is to free this session's memory, or `None` if that is not possible now. A large tail
     /// is mostly pages that were written once, while the few pages of a small one come back with the next step.
-    pub fn score_for_sweep(&self, may_checkpoint: bool) -> Option<u64> {
+    pub fn score_for_sweep(&self, methods: ReclaimMethods) -> Option<u64> {
         let mut state = self.state.lock();
         let was_used = std::mem::take(&mut state.was_used);
-        self.choose_reclaim(&state, may_checkpoint)?;
+        self.choose_reclaim(&state, methods)?;
         Some(if was_used {
             state.snapshot.as_ref()?.tail.memory_bytes()
         } else {
@@ -99,21 +100,21 @@ impl Session {
         })
     }
 
-    fn choose_reclaim(&self, state: &State, may_checkpoint: bool) -> Option<Reclaim<'_>> {
+    fn choose_reclaim(&self, state: &State, methods: ReclaimMethods) -> Option<Reclaim<'_>> {
         // A tail that was reloaded during a checkpoint would have deltas whose base the checkpoint replaces.
         let job_guard = self.job_locks[Job::Hot as usize].try_lock().ok()?;
         let is_long = state.tail_bytes >= self.services.config.min_checkpoint_tail_bytes;
         // A checkpoint spares every later reload a long tail.
-        if may_checkpoint && is_long && state.maintenance.can_checkpoint() {
+        if methods.may_checkpoint && is_long && state.maintenance.can_checkpoint() {
             return (!state.maintenance.is_checkpoint_pending()).then_some(Reclaim::Checkpoint);
         }
-        (state.pipeline.durable_lsn == state.current.lsn).then_some(Reclaim::Eviction(job_guard))
+        (methods.may_evict && state.pipeline.durable_lsn == state.current.lsn).then_some(Reclaim::Eviction(job_guard))
     }
 
     /// Evicts the session, or requests a checkpoint and returns the bytes that it will free.
-    pub fn free_memory(self: &Arc<Self>, may_checkpoint: bool) -> Option<u64> {
+    pub fn free_memory(self: &Arc<Self>, methods: ReclaimMethods) -> Option<u64> {
         let mut state = self.state.lock();
-        let Reclaim::Eviction(_job_guard) = self.choose_reclaim(&state, may_checkpoint)? else {
+        let Reclaim::Eviction(_job_guard) = self.choose_reclaim(&state, methods)? else {
             self.request_checkpoint(&mut state);
             return state.snapshot.as_ref().map(|snapshot| snapshot.tail.memory_bytes());
         };

@@ -9,9 +9,8 @@ mod tail;
 use std::sync::{Arc, Weak};
 
 pub use blocking::BlockingSource;
-use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, SessionUid, apply_deltas};
+use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, SessionUid};
 use quirelog_protocol::shard::SessionImage;
-use tail::PageVersion;
 pub(crate) use tail::Tail;
 
 use crate::bulk::Priority;
@@ -56,7 +55,7 @@ impl Snapshot {
             }
             state = record.state;
         }
-        let tail = Tail::from_records(&image.tail)?;
+        let tail = Tail::from_records(&image.tail, image.uid, pack_store)?;
         let packs = PackSet::new(pack_store, image.uid, image.manifest, &image.blobs);
         Ok(Self { uid: image.uid, state, tail, packs, retention })
     }
@@ -64,7 +63,7 @@ impl Snapshot {
     /// Returns `None` if the page, or the base of its deltas, is not in memory.
     fn try_read_page(&self, number: PageNumber) -> Result<Option<Page>> {
         match self.tail.get_version(number) {
-            Some(version) => self.resolve_version(version, || self.packs.try_read_page(number)),
+            Some(version) => Ok(version.resolve_cached_page(|| self.packs.try_read_page(number))?),
             None => Ok(self.packs.try_read_page(number)),
         }
     }
@@ -72,28 +71,7 @@ impl Snapshot {
     /// Returns the current version of a page, given the manifest's version of it.
     fn apply_tail(&self, stored: Page) -> Result<Page> {
         let Some(version) = self.tail.get_version(stored.number()) else { return Ok(stored) };
-        Ok(self.resolve_version(version, || Some(stored))?.expect("a page resolves when its base is given"))
-    }
-
-    /// Returns `None` if the page needs the manifest's version of it and `get_base` does not have that. The result of
-    /// applying deltas goes to the page cache, so a loaded tail occupies no more than its records.
-    fn resolve_version(&self, version: &PageVersion, get_base: impl FnOnce() -> Option<Page>) -> Result<Option<Page>> {
-        let deltas = match version {
-            PageVersion::Ready(page) => return Ok(Some(page.clone())),
-            PageVersion::Lazy(deltas) => deltas,
-        };
-        let cache = self.packs.memory_cache();
-        if let Some(page) = deltas.last().and_then(|delta| cache.get_tail_page(self.uid, delta.hash())) {
-            return Ok(Some(page));
-        }
-        let needs_base = deltas[0].needs_base();
-        let base = needs_base.then(get_base).flatten();
-        if needs_base && base.is_none() {
-            return Ok(None);
-        }
-        let page = apply_deltas(base.as_ref(), deltas)?;
-        cache.insert_tail_page(self.uid, page.clone());
-        Ok(Some(page))
+        Ok(version.resolve_page(|| Some(stored))?.expect("a page resolves when its base is given"))
     }
 }
 

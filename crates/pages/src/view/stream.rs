@@ -57,8 +57,7 @@ impl Cursor {
             let stored = self.view.check_read(stored).await?.filter(|page| page.number() == number);
             stored.map(|page| self.view.0.apply_tail(page)).transpose()?
         } else {
-            let snapshot = &self.view.0;
-            snapshot.tail.get_version(number).map_or(Ok(None), |version| snapshot.resolve_version(version, || None))?
+            self.view.0.tail.get_version(number).map(|version| version.resolve_page(|| None)).transpose()?.flatten()
         };
         let page = page.ok_or_else(|| Error::Corrupt(format!("page {number} is absent at LSN {}", state.lsn)))?;
         self.checksum ^= page.hash();

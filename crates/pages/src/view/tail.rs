@@ -5,10 +5,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use quirelog_format::{CommitRecord, DatabaseState, FormatError, Lsn, Page, PageDelta, PageNumber, split_deltas};
+use quirelog_format::{
+    Checksum, CommitRecord, DatabaseState, FormatError, Lsn, Page, PageDelta, PageNumber, SessionUid, apply_deltas,
+    split_deltas,
+};
 
 /// A step on a database with a longer tail reads too small a share of it.
 const MAX_PREFETCHED_PAGE_COUNT: usize = 16;
+
+use crate::read::PackStore;
 
 #[derive(Clone, Default)]
 pub(crate) struct Tail {
@@ -28,9 +33,28 @@ pub(crate) struct TailPage {
 #[derive(Clone)]
 pub(crate) enum PageVersion {
     Ready(Page),
-    /// A page of a loaded tail, as deltas that are applied on use, since their base may be in bulk storage. Not empty.
-    /// Only the first can be independent of the version before it.
-    Lazy(Arc<[PageDelta]>),
+    Lazy(Arc<LazyPage>),
+}
+
+/// A page of a loaded tail. Its deltas are applied on use, since their base may be in bulk storage. The result is kept
+/// in the page cache, so a loaded tail occupies no more than its records.
+pub(crate) struct LazyPage {
+    /// Not empty. Only the first can be independent of the version before it.
+    deltas: Vec<PageDelta>,
+    uid: SessionUid,
+    store: PackStore,
+}
+
+impl LazyPage {
+    fn get_hash(&self) -> Checksum {
+        self.deltas[self.deltas.len() - 1].hash()
+    }
+}
+
+impl Drop for LazyPage {
+    fn drop(&mut self) {
+        self.store.0.memory.remove_tail_page(self.uid, self.get_hash());
+    }
 }
 
 impl PageVersion {
@@ -39,10 +63,31 @@ impl PageVersion {
         let page_bytes = if let Self::Ready(page) = self { page.get_memory_bytes() } else { 0 };
         page_bytes + 2 * size_of::<TailPage>() as u64
     }
+
+    /// Returns the page, or `None` if that takes the manifest's version of it and `get_base` does not have that.
+    pub fn resolve_page(&self, get_base: impl FnOnce() -> Option<Page>) -> Result<Option<Page>, FormatError> {
+        let deltas = match self {
+            Self::Ready(page) => return Ok(Some(page.clone())),
+            Self::Lazy(lazy) => &lazy.deltas,
+        };
+        let needs_base = deltas[0].needs_base();
+        let base = needs_base.then(get_base).flatten();
+        (!needs_base || base.is_some()).then(|| apply_deltas(base.as_ref(), deltas)).transpose()
+    }
+
+    /// As `resolve_page`, through the page cache.
+    pub fn resolve_cached_page(&self, get_base: impl FnOnce() -> Option<Page>) -> Result<Option<Page>, FormatError> {
+        let Self::Lazy(lazy) = self else { return self.resolve_page(get_base) };
+        let cache = &lazy.store.0.memory;
+        if let Some(page) = cache.get_tail_page(lazy.uid, lazy.get_hash()) {
+            return Ok(Some(page));
+        }
+        Ok(self.resolve_page(get_base)?.inspect(|page| cache.insert_tail_page(lazy.uid, page.clone())))
+    }
 }
 
 impl Tail {
-    pub fn from_records(records: &[CommitRecord]) -> Result<Self, FormatError> {
+    pub fn from_records(records: &[CommitRecord], uid: SessionUid, store: &PackStore) -> Result<Self, FormatError> {
         let mut chains: BTreeMap<PageNumber, (Vec<PageDelta>, Lsn)> = BTreeMap::new();
         let mut delta_bytes = 0;
         for record in records {
@@ -62,7 +107,7 @@ impl Tail {
         }
         let pages = chains.into_iter().map(|(number, (deltas, lsn))| {
             let write_count = deltas.len() as u32;
-            let version = PageVersion::Lazy(deltas.into());
+            let version = PageVersion::Lazy(Arc::new(LazyPage { deltas, uid, store: store.clone() }));
             (number, TailPage { version, lsn, write_count })
         });
         Ok(Self::from_pages(pages.collect(), delta_bytes))

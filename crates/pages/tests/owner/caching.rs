@@ -12,6 +12,9 @@ async fn closed_session_leaves_nothing_in_memory() {
     model.resize(&session, 20).await;
     session.checkpoint().await.unwrap();
     model.update_random_pages(&session, 2).await;
+    // The tail is loaded, so its pages are resolved into the cache.
+    drop(session);
+    let session = server.open_session("a").await;
     model.assert_session_matches(&session).await;
     let get_memory_bytes =
         || [server.pages.get_tail_memory_bytes(), server.pages.pack_store().get_memory_cache_bytes()];

@@ -106,8 +106,11 @@ async fn cold_open_reads_bulk_storage_only_for_the_pages_used() {
 #[tokio::test(start_paused = true)]
 async fn sessions_over_the_memory_budget_reload_under_the_same_epoch() {
     let cluster = Cluster::new();
+    let mut config = PagesConfig { tail_memory_bytes: 20 << 10, ..create_manual_config() };
+    config.read.memory_cache_bytes = 40 << 10;
+    // Half of the cache is lent to the tails.
     let tail_memory_bytes = 40 << 10;
-    let server = cluster.start_server(PagesConfig { tail_memory_bytes, ..create_manual_config() });
+    let server = cluster.start_server(config);
     let mut sessions = Vec::new();
     for index in 0..30 {
         let (session, mut model) = (server.open_session(&format!("s{index}")).await, Model::new(index));
