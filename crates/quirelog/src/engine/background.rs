@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use quirelog_format::{SLOT_COUNT, SessionId, ShardId, SlotId};
+use quirelog_format::{PageSource, SLOT_COUNT, SessionId, ShardId, SlotId};
 use quirelog_protocol::shard::{DueSession, Query, Reply};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
@@ -36,6 +37,9 @@ const EVICTION_TICK: Duration = Duration::from_secs(2);
 const MAX_IDLE_TICKS: u64 = 30;
 /// For a session that a failed first write left at LSN 0.
 const MAX_IDLE_TICKS_IF_ABSENT: u64 = 2;
+/// Free memory is returned to the system once half of the open sessions, with databases of this size, close together.
+const MIN_RELEASED_BYTES: u64 = 16 << 20;
+const WORKER_HOLD_TIME: Duration = Duration::from_millis(5);
 
 pub struct Pacing {
     wake_permits: Semaphore,
@@ -226,11 +230,24 @@ async fn close_sessions(engine: Arc<Engine>, sessions: Vec<Arc<Session>>) {
     let closes: FuturesUnordered<_> = sessions.iter().map(|session| session.close()).collect();
     closes.count().await;
     // A process that stays busy reuses the memory.
-    let should_release_memory = sessions.len() >= engine.sessions.count_sessions();
+    let closed_bytes: u64 = views.iter().flatten().map(|view| view.state().size_bytes()).sum();
+    let should_release_memory =
+        closed_bytes >= MIN_RELEASED_BYTES && sessions.len() >= engine.sessions.count_sessions();
     tokio::task::spawn_blocking(move || {
         drop((views, sessions));
         if should_release_memory {
-            quirelog_sqlite::release_free_memory();
+            release_worker_memory(&Handle::current());
         }
     });
+}
+
+/// A thread can release only the allocator's pages that it owns, and no task can choose its thread. Each of these
+/// tasks occupies its worker for long enough that the others are taken by different ones.
+fn release_worker_memory(runtime: &Handle) {
+    for _ in 0..runtime.metrics().num_workers() {
+        runtime.spawn(async {
+            quirelog_sqlite::release_free_memory();
+            std::thread::sleep(WORKER_HOLD_TIME);
+        });
+    }
 }
