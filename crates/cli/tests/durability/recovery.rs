@@ -39,24 +39,30 @@ async fn ledger_that_grows_shrinks_and_regrows_reopens_exactly_from_each_tier() 
 #[tokio::test]
 async fn reopening_after_many_steps_needs_few_bulk_requests() {
     const CLIENT_COUNT: u64 = 50;
+    const ROUND_COUNT: u64 = 10;
     let step_count = std::env::var("QUIRELOG_STEP_COUNT").map_or(20_000, |count| count.parse::<u64>().unwrap());
     let mut cluster = start_cluster(1, |_| {}).await;
     let ledger = Ledger::create(&cluster.client, "acme", 1).await;
     let session = &ledger.session;
-    let insert = [Statement::new("INSERT INTO entry VALUES (0, hex(randomblob(150)))")];
-    join_all((0..CLIENT_COUNT).map(async |_| {
-        for _ in 0..step_count / CLIENT_COUNT {
-            session.transact(&insert).await.unwrap();
-        }
-    }))
-    .await;
+    let insert = [Statement::new("INSERT INTO entry VALUES (0, hex(randomblob(100)))")];
+    let bulk = cluster.get_bulk_probe().unwrap();
+    // Promotions are paced by time, so their number would otherwise fall as steps get faster.
+    for round_index in 0..ROUND_COUNT {
+        join_all((0..CLIENT_COUNT).map(async |_| {
+            for _ in 0..step_count / CLIENT_COUNT / ROUND_COUNT {
+                session.transact(&insert).await.unwrap();
+            }
+        }))
+        .await;
+        let has_promoted = async || (bulk.get_stats().await.unwrap().put_count > round_index).then_some(());
+        wait_until("the round's steps are promoted", has_promoted).await;
+    }
 
     // Prefetch would add requests that the step does not wait for.
     let mut server = cluster.find_node("server-0").unwrap().clone();
     server.command.push("--disk-cache=0".into());
     cluster.define_node(server);
     restart_servers(&mut cluster).await;
-    let bulk = cluster.get_bulk_probe().unwrap();
     let initial_stats = bulk.get_stats().await.unwrap();
     let reply = session.transact(&[Statement::new("INSERT INTO entry VALUES (0, '') RETURNING rowid")]).await.unwrap();
     let request_count = bulk.get_stats().await.unwrap().get_count - initial_stats.get_count;
