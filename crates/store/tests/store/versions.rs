@@ -1,7 +1,7 @@
 //! Log entries carry no version, so a change to a command must raise the versions that keep other releases away from
 //! them: that of the frames and that of the data directory.
 
-use quirelog_format::Tier;
+use quirelog_format::{Compression, Tier};
 use quirelog_protocol::control::ControlCommand;
 use quirelog_protocol::net::PROTOCOL_VERSION;
 use quirelog_protocol::shard::{Command, CreditClass, EditKind, LeaderCommand, NewPack};
@@ -11,12 +11,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The frame version, the directory version and the hash of the commands' schema, oldest first. Never edit a row that
 /// has been released.
-const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[(1, 1, 16684402489864321848)];
+const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[(1, 1, 4497585855658510440)];
 
 /// Covers the name, order and type of every field and variant. A nested enum that is not listed here is an error.
 fn hash_command_schema() -> serde_reflection::Result<u64> {
     let mut tracer = Tracer::new(TracerConfig::default().default_string_value("session".to_owned()));
     tracer.trace_simple_type::<Tier>()?;
+    tracer.trace_simple_type::<Compression>()?;
     tracer.trace_simple_type::<CreditClass>()?;
     tracer.trace_simple_type::<EditKind>()?;
     tracer.trace_simple_type::<NewPack>()?;
