@@ -13,6 +13,7 @@ use rusqlite::{Connection, OpenFlags, ffi};
 use super::check_result_code;
 use super::counters::install_counters;
 use super::hooks::install_hooks;
+use super::math::install_math_functions;
 use super::vfs::Vfs;
 use crate::context::Context;
 
@@ -142,6 +143,7 @@ impl Owner {
             connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
             install_hooks(self.raw, self.context)?;
             install_counters(self.raw, self.context)?;
+            install_math_functions(self.raw)?;
             let (user, engine) = (Connection::from_handle(self.raw)?, Connection::from_handle(self.raw)?);
             user.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
             engine.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);

@@ -4,11 +4,13 @@ mod allocator;
 mod counters;
 mod handle;
 mod hooks;
+mod math;
 mod vfs;
 
 pub use allocator::{initialize_sqlite, release_free_memory};
 pub(crate) use counters::RESET_CHANGES_SQL;
 pub(crate) use handle::Handle;
+pub(crate) use math::list_math_function_names;
 
 fn check_result_code(code: std::ffi::c_int) -> rusqlite::Result<()> {
     match code {
