@@ -24,10 +24,6 @@ pub enum PeerMessage {
 }
 
 impl PeerMessage {
-    pub fn is_append(&self) -> bool {
-        matches!(self, Self::Group(_, GroupMessage::Raft(message)) if message.get_type() == Some(MessageType::MsgAppend))
-    }
-
     /// The group whose partition handles this message.
     pub fn get_group(&self) -> GroupId {
         match self {
