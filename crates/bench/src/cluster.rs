@@ -4,10 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use quirelog_client::ClientOptions;
-use quirelog_dev::{DevOptions, LocalCluster, Role, find_quirelog_binary};
+use quirelog_dev::{DevOptions, LocalCluster, Node, Role, find_quirelog_binary};
 use tempfile::TempDir;
 
-use crate::cpu::RoleProcess;
+use crate::cpu::{RoleProcess, read_allowed_cores, set_allowed_cores};
 use crate::credentials::{CredentialOptions, enable_tls};
 
 #[derive(Clone, Debug, clap::Args)]
@@ -43,7 +43,7 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "COUNT", default_value_t = 5)]
     pub server_threads: u16,
     /// Network threads of each store node
-    #[arg(long, value_name = "COUNT", default_value_t = 2)]
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
     pub store_threads: u16,
     /// An extra argument for every serving process; may be repeated
     #[arg(long = "server-arg", value_name = "ARGUMENT", allow_hyphen_values = true)]
@@ -105,6 +105,22 @@ impl BenchCluster {
         eprintln!("started a cluster; its nodes are listed in {}/cluster.json", directory.path().display());
         let urls = cluster.list_nodes(Role::Server).into_iter().map(|node| node.url).collect();
         Ok(Self { urls, client_options, local: Some((cluster, directory)) })
+    }
+
+    /// Gives each serving process `core_count` of the cores that the cluster may use, and the other nodes the rest. Does
+    /// nothing if that leaves less than one core per store node.
+    pub fn partition_cores(&self, core_count: usize) -> anyhow::Result<()> {
+        let Some((cluster, _)) = &self.local else { return Ok(()) };
+        let get_pid = |node: &Node| node.pid.with_context(|| format!("{} is not running", node.name));
+        let cores = read_allowed_cores(get_pid(&cluster.nodes()[0])?)?;
+        let server_core_count = cluster.list_nodes(Role::Server).len() * core_count;
+        if cores.len() < server_core_count + cluster.list_nodes(Role::Store).len() {
+            return Ok(());
+        }
+        let (server_cores, other_cores) = cores.split_at(server_core_count);
+        // The serving processes are the first nodes.
+        let core_sets = server_cores.chunks(core_count).chain(std::iter::repeat(other_cores));
+        cluster.nodes().iter().zip(core_sets).try_for_each(|(node, cores)| set_allowed_cores(get_pid(node)?, cores))
     }
 
     pub fn list_processes(&self) -> Vec<RoleProcess> {

@@ -1,6 +1,9 @@
-//! CPU time by role, read from Linux's `/proc`.
+//! CPU time by role and CPU affinity, read from Linux's `/proc`.
 
 use std::collections::BTreeMap;
+use std::process::Command;
+
+use anyhow::{Context, ensure};
 
 /// A process and the role that its CPU time is reported under.
 pub type RoleProcess = (&'static str, u32);
@@ -25,6 +28,26 @@ impl CpuSample {
         }
         seconds_by_role
     }
+}
+
+pub fn read_allowed_cores(pid: u32) -> anyhow::Result<Vec<u32>> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+    let list = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"));
+    let mut cores = Vec::new();
+    for range in list.with_context(|| format!("process {pid} has no Cpus_allowed_list"))?.trim().split(',') {
+        let (first, last) = range.split_once('-').unwrap_or((range, range));
+        cores.extend(first.parse::<u32>()?..=last.parse()?);
+    }
+    Ok(cores)
+}
+
+/// Applies to every thread of the process.
+pub fn set_allowed_cores(pid: u32, cores: &[u32]) -> anyhow::Result<()> {
+    let list = cores.iter().map(u32::to_string).collect::<Vec<_>>().join(",");
+    let output =
+        Command::new("taskset").args(["-apc", &list, &pid.to_string()]).output().context("cannot run taskset")?;
+    ensure!(output.status.success(), "taskset failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
 }
 
 pub fn list_child_pids(parent_pid: u32) -> Vec<u32> {

@@ -22,7 +22,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_SLOT_SHARE: f64 = 0.9;
 
 #[derive(Clone, clap::Args)]
-// The scenarios measure memory with the caches of `quirelog serve`.
 pub struct FleetClusterOptions {
     #[command(flatten)]
     pub common: ClusterOptions,

@@ -27,11 +27,15 @@ const POSTGRES_WAL_BYTES_PER_STEP: f64 = 2000.0;
 const HOT_BUDGET_BYTES: u64 = 64 << 30;
 
 #[derive(Clone, Debug, clap::Args)]
+#[command(mut_arg("shards", |arg| arg.default_value("3")))]
 pub struct PostInvoiceOptions {
     /// Steps per second, ascending and separated by commas. The rates after a saturated one are skipped
     #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..),
         default_value = "20000,40000,60000,80000,90000,100000,110000,120000,140000")]
     pub rates: Vec<u32>,
+    /// Let all nodes share --cpus. By default each serving process gets one core per thread, and the stores the rest
+    #[arg(long)]
+    pub share_cores: bool,
     /// Write an SVG plot of latency against throughput
     #[arg(long, value_name = "FILE")]
     pub plot: Option<PathBuf>,
@@ -77,6 +81,9 @@ async fn measure_postgres(options: &PostInvoiceOptions) -> anyhow::Result<Vec<Ra
 
 async fn measure_quirelog(options: &PostInvoiceOptions) -> anyhow::Result<Vec<RateResult>> {
     let cluster = BenchCluster::start(&options.cluster, |dev| dev.hot_budget = Some(HOT_BUDGET_BYTES)).await?;
+    if options.cluster.cpus.is_some() && !options.share_cores {
+        cluster.partition_cores(options.cluster.server_threads.into())?;
+    }
     let start = Instant::now();
     let backend = QuirelogBackend::create_ledgers(&cluster, options.workload.ledgers as usize).await?;
     eprintln!("created {} ledgers in {:.1?}", options.workload.ledgers, start.elapsed());

@@ -43,7 +43,7 @@ pub struct PostgresOptions {
     pub postgres_bin: Option<PathBuf>,
     /// As --rates, for PostgreSQL
     #[arg(long, value_name = "RATES", value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..),
-        default_value = "12000,14000,16000,18000,20000,22000")]
+        default_value = "14000,16000,17000,18000,19000,20000,22000")]
     pub postgres_rates: Vec<u32>,
     /// Size of the connection pool
     #[arg(long, value_name = "COUNT", default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=500))]

@@ -69,7 +69,7 @@ fn histories_of_two_generators_add_up_to_the_ledgers() {
 #[test]
 fn post_invoice_checks_every_ledger_of_a_real_cluster() {
     let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
-        .args("post-invoice --ledgers 50 --rates 200 --duration 500ms --warmup 0s --server-threads 1".split(' '))
+        .args("post-invoice --tls --ledgers 50 --rates 200 --duration 500ms --warmup 0s --server-threads 1".split(' '))
         .args(["--parent-dir", env!("CARGO_TARGET_TMPDIR")])
         .output()
         .unwrap();
