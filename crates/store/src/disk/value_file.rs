@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -23,8 +24,11 @@ const MAX_KEY_BYTES: usize = 23;
 const CHECKSUM_BYTES: u64 = 8;
 /// The footer's size and checksum.
 type Trailer = [[u8; 8]; 2];
-/// A log fsync waits for at most this many background bytes of its node. See journal/store-tail-latency.md.
-const PACED_WRITE_BYTES: usize = 512 << 10;
+/// A log fsync waits for one piece of a background write. Pieces are as small as this rate allows, given how long the
+/// last one took, so a disk with a slow fsync gets large ones. See journal/store-tail-latency.md.
+const PACED_BYTES_PER_US: usize = 256;
+const MIN_PIECE_BYTES: usize = 128 << 10;
+const MAX_PIECE_BYTES: usize = 2 << 20;
 /// Values that are closer than this are read with one system call.
 const MAX_READ_GAP_BYTES: u64 = 16 << 10;
 
@@ -89,27 +93,39 @@ impl Footer {
 /// Lets a node's background writes reach the disk one small piece at a time. A device serves requests in order, and
 /// its flush covers all of them, so a log fsync would otherwise wait for whole files.
 #[derive(Default)]
-pub struct WritePacer(Mutex<()>);
+pub struct WritePacer {
+    /// Locked while a piece is written.
+    last_duration: Mutex<Duration>,
+}
 
 impl WritePacer {
     /// Makes the concatenation of `parts` the durable contents of a new file.
     fn write_file<'a>(&self, path: &Path, parts: impl Iterator<Item = &'a [u8]>) -> io::Result<()> {
-        let (mut file, mut buffer) = (File::create(path)?, Vec::with_capacity(PACED_WRITE_BYTES));
-        let mut write_buffer = |buffer: &mut Vec<u8>| {
-            let _turn = self.0.lock();
-            file.write_all(buffer)?;
-            buffer.clear();
-            file.sync_data()
-        };
+        let (mut file, mut piece) = (File::create(path)?, Vec::new());
+        let mut piece_bytes = compute_piece_bytes(*self.last_duration.lock());
         for mut part in parts {
-            while let Some(fitting_part) = part.split_off(..PACED_WRITE_BYTES - buffer.len()) {
-                buffer.extend_from_slice(fitting_part);
-                write_buffer(&mut buffer)?;
+            while let Some(fitting_part) = part.split_off(..piece_bytes - piece.len()) {
+                piece.extend_from_slice(fitting_part);
+                piece_bytes = compute_piece_bytes(self.write_piece(&mut file, &piece)?);
+                piece.clear();
             }
-            buffer.extend_from_slice(part);
+            piece.extend_from_slice(part);
         }
-        write_buffer(&mut buffer)
+        self.write_piece(&mut file, &piece).map(drop)
     }
+
+    fn write_piece(&self, file: &mut File, piece: &[u8]) -> io::Result<Duration> {
+        let mut last_duration = self.last_duration.lock();
+        let start = Instant::now();
+        file.write_all(piece)?;
+        file.sync_data()?;
+        *last_duration = start.elapsed();
+        Ok(*last_duration)
+    }
+}
+
+fn compute_piece_bytes(last_duration: Duration) -> usize {
+    (last_duration.as_micros() as usize * PACED_BYTES_PER_US).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES)
 }
 
 /// A file or directory that is deleted with its last reference, once it is obsolete.
