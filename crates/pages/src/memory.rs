@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
 use crate::PagesConfig;
+use crate::open_pacer::OpenPacer;
 use crate::read::PackStore;
 use crate::session::Session;
 
@@ -38,7 +39,7 @@ struct Accounting {
 }
 
 impl MemoryBudget {
-    pub fn start(config: &PagesConfig, pack_store: PackStore) -> Self {
+    pub fn start(config: &PagesConfig, pack_store: PackStore, open_pacer: Arc<OpenPacer>) -> Self {
         let accounting = Arc::new(Accounting {
             limit_bytes: config.tail_memory_bytes,
             used_bytes: AtomicU64::new(0),
@@ -48,6 +49,7 @@ impl MemoryBudget {
         let sweeper = Sweeper {
             accounting: accounting.clone(),
             pack_store,
+            open_pacer,
             cache_limit_bytes: config.read.memory_cache_bytes,
             max_checkpoint_count: config.hot_job_count as u64,
             cursor: None,
@@ -103,6 +105,7 @@ pub(crate) struct ReclaimMethods {
 struct Sweeper {
     accounting: Arc<Accounting>,
     pack_store: PackStore,
+    open_pacer: Arc<OpenPacer>,
     cache_limit_bytes: u64,
     max_checkpoint_count: u64,
     cursor: Option<Ownership>,
@@ -136,7 +139,10 @@ impl Sweeper {
             let pending_bytes: u64 = self.checkpoints.iter().map(|(_, size_bytes)| size_bytes).sum();
             let checkpoint_limit =
                 (1 + self.max_checkpoint_count * excess_bytes / borrowable_bytes.max(1)).min(self.max_checkpoint_count);
-            let may_checkpoint = excess_bytes > pending_bytes && (self.checkpoints.len() as u64) < checkpoint_limit;
+            // The opens of a failover go first.
+            let may_checkpoint = excess_bytes > pending_bytes
+                && (self.checkpoints.len() as u64) < checkpoint_limit
+                && !self.open_pacer.has_waiters();
             // A reload delays a step, so nothing is evicted while the cache can lend its memory instead.
             let methods = ReclaimMethods { may_checkpoint, may_evict: excess_bytes > borrowable_bytes };
             if !methods.may_checkpoint && !methods.may_evict {

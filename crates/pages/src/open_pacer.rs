@@ -35,6 +35,10 @@ impl OpenPacer {
         }
     }
 
+    pub fn has_waiters(&self) -> bool {
+        self.queue.try_lock().is_err()
+    }
+
     fn try_charge(&self) -> bool {
         let (now, mut idle_at) = (Instant::now(), self.idle_at.lock());
         let has_room = *idle_at < now + self.interval * BURST_COUNT;

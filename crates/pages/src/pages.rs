@@ -33,7 +33,7 @@ pub(crate) struct Services {
     pub config: PagesConfig,
     pub credit: Credit,
     pub memory: MemoryBudget,
-    open_pacer: OpenPacer,
+    open_pacer: Arc<OpenPacer>,
     pub releaser: Releaser,
     pub reply_queues: ReplyQueues,
     /// Indexed by `Job`.
@@ -54,11 +54,12 @@ impl Pages {
         config: PagesConfig,
     ) -> io::Result<Self> {
         let pack_store = PackStore::new(store.clone(), bulk, settings.cluster_id, config.read.clone())?;
+        let open_pacer = Arc::new(OpenPacer::new(config.max_opens_per_s));
         Ok(Self(Arc::new(Services {
             credit: Credit::new(&store, server, &settings),
-            memory: MemoryBudget::start(&config, pack_store.clone()),
+            memory: MemoryBudget::start(&config, pack_store.clone(), open_pacer.clone()),
             pack_store,
-            open_pacer: OpenPacer::new(config.max_opens_per_s),
+            open_pacer,
             releaser: Releaser::start(store.clone(), config.retry_delay),
             reply_queues: ReplyQueues::start(settings.shard_count),
             job_permits: Job::ALL.map(|job| Semaphore::new(job.get_concurrency(&config))),
