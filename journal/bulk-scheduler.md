@@ -11,12 +11,12 @@ storage answers in 30 ms at the median and 200 ms at p99, fails some requests, a
 (log-normal) and a shared 200 MiB/s link. It uses **simulated time, so CPU cost is left out**. The ledger is 2 GiB,
 stored as 1,068 MiB: one base pack under eight sparse packs.
 
-| Read-ahead limit, uncompressed | 8 MiB | 32 MiB | 64 MiB | **128 MiB** |
+| Read-ahead limit, uncompressed | 8 MiB | 32 MiB | 64 MiB | 128 MiB |
 | --- | --- | --- | --- | --- |
 | Stream, MiB/s on the link | 60 | 148 | 188 | 192 |
 
 Bandwidth times median latency is only 6 MiB, but pages are consumed in order, so the window has to cover the slowest
-request. 128 MiB leaves room for data that compresses better than 2:1. Blocks stay compressed while they wait. Every
+request. The limit has since become 96 MiB of stored bytes ([large-transfers.md](large-transfers.md)). Every
 setting read each byte once, in 1,098 requests. A query that reads every third page reached 188 MiB/s, and an upload
 with six 5 MiB parts in flight 193 MiB/s.
 
@@ -40,6 +40,4 @@ A memory cache hit through nine packs took 305 ns of real time in the developmen
 
 ## Known gaps
 
-- Read-ahead follows ascending page numbers. A cold scan of an index whose leaves are scattered pays one round trip a
-  block. Prefetching the children of the interior page just read would fix that.
 - An object truncated to before the requested range is reported as unavailable rather than corrupt.

@@ -1,20 +1,73 @@
 # Cold open, and the first runs on large ledgers
 
-[docs/large-ledgers.md](../docs/large-ledgers.md) defines the scenarios. Every figure is one run on a shared machine
-whose load average moved between 45 and 125, so a difference between two runs is partly noise.
+[docs/large-ledgers.md](../docs/large-ledgers.md) defines the scenarios and has the final figures. The first two sections
+were measured on virtual machines with 8 cores and a disk, each running a whole cluster and its load generator. Every
+figure is one run, and the machines' idle p99 varies from 4 to 13 ms.
 
-## Whole fetch or reads on demand
+## Whole fetch, reads on demand, or reads on demand with the warm set
 
-| Option | First commit on a large ledger after a failover | Bulk bytes |
+The victim has about 830 ledgers, 50 of them large, and is killed after 60 s of load.
+
+| Option | First commit on a large ledger: median, maximum | Bulk reads until the last commit | Demand reads in the whole run |
+| --- | --- | --- | --- |
+| Fetch one 6 GiB ledger whole, alone on a 200 MiB/s link | 9.9 s (its export) | 1,887 MiB | |
+| Fetch all 50 whole | Computed from that: at least 160 s for the last | About 32 GiB | |
+| On demand, no warm set | 0.90 s, 1.32 s | 39 MiB in 1,311 GETs | 28,900 |
+| On demand with the warm set | 0.63 s, 0.94 s | 20 MiB in 583 GETs | 20,500 |
+
+The last two ran without a bandwidth limit; their bytes are 0.1 to 0.2 s of that link. Reads on demand with the warm
+set stay. [warm-set.md](warm-set.md) has its size, and [pack-format.md](pack-format.md) the block size.
+
+## What a burst of reopens costs the other ledgers
+
+The p99 of the small ledgers that did not move rose from 6-20 ms to 170-430 ms in the 10 s after a kill. There were
+three causes. Each hid the next, and the last two showed only in the latency per 50 ms of send time.
+
+| Cumulative change | Load before | Kill to next commit, p99 | Other small ledgers' p99: before, next 10 s |
+| --- | --- | --- | --- |
+| Start | 120 s | 0.83, 0.87, 0.94 s | 6, 167; 10, 433; 20, 319 ms |
+| Control: 3 GiB for tails, so no memory checkpoints | 120 s | 0.77 s | 13, 79 ms |
+| 1. Paced memory checkpoints | 120 s; 40 s | 0.70 s; 0.53 s | 7, 131 ms; 4, 124 ms |
+| 2. Descriptor table grown at start | 40 s | 0.47 s | 11, 37 ms |
+| 3. At most 800 opens a second | 40 s | 0.69 s | 7, 17 ms |
+| 3. At most 600 | 40 s | 0.90 s | 9, 31 ms |
+
+1. **Checkpoints.** The loaded tails pushed the survivors over their memory limit, and they checkpointed nearly every
+   session: 7 of 8 cores were busy, and the median step took 60 to 90 ms for two seconds. After the change in
+   [serving-memory.md](serving-memory.md) that median was 3 ms, but the p99 was still high.
+2. **The descriptor table.** Steps sent in the first 100 ms waited 100 to 200 ms while cores were idle, even with opens
+   slowed to 300 a second. 800 new connections double Linux's descriptor table several times, and each doubling blocks
+   every thread that opens a descriptor for an RCU grace period. The load generator had the same stall. With the table
+   grown at start in both, the worst of those steps waited 31 to 51 ms. Which of the two gained more was not separated.
+3. **CPU.** Reopening a ledger and running its first step costs about 4 ms over all processes, spread over many
+   functions. 820 of them saturate 8 cores for 0.35 s, and other steps wait 25 to 45 ms. Pacing trades that for a longer
+   failover. The limit is 600 full opens a second, which is about 750 of this fleet's, since smaller ones count less.
+   With 59 survivors each gets 14 ledgers, which is within the pacer's burst.
+
+Tried and not kept:
+
+| Option | Kill to next commit, p99 | Other small ledgers' p99: before, next 10 s |
 | --- | --- | --- |
-| Fetch one 6 GiB ledger whole, alone on a 200 MiB/s link | 11.7 s (its export) | 1,887 MiB |
-| Fetch a dead process's 50 large ledgers whole | At least 160 s for the last (computed: 106 GiB at 3.3 to 1) | About 32 GiB |
-| On demand with the warm set, all 822 ledgers at once | 0.64 s at the median, 1.09 s at most | 23 MiB |
+| After 1: two opens in flight per shard instead of eight | 1.05 s | 12, 115 ms |
+| After 1: one in flight | 0.83 s | 7, 120 ms |
+| After 1: 300 opens a second | 1.54 s | 9, 90 ms |
+| After 2: preload 256 KiB instead of 2 MiB, and read 64 KiB per miss | 0.40 s | 4, 32 ms |
+| The same at 800 opens a second | 0.79 s | 7, 29 ms |
+| The same at 600 | 0.84 s | 5, 7 ms |
 
-The last row ran without a bandwidth limit; its bytes are 0.1 s of that link. On demand without a warm set was measured
-only at 321 MiB: 12.5 GETs against 4.0 ([warm-set.md](warm-set.md)). Reads on demand stay.
+A limit on opens in flight does not limit the work that follows each. The smaller preload moves fewer bytes, but the
+profile showed as much CPU time in reruns and store reads, its results are within the spread between machines, and
+over a real network each extra miss is a round trip. Not tried: opening large ledgers first, which would allow a slower
+pace for the small ones. Their size is known only after the open.
 
-## F2
+After a SIGSTOP, the moved ledgers' p99 stayed at 1 s for over 10 s, because the client waited out its timeout on the
+paused process once for each ledger. It now avoids that process for all requests, and that p99 was 3 ms.
+
+## The first runs
+
+These are single runs on a shared machine whose load average moved between 45 and 125.
+
+### F2
 
 | Run | Baseline p50, small ledgers | Signal to next commit, p99 | Large ledgers, p50 |
 | --- | --- | --- | --- |
@@ -26,29 +79,10 @@ An import has no use counts, so its warm set was filled with the lowest-numbered
 rows. It now holds each B-tree's path to its last leaf, and prefers interior pages of indexes to those of tables. The
 first two runs differ in too much to say what that gained.
 
-After 180 s the failover is followed by about 2,500 GETs a second for 5 s, and the hot tier grows by about 200 MiB. The
-likely cause, not confirmed, is that the survivors exceed their tail memory and checkpoint the moved ledgers, which
-needs the base of every page in their tails. Delaying those checkpoints is the next thing to try.
-
 With SIGSTOP, 43 requests failed: the client's round robin sent retries back to the paused process, with a doubled
 timeout each time. A retry now avoids the processes that failed that request, and the next run had no failure.
 
-## Import, export and scan
-
-| Seconds | Import | Export | Scan |
-| --- | --- | --- | --- |
-| First run; 5.7 GiB, shared disk, load 45 to 95 | 58.0 | 20.2 | 31.7 |
-| After the changes; 6 GiB, tmpfs, load about 100 | 79.7 | 24.8 | 21.3 |
-| The same, load 45 to 70 | 55.8 and 41.0 | 11.7 | 17.5 |
-
-- A scan decompressed each page on the SQL thread. It now shares the export's parallel decompression. The cost is that
-  a sparse scan decompresses pages that it skips. Export did not change, so it is the control: a scan took 1.6 exports
-  before, and 0.9 and 1.5 after.
-- An import now hashes the file on four threads, compresses eight batches at once instead of four, and completes one
-  pack's upload while it compresses the next. The noise hides any gain. Of the 41 s, about 13 s went to receiving the
-  file and 26 s to compressing and uploading it. Those two would have to overlap to approach the link's speed.
-
-## F3 with a budget of 1.1x
+### F3 with a budget of 1.1x
 
 | Run | Small ledgers' steps that succeeded | After recovery | Peak use |
 | --- | --- | --- | --- |
@@ -63,7 +97,7 @@ timeout each time. A retry now avoids the processes that failed that request, an
   share may merge within its old share, which explains the 101.3%. That rule is unchanged; the scenario now lowers the
   budget in steps beforehand, which also accounts for part of the gain.
 
-## 50,000 timers
+### 50,000 timers
 
 | Run | Failed requests | Small ledgers' p99, before and after | Lateness, p99 |
 | --- | --- | --- | --- |

@@ -38,6 +38,19 @@ caches keep blocks compressed.
 The ratios are below the probe's 1.6 and 2.0, probably because these journal rows hold random keys and hashes. Block size did not
 change them.
 
+The block size of bulk packs under the fleet workload: `quirelog-bench f2 --before 60s --after 12s` on virtual machines
+with 8 cores, one run each.
+
+| Bulk block | Demand reads in the run | Their bytes | Large ledgers' steps: p50, p99 | First commit after a kill: p50, maximum |
+| --- | --- | --- | --- | --- |
+| 16 KiB | 27,100 | 164 MiB | 39, 255 ms | 0.52, 0.84 s |
+| **64 KiB** | 20,500 | 484 MiB | 22, 235 ms | 0.63, 0.94 s |
+| 256 KiB | 16,000 | 1,483 MiB | 6, 205 ms | 0.47, 0.86 s |
+
+Each factor of four saves about a quarter of the requests and triples the bytes. The failover does not depend on it.
+These runs had no bandwidth limit: at 20,000 steps/s the three sizes would need about 45, 135 and 410 MiB/s while the
+caches are as cold as here, so 256 KiB does not fit a 200 MiB/s link, and 16 KiB is the better size on a narrower one.
+
 ## Choice
 
 Hot packs use LZ4, because checkpoints and merges rewrite their pages often and count toward CPU per step. Their blocks

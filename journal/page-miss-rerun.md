@@ -39,4 +39,16 @@ guesses that were not tuned. In a run of 210,000 small steps on an oversubscribe
 The blocking run uses `block_in_place`, not `spawn_blocking`, so that a step's closure can borrow the request. The cost
 of the design is that a closure may run more than once and must have no effect outside the database.
 
-Misses of different statements in one step are still fetched one after another.
+## Overlapping the statements
+
+A run finds one cold page at a time, so an invoice waited for the sum of the misses of its seven statements. After a
+miss on a session with bulk packs, each statement now also runs by itself, with its changes discarded, in place of the
+single extra run of option 3. `quirelog-bench f2 --before 60s` on virtual machines with 8 cores, one run each:
+
+| | Large ledgers' steps, p99 | Their first commit after a kill: p50, maximum | Demand reads |
+| --- | --- | --- | --- |
+| No extra runs | 286 ms | 0.53, 1.15 s | 20,000 |
+| One for each statement | 235 ms | 0.63, 0.94 s | 20,500 |
+
+It shortens the tail and adds hardly any reads. The median after a kill did not gain; that run's machine was the slower.
+A closure in a workflow is opaque, so its misses are still fetched one after another.
