@@ -76,6 +76,16 @@ impl Context {
         self.overlay.borrow_mut()
     }
 
+    /// Like `read_source_page`, without cloning a page that the source can lend.
+    pub fn visit_source_page(&self, number: PageNumber, visit: impl FnOnce(&Page)) -> Result<(), Failure> {
+        let source = self.source.borrow();
+        match source.as_ref().and_then(|source| source.borrow_page(number)).filter(|_| !self.has_failed()) {
+            Some(page) => visit(page),
+            None => visit(&self.read_source_page(number)?),
+        }
+        Ok(())
+    }
+
     pub fn read_source_page(&self, number: PageNumber) -> Result<Page, Failure> {
         let fetch_failure = PageReadError::FetchFailed(number);
         let source = self.source.borrow();

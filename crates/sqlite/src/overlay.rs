@@ -96,7 +96,7 @@ impl Overlay {
                 file.read_exact_at(buffer, offset).map_err(Failure::Io)?;
             }
             _ if number <= self.surviving_page_count => {
-                copy_page(&context.read_source_page(PageNumber(number))?);
+                context.visit_source_page(PageNumber(number), copy_page)?;
             }
             _ => buffer.fill(0),
         }

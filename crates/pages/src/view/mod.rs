@@ -84,6 +84,10 @@ impl PageSource for Snapshot {
     fn read_page(&self, number: PageNumber) -> Result<Page, PageReadError> {
         self.try_read_page(number).ok().flatten().ok_or(PageReadError::Miss(number))
     }
+
+    fn borrow_page(&self, number: PageNumber) -> Option<&Page> {
+        if let tail::PageVersion::Ready(page) = self.tail.get_version(number)? { Some(page) } else { None }
+    }
 }
 
 impl PageSource for View {
