@@ -92,7 +92,7 @@ timeout each time. A retry now avoids the processes that failed that request, an
 - Tails were 90 of the 213 MiB in the full tier, and nothing made them due: a small session was merged only at twice its
   uncompressed size. Above 66% use, a tail longer than 32 KiB plus a sixteenth of the database is now merged.
 - Reading the code showed that listed maintenance ran in batches, so one slow promotion stopped a shard's merges. The
-  engine now waits 1 s for a session and goes on. No test covers this yet.
+  engine now waits 1 s for a session and goes on.
 - The first run lowered the budget at once, as the slowdown began, to where use was 91%. A shard above 92% of a lowered
   share may merge within its old share, which explains the 101.3%. That rule is unchanged; the scenario now lowers the
   budget in steps beforehand, which also accounts for part of the gain.

@@ -1,7 +1,7 @@
 //! A full hot tier delays workflows and refuses steps, and both continue once promotion frees space.
 
-use quirelog_client::Outcome;
-use quirelog_testkit::TestCluster;
+use quirelog_client::{Method, Outcome, Request};
+use quirelog_testkit::{FaultSettings, TestCluster, read_metric, wait_until};
 use serde_json::json;
 
 use crate::fixture::*;
@@ -45,4 +45,33 @@ async fn workflow_waits_for_a_full_hot_tier_and_records_no_error() {
     let expected_row_count = (committed_step_count + WORKFLOW_STEP_COUNT) * ROWS_PER_STEP;
     assert_eq!(query_value(&session, "SELECT count(*) FROM document").await, expected_row_count);
     assert_verified(&session).await;
+}
+
+#[tokio::test]
+async fn promotion_that_waits_for_bulk_storage_holds_up_no_merge() {
+    let cluster = TestCluster::start(|options| {
+        (options.promotion_threshold, options.shard_count, options.servers) = (Some(1 << 20), Some(1), 1);
+    });
+    let cluster = cluster.await.unwrap();
+    let slow_settings = FaultSettings { latency_ms: 600_000.0, ..FaultSettings::default() };
+    cluster.get_bulk_probe().unwrap().set_faults(slow_settings).await.unwrap();
+    let (large, small) = (cluster.client.session("large"), cluster.client.session("small"));
+    // These tails are smaller than their pages, so only the shard's list makes either session due.
+    for table_index in 0..3 {
+        execute_sql(&large, &format!("CREATE TABLE document_{table_index} AS SELECT hex(randomblob(250000))")).await;
+    }
+    let server_url = &cluster.find_node("server-0").unwrap().url;
+    let is_uploading =
+        async || (read_metric(server_url, "quirelog_bulk_requests_total").await.unwrap() > 0.0).then_some(());
+    wait_until("the large session's upload has started", is_uploading).await;
+    execute_sql(&small, "CREATE TABLE document AS SELECT hex(randomblob(300000))").await;
+
+    let small_hot_bytes = small.get_status().await.unwrap().hot_bytes;
+    let hot_bytes = cluster.client.get_cluster().await.unwrap()["hot_bytes"].as_u64().unwrap();
+    let request = Request::new(Method::PUT, "/v1/cluster/hot_budget");
+    cluster.client.send(request.with_body(json!({ "hot_budget_bytes": hot_bytes * 100 / 70 }))).await.unwrap();
+    let has_shrunk = async || (small.get_status().await.unwrap().hot_bytes < small_hot_bytes * 3 / 4).then_some(());
+    wait_until("the small session is rewritten", has_shrunk).await;
+    assert_eq!(cluster.client.get_cluster().await.unwrap()["bulk_bytes"], 0);
+    assert_verified(&small).await;
 }
