@@ -1,10 +1,11 @@
-//! Forced recovery after two of three store nodes are lost for good.
+//! Forced recovery after two of three store nodes are lost for good, or of the backup of a one-node cluster.
 
 use std::process::{Command, Output};
 
-use quirelog_testkit::TestCluster;
+use quirelog_testkit::{TestCluster, wait_until};
 
 use crate::bucket::list_object_keys;
+use crate::files::replace_directory;
 use crate::ledger::Ledger;
 use crate::membership::{add_store, wait_until_replicated_on};
 use crate::nodes::*;
@@ -62,4 +63,36 @@ async fn lagging_survivor_resumes_alone_reuses_no_object_key_and_grows_again() {
     cluster.kill_node("store-0").unwrap();
     ledger.append_rows(1).await;
     ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn restored_backup_of_a_single_store_resumes_without_reusing_an_id() {
+    let mut cluster = start_cluster(1, |_| {}).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    let (data_directory, backup_directory) =
+        (get_data_directory(&cluster, "store-0"), cluster.directory().join("backup"));
+    cluster.kill_node("store-0").unwrap();
+    replace_directory(&data_directory, &backup_directory);
+    resume_cluster(&mut cluster).await;
+    let lost_ledger = Ledger::create(&cluster.client, "lost", 20).await;
+    lost_ledger.promote_packs().await;
+    lost_ledger.assert_intact().await;
+    cluster.kill_node("store-0").unwrap();
+    replace_directory(&backup_directory, &data_directory);
+
+    cluster.start_node("store-0").unwrap();
+    wait_until("the store node has refused its disk", async || cluster.take_exited_nodes().pop()).await;
+    let log = std::fs::read_to_string(&cluster.find_node("store-0").unwrap().log_file).unwrap();
+    assert!(log.contains("run `quirelog recover-store`"), "{log}");
+    let output = recover_store(&cluster, &["--accept-data-loss"]);
+    assert!(output.status.success(), "{output:?}");
+    remove_witness(&cluster, "store-0");
+    resume_cluster(&mut cluster).await;
+
+    // The serving process still caches the pages of the lost session by pack id.
+    ledger.assert_intact().await;
+    let new_ledger = Ledger::create(&cluster.client, "lost", 7).await;
+    new_ledger.promote_packs().await;
+    new_ledger.assert_intact().await;
+    assert_eq!(cluster.get_bulk_probe().unwrap().get_stats().await.unwrap().overwrite_count, 0);
 }

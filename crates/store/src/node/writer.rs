@@ -35,7 +35,8 @@ impl LogWriter {
                     return Err(DiskError::Corrupt(format!(
                         "the log lacks acknowledged writes, and {group} has no other voter to recover them from. If \
                          the cluster has other store nodes, empty the data directory to rejoin it. Otherwise restore a \
-                         newer copy, or empty the runtime directory to accept the loss"
+                         newer copy, or accept the loss: run `quirelog recover-store`, so that no id is used twice, \
+                         and then empty the runtime directory"
                     )));
                 }
                 writes.push(LogRecord { vote_floor: None, ..record }.to_write(group));
