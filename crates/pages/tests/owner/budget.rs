@@ -66,8 +66,13 @@ async fn fill_with_small_sessions(
     server: &Server,
     usage_percent: u64,
 ) -> Vec<(String, OwnedSession, Model)> {
-    let mut sessions = Vec::new();
+    let mut sessions: Vec<(String, _, _)> = Vec::new();
     while cluster.get_usage().await.hot_bytes < BUDGET_BYTES * usage_percent / 100 {
+        if cluster.get_usage().await.hot_bytes < BUDGET_BYTES * 6 / 10 {
+            for (name, ..) in &sessions {
+                assert!(!cluster.needs_maintenance(name).await, "{name} is due below 60% use");
+            }
+        }
         let name = format!("session-{}", sessions.len());
         let (session, mut model) = (server.open_session(&name).await, Model::new(1));
         model.resize(&session, 8).await;

@@ -50,6 +50,23 @@ async fn imported_file_takes_steps_and_exports_as_plain_sqlite() {
     }
 }
 
+/// Without engine tables the import writes nothing, so the session starts with the stale header.
+#[tokio::test(flavor = "multi_thread")]
+async fn file_with_a_stale_page_count_grows_and_exports_intact() {
+    let cluster = Cluster::start(1).await;
+    let (api, (mut file, digest)) = (cluster.api(0), create_database_file(""));
+    file[28..32].copy_from_slice(&2_u32.to_be_bytes());
+    file[92..96].fill(0xff);
+    api.send("PUT", "/v1/sessions/a/database", None, file).await.expect_ok();
+    assert_eq!(api.query_value("a", DIGEST).await, digest);
+    api.transact("a", &["CREATE TABLE added AS SELECT * FROM items"]).await.expect_ok();
+
+    let export = api.get("/v1/sessions/a/database").await;
+    api.send("PUT", "/v1/sessions/b/database", None, export.body).await.expect_ok();
+    assert_eq!(api.query_value("b", "PRAGMA integrity_check").await, "ok");
+    assert_eq!(api.query_value("b", &DIGEST.replace("items", "added")).await, digest);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn invalid_file_leaves_nothing_behind() {
     let cluster = Cluster::start(2).await;

@@ -36,7 +36,7 @@ fn transaction_without_net_change_has_no_write_set() {
 #[test]
 fn pages_allocated_and_freed_in_one_transaction_are_zeros() {
     let mut database = TestDatabase::create(&create_pool(), "CREATE TABLE t (a)");
-    // SQLite skips writing freed pages only outside a savepoint, and user SQL always runs inside one.
+    // SQLite skips writing freed pages only outside a savepoint, and `user` always opens one.
     let sql = "INSERT INTO t VALUES (randomblob(200000)); DELETE FROM t WHERE rowid = 1";
     database.write(|transaction| transaction.engine().execute_batch(sql)).unwrap();
     let zero_page_count =
