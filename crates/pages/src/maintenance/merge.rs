@@ -50,7 +50,7 @@ pub(super) async fn find_live_pages(view: &View, is_selected: impl Fn(&PackInfo)
     Ok(live_packs)
 }
 
-/// Reads the live pages of some packs, and optionally the pages of a tail, in order, and fails unless it gets every one of them.
+/// Reads the live pages of some packs, and optionally of a tail, in order. It fails unless it gets every one of them.
 pub(super) struct MergeInput<'a> {
     view: &'a View,
     pages: BoxStream<'static, Result<Page, PackError>>,

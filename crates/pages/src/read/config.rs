@@ -18,7 +18,8 @@ pub struct ReadConfig {
     pub scan_request_bytes: u32,
     /// Limit on the stored bytes that one scan has requested and not yet consumed.
     pub scan_read_ahead_bytes: u64,
-    /// The same limit for all scans together. Each scan may also hold two units that do not count against it.
+    /// The same limit for all scans together. It excludes the first two units of each scan, and the few that
+    /// are decompressed for its consumer.
     pub total_read_ahead_bytes: u64,
     /// Limit on the bytes of one session's packs that are prefetched. All sessions together get half the disk cache.
     pub prefetch_session_bytes: u64,

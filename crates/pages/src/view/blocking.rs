@@ -1,12 +1,10 @@
 //! A page source that waits for misses, for long statements on blocking threads.
 
 use std::sync::{Arc, Once};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource};
 use tokio::runtime::Handle;
-use tokio::time::Instant;
 
 use super::siblings::SiblingPredictor;
 use crate::bulk::Priority;
@@ -19,9 +17,7 @@ pub struct BlockingSource {
     reader: Mutex<ScanReader>,
     predictor: Mutex<SiblingPredictor>,
     first_miss: Once,
-    // These have their own locks, so that reading them does not wait for a fetch.
     error: Mutex<Option<Error>>,
-    wait_time: Mutex<Duration>,
 }
 
 impl View {
@@ -34,7 +30,6 @@ impl View {
             predictor: Mutex::default(),
             first_miss: Once::new(),
             error: Mutex::default(),
-            wait_time: Mutex::default(),
         })
     }
 }
@@ -50,11 +45,6 @@ impl BlockingSource {
         self.error.lock().take()
     }
 
-    /// Total time spent waiting for pages, which does not count toward a step's timeout.
-    pub fn get_wait_time(&self) -> Duration {
-        *self.wait_time.lock()
-    }
-
     fn load_page(&self, number: PageNumber) -> Result<Page> {
         let buffered = self.reader.lock().find_buffered_page(number);
         let page = match buffered {
@@ -68,8 +58,7 @@ impl BlockingSource {
     fn fetch_page(&self, number: PageNumber) -> Result<Page> {
         let siblings = self.predictor.lock().predict_pages(number, |page| self.view.read_page(page).is_ok());
         let mut reader = self.reader.lock();
-        let started_at = Instant::now();
-        let result = self.runtime.block_on(async {
+        self.runtime.block_on(async {
             // This starts prefetch. The other pages of a scan are no candidates for the warm set.
             self.first_miss.call_once(|| self.view.record_misses(&[number]));
             let Some(mut numbers) = siblings else {
@@ -78,9 +67,7 @@ impl BlockingSource {
             numbers.retain(|sibling| (1..=self.view.state().page_count).contains(&sibling.0));
             numbers.insert(0, number);
             Ok(self.view.load_pages(&numbers, Priority::Scan).await?.swap_remove(0))
-        });
-        *self.wait_time.lock() += started_at.elapsed();
-        result
+        })
     }
 }
 

@@ -10,10 +10,10 @@ use quirelog_format::{
     split_deltas,
 };
 
+use crate::read::PackStore;
+
 /// A step on a database with a longer tail reads too small a share of it.
 const MAX_PREFETCHED_PAGE_COUNT: usize = 16;
-
-use crate::read::PackStore;
 
 #[derive(Clone, Default)]
 pub(crate) struct Tail {
