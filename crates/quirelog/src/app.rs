@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quirelog_protocol::net::TcpTransport;
-use quirelog_protocol::{Store, StoreClient, StoreClientConfig};
+use quirelog_protocol::{StoreClient, StoreClientConfig};
+use rand::seq::SliceRandom;
 use tokio::runtime::{Builder, Handle};
 
 use crate::clock::SystemClock;
@@ -71,9 +72,9 @@ impl App {
 
         let mut server = Server::listen(listener, &config.limits, security)?;
         let join_cluster = async {
-            let store = connect_store(transport.clone(), options.stores.clone()).await;
-            let heartbeat_store = heartbeat_runtime.spawn(connect_store(transport, options.stores.clone())).await?;
-            config.heartbeat_channel = Some((heartbeat_runtime.clone(), heartbeat_store));
+            let heartbeat_client = heartbeat_runtime.spawn(connect_store(transport, options.stores.clone())).await?;
+            let store = Arc::new(heartbeat_client.fork_client());
+            config.heartbeat_channel = Some((heartbeat_runtime.clone(), Arc::new(heartbeat_client)));
             let (name, url) = (config.name.clone(), config.url.clone());
             server.join_cluster(self, store, bulk, Arc::new(SystemClock), config).await?;
             tracing::info!(name, url, "serving");
@@ -91,10 +92,12 @@ impl App {
 }
 
 /// Waits for the store, which may start later than this process.
-async fn connect_store(transport: Arc<TcpTransport>, seeds: Vec<String>) -> Arc<dyn Store> {
+async fn connect_store(transport: Arc<TcpTransport>, mut seeds: Vec<String>) -> StoreClient {
+    // Spreads the first downloads of the cluster map over the store nodes.
+    seeds.shuffle(&mut rand::rng());
     loop {
         match StoreClient::connect(transport.clone(), StoreClientConfig::new(seeds.clone())).await {
-            Ok(client) => return Arc::new(client),
+            Ok(client) => return client,
             Err(error) => tracing::warn!(%error, "waiting for the store nodes"),
         }
         tokio::time::sleep(CONNECT_RETRY_DELAY).await;

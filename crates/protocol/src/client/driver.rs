@@ -13,6 +13,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 
 use super::StoreClientConfig;
 use super::call::Call;
+use super::congestion::Congestion;
 use super::lane::{Lane, LaneKey, LaneKind};
 use super::link::{Destination, Link, LinkKey, Purpose, TrafficClass};
 use crate::control::{ClusterMap, NodeId};
@@ -60,6 +61,7 @@ pub(super) struct Driver {
 
 struct Links {
     transport: Arc<dyn Transport>,
+    congestion: Congestion,
     events: mpsc::UnboundedSender<Event>,
     map: watch::Receiver<Arc<ClusterMap>>,
     open: BTreeMap<LinkKey, Link>,
@@ -71,7 +73,7 @@ impl Links {
     /// Returns the link if it is connected, and otherwise starts to connect it.
     fn get_or_open(&mut self, key: LinkKey) -> Option<&mut Link> {
         if !self.open.contains_key(&key) && self.may_reopen.get(&key) != Some(&false) {
-            let destination = Destination::find(&self.map.borrow(), key.node, &self.transport)?;
+            let destination = Destination::find(&self.map.borrow(), key.node, &self.transport, &self.congestion)?;
             self.open.insert(key, Link::open(key, destination, self.events.clone()));
         }
         self.open.get_mut(&key).filter(|link| link.is_connected())
@@ -86,6 +88,7 @@ impl Links {
 impl Driver {
     pub fn new(
         transport: Arc<dyn Transport>,
+        congestion: Congestion,
         config: StoreClientConfig,
         map: watch::Receiver<Arc<ClusterMap>>,
         events: mpsc::UnboundedSender<Event>,
@@ -100,7 +103,14 @@ impl Driver {
             config,
             routes,
             lanes: BTreeMap::new(),
-            links: Links { transport, events, map: map.clone(), open: BTreeMap::new(), may_reopen: BTreeMap::new() },
+            links: Links {
+                transport,
+                congestion,
+                events,
+                map: map.clone(),
+                open: BTreeMap::new(),
+                may_reopen: BTreeMap::new(),
+            },
             map,
             ready_lanes: BTreeSet::new(),
             probed_groups: BTreeSet::new(),

@@ -31,9 +31,10 @@ impl LaneKind {
     pub fn get_traffic_class(self) -> TrafficClass {
         match self {
             Self::Commit | Self::EpochCheck => TrafficClass::Commit,
-            Self::Open | Self::Read | Self::MapWatch => TrafficClass::Download,
+            Self::Open | Self::Read => TrafficClass::Download,
             Self::Stage => TrafficClass::Upload,
-            Self::Control => TrafficClass::Control,
+            // Replies to heartbeats spare a pending watch the pings that a silent connection gets.
+            Self::Control | Self::MapWatch => TrafficClass::Control,
         }
     }
 

@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::StoreClientConfig;
+use super::congestion::Congestion;
 use super::driver::Event;
 use super::lane::LaneKey;
 use crate::codec::decode_message;
@@ -33,11 +34,17 @@ pub(super) struct Destination {
     relay_addresses: Vec<String>,
     identity: Identity,
     transport: Arc<dyn Transport>,
+    congestion: Congestion,
 }
 
 impl Destination {
     /// `None` if `map` does not list `node`.
-    pub fn find(map: &ClusterMap, node: NodeId, transport: &Arc<dyn Transport>) -> Option<Self> {
+    pub fn find(
+        map: &ClusterMap,
+        node: NodeId,
+        transport: &Arc<dyn Transport>,
+        congestion: &Congestion,
+    ) -> Option<Self> {
         let other_stores = map.stores.range(node..).skip(1).chain(map.stores.range(..node));
         Some(Self {
             node,
@@ -45,12 +52,13 @@ impl Destination {
             relay_addresses: other_stores.take(MAX_RELAY_COUNT).map(|(_, store)| store.address.clone()).collect(),
             identity: Identity { cluster_id: Some(map.settings.cluster_id), node: None },
             transport: transport.clone(),
+            congestion: congestion.clone(),
         })
     }
 
     async fn connect_directly(&self) -> io::Result<Connection> {
-        let connection = Connection::open(&*self.transport, &self.address, self.identity).await?;
-        connection.require_node(self.node)
+        let handshake = Connection::open(&*self.transport, &self.address, self.identity);
+        self.congestion.observe_handshake(handshake).await?.require_node(self.node)
     }
 
     /// Also returns whether the connection is relayed.
@@ -66,7 +74,9 @@ impl Destination {
     /// path works and the link is merely busy.
     async fn replace_silent_path(&self, mut is_silent: watch::Receiver<bool>) -> Connection {
         while is_silent.wait_for(|is_silent| *is_silent).await.is_ok() {
-            if let Ok((connection, true)) = self.connect().await
+            self.congestion.wait_until_clear().await;
+            if *is_silent.borrow()
+                && let Ok((connection, true)) = self.connect().await
                 && *is_silent.borrow()
             {
                 return connection;
@@ -79,6 +89,7 @@ impl Destination {
     /// Never resolves if no node can relay.
     async fn connect_through_relay(&self) -> Connection {
         sleep(RELAY_DELAY).await;
+        self.congestion.wait_until_clear().await;
         let attempts = (self.relay_addresses.iter())
             .map(|address| Box::pin(Connection::open_relayed(&*self.transport, address, self.node, self.identity)));
         if !self.relay_addresses.is_empty()
@@ -197,7 +208,7 @@ impl Link {
         }
         if self.silence >= config.silence_timeout {
             sender.close();
-        } else if self.silence >= config.probe_delay / 2 && !self.is_awaiting(Purpose::Ping) {
+        } else if self.silence > config.probe_delay / 2 && !self.is_awaiting(Purpose::Ping) {
             self.send_request(ping_id, RequestBody::Ping, Purpose::Ping);
         }
     }

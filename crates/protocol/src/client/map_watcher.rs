@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::StoreClientConfig;
 use super::call::Caller;
+use super::congestion::Congestion;
 use crate::StoreError;
 use crate::codec::decode_message;
 use crate::control::{ClusterMap, ControlReply, ControlRequest};
@@ -19,21 +20,27 @@ use crate::envelope::{Request, RequestBody, Response, ResponseBody};
 use crate::net::{Connection, Identity, Transport};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+const SEED_DELAY: Duration = Duration::from_millis(100);
+/// The nodes that are asked for the map after each failed watch.
+const FALLBACK_NODE_COUNT: usize = 3;
 const WATCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) async fn fetch_initial_map(
     transport: &dyn Transport,
     config: &StoreClientConfig,
+    congestion: &Congestion,
 ) -> Result<Arc<ClusterMap>, StoreError> {
     if config.seeds.is_empty() {
         return Err(StoreError::Unavailable("no store address is configured".into()));
     }
     let deadline = Instant::now() + config.request_timeout;
-    // Each seed retries by itself, so a silent one does not delay the others.
-    let attempts = config.seeds.iter().map(|address| {
+    // Each seed retries by itself, so a silent one does not block the others. They start ever further apart, so that a
+    // starting fleet does not download the map from every node.
+    let attempts = (0..).zip(&config.seeds).map(|(index, address): (u32, _)| {
         Box::pin(async move {
+            sleep((SEED_DELAY * index * index).min(config.request_timeout * index / config.seeds.len() as u32)).await;
             loop {
-                match fetch_map(transport, address, config.cluster_id).await {
+                match congestion.observe_handshake(fetch_map(transport, address, config.cluster_id)).await {
                     Ok(map) => return Ok(map),
                     Err(error) if Instant::now() >= deadline => return Err(format!("{address}: {error}")),
                     Err(_) => sleep(config.tick_interval).await,
@@ -58,6 +65,7 @@ pub(super) async fn follow_map(
             sender.send_replace(map);
         }
     };
+    let mut fallback_index = 0;
     loop {
         let known = sender.borrow().clone();
         match caller.call_control(ControlRequest::WatchMap { known_version: known.version }).await {
@@ -75,7 +83,10 @@ pub(super) async fn follow_map(
                 let stores = known.stores.values().map(|store| &store.address);
                 let addresses: BTreeSet<_> = stores.chain(&config.seeds).collect();
                 let cluster_id = Some(known.settings.cluster_id);
-                let fetches = addresses.into_iter().map(|address| fetch_map(&*transport, address, cluster_id));
+                let next_addresses =
+                    addresses.iter().cycle().skip(fallback_index).take(FALLBACK_NODE_COUNT.min(addresses.len()));
+                fallback_index = (fallback_index + FALLBACK_NODE_COUNT) % addresses.len();
+                let fetches = next_addresses.map(|address| fetch_map(&*transport, address, cluster_id));
                 futures::future::join_all(fetches).await.into_iter().flatten().for_each(publish_map);
                 sleep(config.probe_delay).await;
             }

@@ -2,6 +2,7 @@
 //! oneshot: no task, timer or lock per request.
 
 mod call;
+mod congestion;
 mod driver;
 mod lane;
 mod link;
@@ -15,6 +16,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use self::call::Caller;
+use self::congestion::Congestion;
 use self::driver::Driver;
 use crate::control::{ClusterMap, ControlReply, ControlRequest};
 use crate::envelope::{RequestBody, ResponseBody};
@@ -65,21 +67,36 @@ impl StoreClientConfig {
 pub struct StoreClient {
     caller: Caller,
     transport: Arc<dyn Transport>,
+    congestion: Congestion,
+    config: StoreClientConfig,
     map: watch::Receiver<Arc<ClusterMap>>,
-    _tasks: Arc<JoinSet<()>>,
+    /// Includes the tasks of the client that keeps `map` current.
+    tasks: Vec<Arc<JoinSet<()>>>,
 }
 
 impl StoreClient {
     /// Fetches a cluster map from a seed, then spawns the client's tasks on the current runtime.
     pub async fn connect(transport: Arc<dyn Transport>, config: StoreClientConfig) -> Result<Self, StoreError> {
-        let initial_map = map_watcher::fetch_initial_map(&*transport, &config).await?;
+        let congestion = Congestion::new();
+        let initial_map = map_watcher::fetch_initial_map(&*transport, &config, &congestion).await?;
         let (map_sender, map) = watch::channel(initial_map);
         let (event_sender, events) = mpsc::unbounded_channel();
         let caller = Caller::new(event_sender.clone());
+        let driver = Driver::new(transport.clone(), congestion.clone(), config.clone(), map.clone(), event_sender);
         let mut tasks = JoinSet::new();
-        tasks.spawn(Driver::new(transport.clone(), config.clone(), map.clone(), event_sender).run(events));
-        tasks.spawn(map_watcher::follow_map(transport.clone(), config, caller.clone(), map_sender));
-        Ok(Self { caller, transport, map, _tasks: Arc::new(tasks) })
+        tasks.spawn(driver.run(events));
+        tasks.spawn(map_watcher::follow_map(transport.clone(), config.clone(), caller.clone(), map_sender));
+        Ok(Self { caller, transport, congestion, config, map, tasks: vec![Arc::new(tasks)] })
+    }
+
+    /// Returns a client that shares this one's map, but has its own connections and runs on the current runtime.
+    pub fn fork_client(&self) -> Self {
+        let Self { transport, congestion, config, map, .. } = self.clone();
+        let (event_sender, events) = mpsc::unbounded_channel();
+        let mut client = Self { caller: Caller::new(event_sender.clone()), ..self.clone() };
+        let driver = Driver::new(transport, congestion, config, map, event_sender);
+        client.tasks.push(Arc::new(JoinSet::from_iter([driver.run(events)])));
+        client
     }
 
     /// The newest map that the client has seen. Its version only rises, and the first may be stale.

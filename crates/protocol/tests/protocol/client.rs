@@ -154,6 +154,33 @@ async fn a_busy_connection_does_not_move_to_a_relay() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_handshakes_suspend_relays_for_a_while() {
+    let cluster = MockCluster::create();
+    cluster.lock().connect_delay = Duration::from_secs(1);
+    let client = cluster.connect_client(create_config()).await;
+    cluster.lock().connect_count = 0;
+    expect_success(submit_commands(&client, 0..1)).await;
+    // For commits and for the map, the leader and a probe of each other replica.
+    assert_eq!(cluster.lock().connect_count, 6);
+
+    cluster.lock().connect_delay = Duration::ZERO;
+    sleep(Duration::from_secs(11)).await;
+    cluster.lock().unreachable_nodes.insert(NodeId(1));
+    expect_success(submit_commands(&client, 1..2)).await;
+    assert_ne!(cluster.lock().relay_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forked_client_shares_one_seed_connection_and_one_watch() {
+    let cluster = MockCluster::create();
+    let client = cluster.connect_client(create_config()).await.fork_client();
+    cluster.lock().map_version = 5;
+    client.watch_map().wait_for(|map| map.version == 5).await.unwrap();
+    assert_eq!(cluster.lock().connect_count, 2);
+    expect_success(submit_commands(&client, 0..1)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_leader_receives_no_resends() {
     let (cluster, client) = start_cluster(create_config()).await;
     cluster.lock().response_delay = Duration::from_secs(5);

@@ -32,6 +32,8 @@ pub struct ClusterState {
     /// A client's direct connections and connection attempts to these hang. Those of other nodes succeed.
     pub unreachable_nodes: BTreeSet<NodeId>,
     pub relay_count: usize,
+    pub connect_delay: Duration,
+    pub connect_count: usize,
     /// The leader answers this many batches with `NotLeader`, after the batches that follow them.
     pub dropped_batch_count: usize,
     /// Commands are accepted only in sequence, like commit records.
@@ -124,6 +126,11 @@ impl Transport for MockCluster {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(async move {
             let node = NodeId(address.parse().unwrap());
+            self.lock().connect_count += 1;
+            let delay = self.lock().connect_delay;
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
             if self.lock().unreachable_nodes.contains(&node) {
                 std::future::pending::<()>().await;
             }
