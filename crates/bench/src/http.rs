@@ -21,7 +21,8 @@ use crate::credentials::build_tls_connector;
 
 const MAX_CONNECTIONS_PER_SERVER: usize = 512;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-const RETRY_DELAY: Duration = Duration::from_millis(20);
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_DELAY_DOUBLING_COUNT: u32 = 6;
 const READ_SIZE_BYTES: usize = 2048;
 
 /// The index of the server that last owned a session.
@@ -138,7 +139,7 @@ impl HttpPool {
                 ensure!(self.should_retry, error);
                 last_error = Some(error);
                 retry_count += 1;
-                tokio::time::sleep(RETRY_DELAY).await;
+                tokio::time::sleep(FIRST_RETRY_DELAY * (1 << (retry_count - 1).min(MAX_DELAY_DOUBLING_COUNT))).await;
             }
         };
         let result = tokio::time::timeout(REQUEST_TIMEOUT, attempts).await;

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::map_update::MapUpdate;
 
+/// The load of a serving process whose workers are never idle.
+pub const FULL_LOAD: u32 = 100_000;
+
 /// A store node. It is also the node's Raft id in every group, and is never 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u64);
@@ -23,7 +26,7 @@ pub enum ControlRequest {
     WatchMap { known_version: u64 },
     /// Shows that the process is alive, and registers it if the map lacks it. Replies `Done`. Only a registration
     /// is logged. The leader treats the end of the connection that carried the last heartbeat as the process's death.
-    /// `load` counts the steps since the last heartbeat that had any, for the slots that had some.
+    /// `load` is sent once a second. It divides the process's busy time, out of `FULL_LOAD`, among its slots.
     Heartbeat { server: ServerId, info: ServerInfo, load: Vec<(SlotId, u32)> },
     /// Replies `Map` with the result.
     Change(ControlCommand),

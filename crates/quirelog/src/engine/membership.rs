@@ -4,20 +4,22 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use futures::FutureExt;
 use http::HeaderValue;
 use parking_lot::Mutex;
-use quirelog_format::{SessionId, SlotId};
+use quirelog_format::SessionId;
 use quirelog_protocol::control::{
     ClusterMap, ControlCommand, ControlReply, ControlRequest, ServerId, ServerInfo, SlotAssignment,
 };
 use quirelog_protocol::{Store, StoreError};
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+
+use super::load_meter::LoadMeter;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const HEARTBEATS_PER_LOAD_REPORT: u64 = 10;
@@ -141,14 +143,14 @@ impl Membership {
     }
 
     /// A heartbeat also registers the process, at its start and after a wrong suspicion.
-    pub async fn send_heartbeats(&self, store: &dyn Store, step_counts: &[AtomicU32]) {
+    pub async fn send_heartbeats(&self, store: &dyn Store, mut load_meter: LoadMeter<'_>) {
         let mut ticks = interval(HEARTBEAT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut slow_heartbeat = None;
         for heartbeat_index in 0u64.. {
             ticks.tick().await;
             let is_report_due = heartbeat_index.is_multiple_of(HEARTBEATS_PER_LOAD_REPORT);
-            let load = if is_report_due { take_load(step_counts) } else { Vec::new() };
+            let load = if is_report_due { load_meter.take_load() } else { Vec::new() };
             let info = ServerInfo { is_draining: self.is_draining.load(Ordering::Relaxed), ..self.info.clone() };
             let mut heartbeat = store.call_control(ControlRequest::Heartbeat { server: self.server, info, load });
             // A slow reply must not delay the next heartbeat. One is still awaited, so that a slow network is no outage.
@@ -169,11 +171,6 @@ impl Membership {
             Err(error) => tracing::debug!(%error, "heartbeat failed"),
         }
     }
-}
-
-fn take_load(step_counts: &[AtomicU32]) -> Vec<(SlotId, u32)> {
-    let used_slots = (0..).map(SlotId).zip(step_counts).filter(|(_, count)| count.load(Ordering::Relaxed) > 0);
-    used_slots.map(|(slot, count)| (slot, count.swap(0, Ordering::Relaxed))).collect()
 }
 
 async fn fetch_newer_map(store: &dyn Store, known_version: u64) -> Arc<ClusterMap> {

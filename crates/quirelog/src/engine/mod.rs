@@ -2,6 +2,7 @@
 
 mod background;
 mod config;
+mod load_meter;
 mod membership;
 mod session_table;
 
@@ -181,8 +182,10 @@ impl Engine {
         let runtime = Handle::current();
         let (heartbeat_runtime, heartbeat_store) =
             self.config.heartbeat_channel.clone().unwrap_or_else(|| (runtime.clone(), self.store.clone()));
+        let worker_metrics = runtime.metrics();
         self.spawn_task(&heartbeat_runtime, |engine| async move {
-            engine.membership.send_heartbeats(&*heartbeat_store, &engine.runner.step_counts).await
+            let load_meter = load_meter::LoadMeter::new(worker_metrics, &engine.runner.step_counts);
+            engine.membership.send_heartbeats(&*heartbeat_store, load_meter).await
         });
         self.spawn_task(&runtime, |engine| async move { engine.membership.watch_map(&*engine.store).await });
         self.spawn_task(&runtime, background::close_unused_sessions);

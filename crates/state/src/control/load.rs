@@ -1,4 +1,5 @@
-//! Rebalancing by reported load. A busy slot is swapped with an idle one, so slot counts stay balanced.
+//! Rebalancing by reported load. A busy slot is swapped with an idle one, so slot counts stay balanced. Load is busy
+//! time rather than steps, so a slow machine, or one with expensive SQL, sheds slots too.
 //!
 //! A move costs its sessions a cold open, so there is hysteresis: a server sheds slots only after several consecutive
 //! rounds well above its fair load, it stops once near that, and a slot that moved stays for a while. The fair load is
@@ -7,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use quirelog_format::{SLOT_COUNT, SlotId};
-use quirelog_protocol::control::{ServerId, SlotMove};
+use quirelog_protocol::control::{FULL_LOAD, ServerId, SlotMove};
 
 use super::ControlMachine;
 use super::slots::group_slots_by_server;
@@ -17,10 +18,10 @@ const SETTLED_PERCENT: u64 = 110;
 const OVERLOAD_ROUND_COUNT: u32 = 10;
 const COOLDOWN_ROUND_COUNT: u64 = 120;
 const MAX_SWAPS_PER_SERVER: usize = 4;
-/// A slot's load is a moving sum that loses this fraction each round, so it is about this many rounds of steps.
+/// A slot's load is a moving sum that loses this fraction each round, so it is about this many rounds of load.
 const DECAY_DIVISOR: u64 = 8;
-/// Below this many steps a round, a server has capacity to spare whatever the mean is.
-const MIN_OVERLOAD_STEP_COUNT: u64 = 500;
+/// Below this load, a server has capacity to spare whatever the mean is.
+const MIN_OVERLOAD: u64 = FULL_LOAD as u64 * 2 / 5;
 
 pub struct LoadBalancer {
     round: u64,
@@ -38,9 +39,9 @@ impl LoadBalancer {
     }
 
     pub fn record_load(&mut self, load: &[(SlotId, u32)]) {
-        for &(slot, step_count) in load {
+        for &(slot, reported_load) in load {
             if let Some(slot_load) = self.slot_loads.get_mut(usize::from(slot.0)) {
-                *slot_load += u64::from(step_count);
+                *slot_load += u64::from(reported_load);
             }
         }
     }
@@ -61,7 +62,7 @@ impl LoadBalancer {
         let fair_loads: BTreeMap<_, _> =
             groups.iter().map(|(&server, slots)| (server, find_fair_load(slots))).collect();
         let is_above = |server: ServerId, load: u64, percent: u64| {
-            load >= MIN_OVERLOAD_STEP_COUNT * DECAY_DIVISOR && load * 100 > fair_loads[&server] * percent
+            load >= MIN_OVERLOAD * DECAY_DIVISOR && load * 100 > fair_loads[&server] * percent
         };
 
         let count_overloaded_rounds = |(&server, &load): (&ServerId, &u64)| {

@@ -22,8 +22,10 @@ struct Cluster {
     supervisor: ControlSupervisor,
     now_ms: u64,
     live_servers: BTreeMap<u64, ServerInfo>,
-    /// Steps per heartbeat.
+    /// Per heartbeat.
     load: Vec<(SlotId, u32)>,
+    /// It reports twice the load for the same slots.
+    slow_server: Option<u64>,
 }
 
 impl Cluster {
@@ -34,6 +36,7 @@ impl Cluster {
             now_ms: 0,
             live_servers: (0..server_count).map(|server| (server, create_server_info(server))).collect(),
             load: Vec::new(),
+            slow_server: None,
         };
         cluster.run_for(100);
         cluster
@@ -46,7 +49,8 @@ impl Cluster {
             for (&server, info) in &self.live_servers {
                 let is_owned =
                     |(slot, _): &(SlotId, u32)| map.slots[usize::from(slot.0)].server == Some(ServerId(server));
-                let load: Vec<_> = self.load.iter().copied().filter(is_owned).collect();
+                let cost = if self.slow_server == Some(server) { 2 } else { 1 };
+                let load: Vec<_> = self.load.iter().map(|&(slot, load)| (slot, cost * load)).filter(is_owned).collect();
                 self.supervisor.record_heartbeat(self.now_ms, ServerId(server), info.clone(), &load);
             }
             self.tick_supervisor();
@@ -203,7 +207,7 @@ fn operator_move_resists_rebalancing_for_ten_minutes() {
 fn sustained_overload_moves_busy_slots_but_a_spike_does_not() {
     let mut cluster = Cluster::start(3);
     let (map, busy_slots) = (cluster.get_map(), cluster.get_slots(0)[..12].to_vec());
-    let load: Vec<_> = busy_slots.iter().map(|&slot| (slot, 20)).collect();
+    let load: Vec<_> = busy_slots.iter().map(|&slot| (slot, 800)).collect();
     cluster.load = load.clone();
     cluster.run_for(2_000);
     cluster.load.clear();
@@ -230,10 +234,30 @@ fn single_dominant_slot_does_not_move_back_and_forth() {
     assert_eq!(cluster.get_map(), map);
 }
 
+#[test]
+fn slow_server_sheds_busy_slots_unless_it_has_capacity_to_spare() {
+    let mut cluster = Cluster::start(4);
+    let map = cluster.get_map();
+    let busy_slots: Vec<_> = (0..4).flat_map(|server| cluster.get_slots(server)[..20].to_vec()).collect();
+    cluster.slow_server = Some(0);
+    cluster.load = busy_slots.iter().map(|&slot| (slot, 50)).collect();
+    cluster.run_for(60_000);
+    assert_eq!(cluster.get_map(), map);
+
+    cluster.load = busy_slots.iter().map(|&slot| (slot, 200)).collect();
+    cluster.run_for(60_000);
+    let busy_count = cluster.get_slots(0).iter().filter(|slot| busy_slots.contains(slot)).count();
+    assert!((10..=13).contains(&busy_count), "the slow server has {busy_count} busy slots");
+    let map = cluster.get_map();
+    cluster.run_for(300_000);
+    assert_eq!(cluster.get_map(), map);
+}
+
 /// Runs 60 servers under 60,000 random steps a second, Zipf over 50,000 sessions. Returns, for each minute, the slots
 /// that moved and the busiest server's load as a multiple of the least possible.
 fn run_skewed_load(exponent: f64, minute_count: usize) -> Vec<(usize, f64)> {
     const SERVER_COUNT: u64 = 60;
+    const LOAD_PER_STEP: u32 = 50;
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let weights: Vec<f64> = (1..=50_000).map(|rank| f64::from(rank).powf(-exponent)).collect();
     let rate_per_weight = 60_000.0 / weights.iter().sum::<f64>();
@@ -247,7 +271,7 @@ fn run_skewed_load(exponent: f64, minute_count: usize) -> Vec<(usize, f64)> {
     let run_minute = |_| {
         let mut move_count = 0;
         for _ in 0..60 {
-            let counts = step_counts.iter().map(|count| count.sample(&mut random) as u32);
+            let counts = step_counts.iter().map(|count| LOAD_PER_STEP * count.sample(&mut random) as u32);
             let load: Vec<_> = (0..).map(SlotId).zip(counts).collect();
             cluster.supervisor.record_heartbeat(cluster.now_ms, ServerId(0), create_server_info(0), &load);
             let version = cluster.get_map().version;
