@@ -28,6 +28,19 @@ A 321 MiB ledger, 60,000 steps (604 record bytes per step), with `--initial-mib 
 | Chosen rule | 12 | 2,224 | 1,782 | 1,503 KiB | 3.7 ms | 4.0 |
 | Every 16 MiB | 2 | 641 | 427 | 7,374 KiB | 22.4 ms | 5.7 |
 
+End to end, commit `9be5b17` fixes the tail size with `X_CHECKPOINT_KIB`. One run each, on 6 cores of a virtual machine
+with one store node. "Reopen" is the first step after `POST /move`, 20 times, on one ledger that takes 4,000 steps/s.
+The other columns are 1,000 ledgers at 15,000 steps/s for 30 s.
+
+| Rule | Reopen: median, maximum | Pack bytes per step | CPU per step: server, store |
+| --- | --- | --- | --- |
+| Every 64 KiB of tail | 26 ms, 70 ms | 613 | 194 us, 40 us |
+| Chosen rule | 42 ms, 140 ms | 297 | 202 us, 31 us |
+| Every 16 MiB | 69 ms, 289 ms | 6 | 193 us, 32 us |
+
+The server's CPU is the same within the noise. Frequent checkpoints cost disk bytes and store CPU; rare ones cost reopen
+time, and the hot tier then holds every record (590 bytes a step).
+
 ## Decision
 
 No fixed size suits both: 64 KiB costs a busy ledger five times its record bytes, and 4 MiB for each of 50,000 quiet

@@ -38,3 +38,15 @@ size becomes the limit.
 
 Deltas are applied in place, and a chain is hashed only at its end, so a long tail costs what it changed rather than a
 page copy and a hash for each record.
+
+## Against whole pages, end to end
+
+Commit `9be5b17` sends whole pages if `X_WHOLE_PAGES` is set. Post invoice on 16,667 ledgers, with one serving process and
+one store node on 6 cores of a virtual machine; one run of 5 s per rate.
+
+| Encoding | Record | Checkpoints per 1,000 steps | At 2,000/s: p50, p99, CPU per step | Highest rate done |
+| --- | --- | --- | --- | --- |
+| Deltas | 0.6 KB | 1 | 4.8 ms, 16 ms, 764 us | 10,000/s, the highest offered |
+| Whole pages | 30.5 KB | 143 | 8.4 ms, 22 ms, 931 us | 3,200/s |
+
+Encoding deltas takes 6 to 10 us of a step. Whole pages lose even at a low rate, so there is no switch.

@@ -25,8 +25,8 @@ The alternatives here were rejected by reasoning from SQLite's behaviour, not by
 a 12-page cache and every page size. It compares each statement's result with a plain SQLite, recomputes each checksum
 from all pages, and opens the pages as an ordinary file.
 
-- The first test of zero pages found none. SQLite skips writing freed pages only while no savepoint is open, and user SQL
-  always runs inside one.
+- The first test of zero pages found none. SQLite skips writing freed pages only while no savepoint is open, and the
+  test's SQL ran inside one.
   Zero pages come from engine statements and the lock-byte page.
 - Seed 103 differed from the reference in how rusqlite wraps a compile error: `prepare` and the recompilation of a cached
   statement give different variants. The test now compares the extended code and the message of either variant.
