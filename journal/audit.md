@@ -19,7 +19,7 @@ and a tenth of the steps have no key. Requests go to random servers. Idle connec
 its successor has committed. 32 ledgers of 80 KiB to 24 MiB take steps of one page up to the whole ledger, while other
 clients force checkpoints, promotions, compactions, cleanups and vacuums.
 
-`audit/tests` corrupts a real record in 52 ways, and expects the matching rule each time. Every rule has such a case.
+`audit/tests` corrupts a real record in 53 ways, and expects the matching rule each time. Every rule has such a case.
 
 | Promise | Rules |
 | --- | --- |
@@ -31,19 +31,20 @@ clients force checkpoints, promotions, compactions, cleanups and vacuums.
 | A key commits once, returns the first reply and refuses another body; a server's own retries commit once | `exactly_once`, `first_reply`, `idempotency_conflict` |
 | `not_committed` never takes effect | `not_committed`, `copy_not_committed`, `workflow_not_committed`, `deletion` |
 | After `unknown` a step is wholly present or absent, for all readers | `single_history`, `query_contents`, `export_contents` |
-| A snapshot outlives failovers and a delete, and ends with its release | `snapshot_stability`, `copy_snapshot`, `snapshot_release` |
+| A snapshot outlives failovers and a delete, and ends only with its timeout or release | `snapshot_stability`, `copy_snapshot`, `snapshot_expiry`, `snapshot_release` |
 | An export is one valid SQLite file | `integrity`, `export_contents` |
 | A clone or import is complete, independent and without a journal; a deleted id starts afresh | `copy_durability`, `export_contents`, `import_contents`, `copy_journal`, `foreign_step`, `deletion` |
 | A workflow's transactions commit once and in order, and it resumes with no request | `script_steps`, `workflow_durability`, `workflow_status` |
 | An acknowledged signal is kept, once for each key | `script_steps` |
+| An acknowledged cancellation stops a script | `cancellation` |
 | A timer is never early by the owner's clock | `early_timer` |
 | A message takes effect once, so transfers conserve money | `transfer_postings`, `conservation` |
 | Errors have the documented code, status, `retryable`, `outcome` and `Retry-After`; flipped bits in a GET are repaired | `error_code`, `error_format` |
 | The hot budget is never exceeded | `hot_budget`, from the cluster's own figures, three times a second |
 | No object key is written twice | `object_keys` |
 
-**Not checked:** external calls (at least once, stable key, only after durable steps); the order of messages; cancellation,
-version markers, `continue_as_new` and schedules; retention and snapshot expiry; the SQL sandbox, limits and token scopes;
-bit flips on a store's disk; forced recovery; a real S3 service; every speed and memory figure. The virtual machines' power
+**Not checked:** external calls (at least once, stable key, only after durable steps); the order of messages;
+version markers, `continue_as_new` and schedules; retention; the SQL sandbox, limits and token scopes;
+forced recovery; a real S3 service; every speed and memory figure. The virtual machines' power
 loss keeps direct writes and whole 4 KiB blocks, and any fsync saves all renames. So it cannot show a missing fdatasync on the
 Raft log, a torn block or a missing directory fsync.

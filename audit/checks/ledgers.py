@@ -39,7 +39,7 @@ def check_ledger(attempts: list[Attempt]) -> Violations:
     steps = group_attempts((a for a in attempts if a.operation == "step"), lambda a: a.arguments["key"])
     yield from check_outcomes(steps, keys)
     yield from check_journal(successes["journal"], steps, keys)
-    yield from check_snapshots(successes)
+    yield from check_snapshots(successes["snapshot"], [a for a in attempts if a.operation == "snapshot_query"])
     replies = [a for name in ("step", "query", "snapshot_query", *EXPORT_OPERATIONS) for a in successes[name]]
     yield from check_lsns(replies)
     if all(key in steps for key in keys):
@@ -83,11 +83,17 @@ def check_journal(pages: list[Attempt], steps: dict[str, list[Attempt]], keys: l
             yield "journal", f"entry {entry} has another LSN than the reply"
 
 
-def check_snapshots(successes: dict[str, list[Attempt]]) -> Violations:
-    lsns = {creation.reply["snapshot_id"]: creation.reply["lsn"] for creation in successes["snapshot"]}
-    for query in successes["snapshot_query"]:
-        if query.reply["lsn"] != (lsn := lsns[query.arguments["snapshot_id"]]):
-            yield "snapshot_stability", f"the snapshot was created at LSN {lsn}: {query}"
+def check_snapshots(creations: list[Attempt], queries: list[Attempt]) -> Violations:
+    queries_by_snapshot = group_attempts(queries, lambda a: a.arguments["snapshot_id"])
+    for creation in creations:
+        last_use = creation
+        for query in queries_by_snapshot[creation.reply["snapshot_id"]]:
+            if query.is_success:
+                last_use = query
+                if query.reply["lsn"] != creation.reply["lsn"]:
+                    yield "snapshot_stability", f"the snapshot was created at LSN {creation.reply['lsn']}: {query}"
+            elif query.status == 410 and query.end_time - last_use.start_time < creation.arguments["ttl_ms"] / 1000:
+                yield "snapshot_expiry", f"expired within {creation.arguments} of {last_use}: {query}"
 
 
 def check_lsns(replies: list[Attempt]) -> Violations:

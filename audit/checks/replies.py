@@ -8,11 +8,12 @@ RETRYABLE_STATUSES = {"overloaded": 429, "hot_tier_full": 503, "bulk_unavailable
 EXPECTED_ERRORS = {
     "conflict": (409, "idempotency_conflict"),
     "released_query": (410, "snapshot_expired"),
+    "snapshot_query": (410, "snapshot_expired"),
     "copy_export": (404, "not_found"),
     "deleted_query": (404, "not_found"),
     "delete": (404, "not_found"),
 }
-WRITE_OPERATIONS = {"step", "conflict", "copy_step", "clone", "import", "delete", "start_workflow", "signal"}
+WRITE_OPERATIONS = {"step", "conflict", "copy_step", "clone", "import", "delete", "start_workflow", "signal", "cancel"}
 
 
 def check_reply(attempt: Attempt) -> Violations:

@@ -35,6 +35,7 @@ def check_workflows(attempts: list[Attempt]) -> Violations:
     if (total_cents := sum(state.cash_balances.values())) != CAPITAL_CENTS * len(state.cash_balances):
         yield "conservation", f"{len(state.cash_balances)} ledgers of {CAPITAL_CENTS} cents now hold {total_cents}"
     signals = group_attempts(successes["signal"], lambda a: a.arguments["id"])
+    cancelled_ids = {cancellation.arguments["id"] for cancellation in successes["cancel"]}
     starts = group_attempts((a for a in attempts if a.operation == "start_workflow"), lambda a: a.arguments["id"])
     for workflow_id, start_attempts in starts.items():
         start = start_attempts[-1]
@@ -44,6 +45,8 @@ def check_workflows(attempts: list[Attempt]) -> Violations:
                 yield "workflow_durability", f"an acknowledged or executed workflow is not listed: {start}"
         elif all(attempt.is_not_committed for attempt in start_attempts):
             yield "workflow_not_committed", f"a refused workflow exists: {start}"
+        elif workflow_id in cancelled_ids:
+            yield from check_cancelled_script(state, start)
         elif start.arguments["name"] == "sql_script":
             yield from check_script(state, start, signal_count)
         else:
@@ -62,6 +65,13 @@ def check_script(state: FinalState, start: Attempt, signal_count: int) -> Violat
     elif steps[1][1] < start.arguments["wake_time"] - CLOCK_RESOLUTION_S:
         yield "early_timer", f"the step after the timer ran at {steps[1][1]}: {start}"
     yield from check_status(state, start, is_complete=signal_count == 2)
+
+
+def check_cancelled_script(state: FinalState, start: Attempt) -> Violations:
+    """The cancellation was acknowledged before the signal for the last step was sent."""
+    status, steps = state.statuses[start.arguments["id"]], state.script_steps[start.arguments["id"]]
+    if status != "cancelled" or [step_index for step_index, _ in steps] != [0, 1, 2][: len(steps)]:
+        yield "cancellation", f"the status is {status} and the steps are {steps}: {start}"
 
 
 def check_transfer(state: FinalState, start: Attempt, signal_count: int) -> Violations:

@@ -47,7 +47,7 @@ def increment_cell(operation: str, result_index: int, column_index: int) -> Corr
 
 
 def shift_time(operation: str, offset_s: float) -> Corruption:
-    """Moves the first attempt later, which makes it stale, or the last one earlier."""
+    """Moves the first attempts later, which makes them stale, or the last ones earlier."""
 
     def shift(record: Record) -> None:
         for attempt in select_successes(record, operation)[:: 1 if offset_s > 0 else -1][:20]:
@@ -102,7 +102,7 @@ CORRUPTIONS: list[tuple[str, Corruption]] = [
     ("verify", set_fields("verify", ok=False)),
     ("object_keys", set_fields("bulk_stats", overwrite_count=1)),
     ("hot_budget", set_fields("cluster", hot_budget_bytes=1)),
-    ("error_code", replace_reply("snapshot_query", 410, {"code": "snapshot_expired", "retryable": False})),
+    ("snapshot_expiry", replace_reply("snapshot_query", 410, {"code": "snapshot_expired", "retryable": False})),
     ("error_code", replace_reply("query", 500, {"code": "corrupt_data", "retryable": False})),
     ("error_format", replace_reply("query", 503, {**REFUSAL, "retry_after": None})),
     ("error_format", replace_reply("step", 503, {**REFUSAL, "outcome": None})),
@@ -115,6 +115,7 @@ CORRUPTIONS: list[tuple[str, Corruption]] = [
     ("script_steps", edit_rows("final_company", 0, list.clear)),
     ("script_steps", drop_signals),
     ("early_timer", edit_attempts("start_workflow", delay_timer, name="sql_script")),
+    ("cancellation", edit_rows("final_company", 0, lambda rows: rows.extend(rows[:]))),
     ("workflow_status", drop_signals),
     ("workflow_durability", set_fields("list_workflows", workflows=[])),
     ("workflow_not_committed", replace_reply("start_workflow", 503, REFUSAL)),

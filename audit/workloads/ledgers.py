@@ -80,7 +80,8 @@ def send_query_after_idling(client: Client, ledgers: list[Ledger]) -> None:
 
 def read_snapshot(client: Client, ledgers: list[Ledger], max_delay_s: float) -> None:
     ledger = random.choice(ledgers)
-    creation = client.send_once(Request("snapshot", ledger.session, "POST", "/snapshots", {"ttl_ms": SNAPSHOT_TTL_MS}))
+    options = {"ttl_ms": random.choice([SNAPSHOT_TTL_MS, round(800 * max_delay_s)])}
+    creation = client.send_once(Request("snapshot", ledger.session, "POST", "/snapshots", options, options))
     if not creation.is_success:
         time.sleep(0.3)
         return

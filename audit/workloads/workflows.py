@@ -45,7 +45,7 @@ def send_signal(client: Client, session: str, workflow_id: str, name: str, key: 
 
 
 def run_script(client: Client, companies: list[str], max_delay_s: float) -> None:
-    """Starts four steps: at once, after a timer, and after each of two signals. The first signal is sent twice."""
+    """Starts four steps: at once, after a timer, and after each of two signals. Some are cancelled before the last."""
     session, workflow_id = random.choice(companies), uuid.uuid4().hex[:16]
     wake_time = round(time.time() + random.uniform(0, 3 * max_delay_s), 3)
     wake_at = datetime.datetime.fromtimestamp(wake_time, datetime.UTC).isoformat()
@@ -57,6 +57,9 @@ def run_script(client: Client, companies: list[str], max_delay_s: float) -> None
     arguments = {"id": workflow_id, "name": "sql_script", "wake_time": wake_time}
     if start_workflow(client, session, arguments, {"steps": steps}):
         for suffix in random.choice(["aa", "aab", "ab"]):
+            if suffix == "b" and random.random() < 0.3:
+                path = f"/workflows/{workflow_id}/cancel?wait_ms=0"
+                client.send_until_definite(Request("cancel", session, "POST", path, None, {"id": workflow_id}))
             send_signal(client, session, workflow_id, "next", f"{workflow_id}-{suffix}")
     time.sleep(0.2)
 
