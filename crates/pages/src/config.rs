@@ -8,8 +8,8 @@ use crate::read::ReadConfig;
 pub struct PagesConfig {
     /// Pack caches and the bulk scheduler. `read.use_blocking_threads` also applies to spilled write sets.
     pub read: ReadConfig,
-    /// Memory for the tails of all open sessions. Above it, sessions are checkpointed, and the tails borrow up to half
-    /// of `read.memory_cache_bytes`. Beyond that, sessions are evicted and reload on their next use.
+    /// Memory for the tails of all open sessions. Above it, sessions are checkpointed, and the tails borrow up to two
+    /// thirds of `read.memory_cache_bytes`. Beyond that, sessions are evicted and reload on their next use.
     pub tail_memory_bytes: u64,
     /// Bytes of hot blobs that the reply to an open may carry.
     pub preload_bytes: u32,

@@ -1,8 +1,8 @@
 //! The process-wide budget for tails in memory. The step path only updates a counter.
 //!
 //! Above the limit, a background sweep checkpoints sessions. Checkpoints load the store, so it starts few at a time, and
-//! the page cache lends up to half of its memory meanwhile. Beyond that, sessions are evicted. Tails and cache together
-//! stay within the sum of their limits. journal/serving-memory.md has the measurements.
+//! the page cache lends up to two thirds of its memory meanwhile. Beyond that, sessions are evicted. Tails and cache
+//! together stay within the sum of their limits. journal/serving-memory.md has the measurements.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -128,7 +128,7 @@ impl Sweeper {
     }
 
     fn get_borrowable_bytes(&self) -> u64 {
-        self.cache_limit_bytes / 2
+        self.cache_limit_bytes / 3 * 2
     }
 
     async fn free_sessions(&mut self) {

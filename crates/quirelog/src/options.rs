@@ -41,7 +41,7 @@ pub struct ServeOptions {
     pub threads: Option<NonZeroUsize>,
 
     /// Memory for cached pack pages
-    #[arg(long, env = "QUIRELOG_MEMORY_CACHE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "256MiB")]
+    #[arg(long, env = "QUIRELOG_MEMORY_CACHE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "192MiB")]
     pub memory_cache: u64,
     /// Disk space for cached bulk blocks, under --cache-dir
     #[arg(long, env = "QUIRELOG_DISK_CACHE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "4GiB")]

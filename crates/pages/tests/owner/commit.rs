@@ -107,8 +107,8 @@ async fn cold_open_reads_bulk_storage_only_for_the_pages_used() {
 async fn sessions_over_the_memory_budget_reload_under_the_same_epoch() {
     let cluster = Cluster::new();
     let mut config = PagesConfig { tail_memory_bytes: 20 << 10, ..create_manual_config() };
-    config.read.memory_cache_bytes = 40 << 10;
-    // Half of the cache is lent to the tails.
+    config.read.memory_cache_bytes = 30 << 10;
+    // Two thirds of the cache are lent to the tails.
     let tail_memory_bytes = 40 << 10;
     let server = cluster.start_server(config);
     let mut sessions = Vec::new();
