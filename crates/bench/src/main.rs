@@ -32,7 +32,7 @@ enum Command {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let command = Command::parse();
-    quirelog_process::reserve_descriptors()?;
+    quirelog_process::reserve_descriptors();
     let benchmark = async {
         match command {
             Command::PostInvoice(options) => run_post_invoice(options).await,

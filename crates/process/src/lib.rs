@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-pub use descriptors::reserve_descriptors;
+pub use descriptors::{get_descriptor_limit, reserve_descriptors};
 use metrics_exporter_prometheus::PrometheusBuilder;
 pub use metrics_exporter_prometheus::PrometheusHandle;
 pub use options::{describe_toml_error, parse_duration, parse_options, parse_size_bytes, try_parse_options};

@@ -45,9 +45,7 @@ impl App {
     pub fn serve_with(self, options: ServeOptions) -> ExitCode {
         quirelog_process::init_logging();
         quirelog_process::install_metrics();
-        if let Err(error) = quirelog_process::reserve_descriptors() {
-            tracing::warn!(%error, "cannot raise the limit on open files");
-        }
+        quirelog_process::reserve_descriptors();
         quirelog_process::report_exit(self.run_runtimes(&options))
     }
 

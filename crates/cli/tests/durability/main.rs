@@ -4,6 +4,7 @@
 mod bucket;
 mod compatibility;
 mod corruption;
+mod descriptors;
 mod files;
 mod forced_recovery;
 mod ledger;

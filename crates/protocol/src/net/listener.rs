@@ -17,7 +17,10 @@ use crate::codec::decode_message;
 use crate::control::NodeId;
 use crate::envelope::{Request, RequestBody, Response, ResponseBody};
 
-const MAX_CONNECTION_COUNT: usize = 16_384;
+const MIN_CONNECTION_COUNT: u64 = 16;
+const MAX_CONNECTION_COUNT: u64 = 16_384;
+/// For a store node's files, its links to peers and its HTTP port. A node that cannot open a file stops.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 256;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Unique among the connections of one listener.
@@ -103,10 +106,14 @@ impl Listener {
 
     /// Accepts connections until the future is dropped, which closes all of them.
     pub async fn serve<H: ConnectionHandler>(self, handler: Arc<H>) {
+        // A relayed connection takes two descriptors.
+        let spare_count = quirelog_process::get_descriptor_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT);
+        let max_connection_count = (spare_count / 2).clamp(MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT) as usize;
         let mut tasks = JoinSet::new();
         for id in (0..).map(ConnectionId) {
             while tasks.try_join_next().is_some() {}
-            if tasks.len() >= MAX_CONNECTION_COUNT {
+            if tasks.len() >= max_connection_count {
+                metrics::counter!("quirelog_store_connection_limit_waits_total").increment(1);
                 tasks.join_next().await;
             }
             let (stream, address) = match self.listener.accept().await {

@@ -68,6 +68,7 @@ pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
 pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     let shutdown = quirelog_process::wait_for_shutdown_signal();
     quirelog_process::install_metrics();
+    quirelog_process::reserve_descriptors();
     let listener = Listener::bind(options.listen, &options.tls).await?;
     let http_listener = HttpListener::bind(options.http_listen, &options.tls).await?;
     let listen_address = listener.get_local_address()?;
