@@ -29,9 +29,20 @@ enum Command {
     Fleet(FleetCommand),
 }
 
-#[tokio::main]
-async fn main() -> anyhow::Result<()> {
+/// With one worker per core, the thread that paces arrivals spends its time waking them. At 90,000 steps/s it then
+/// sends 1% of the requests 4 ms late, and that delay counts as latency.
+const POST_INVOICE_THREAD_COUNT: usize = 4;
+
+fn main() -> anyhow::Result<()> {
     let command = Command::parse();
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if matches!(command, Command::PostInvoice(_)) {
+        builder.worker_threads(POST_INVOICE_THREAD_COUNT);
+    }
+    builder.enable_all().build()?.block_on(run_command(command))
+}
+
+async fn run_command(command: Command) -> anyhow::Result<()> {
     quirelog_process::reserve_descriptors();
     let benchmark = async {
         match command {
