@@ -258,6 +258,20 @@ fn compaction_bounds_garbage_and_never_revives_a_deleted_value() {
 }
 
 #[test]
+fn replaced_large_files_are_freed_unless_a_view_reads_them() {
+    let root = tempdir().unwrap();
+    let disks = open_node(root.path()).unwrap();
+    let create_value = |byte: u8| Bytes::from(vec![byte; 2 << 20]);
+    let write_value = |byte| disks.applied.write(GROUP, &[("key".into(), Some(create_value(byte)))]).unwrap();
+    write_value(0);
+    let old_view = disks.applied.open_view(GROUP);
+    (1..=20).for_each(write_value);
+    assert!(old_view.get(b"key").unwrap() == Some(create_value(0)));
+    assert!(disks.applied.open_view(GROUP).get(b"key").unwrap() == Some(create_value(20)));
+    assert!(get_total_bytes(&root.path().join("data/applied")) < 16 << 20);
+}
+
+#[test]
 fn applied_state_that_lacks_a_file_is_quarantined() {
     let (root, mut random) = (tempdir().unwrap(), ChaCha8Rng::seed_from_u64(7));
     let disks = open_node(root.path()).unwrap();

@@ -29,6 +29,9 @@ type Trailer = [[u8; 8]; 2];
 const PACED_BYTES_PER_US: usize = 256;
 const MIN_PIECE_BYTES: usize = 128 << 10;
 const MAX_PIECE_BYTES: usize = 2 << 20;
+/// A file system mounted with `discard` stalls the device for about 5 ms when it frees a whole file.
+pub const RELEASE_STEP_BYTES: u64 = 512 << 10;
+const RELEASE_PAUSE: Duration = Duration::from_millis(1);
 /// Values that are closer than this are read with one system call.
 const MAX_READ_GAP_BYTES: u64 = 16 << 10;
 
@@ -188,6 +191,19 @@ impl ValueFile {
             .map_err(|error| describe_io_error(path, error))?;
         metrics::counter!("quirelog_store_applied_written_bytes_total").increment(size_bytes);
         Ok(size_bytes)
+    }
+
+    /// Frees the blocks of an obsolete file in small steps. Dropping it removes the rest.
+    pub fn release_gradually(self) -> DiskResult<()> {
+        let path = &self.location.path;
+        let release = |file: File| {
+            for step_index in (1..file.metadata()?.len().div_ceil(RELEASE_STEP_BYTES)).rev() {
+                file.set_len(step_index * RELEASE_STEP_BYTES)?;
+                std::thread::sleep(RELEASE_PAUSE);
+            }
+            Ok(())
+        };
+        File::options().write(true).open(path).and_then(release).map_err(|error| describe_io_error(path, error))
     }
 
     /// Also returns the size of the file.

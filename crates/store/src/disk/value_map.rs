@@ -16,7 +16,7 @@ use imbl::OrdMap;
 use parking_lot::Mutex;
 
 use super::directory::describe_io_error;
-use super::value_file::{FILE_EXTENSION, Footer, Key, Location, SharedPath, ValueFile, WritePacer};
+use super::value_file::{FILE_EXTENSION, Footer, Key, Location, RELEASE_STEP_BYTES, SharedPath, ValueFile, WritePacer};
 use crate::storage::{AppliedView, DiskError, DiskResult};
 
 /// Each file counts as this much garbage on top of its size, so that small files are merged too.
@@ -26,12 +26,17 @@ const MAX_EXCESS_BYTES: i64 = 4 << 20;
 /// A compaction takes no further file once it holds this many live bytes in memory.
 const COMPACTION_BYTES: u64 = 16 << 20;
 const MAX_COMPACTIONS_PER_WRITE: usize = 4;
+/// Bounds the disk space of `retired_files`, and the time that the next write spends on them.
+const MAX_RETIRED_BYTES: u64 = 64 << 20;
 
 pub(super) struct ValueMap {
     directory: Arc<SharedPath>,
     pacer: Arc<WritePacer>,
     /// The lock is never held during I/O.
     current: Mutex<Arc<Version>>,
+    /// Inputs of the last write's compactions. A view from before that write usually ends before the next one starts,
+    /// which can then free them gradually. Any other obsolete file is removed at once with its last reference.
+    retired_files: Mutex<Vec<FileUsage>>,
 }
 
 /// A clone shares most of its memory.
@@ -83,7 +88,12 @@ impl ValueMap {
         for id in file_ids.into_iter().filter(|id| !version.files.contains_key(id)) {
             ValueFile::new(&directory, id).location.mark_obsolete();
         }
-        Ok(Self { directory, pacer: pacer.clone(), current: Mutex::new(Arc::new(version)) })
+        Ok(Self {
+            directory,
+            pacer: pacer.clone(),
+            current: Mutex::new(Arc::new(version)),
+            retired_files: Mutex::default(),
+        })
     }
 
     pub fn get_path(&self) -> &Path {
@@ -105,6 +115,9 @@ impl ValueMap {
 
     /// Keys are distinct, and `None` deletes. Calls must not overlap.
     pub fn write_changes<'a>(&self, changes: impl Iterator<Item = (&'a Bytes, Option<&'a Bytes>)>) -> DiskResult<()> {
+        let retired_files = std::mem::take(&mut *self.retired_files.lock());
+        let mut unreferenced_files = retired_files.into_iter().filter_map(|usage| Arc::into_inner(usage.file));
+        unreferenced_files.try_for_each(ValueFile::release_gradually)?;
         let mut version = Version::clone(&self.get_version());
         let (mut values, mut dead_locations) = (Vec::new(), Vec::new());
         for (key, value) in changes {
@@ -127,9 +140,9 @@ impl ValueMap {
         Ok(())
     }
 
-    fn compact_files(&self, mut version: Version, inputs: &[&ValueFile]) -> DiskResult<()> {
+    fn compact_files(&self, mut version: Version, inputs: &[&FileUsage]) -> DiskResult<()> {
         let (mut values, mut dead_values) = (Vec::new(), Vec::new());
-        for file in inputs {
+        for FileUsage { file, .. } in inputs {
             let (footer, _) = file.read_footer()?;
             let is_live = |(key, location): &(Key, Location)| version.index.get(key) == Some(location);
             values.extend(file.read_values(&footer.list_locations(file.id).filter(is_live).collect::<Vec<_>>())?);
@@ -139,7 +152,15 @@ impl ValueMap {
         dead_values.retain(|(file_id, _)| version.files.contains_key(file_id));
         values.sort_by_key(|(key, _)| *key);
         self.add_file(version, &values, dead_values)?;
-        inputs.iter().for_each(|file| file.location.mark_obsolete());
+        let mut retired_files = self.retired_files.lock();
+        let mut retired_bytes: u64 = retired_files.iter().map(|usage| usage.size_bytes).sum();
+        for &usage in inputs {
+            usage.file.location.mark_obsolete();
+            if usage.size_bytes > RELEASE_STEP_BYTES && retired_bytes + usage.size_bytes <= MAX_RETIRED_BYTES {
+                retired_bytes += usage.size_bytes;
+                retired_files.push(usage.clone());
+            }
+        }
         Ok(())
     }
 
@@ -174,7 +195,7 @@ impl Version {
         Some((location.file_id, location.offset))
     }
 
-    fn select_compaction_inputs(&self) -> Vec<&ValueFile> {
+    fn select_compaction_inputs(&self) -> Vec<&FileUsage> {
         let mut excess_bytes: i64 = self.files.values().map(FileUsage::get_excess_bytes).sum();
         if excess_bytes <= MAX_EXCESS_BYTES {
             return Vec::new();
@@ -188,7 +209,7 @@ impl Version {
             live_bytes += usage.live_bytes;
             is_needed
         };
-        candidates.into_iter().take_while(is_needed).map(|usage| &*usage.file).collect()
+        candidates.into_iter().take_while(is_needed).collect()
     }
 }
 
