@@ -56,3 +56,23 @@ caller, and compaction cannot fall behind. The library stores a checksum of its 
 - Damage in the newest file is handled as a torn tail, and everything after it is cut. Only the witness shows the loss.
 - Its thread-local block cache is keyed by file number, offset and length, not by engine. Run one node per process.
 - Compression is off. It was not measured.
+
+## Replaced by value files
+
+`lsm-tree` writes a flush or a compaction as one burst and has no hook to pace it, and log fsyncs queued behind those
+bursts ([store-tail-latency.md](store-tail-latency.md)). `626cd64` is the last measured commit that uses it.
+
+Little of an LSM tree was needed. A shard already keeps an entry per record in memory and reads every segment at a start,
+so an index in memory, at 48 bytes per value plus its nodes' slack, changes no order of growth. Values are written once
+and deleted, and never merged. So each flush is one immutable file, and a persistent map gives views. A file lists the
+older values that it makes dead by position, so such an entry can be dropped as soon as that older file is gone.
+Compaction takes the emptiest files once the garbage exceeds the live bytes.
+
+| One node, 24 s at 20,000 to 80,000 steps/s, three runs | `lsm-tree` | Value files |
+| --- | --- | --- |
+| CPU of the writing threads, s | 4.6, 3.4, 4.0 | 2.0, 2.0, 2.1 |
+| Resident memory, MiB | 264, 266, 242 | 328, 337, 331 |
+| Device writes at p99.9, ms | 1.7, 1.9, 1.8 | 0.70, 0.73, 0.68 |
+
+Those runs end before value files need a compaction. After 100 s, a node had written 5.5 GB of value files for 5.2 GB of log
+entries, and held 4.1 GB of them for 2.1 GB of hot bytes.

@@ -26,3 +26,16 @@ These were made by reasoning; the alternatives were not built.
 
 `measure_maintenance` times the `commit` call for one invoice on one ledger: 8 to 12 us on a shared machine. That
 includes encoding the deltas, updating the snapshot, credit, and the in-memory store applying the record.
+
+## Pipelined against waiting for each commit
+
+`window_record_count = 1` in `PagesConfig` makes a session wait for each commit; the default is 1,024. `post-invoice` on
+an idle 32-core virtual machine, commit `e380dcd`, 5 s per rate, one run each:
+
+| Load | Pipelined | Waiting |
+| --- | --- | --- |
+| One ledger, 500 steps/s | p50 1.3, p99 2.2 ms | p50 1.5, p99 6.2 ms |
+| One ledger, highest rate | 10,000/s at a p50 of 2.1 ms; saturated at 14,000 | 800/s at 1.4 ms; saturated at 1,200 |
+| 50,000 ledgers, 60,000 steps/s | p50 4.8, p99 12.6 ms, 210 us of CPU | p50 867, p99 6,900 ms, 273 us |
+
+The busiest ledger gets 2.6% of the steps, so waiting caps the whole skewed workload too. Pipelining stays.

@@ -141,3 +141,24 @@ pages without their gaps, delays that to 3.7 million steps, for 2.3 times the ch
 Instead the tails borrow half of the page cache before anything is evicted. 24,000 steps/s for 180 s (4.4 million steps)
 then ran without an eviction, at 115 us and a p99 of 7.8 ms. Resident memory peaked at 1.2 GB including the final check
 of every ledger; in earlier runs it was about 0.9 GB under load, for 640 MiB of accounted tails and cache.
+
+## Store nodes: disk, fsyncs and wake-ups
+
+The whole benchmark on an idle 32-core virtual machine, summed over three store nodes that share one disk. See
+[store-tail-latency.md](store-tail-latency.md) for the changes.
+
+| Per step | Floor | 20,000/s | 90,000/s |
+| --- | --- | --- | --- |
+| Device bytes | 1,750: the record on three replicas | 6,100-7,200 | 4,400 with a recycled log; 5,100-5,700 before |
+| Device flushes | 3 per batch | 0.34-0.43 | 0.05-0.07 |
+| CPU, us | About 6 to copy, check and apply, plus 100 per log write | 142-148 | 32-38 |
+| Of which the network and Raft thread, the log thread, the flush threads | | 100, 43, under 8 | 21, 7, 4 |
+
+Device bytes are the log with its padding to 4 KiB, the second copy in the applied state, and checkpoints, which are also
+written twice. At 90,000/s that is 400 MB/s of a measured 870. A log write is three system calls: the write, the fdatasync
+and the witness. A client batch is up to six frames: the request, two appends, two acknowledgements and the reply.
+
+Over 24 s at 20,000, 60,000 and 80,000 steps/s, the three nodes made 0.14 log writes per step and their threads were
+scheduled 0.55 times per step, 0.32 of them the log threads. A step was 0.25 client batches. System calls were not counted;
+those figures imply about 0.4 for the log and at most 3 for frames. CPU follows batches and not steps, which is why it falls
+fourfold with the rate.

@@ -42,3 +42,120 @@ The first runs gave PostgreSQL a p99 of 16-42 ms from 6,000 steps/s with 64 conn
 A new cluster zero-fills each WAL segment in the commit path. With recycled segments its highest rate is 15,000-17,000,
 so the benchmark now preallocates both systems' logs. With 32 connections it saturated at 12,400-14,200; more than 64
 were not tried.
+
+# Second round: tracing the stall
+
+Unless stated, a figure below is one run on an idle 32-core virtual machine, with 20 cores for the cluster. Equal runs
+on different instances differ by up to 3 ms in p99, so only rows of one table are comparable. Variants without a commit
+were one-line patches.
+
+## The disk's floor
+
+The device is a virtio disk with one queue and no FUA. Its ext4 has **no journal**, so the first round's suspect does not
+exist here. Medians of a write and its fdatasync, on a shared machine whose load made the tails meaningless:
+
+| 32 KiB per write | One writer, ms | Three writers, ms | CPU per write (three), us |
+| --- | --- | --- | --- |
+| Growing file | 0.72 | 0.96 | 315 |
+| `fallocate`d file | 0.69 | 0.91 | 262 |
+| `fallocate`d file, `O_DIRECT` | 0.42 | 0.55 | 167 |
+| Overwrite, pages not cached | 0.48 | 0.47 | 169 |
+| Overwrite, pages cached | 0.29 | 0.54 | 148 |
+| Overwrite, `O_DIRECT` | 0.25 | 0.35 | 112 |
+| Overwrite, `O_DIRECT` and `O_DSYNC` | 0.24 | 0.34 | 88 |
+
+Three direct writers reach 870 MB/s. Beside 160 MB/s of background writes they completed 3,160 writes a second when those
+came 16 MiB at a time, and 4,580 when they came 1 MiB at a time.
+
+## What the traces showed
+
+`perf record -e block:block_rq_issue,block:block_rq_complete` ran beside the benchmark, with histograms of log writes and
+of commit batches. There were four causes, and none was a single slow disk request: the slowest took 6 ms.
+
+1. Most of the slowest requests followed 7 to 24 MiB of LSM output or discards. Up to 22 log writes of a node took over
+   10 ms in 24 s, and one over 50 ms.
+2. A flush visited every session that had committed, on the Raft thread: 3 to 14 ms for 16 MiB, going by the figures in
+   [shard-state-storage.md](shard-state-storage.md).
+3. With both removed, no log write exceeded 25 ms and no commit batch 50 ms, yet steps still saw 55 to 94 ms once a run.
+   That stall was in the serving process, and [step-roofline.md](step-roofline.md) removes two there.
+4. The load generator was late. Its pacing thread spent its time waking 12 workers: at 90,000 steps/s, 1% of the requests
+   left 3.8 ms late. With 4 workers it is 0.35 ms, and the p99 fell from 13.4 to 11.7 ms.
+
+## Changes
+
+The applied state moved to paced value files ([applied-store.md](applied-store.md)). A flush now only swaps one map. The
+log is written with `O_DIRECT` and extends its files with 256 KiB of zeros at a time, which replaces `--log-preallocation`
+and doubles the log's bytes until it recycles its files at 1 GiB. File sizes are random, so replicas do not rotate together.
+These three were measured only together, in three alternating pairs of 8 s per rate whose options differed between pairs:
+
+| Steps/s | `626cd64`, p99 in ms | `eeb2f2f`, p99 | `626cd64`, p99.9 | `eeb2f2f`, p99.9 |
+| --- | --- | --- | --- | --- |
+| 20,000 | 7.3, 6.0, 4.8 | 3.4, 3.7, 3.3 | 13.7, 10.4, 7.7 | 5.0, 5.7, 4.6 |
+| 60,000 | 32, 12.2, 20 | 10.2, 8.3, 9.0 | 70, 16, 55 | 13.7, 11.5, 13.8 |
+| 80,000 | 31, 24, 24 | 14.3, 25, 22 | 41, 31, 35 | 18.5, 53, 51 |
+
+The second old run had no preallocation, the old default: its median at 20,000/s was 2.5 ms against 1.8. `eeb2f2f` also
+has smaller pages in the serving process.
+
+| Size of a paced write, 90,000 steps/s | Log writes over 1 ms | Over 5 ms | Step p99, ms |
+| --- | --- | --- | --- |
+| Whole file | 4.5% | 28 | 17.6 |
+| 512 KiB | 7.3% | 3 | 17.3 |
+| 512 KiB, pausing 3 times as long | 4.4% | 13 | 15.5 |
+| 256 KiB, pausing twice as long | 3.6% | 12 | 13.9 |
+| 128 KiB | 4.1% | 10 | 12.7 |
+| 128 KiB, pausing as long | 3.7% | 7 | 16.6 |
+| tmpfs | 0.1% | 5 | 23.6 |
+
+The differences are near the noise. Pieces are now 128 KiB, and grow on a disk whose fsync would cap them below 256 MB/s.
+**tmpfs is no faster, so the disk no longer sets the p99 at this rate.** Commit batches had a median under 2.5 ms and steps
+one of 5 ms: the rest is spent in serving processes that are about 75% busy, and then in the late generator.
+
+Deleting compacted files stalled the device too. Truncating them 512 KiB at a time cut the p99 of a discard from 3.7 to
+0.85 ms, and log writes over 10 ms from 112 to 3 in a minute at 70,000 steps/s. The host was contended in both runs, and more
+in the first, so the second figure overstates the gain. The patch that was measured truncated on the reading thread; the
+final code does it before the next write, and was not timed.
+
+## Threads, messages and layout
+
+| Change | Effect by itself | Kept |
+| --- | --- | --- |
+| One tokio worker per store node instead of two | Store CPU 196 to 148 us at 20,000/s, 43 to 37 at 80,000/s | In the benchmark's layout. The default stays one per core, since 60 clients with TLS were not measured |
+| Own cores for each serving process | 90,000/s: p99 15.6 to 12.7 ms, CPU 159 to 144 us. Stores alone on their cores 13.1 ms; stores at nice -15, 14.1 | In the layout |
+| 1, 3 or 16 shards | 60,000/s: 186, 210 and 221 us, and p99 11.2, 12.6 and 12.4 ms | 3, one leader per node |
+| Appends wait for the running log write and share its frame (`e380dcd`) | Store CPU 147 to 125 us at 20,000/s and 32 to 30 at 90,000/s, but p50 1.70 to 1.94 and 4.0 to 4.9 ms | No: latency binds, not CPU |
+| Client window 1 instead of 2 | 20,000/s: CPU 319 to 296 us, p50 1.94 to 2.33 ms. No change in p99 at 90,000/s, nor with 4 | No |
+| The store client on its own thread | 90,000/s: p99 13.1 to 16.1 ms | No |
+| Polling the network every 4 tasks instead of 61 | p99 13.1 and 13.2 ms | No |
+| `--flush-size 4MiB` | p99 13.9 to 15.4 ms | No |
+| 1 x 16, 2 x 8, 4 x 4 or 8 x 2 serving threads | The first saturates below 90,000/s; the others are no better than 3 x 5 | No |
+
+The leader already sent appends in parallel with its fsync, and no message carries only a commit index. The witness is one
+unsynced `pwrite`. Tails are still written twice, since tmpfs shows that writing less would not lower the p99 yet.
+
+**The hop through the leader does not bound latency.** One step alone takes 1.3 ms, fsync included, and the hop is one of
+its two round trips inside the cluster. Removing it would gain a fraction of a millisecond of a p99 of 12, so owners that
+write to a quorum were not built.
+
+## Long runs
+
+Both ran on `48c7450`, before the gradual deletion and the generator's fix, and every ledger matched.
+
+- 20,000 steps/s for 150 s: p50 1.8, p99 6.6 and p99.9 25 ms, which misses T3. The worst p99 of any second was 9 ms for
+  the first 84 s and up to 39 ms afterwards; 25 of a node's 439,000 log writes took over 10 ms. That is soon after the log
+  begins to recycle files, but a minute at 70,000/s had only 3 such writes, so **the cause is not established**.
+- 19 s each at 40,000, 60,000, 70,000 and 80,000: p99 7.9, 12.9, 41 and 30 ms.
+- A node with 2.1 GB of hot bytes used 3.9 GiB for applied state, 1.05 GiB for the log and 723 MiB of memory. Killed at
+  90,000 steps/s, it cost no error or retry, but the p99 reached 1.4 s, and it was not ready 14 s after its restart.
+  A start reads every tail on one
+  thread, and the log retention covers only 7 s at that rate.
+
+## PostgreSQL's settings
+
+| Setting | p99 at 14,000/s, ms | At 17,000/s | Median at 20,000/s |
+| --- | --- | --- | --- |
+| 64 connections (kept) | 4.8 | 7.5 | 158 |
+| 128 connections | 5.3 | 7.7 | 134 |
+| 256 connections | 6.7 | 118 | 410 |
+| 96 connections, `commit_delay = 200` | 6.6 | 448 | |
+| 64 connections, two calls in flight on each | 6.5 | 7.9 | 516 |
