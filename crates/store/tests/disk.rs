@@ -363,6 +363,6 @@ fn unsafe_directories_are_refused() {
     assert_refusal("other-data", "runtime", "locked by another store node");
     drop(disks);
     assert_refusal("data", "data/runtime", "inside the data directory");
-    fs::write(root.path().join("data/format-version"), "2").unwrap();
-    assert_refusal("data", "runtime", "version is \"2\", expected 1");
+    fs::write(root.path().join("data/format-version"), "1").unwrap();
+    assert_refusal("data", "runtime", "version is \"1\", expected 2");
 }
