@@ -48,5 +48,5 @@ Found by reading, and fixed later ([workflow-retention.md](workflow-retention.md
 | Listings and deletes | Listings resume from the last key, and `PrefixStore` prefixes the offset. Bulk delete is disabled, so no per-key error can be missed |
 | Credentials | With a static key, or `--bulk-anonymous`, the builder selects the static provider before any metadata provider |
 
-Not reviewed: the VFS and allocator in `crates/sqlite/src/ffi`, the workflow executor and replay, and the other pages
-of `docs/`.
+Not reviewed in this pass: the VFS and allocator in `crates/sqlite/src/ffi`, the workflow executor and replay, and the
+other pages of `docs/`. [design-review.md](design-review.md) covers them, and the changes since.

@@ -1,0 +1,79 @@
+# Review of the changes since 626cd64
+
+## Problem
+
+Within two hours the store's disk layer, the budget policy, imports, page memory and admission were rewritten in
+parallel. Each change passed its own tests. That does not show that the changes agree with each other, or that an edited
+test is as strict as before.
+
+## Method
+
+A model that had written none of it read the whole diff of the product crates against P1 to P5, and every changed line
+of an existing test. The log files were compared with the writer of raft-engine 0.4.2. The benchmarks, `audit/`, the
+fuzz targets and the OpenAPI document were not read. "Sound" means that reading found no fault; it is not a test result.
+
+In a separate reading, another model found no fault in `crates/sqlite/src/ffi` as of 626cd64, the workflow executor,
+writer, loader and replay, the value files and the direct-I/O log.
+
+## Findings
+
+None is on the commit path. All are in defaults and operator procedures, which the simulator does not run.
+
+| Finding | Shown by | Resolution |
+| --- | --- | --- |
+| The applied state changed format under the same `format-version`. An old directory read as an empty state below its log, which counts as damage | A three-node cluster written by 626cd64 and started with the new binary: all 15 replicas discarded their logs | The version is 2, and version 1 is refused |
+| A store node kept the inherited limit on open files, usually 1,024, and accepted 16,384 connections, before any TLS handshake. It opens a file for each flush and read, and stops if that fails. All nodes see the same fleet | `descriptors::connections_leave_descriptors_for_the_files`: the node exited with `Too many open files` | It raises the limit, and derives the connection limit from it |
+| A single store that refused a restored backup advised emptying the runtime directory. That alone reuses pack ids. The documented `recover-store` procedure left out that step, so it ended in the same refusal | `forced_recovery::restored_backup_of_a_single_store_resumes_without_reusing_an_id`: without `recover-store`, a bulk object is overwritten | The message and the procedure name both steps |
+| After a forced recovery, a sender reuses outbox sequence numbers that a receiver has seen, so new messages are dropped as duplicates | Reading | Stated as a risk by the command and in `operations.md`. Not fixed: a new outbox origin would deliver the surviving messages twice |
+
+## Checked and found sound
+
+| Area | Reason |
+| --- | --- |
+| Acknowledgement order | The delayed appends were reverted. The net diff does not change when an entry is sent, acknowledged or applied |
+| Log files | A file is never longer than the capacity that raft-engine assumes, so its truncation at a rotation removes the padding. A rewritten partial block repeats the acknowledged bytes |
+| Value files | A file is named only once durable. Ids only rise, a compaction carries forward the deletions of files that remain, and only the newest list of files counts. A file is truncated only once no view has it |
+| Unflushed segments | A flushed segment is never extended, and no key is both written and deleted in one flush |
+| Vote floor with two voters | Nothing is proposed while the promotion is pending, so a learner that holds a later entry also knows that the promotion is committed |
+| Sparse pages and deltas | Equal bytes have one representation. The skipped range is the intersection of both gaps, and may be empty or inverted |
+| Frozen change counter | SQLite reads page 1 only when a transaction starts. A stale imported header stays marked as stale, so SQLite uses the file's size; a new test covers that |
+| Statements without a savepoint | Any error marks the transaction as rolled back. Workflow steps, which record errors, keep the savepoint |
+| Allocator | Every block of a class has that class's layout, across `realloc` and threads |
+| Tail and packs in one edit | Only live pages move up. The lock of hot jobs excludes evictions and other checkpoints, and packs under promotion are no input |
+| Credit | The returned total is cumulative and is deducted before the grant, so a repeated or late request revokes nothing |
+| Outcomes | Admission and the memory budgets refuse before a step runs or commits, and never replace the reply of a write. A silent owner gives `unknown`, which persists across attempts |
+| Map updates | The leader applies each update to its base and compares the result before it sends one |
+
+## Changed tests
+
+| Test | As strict? |
+| --- | --- |
+| pages `nearly_full_shard_*` | No: the rewrite dropped the check that nothing is due below 60% use. Restored, for every session |
+| pages `scan_uses_large_requests_and_bounded_read_ahead` | Looser by design, and no fault test: 30 requests instead of 25, and 512 more pages, for the new queue of decompressed segments |
+| sqlite `import.rs` | Its helper always writes, which the streaming import need not. An HTTP test now covers the other case |
+| ledger `store_faults.rs` | Stricter: the same faults, workers and timeout, plus sleeping invoices and the harness's random faults |
+| ledger `long_sleep_survives_a_crash_of_every_process` | Moved unchanged |
+| cli `reopening_after_many_steps_needs_few_bulk_requests` | Yes: the same steps, rows, at least 10 PUTs and at most 32 GETs. It now waits for each promotion |
+| store `process` | Yes: only the reservation of ports and the order of spawning changed |
+| store `disk.rs` | Stricter: no test was removed with the LSM tree, the bit flips and size bounds are the same, and four are new |
+| store `random_faults`, `control`, `replication` | The same seeds, with more scenarios and assertions |
+| quirelog `failover`, `security` | Stricter. A percent-encoded listing now needs any token, as the plain one does, and the test checks its prefix |
+| state `budget`, `control_slots`; pages `commit`, `disk_cache` | Yes: exact values follow the new threshold floor, load unit, lent cache and prefetch rule |
+| Simulator | No check changed. Imports are a new operation, which changes what each seed does |
+| Fault harness | No check changed |
+| The fleet benchmark's audit | Corrected: a repeated request is compared with the ids known at its first attempt |
+| Sample of the stored formats | Rewritten, which hid the first finding |
+
+## Design
+
+A step goes one way: route, admission, owner, session, SQLite, commit record, shard, gate. So does a cold read: view,
+pack set, caches, scheduler. A search for repeated runs of six lines found no duplicated logic, only similar constants
+and signatures. Removed: a timer that nothing read, and three unused dependencies.
+
+## Left as it is
+
+- Replicas that all find damage all discard their logs. Only the applied state is kept for inspection.
+- A store node's index holds an entry in memory for each flushed tail segment. Its size with 50,000 slowly written
+  sessions was not measured.
+- The stand-in counts the bytes read from each key and never forgets a key.
+- Releasing free memory blocks each worker for 5 ms, because a task cannot choose its thread.
