@@ -2,6 +2,7 @@
 //!
 //! The steps are those of `post-invoice`, sent once. A step that got `overloaded` must be absent from its ledger.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -59,6 +60,8 @@ struct Run {
     next_invoice_id: AtomicI64,
     /// Steps that may or may not have committed.
     unresolved_invoices: Mutex<Vec<Invoice>>,
+    /// Their errors by message, with the digits removed.
+    error_counts: Mutex<BTreeMap<String, u64>>,
     overloaded_count: AtomicU64,
     wrong_answer_count: AtomicU64,
 }
@@ -80,6 +83,7 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
         expected_totals: ExpectedTotals::new(ledger_count),
         next_invoice_id: AtomicI64::new(1),
         unresolved_invoices: Mutex::default(),
+        error_counts: Mutex::default(),
         overloaded_count: AtomicU64::new(0),
         wrong_answer_count: AtomicU64::new(0),
     });
@@ -95,6 +99,7 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
         let (success_count, error_count) = (abusive.get_success_count(), abusive.error_count);
         lines.push(format!("beside {abuse:?} ({success_count} served, {error_count} not): {ordinary}"));
     }
+    lines.extend(run.error_counts.lock().iter().map(|(message, count)| format!("{count} x {message}")));
     run.check_ledgers().await.context("the figures are void")?;
     println!("{}\nall {ledger_count} ledgers match", lines.join("\n"));
     Ok(())
@@ -177,7 +182,10 @@ impl Run {
         match &result {
             Ok(()) => self.expected_totals.add_invoice(&invoice),
             Err(error) if is_overloaded(error) => {}
-            Err(_) => self.unresolved_invoices.lock().push(invoice),
+            Err(error) => {
+                *self.error_counts.lock().entry(format!("{error:#}").replace(char::is_numeric, "")).or_default() += 1;
+                self.unresolved_invoices.lock().push(invoice);
+            }
         }
         result
     }
