@@ -3,7 +3,7 @@
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, build_statements, wait_until};
 
 const INSERT: &str = "INSERT INTO items VALUES (1)";
 const COUNT: &str = "SELECT count(*) FROM items";
@@ -67,6 +67,39 @@ async fn flooded_session_is_overloaded_while_another_is_served() {
     let committed_count = flood.collect::<Vec<_>>().await.iter().filter(|reply| reply.status == 200).count();
     assert!(committed_count > 0);
     assert_eq!(api.query_value("a", COUNT).await, committed_count);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn endless_queries_of_one_ledger_leave_blocking_threads_for_another() {
+    let cluster = Cluster::start_with(1, |config| {
+        config.limits.max_blocking_steps = 9;
+        config.limits.sqlite.execution_timeout = std::time::Duration::from_secs(4);
+    })
+    .await;
+    cluster.create_ledger("a", 0).await;
+    cluster.create_ledger("b", 0).await;
+    let api = cluster.api(0);
+    let snapshot = api.send("POST", "/v1/sessions/a/snapshots", None, "").await.expect_ok();
+    let snapshot_path = format!("/v1/sessions/a/snapshots/{}/query", snapshot["snapshot_id"].as_str().unwrap());
+    let build_query = |limit: i64| {
+        format!("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {limit}) SELECT count(*) FROM n")
+    };
+    let paths = ["/v1/sessions/a/query", &snapshot_path];
+    let mut endless_queries: FuturesUnordered<_> =
+        (0..64).map(|index| api.post(paths[index % 2], build_statements(&[&build_query(-1)]))).collect();
+    // These queries exceed the inline budget, and continue until the first endless one has reached its timeout.
+    let mut query_count = 0;
+    let run_slow_queries = async {
+        loop {
+            assert_eq!(api.query_value("b", &build_query(100_000)).await, 100_000);
+            query_count += 1;
+        }
+    };
+    tokio::select! {
+        reply = endless_queries.next() => reply.unwrap().expect_error(422, "step_timeout"),
+        never = run_slow_queries => never,
+    };
+    assert!(query_count > 2, "only {query_count} queries ran beside the endless ones");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
