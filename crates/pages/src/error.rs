@@ -24,6 +24,8 @@ pub enum Error {
     PinExpired,
     #[error("hot tier budget is exhausted")]
     HotTierFull,
+    #[error("the session's shard is saturated: {pending_count} commits of this process await it")]
+    ShardOverloaded { pending_count: usize },
     #[error("store is unavailable: {0}")]
     StoreUnavailable(String),
     #[error("bulk storage is unavailable: {0}")]

@@ -119,6 +119,7 @@ impl From<quirelog_pages::Error> for Error {
             NotFound => ErrorCode::NotFound,
             AlreadyExists => ErrorCode::AlreadyExists,
             PinExpired => ErrorCode::SnapshotExpired,
+            ShardOverloaded { .. } => ErrorCode::Overloaded,
             HotTierFull => ErrorCode::HotTierFull,
             BulkUnavailable(_) => ErrorCode::BulkUnavailable,
             StaleView | StoreUnavailable(_) | Input(_) => ErrorCode::Unavailable,

@@ -66,6 +66,11 @@ impl OwnedSession {
         self.0.state.lock().snapshot.clone().map(View)
     }
 
+    /// Fails with `ShardOverloaded` while commits queue up at the session's shard. Call it before a client's step runs.
+    pub fn check_backlog(&self) -> Result<()> {
+        self.0.check_backlog()
+    }
+
     /// Waits for room in the commit window and for hot tier credit. Call it before a step runs.
     pub async fn admit_step(&self) -> Result<()> {
         self.0.admit_step().await

@@ -4,6 +4,7 @@
 //! When the owner can no longer be sure what the shard holds, the session is lost for good, and only a new epoch can
 //! continue.
 
+mod backlog;
 mod clone;
 mod commit;
 mod gate;

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 
 use quirelog_format::{CommitRecord, Lsn};
@@ -13,6 +14,7 @@ use quirelog_protocol::{StoreError, StoreFuture};
 use tokio::sync::mpsc;
 
 use super::Session;
+use super::backlog::{Backlog, BacklogController};
 use crate::PagesConfig;
 
 /// Resends without an acknowledgement in between, after which the owner gives up.
@@ -82,26 +84,48 @@ struct PendingReply {
 }
 
 /// One queue per shard, bounded by the commit windows of its sessions.
-pub(crate) struct ReplyQueues(Vec<mpsc::UnboundedSender<PendingReply>>);
+pub(crate) struct ReplyQueues(Vec<ReplyQueue>);
+
+struct ReplyQueue {
+    sender: mpsc::UnboundedSender<PendingReply>,
+    backlog: Arc<Backlog>,
+}
 
 impl ReplyQueues {
     pub fn start(shard_count: u16) -> Self {
         let start_queue = |_| {
-            let (sender, mut receiver) = mpsc::unbounded_channel::<PendingReply>();
-            tokio::spawn(async move {
-                let mut wakers = Vec::new();
-                while let Some(PendingReply { session, lsn, generation, reply }) = receiver.recv().await {
-                    session.handle_reply(lsn, generation, reply.await, &mut wakers);
-                    wakers.drain(..).for_each(Waker::wake);
-                }
-            });
-            sender
+            let ((sender, receiver), backlog) = (mpsc::unbounded_channel(), Arc::new(Backlog::new()));
+            tokio::spawn(handle_replies(receiver, backlog.clone()));
+            ReplyQueue { sender, backlog }
         };
         Self((0..shard_count).map(start_queue).collect())
     }
 }
 
+async fn handle_replies(mut receiver: mpsc::UnboundedReceiver<PendingReply>, backlog: Arc<Backlog>) {
+    let (mut round, mut wakers, mut controller) = (Vec::new(), Vec::new(), BacklogController::new());
+    while receiver.recv_many(&mut round, usize::MAX).await > 0 {
+        let (started_at, mut acknowledged_count) = (controller.start_round(&backlog), 0);
+        for PendingReply { session, lsn, generation, reply } in round.drain(..) {
+            let reply = reply.await;
+            acknowledged_count += usize::from(reply.is_ok());
+            backlog.pending_count.fetch_sub(1, Relaxed);
+            session.handle_reply(lsn, generation, reply, &mut wakers);
+            wakers.drain(..).for_each(Waker::wake);
+        }
+        controller.finish_round(&backlog, started_at, acknowledged_count);
+    }
+}
+
 impl Session {
+    fn get_reply_queue(&self) -> &ReplyQueue {
+        &self.services.reply_queues.0[usize::from(self.shard().0)]
+    }
+
+    pub(super) fn check_backlog(&self) -> crate::Result<()> {
+        self.get_reply_queue().backlog.check_limit(|| self.state.lock().pipeline.records.len())
+    }
+
     /// The caller holds the state lock, which keeps submissions in LSN order.
     pub(super) fn append_record(self: &Arc<Self>, pipeline: &mut Pipeline, record: CommitRecord) {
         self.send_record(&record, pipeline.generation);
@@ -112,8 +136,10 @@ impl Session {
     fn send_record(self: &Arc<Self>, record: &CommitRecord, generation: u32) {
         let reply = self.services.store.submit(self.shard(), Command::Commit(record.clone()));
         let pending = PendingReply { session: self.clone(), lsn: record.state.lsn, generation, reply };
+        let queue = self.get_reply_queue();
+        queue.backlog.pending_count.fetch_add(1, Relaxed);
         // The task ends before its sender only when the runtime shuts down.
-        self.services.reply_queues.0[usize::from(self.shard().0)].send(pending).ok();
+        queue.sender.send(pending).ok();
     }
 
     fn handle_reply(

@@ -54,7 +54,13 @@ impl FaultyStore {
     /// Removes the rule and delivers what it delayed, in order.
     pub fn resume(&self) {
         *self.rule.lock() = None;
-        std::mem::take(&mut *self.delayed.lock()).into_iter().for_each(|deliver| deliver());
+        self.deliver_delayed(usize::MAX);
+    }
+
+    pub fn deliver_delayed(&self, max_count: usize) {
+        let count = self.count_delayed().min(max_count);
+        let deliveries = Vec::from_iter(self.delayed.lock().drain(..count));
+        deliveries.into_iter().for_each(|deliver| deliver());
     }
 
     fn delay(&self, get_reply: impl FnOnce() -> StoreFuture<Reply> + Send + 'static) -> StoreFuture<Reply> {

@@ -1,5 +1,6 @@
 //! Tests of a session's owner, on the production state machines and on bulk storage in memory.
 
+mod backlog;
 mod budget;
 mod caching;
 mod commit;

@@ -1,0 +1,113 @@
+//! Steps offered at a fixed rate to a shard of limited throughput.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use quirelog_pages::{Error, OwnedSession};
+use tokio::time::{Instant, sleep};
+
+use crate::faulty_store::{Delivery, is_commit};
+use crate::fixture::*;
+use crate::model::Model;
+
+const TICK: Duration = Duration::from_millis(10);
+/// Commits that the shard acknowledges per tick.
+const CAPACITY: usize = 20;
+const SESSION_COUNT: usize = 100;
+
+struct Load {
+    server: Server,
+    sessions: Vec<(OwnedSession, Model)>,
+    step_count: usize,
+    refusal_counts: Vec<usize>,
+    latencies: Arc<Mutex<Vec<Duration>>>,
+}
+
+impl Load {
+    async fn start() -> Self {
+        let (server, mut sessions) = (Cluster::new().start_server(create_manual_config()), Vec::new());
+        for index in 0..SESSION_COUNT {
+            let (session, mut model) = (server.open_session(&format!("ledger-{index}")).await, Model::new(1));
+            model.resize(&session, 1).await;
+            sessions.push((session, model));
+        }
+        server.store.intercept(Delivery::DelayReply, is_commit);
+        Self { server, sessions, step_count: 0, refusal_counts: vec![0; SESSION_COUNT], latencies: Arc::default() }
+    }
+
+    async fn offer_steps(&mut self, step_count: usize, session_indexes: Range<usize>) {
+        for _ in 0..step_count {
+            self.step_count += 1;
+            let index = session_indexes.start + self.step_count % session_indexes.len();
+            let (session, model) = &mut self.sessions[index];
+            if let Err(error) = session.check_backlog() {
+                assert!(matches!(error, Error::ShardOverloaded { .. }), "{error}");
+                self.refusal_counts[index] += 1;
+                continue;
+            }
+            // A step that finds its session's commit window full waits outside the backlog.
+            if session.admit_step().now_or_never().is_none() {
+                continue;
+            }
+            let (gate, started_at) = (model.start_update(session, [1]).await, Instant::now());
+            let latencies = self.latencies.clone();
+            tokio::spawn(async move { gate.await.map(|()| latencies.lock().push(started_at.elapsed())).unwrap() });
+        }
+    }
+
+    async fn finish_tick(&self, acknowledged_count: usize) {
+        self.server.store.deliver_delayed(acknowledged_count);
+        sleep(TICK).await;
+    }
+
+    /// The rates are per tick. Returns the number of refusals and the latencies of the acknowledged steps.
+    async fn run_ticks(&mut self, tick_count: usize, step_rate: usize, shard_rate: usize) -> (usize, Vec<Duration>) {
+        self.refusal_counts.fill(0);
+        for _ in 0..tick_count {
+            self.offer_steps(step_rate, 0..SESSION_COUNT).await;
+            self.finish_tick(shard_rate).await;
+        }
+        (self.refusal_counts.iter().sum(), std::mem::take(&mut *self.latencies.lock()))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn saturated_shard_refuses_the_excess_keeps_its_throughput_and_recovers() {
+    let mut load = Load::start().await;
+    load.run_ticks(300, 2 * CAPACITY, CAPACITY).await;
+    let (refusal_count, latencies) = load.run_ticks(200, 2 * CAPACITY, CAPACITY).await;
+    assert!(refusal_count > 0);
+    assert_eq!(latencies.len(), 200 * CAPACITY);
+    assert!(latencies.iter().all(|latency| *latency < 30 * TICK));
+    load.run_ticks(20, CAPACITY / 2, CAPACITY).await;
+    assert_eq!(load.run_ticks(200, CAPACITY * 9 / 10, CAPACITY).await.0, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_and_election_are_queued_without_a_refusal() {
+    let (mut load, step_rate) = (Load::start().await, CAPACITY / 2);
+    assert_eq!(load.run_ticks(1, 100 * CAPACITY, CAPACITY).await.0, 0);
+    assert_eq!(load.run_ticks(300, step_rate, CAPACITY).await.0, 0);
+    assert_eq!(load.run_ticks(200, step_rate, 0).await.0, 0);
+    assert_eq!(load.run_ticks(300, step_rate, CAPACITY).await.0, 0);
+    assert_eq!(load.server.store.count_delayed(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_session_that_saturates_the_shard_is_refused() {
+    let mut load = Load::start().await;
+    for tick in 0..500 {
+        // The backlog that forms before congestion is detected delays every session.
+        if tick == 300 {
+            load.refusal_counts.fill(0);
+        }
+        load.offer_steps(2 * CAPACITY, 0..1).await;
+        load.offer_steps(CAPACITY / 4, 1..SESSION_COUNT).await;
+        load.finish_tick(CAPACITY).await;
+    }
+    assert!(load.refusal_counts[0] > 0);
+    assert_eq!(load.refusal_counts[1..].iter().sum::<usize>(), 0);
+}
