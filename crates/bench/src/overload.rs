@@ -21,8 +21,8 @@ use crate::post_invoice::{Backend, ExpectedTotals, Invoice, QuirelogBackend, cre
 
 /// Closed-loop clients that measure the capacity.
 const CAPACITY_CLIENT_COUNT: usize = 256;
-/// For each of the two clients. Together they stay below a serving process's default limit.
-const MAX_CONNECTION_COUNT: usize = 8_000;
+/// For each of the two clients. With the retrying client's 512, they stay below a serving process's default limit.
+const MAX_CONNECTION_COUNT: usize = 7_900;
 /// The share of the capacity that the ordinary ledgers offer beside the abusive one.
 const ORDINARY_LOAD: f64 = 0.25;
 const SLOW_QUERY_ROW_COUNT: u64 = 300_000;
