@@ -13,7 +13,9 @@ use tokio::time::Instant;
 use crate::{Error, Result};
 
 const SLOW_ROUND_DURATION: Duration = Duration::from_millis(100);
-const MIN_SLOW_ROUND_COUNT: u32 = 3;
+const MIN_SLOW_ROUND_COUNT: u32 = 2;
+/// A disk that is busy with other writes can stall commits for a second, well below its capacity.
+const MIN_SLOW_DURATION: Duration = Duration::from_secs(2);
 /// A round shorter than this share of the previous one shows that the backlog is draining.
 const DRAINING_RATIO: f64 = 0.75;
 const TARGET_LATENCY: Duration = Duration::from_millis(200);
@@ -46,51 +48,90 @@ impl Backlog {
         self.has_refusal.store(true, Relaxed);
         Err(Error::ShardOverloaded { pending_count })
     }
+
+    /// A request for credit queues behind the commits, so under congestion its timeout means overload.
+    pub fn convert_credit_error(&self, error: Error) -> Error {
+        match error {
+            Error::StoreUnavailable(_) if self.limit.load(Relaxed) != NO_LIMIT => {
+                Error::ShardOverloaded { pending_count: self.pending_count.load(Relaxed) }
+            }
+            error => error,
+        }
+    }
 }
 
 /// Sets the limit of a `Backlog` from its rounds.
 pub(super) struct BacklogController {
+    round_started_at: Instant,
+    acknowledged_count: usize,
     previous_duration: Duration,
+    /// What the shard acknowledges within `TARGET_LATENCY`, according to the previous round.
+    sustainable_count: usize,
+    /// Consecutive slow rounds before the present one, and their total duration.
     slow_round_count: u32,
+    slow_duration: Duration,
     congested_until: Instant,
 }
 
 impl BacklogController {
     pub fn new() -> Self {
-        Self { previous_duration: Duration::ZERO, slow_round_count: 0, congested_until: Instant::now() }
+        Self {
+            round_started_at: Instant::now(),
+            acknowledged_count: 0,
+            previous_duration: Duration::ZERO,
+            sustainable_count: MIN_LIMIT,
+            slow_round_count: 0,
+            slow_duration: Duration::ZERO,
+            congested_until: Instant::now(),
+        }
     }
 
-    /// Returns the round's start time.
-    pub fn start_round(&self, backlog: &Backlog) -> Instant {
-        let now = Instant::now();
-        if now >= self.congested_until {
+    pub fn start_round(&mut self, backlog: &Backlog) {
+        (self.round_started_at, self.acknowledged_count) = (Instant::now(), 0);
+        if self.round_started_at >= self.congested_until {
             backlog.limit.store(NO_LIMIT, Relaxed);
         }
-        now
     }
 
-    pub fn finish_round(&mut self, backlog: &Backlog, started_at: Instant, acknowledged_count: usize) {
-        let now = Instant::now();
-        let duration = now - started_at;
-        // A round that only timed out shows an outage.
-        let is_slow = duration > SLOW_ROUND_DURATION && acknowledged_count > 0;
-        let is_draining = duration < self.previous_duration.mul_f64(DRAINING_RATIO);
-        self.slow_round_count = if is_slow { self.slow_round_count.saturating_add(1) } else { 0 };
-        self.previous_duration = duration;
-        let is_saturated = self.slow_round_count >= MIN_SLOW_ROUND_COUNT && !is_draining;
-        let limit = backlog.limit.load(Relaxed);
-        if backlog.has_refusal.swap(false, Relaxed) || is_saturated {
-            self.congested_until = now + CONGESTION_INTERVAL;
-        } else if limit == NO_LIMIT {
+    /// Congestion can start in mid-round, because under overload each round is a multiple of the previous one.
+    pub fn record_acknowledgement(&mut self, backlog: &Backlog) {
+        self.acknowledged_count += 1;
+        if self.slow_round_count < MIN_SLOW_ROUND_COUNT {
             return;
         }
-        let sustainable_count = (acknowledged_count as f64 * TARGET_LATENCY.div_duration_f64(duration)) as usize;
-        let new_limit = if duration > TARGET_LATENCY || limit == NO_LIMIT {
-            sustainable_count
+        let duration = self.round_started_at.elapsed();
+        if duration > self.previous_duration.mul_f64(DRAINING_RATIO)
+            && self.slow_duration + duration > MIN_SLOW_DURATION
+        {
+            self.congested_until = self.round_started_at + duration + CONGESTION_INTERVAL;
+            backlog.limit.fetch_min(self.sustainable_count, Relaxed);
+        }
+    }
+
+    pub fn finish_round(&mut self, backlog: &Backlog) {
+        let duration = self.round_started_at.elapsed();
+        // A round that only timed out shows an outage.
+        (self.slow_round_count, self.slow_duration) = if duration > SLOW_ROUND_DURATION && self.acknowledged_count > 0 {
+            (self.slow_round_count.saturating_add(1), self.slow_duration + duration)
+        } else {
+            (0, Duration::ZERO)
+        };
+        self.previous_duration = duration;
+        let sustainable_count = self.acknowledged_count as f64 * TARGET_LATENCY.div_duration_f64(duration);
+        self.sustainable_count = (sustainable_count as usize).max(MIN_LIMIT);
+        let limit = backlog.limit.load(Relaxed);
+        if limit == NO_LIMIT {
+            return;
+        }
+        if backlog.has_refusal.swap(false, Relaxed) {
+            self.congested_until = self.round_started_at + duration + CONGESTION_INTERVAL;
+        }
+        let new_limit = if duration > TARGET_LATENCY {
+            self.sustainable_count
         } else {
             // A short round of few commits says little about the throughput.
-            sustainable_count.min(2 * acknowledged_count).max(limit)
+            self.sustainable_count.min(2 * self.acknowledged_count).max(limit)
         };
-        backlog.limit.store(new_limit.max(MIN_LIMIT), Relaxed);
+        backlog.limit.store(new_limit, Relaxed);
     }
 }

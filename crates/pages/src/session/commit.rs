@@ -33,7 +33,8 @@ impl Session {
             } else if is_tail_full {
                 Box::pin(self.wait_for_shorter_tail()).await?;
             } else {
-                return self.get_account(&current).admit_step(unpromoted_bytes, config.admission_timeout).await;
+                let admission = self.get_account(&current).admit_step(unpromoted_bytes, config.admission_timeout).await;
+                return admission.map_err(|error| self.convert_credit_error(error));
             }
         }
     }
@@ -95,7 +96,8 @@ impl Session {
         writes: Vec<PageWrite>,
     ) -> Result<()> {
         let charge_bytes = get_record_charge(&record);
-        let debit = self.get_account(&record.state).debit(charge_bytes, self.services.config.admission_timeout).await?;
+        let debit = self.get_account(&record.state).debit(charge_bytes, self.services.config.admission_timeout).await;
+        let debit = debit.map_err(|error| self.convert_credit_error(error))?;
         quirelog_faults::reach("commit.prepared");
         loop {
             {

@@ -105,21 +105,27 @@ impl ReplyQueues {
 async fn handle_replies(mut receiver: mpsc::UnboundedReceiver<PendingReply>, backlog: Arc<Backlog>) {
     let (mut round, mut wakers, mut controller) = (Vec::new(), Vec::new(), BacklogController::new());
     while receiver.recv_many(&mut round, usize::MAX).await > 0 {
-        let (started_at, mut acknowledged_count) = (controller.start_round(&backlog), 0);
+        controller.start_round(&backlog);
         for PendingReply { session, lsn, generation, reply } in round.drain(..) {
             let reply = reply.await;
-            acknowledged_count += usize::from(reply.is_ok());
+            if reply.is_ok() {
+                controller.record_acknowledgement(&backlog);
+            }
             backlog.pending_count.fetch_sub(1, Relaxed);
             session.handle_reply(lsn, generation, reply, &mut wakers);
             wakers.drain(..).for_each(Waker::wake);
         }
-        controller.finish_round(&backlog, started_at, acknowledged_count);
+        controller.finish_round(&backlog);
     }
 }
 
 impl Session {
     fn get_reply_queue(&self) -> &ReplyQueue {
         &self.services.reply_queues.0[usize::from(self.shard().0)]
+    }
+
+    pub(super) fn convert_credit_error(&self, error: crate::Error) -> crate::Error {
+        self.get_reply_queue().backlog.convert_credit_error(error)
     }
 
     pub(super) fn check_backlog(&self) -> crate::Result<()> {

@@ -77,7 +77,7 @@ impl Load {
 #[tokio::test(start_paused = true)]
 async fn saturated_shard_refuses_the_excess_keeps_its_throughput_and_recovers() {
     let mut load = Load::start().await;
-    load.run_ticks(300, 2 * CAPACITY, CAPACITY).await;
+    load.run_ticks(500, 2 * CAPACITY, CAPACITY).await;
     let (refusal_count, latencies) = load.run_ticks(200, 2 * CAPACITY, CAPACITY).await;
     assert!(refusal_count > 0);
     assert_eq!(latencies.len(), 200 * CAPACITY);
@@ -87,11 +87,14 @@ async fn saturated_shard_refuses_the_excess_keeps_its_throughput_and_recovers() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn burst_and_election_are_queued_without_a_refusal() {
+async fn burst_election_and_short_stall_are_queued_without_a_refusal() {
     let (mut load, step_rate) = (Load::start().await, CAPACITY / 2);
     assert_eq!(load.run_ticks(1, 100 * CAPACITY, CAPACITY).await.0, 0);
     assert_eq!(load.run_ticks(300, step_rate, CAPACITY).await.0, 0);
     assert_eq!(load.run_ticks(200, step_rate, 0).await.0, 0);
+    assert_eq!(load.run_ticks(300, step_rate, CAPACITY).await.0, 0);
+    // A disk that other writes slow down for a second.
+    assert_eq!(load.run_ticks(100, step_rate, CAPACITY / 4).await.0, 0);
     assert_eq!(load.run_ticks(300, step_rate, CAPACITY).await.0, 0);
     assert_eq!(load.server.store.count_delayed(), 0);
 }
@@ -99,9 +102,9 @@ async fn burst_and_election_are_queued_without_a_refusal() {
 #[tokio::test(start_paused = true)]
 async fn only_the_session_that_saturates_the_shard_is_refused() {
     let mut load = Load::start().await;
-    for tick in 0..500 {
+    for tick in 0..600 {
         // The backlog that forms before congestion is detected delays every session.
-        if tick == 300 {
+        if tick == 400 {
             load.refusal_counts.fill(0);
         }
         load.offer_steps(2 * CAPACITY, 0..1).await;
