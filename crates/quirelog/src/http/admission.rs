@@ -28,16 +28,6 @@ const MIN_SLOT_REQUEST_COUNT: u32 = 16;
 #[derive(Clone)]
 pub struct AdmissionControl(Arc<Mutex<State>>);
 
-static X: std::sync::LazyLock<[u64; 3]> = std::sync::LazyLock::new(|| {
-    [("X_DELAY", 0), ("X_ROUND", 20), ("X_INTERVAL", 250)]
-        .map(|(n, d)| std::env::var(n).map_or(d, |v| v.parse().unwrap()))
-});
-
-enum Refusal {
-    RoundFull,
-    SlotBusy,
-}
-
 struct State {
     round: u64,
     round_started_at: Instant,
@@ -71,21 +61,7 @@ impl AdmissionControl {
         })))
     }
 
-    pub async fn admit_request(&self, slot: SlotId) -> Result<()> {
-        let Err(refusal) = self.check_request(slot, Instant::now()) else { return Ok(()) };
-        let detail = match refusal {
-            Refusal::RoundFull => "this process's CPU is saturated",
-            Refusal::SlotBusy => {
-                if X[0] > 0 {
-                    Box::pin(tokio::time::sleep(Duration::from_millis(X[0]))).await;
-                }
-                "this process's CPU is saturated, and this session has had its share"
-            }
-        };
-        Err(Error::new(ErrorCode::Overloaded, detail))
-    }
-
-    fn check_request(&self, slot: SlotId, now: Instant) -> Result<(), Refusal> {
+    pub fn admit_request(&self, slot: SlotId, now: Instant) -> Result<()> {
         let mut state = self.0.lock();
         let is_new_round = !state.is_probe_queued && now >= state.round_started_at + MIN_PROBE_INTERVAL;
         if is_new_round {
@@ -125,23 +101,23 @@ impl State {
         self.slow_round_ended_at = Some(now).filter(|_| now - self.round_started_at > TARGET_ROUND_DURATION);
     }
 
-    fn count_request(&mut self, slot: SlotId, now: Instant) -> Result<(), Refusal> {
+    fn count_request(&mut self, slot: SlotId, now: Instant) -> Result<()> {
         let (slot_round, slot_request_count) = &mut self.slot_request_counts[usize::from(slot.0)];
         if *slot_round != self.round {
             (*slot_round, *slot_request_count) = (self.round, 0);
         }
-        let is_congested = now < self.congested_until || now - self.slow_since > Duration::from_millis(X[2]);
+        let is_congested = now < self.congested_until || now - self.slow_since > CONGESTION_INTERVAL;
         let round_duration = now - self.round_started_at;
         let is_excess = *slot_request_count >= MIN_SLOT_REQUEST_COUNT;
         self.excess_count += u32::from(is_excess);
         let is_slot_busy = is_excess && round_duration > BUSY_SLOT_ROUND_DURATION;
         // Even refusing a flood takes time, which is not charged to the other slots.
         let is_round_full = self.request_count >= MIN_ROUND_REQUEST_COUNT
-            && round_duration * self.request_count
-                > Duration::from_millis(X[1]) * (self.request_count + self.excess_count);
+            && round_duration * self.request_count > TARGET_ROUND_DURATION * (self.request_count + self.excess_count);
         if is_congested && (is_slot_busy || is_round_full) {
             self.congested_until = now + CONGESTION_INTERVAL;
-            return Err(if is_slot_busy { Refusal::SlotBusy } else { Refusal::RoundFull });
+            let detail = if is_slot_busy { ", and this session has had its share" } else { "" };
+            return Err(Error::new(ErrorCode::Overloaded, format!("this process's CPU is saturated{detail}")));
         }
         self.request_count += u32::from(!is_excess);
         *slot_request_count += 1;

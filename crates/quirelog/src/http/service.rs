@@ -126,7 +126,7 @@ impl Service {
             request.body = self.read_body(request.route, body, &mut reservation).await?;
             reserve_parsed_memory(&request.body, &mut reservation)?;
         }
-        self.admission.admit_request(request.session.slot()).await?;
+        self.admission.admit_request(request.session.slot(), Instant::now())?;
         if let Some(version) = parts.headers.get(ASSIGNMENT_VERSION) {
             return engine.serve_forwarded(&request, parse_version(version)?).await;
         }
