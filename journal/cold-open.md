@@ -44,6 +44,12 @@ three causes. Each hid the next, and the last two showed only in the latency per
    failover. The limit is 600 full opens a second, which is about 750 of this fleet's, since smaller ones count less.
    With 59 survivors each gets 14 ledgers, which is within the pacer's burst.
 
+The 40 s runs flatter the result. After 180 s, tails are longer and the survivors are near their memory limit, and the
+other ledgers' p99 was 51 to 83 ms. Starting no memory checkpoint while opens are queued gave 23 to 81 ms in five runs,
+which is still 2 to 9 times normal. A profile then shows 6 to 7 busy cores for most of a second: copying and hashing the
+loaded bytes, parsing and applying deltas, and waking threads. At 400 and 300 opens a second the next commit took 0.92
+and 1.12 s, and the others' p99 went from 10 to 57 ms and from 3 to 13 ms. So on one such machine, no rate meets both targets.
+
 Tried and not kept:
 
 | Option | Kill to next commit, p99 | Other small ledgers' p99: before, next 10 s |
