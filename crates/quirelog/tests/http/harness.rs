@@ -1,7 +1,7 @@
 //! An in-process cluster whose links to the store can be held up, and a client that does not retry.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,6 +31,8 @@ pub struct StoreLink {
     store: Arc<MemoryStore>,
     /// While true, commands are applied but their replies wait.
     pub are_replies_held: watch::Sender<bool>,
+    /// While true, each commit's reply takes 2 ms from its first poll, which limits the shard's throughput.
+    pub is_throttled: AtomicBool,
     /// While true, heartbeats are lost and new maps wait.
     pub is_control_cut: watch::Sender<bool>,
 }
@@ -48,6 +50,12 @@ impl Store for StoreLink {
     fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
         let is_commit = matches!(command, Command::Commit(_));
         let reply = self.store.submit(shard, command);
+        if is_commit && self.is_throttled.load(Ordering::Relaxed) {
+            return Box::pin(async move {
+                tokio::time::sleep(Duration::from_millis(2)).await;
+                reply.await
+            });
+        }
         if is_commit { hold_reply(&self.are_replies_held, reply) } else { reply }
     }
 
@@ -117,6 +125,7 @@ impl Cluster {
             let link = Arc::new(StoreLink {
                 store: cluster.store.clone(),
                 are_replies_held: watch::Sender::new(false),
+                is_throttled: AtomicBool::new(false),
                 is_control_cut: watch::Sender::new(false),
             });
             let mut server = Server::listen(listener, &config.limits, Security::default()).unwrap();

@@ -1,4 +1,4 @@
-//! What a process does while its CPU is saturated.
+//! What a process does while its CPU or a shard is saturated.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -84,4 +84,22 @@ async fn only_the_session_that_saturates_the_process_is_refused() {
     let queries = flood.send_requests(async |_| api.query("flooded", EXPENSIVE_QUERY).await);
     tokio::join!(queries, send_quiet_steps);
     assert_eq!(api.query_value("flooded", EXPENSIVE_QUERY).await, 8000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn saturated_shard_gets_steps_refused_without_running_them() {
+    let (cluster, flood) = (Cluster::start(1).await, Flood::default());
+    let api = cluster.api(0);
+    cluster.create_ledger("a", 0).await;
+    cluster.nodes[0].link.is_throttled.store(true, Ordering::Relaxed);
+    let steps = flood.send_requests(async |_| {
+        let reply = api.transact("a", &["INSERT INTO items VALUES (1)"]).await;
+        if reply.json()["detail"].as_str().is_some_and(|detail| detail.contains("shard is saturated")) {
+            assert_eq!(reply.json()["outcome"], "not_committed");
+            flood.is_stopping.store(true, Ordering::Relaxed);
+        }
+        reply
+    });
+    let (step_count, ()) = tokio::join!(steps, wait_until(async || flood.is_stopping.load(Ordering::Relaxed)));
+    assert_eq!(api.query_value("a", COUNT).await, step_count);
 }
