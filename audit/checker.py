@@ -1,6 +1,7 @@
 """Applies every check to a record."""
 
 from audit.checks.copies import check_copies, list_clone_observations
+from audit.checks.hot_budget import check_hot_budget
 from audit.checks.ledgers import check_ledger
 from audit.checks.replies import check_reply
 from audit.checks.violation import Violations, group_attempts
@@ -17,6 +18,7 @@ def check_record(attempts: list[Attempt]) -> Violations:
             yield "coverage", f"no {operation} succeeded, so the record cannot show that it is correct"
     for attempt in attempts:
         yield from check_reply(attempt)
+    yield from check_hot_budget([a for a in attempts if a.operation == "cluster" and a.is_success])
     cycles = group_attempts((a for a in attempts if "cycle" in a.arguments), lambda a: a.arguments["cycle"]).values()
     yield from check_copies(cycles)
     for session_attempts in group_attempts(attempts + list_clone_observations(cycles), lambda a: a.session).values():

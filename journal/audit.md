@@ -19,7 +19,7 @@ and a tenth of the steps have no key. Requests go to random servers. Idle connec
 its successor has committed. 32 ledgers of 80 KiB to 24 MiB take steps of one page up to the whole ledger, while other
 clients force checkpoints, promotions, compactions, cleanups and vacuums.
 
-`audit/tests` corrupts a real record in 53 ways, and expects the matching rule each time. Every rule has such a case.
+`audit/tests` corrupts a real record in 54 ways, and expects the matching rule each time. Every rule has such a case.
 
 | Promise | Rules |
 | --- | --- |
@@ -40,7 +40,7 @@ clients force checkpoints, promotions, compactions, cleanups and vacuums.
 | A timer is never early by the owner's clock | `early_timer` |
 | A message takes effect once, so transfers conserve money | `transfer_postings`, `conservation` |
 | Errors have the documented code, status, `retryable`, `outcome` and `Retry-After`; flipped bits in a GET are repaired | `error_code`, `error_format` |
-| The hot budget is never exceeded | `hot_budget`, from the cluster's own figures, three times a second |
+| No shard exceeds its limit, which is above the budget only while falling to a lowered one | `hot_budget`, `enforced_hot_budget`, from the cluster's own figures, three times a second |
 | No object key is written twice | `object_keys` |
 
 **Not checked:** external calls (at least once, stable key, only after durable steps); the order of messages;

@@ -1,4 +1,4 @@
-"""Checks that need only one reply: documented errors, the hot budget, `verify` and object keys."""
+"""Checks that need only one reply: documented errors, `verify` and object keys."""
 
 from audit.checks.violation import Violations
 from audit.record import NO_REPLY, Attempt
@@ -33,10 +33,6 @@ def check_success(attempt: Attempt) -> Violations:
         yield "verify", str(attempt)
     if attempt.operation == "bulk_stats" and reply["overwrite_count"] != 0:
         yield "object_keys", f"an object key was written twice: {attempt}"
-    if attempt.operation == "cluster":
-        for usage in [reply, *reply.get("shards", [])]:
-            if usage["hot_bytes"] > usage["hot_budget_bytes"]:
-                yield "hot_budget", f"hot_bytes {usage['hot_bytes']} exceeds {usage['hot_budget_bytes']}: {attempt}"
 
 
 def check_error(attempt: Attempt) -> Violations:
