@@ -150,6 +150,10 @@ Both ran on `48c7450`, before the gradual deletion and the generator's fix, and 
   A start reads every tail on one
   thread, and the log retention covers only 7 s at that rate.
 
+A repeat on `9d31c49` met a contended host: its virtual CPUs waited 393 s in 140 s, against under 1 s above. 20,000 steps/s
+for 125 s gave a p99 of 24 ms and a p99.9 of 64 ms, and 60,000 a p99 of 25 ms. No device request took over 8 ms in the traced
+30 s. Those runs show only that the answers stay right, so the final code has no valid latency figure in this entry.
+
 ## PostgreSQL's settings
 
 | Setting | p99 at 14,000/s, ms | At 17,000/s | Median at 20,000/s |
