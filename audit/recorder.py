@@ -15,6 +15,7 @@ from audit.workloads.ledgers import Ledger
 Workload = Callable[[Client], None]
 LEDGER_COUNT = 32
 COMPANY_COUNT = 8
+SMALL_ROW_COUNT = 20
 
 
 @dataclass
@@ -28,7 +29,8 @@ class RunOptions:
 
 
 def list_ledgers(options: RunOptions) -> list[Ledger]:
-    row_counts = [20, options.large_row_count // 8, 20, 100, options.large_row_count, 20, 100, 20]
+    small, large = SMALL_ROW_COUNT, options.large_row_count
+    row_counts = [small, large // 8, small, 100, large, small, 100, small]
     return [Ledger(f"{options.prefix}-ledger-{index}", row_counts[index % 8]) for index in range(LEDGER_COUNT)]
 
 
@@ -45,9 +47,10 @@ def list_workloads(options: RunOptions) -> list[Workload]:
     """Returns one entry for each thread of a process."""
     all_ledgers, companies = list_ledgers(options), list_companies(options)
     max_delay_s = min(options.settle_s / 12, 5)
-    small_ledgers = [ledger for ledger in all_ledgers if ledger.row_count <= 100]
+    small_ledgers = [ledger for ledger in all_ledgers if ledger.row_count == SMALL_ROW_COUNT]
+    other_ledgers = [ledger for ledger in all_ledgers if ledger not in small_ledgers]
     return [
-        # Clients that use only small ledgers keep running during a bulk outage.
+        # No client forces the promotion of a small ledger, so these clients keep running during a bulk outage.
         *[partial(ledgers.send_step, ledgers=small_ledgers)] * 2,
         *[partial(ledgers.send_step, ledgers=all_ledgers)] * 4,
         *[partial(ledgers.send_query, ledgers=all_ledgers)] * 2,
@@ -55,7 +58,7 @@ def list_workloads(options: RunOptions) -> list[Workload]:
         *[partial(ledgers.read_snapshot, ledgers=all_ledgers, max_delay_s=max_delay_s)] * 2,
         partial(ledgers.send_step, ledgers=all_ledgers, is_large=True),
         partial(ledgers.export_ledger, ledgers=all_ledgers),
-        partial(ledgers.request_maintenance, ledgers=all_ledgers),
+        partial(ledgers.request_maintenance, ledgers=other_ledgers),
         partial(copies.run_copy_cycles, ledgers=all_ledgers, prefix=options.prefix, max_delay_s=max_delay_s / 2),
         partial(workflows.run_script, companies=companies, max_delay_s=max_delay_s),
         partial(workflows.run_transfer, companies=companies),
