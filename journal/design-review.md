@@ -41,7 +41,7 @@ None is on the commit path. All are in defaults and operator procedures, which t
 | Allocator | Every block of a class has that class's layout, across `realloc` and threads |
 | Tail and packs in one edit | Only live pages move up. The lock of hot jobs excludes evictions and other checkpoints, and packs under promotion are no input |
 | Credit | The returned total is cumulative and is deducted before the grant, so a repeated or late request revokes nothing |
-| Outcomes | Admission and the memory budgets refuse before a step runs or commits, and never replace the reply of a write. A silent owner gives `unknown`, which persists across attempts |
+| Outcomes | Admission, a saturated shard and the memory budgets refuse before a step runs or commits, and never replace the reply of a write. A silent owner gives `unknown`, which persists across attempts |
 | Map updates | The leader applies each update to its base and compares the result before it sends one |
 
 ## Changed tests
@@ -50,7 +50,7 @@ None is on the commit path. All are in defaults and operator procedures, which t
 | --- | --- |
 | pages `nearly_full_shard_*` | No: the rewrite dropped the check that nothing is due below 60% use. Restored, for every session |
 | pages `scan_uses_large_requests_and_bounded_read_ahead` | Looser by design, and no fault test: 30 requests instead of 25, and 512 more pages, for the new queue of decompressed segments |
-| sqlite `import.rs` | Its helper always writes, which the streaming import need not. An HTTP test now covers the other case |
+| sqlite `import.rs` | Its fixture always writes, which the streaming import need not. An HTTP test now covers the other case |
 | ledger `store_faults.rs` | Stricter: the same faults, workers and timeout, plus sleeping invoices and the harness's random faults |
 | ledger `long_sleep_survives_a_crash_of_every_process` | Moved unchanged |
 | cli `reopening_after_many_steps_needs_few_bulk_requests` | Yes: the same steps, rows, at least 10 PUTs and at most 32 GETs. It now waits for each promotion |

@@ -141,7 +141,7 @@ write to a quorum were not built.
 
 Both ran on `48c7450`, before the gradual deletion and the generator's fix, and every ledger matched.
 
-- 20,000 steps/s for 150 s: p50 1.8, p99 6.6 and p99.9 25 ms, which misses T3. The worst p99 of any second was 9 ms for
+- 20,000 steps/s for 150 s: p50 1.8, p99 6.6 and p99.9 25 ms, which misses the target of 5 and 20 ms. The worst p99 of any second was 9 ms for
   the first 84 s and up to 39 ms afterwards; 25 of a node's 439,000 log writes took over 10 ms. That is soon after the log
   begins to recycle files, but a minute at 70,000/s had only 3 such writes, so **the cause is not established**.
 - 19 s each at 40,000, 60,000, 70,000 and 80,000: p99 7.9, 12.9, 41 and 30 ms.
