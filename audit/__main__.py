@@ -1,6 +1,7 @@
 """The command line: `python3 -m audit record` and `python3 -m audit check`."""
 
 import argparse
+import gc
 import ssl
 import sys
 import uuid
@@ -51,6 +52,8 @@ def run_recorder(arguments: argparse.Namespace) -> int:
 
 
 def run_checker(arguments: argparse.Namespace) -> int:
+    # A record is millions of objects without cycles, which the collector would scan repeatedly.
+    gc.disable()
     attempts = read_record(arguments.record_file)
     replies: dict[str, Counter[str]] = {}
     for attempt in attempts:

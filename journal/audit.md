@@ -48,3 +48,45 @@ version markers, `continue_as_new` and schedules; retention; the SQL sandbox, li
 forced recovery; a real S3 service; every speed and memory figure. The virtual machines' power
 loss keeps direct writes and whole 4 KiB blocks, and any fsync saves all renames. So it cannot show a missing fdatasync on the
 Raft log, a torn block or a missing directory fsync.
+
+## Deployment
+
+Three store nodes, three serving machines and the stand-in had 2 cores each, and the client had 4, on separate virtual
+machines. The deployment followed `docs/operations.md` with mutual TLS, tokens and release builds. It differed in host names,
+in `ledger` as the serving binary, and in options that make background work frequent: 4 shards, `--flush-size 1MiB`,
+`--log-retention 8MiB`, a promotion threshold of 1 MiB (4 MiB in the last run), 24 MiB of page cache, 32 MiB of tails, 64 MiB
+of disk cache and a sweep every 20 s. The stand-in answered in 10 ms at the median. A real bucket and systemd were not tried.
+
+Every command of the page worked as written, including these:
+
+- **Certificate renewal** of all six nodes under load, with the key copied 2 s after the certificate. The store nodes logged
+  the mismatch, kept the old pair, and then reported the new expiry.
+- **Replacement** of a store machine under load. The new one was ready about a second after its start.
+- **Alerts.** Prometheus evaluated all 20 rules of `deploy/alerts.yml`. Seven fired, each during a matching fault, and seven
+  more became pending. The other six saw no cause.
+
+## Runs
+
+| Run | Commit | Load | Hot budget | Faults | Attempts | Acknowledged steps | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 2dc961b | 440 s | 128 MiB | 42 at random: power losses, kills, pauses, partitions, packet loss, slow, full, empty and old disks, bulk faults | 417,419 | 263,437 | 0 |
+| 2 | 48c7450 | 420 s | 48 MiB | Eight bulk outages of 25 s, power losses, empty disks and clocks off by 20 s, while servers were killed and paused | 274,306 | 164,453 | 0 |
+| 3 | 48c7450 | 400 s | 36 MiB | 72 store kills in 100 s; flipped bits in a store's files and in the disk caches; store clocks off by 2 h; full disks under a server and the stand-in; two rollback scenarios | 316,992 | 184,218 | 0 |
+| 4 | 99e8ded | 270 s | 64 MiB, lowered to 14-21 | A store machine replaced, a bulk outage, power loss of all stores, server kills and pauses | 255,467 | 159,070 | 0 |
+
+The step counts include the 5% of keys that are sent again. In the rollback scenarios store 1 is cut off, so that stores 2
+and 3 alone hold the newest steps. Store 2 then restarts with an empty or an old disk and meets store 1 while store 3 is
+absent. No step was acknowledged until store 3 returned, and none was lost.
+
+After runs 1 to 3 the stand-in held exactly the objects and bytes that the cluster listed as live, so no object had leaked.
+
+## Findings
+
+No promise was violated, so the product is unchanged.
+
+1. A full hot tier also refuses new snapshots, exports and clones. The manual named only steps, and now names these.
+2. A serving process of another cluster id reconnects without backoff. Two of them made a store node log 7,900 warnings
+   within about 15 s. Not fixed.
+3. The audit's own first design was weak on P5. It forced promotions on every ledger, so in a bulk outage all writers soon
+   waited for cold pages, and only about 7 steps a second were acknowledged. The smallest ledgers now stay hot.
+4. Budgets of 48 and 36 MiB produced almost no `hot_tier_full`, because promotion kept up. Lowering the budget under load does.
