@@ -12,7 +12,7 @@ move as few as it can. The choices below are checked by tests on a simulated clo
 | A server dies | Its slots, ordered by shard, go round-robin to all survivors | Emptiest server first: one that just joined would take every cold open |
 | A server joins | A tenth of its share each second, taken evenly from every shard | A fixed number of slots a second: too slow for 3 servers, or instant for 60 |
 | The cluster starts | Each join balances at once, until 5 s pass without one | Gradual moves: the first server would carry most of the load for ten seconds |
-| Uneven load | After ten rounds over 130% of the mean, busy slots are swapped for idle ones until 110% | One-way moves: balancing by count would undo them |
+| Uneven load | After ten rounds well over the mean, busy slots are swapped for idle ones; [sixty-machines.md](sixty-machines.md) revises the measure and the limits | One-way moves: balancing by count would undo them |
 | One slot dominates | It stays, since it exceeds half the gap to the idlest server | Moving it only moves the overload |
 | A restart under the same name | The new run registers once the old one is removed | Immediate replacement: two live processes with one name would evict each other forever |
 | The leader is new, or saw no tick or no heartbeat at all for 300 ms | Every server gets a full 800 ms timeout | Trusting its clock: it would remove every server whose heartbeats wait in its sockets |

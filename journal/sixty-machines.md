@@ -1,0 +1,123 @@
+# The fleet on sixty machines
+
+## Problem
+
+Every earlier figure came from three serving processes. [docs/scaling.md](../docs/scaling.md) has the machines, the
+commands and the current results; this entry records how they were reached. Each row is one run, with its audit passed
+unless noted. The virtual machines are noisy: equal runs gave a small-ledger p50 of 10.8 and 12.7 ms, so a difference
+of that size proves nothing. Where a row holds several changes, they were not measured apart.
+
+## Measuring
+
+One process cannot generate the load, since a request costs it about 0.2 ms and the network tunnel as much again. Merging
+the printed quantiles of independent runs would be wrong, so generators get disjoint ledgers and return every step's
+sample and every ledger's totals to one process, which computes the quantiles and audits. Loading takes 3.5 minutes, most
+of it the 6 GiB import; later scenarios reuse the ledgers.
+
+Sixty processes on one shared 32-core machine came first. They found a wrong check, not a product fault: the audit repeats
+a request whose outcome was unknown, and compared the stored reply with the ledger's newest invoice. It now compares with
+what was known at the first attempt. With 5,000 ledgers they committed 11,500 times a second and saturated at 16,500,
+beside other work; those latencies mean nothing.
+
+## 20,000 steps a second (T5)
+
+| Attempt | Small p50, p99, ms | Large p50, p99, ms | Finding |
+| --- | --- | --- | --- |
+| As it was; 48 shards, 3 generators | 14.6, 75 | 81% failed | Bulk storage collapsed, and the audit timed out |
+| No prefetch (`--disk-cache 0`), no huge pages | 12.8, 68 | 41, 300 | |
+| The same with one tokio worker per store node | 16.2, 96 | 43, 284 | Worse here, although it saves CPU on one machine |
+| Prefetch on demand, fewer polls, 12 shards, a new store disk format | 10.8, 55; 12.7, 44 | 26, 369; 20, 279 | In the first run one serving machine stalled for seconds and 44 steps failed; the cause was not found |
+| The same with 2 GiB each of tail memory and cache, 11 generators | 10.4, 43 | 24, 235 | |
+| Final build, default options | 10.6, 44 | 18, 288 | The next three runs, warmer, had baselines of 33-37 |
+
+**The collapse.** Each process prefetched 4 MiB/s, so sixty asked for 240 MiB/s on top of 100 MiB/s of demand reads.
+Reads timed out, each timeout closed a connection, and the stand-in's listen backlog of 128 overflowed: 1.2 million SYN
+cookies. A cookie limits the segment size to 1,448 bytes, so the link then carried 60 MiB/s in 130,000 packets a second
+and never recovered. Prefetch was also useless as it was: 2 GiB of cache spread over 42 GB of packs. A pack is now
+prefetched only after an eighth of it was read on demand, with one request in flight, and every listener has a backlog of
+4,096. The share of commits with a page miss is 11-13% with and without it; the large ledgers' median halved.
+
+**Idle traffic.** With no load, a store node handled 6,000 packets a second: every process polled every shard for due
+work four times a second. A poll now looks two seconds ahead, and an idle shard is polled once a second. With that and 12
+shards instead of 48 it is 1,700. The old advice of four shards per store node was wrong: polls, credit requests and the
+loss of batching all grow with processes times shards.
+
+**The tail.** Three round trips and an fsync, timed as one operation, have a p99 of 15 to 36 ms on these machines, so they
+use up the target of 23 ms by themselves. A step crosses more threads than that probe, each on a virtual core that may be
+descheduled (up to 0.7 cores were stolen from a store node); the remaining 10 to 20 ms were not traced further. In a store node's profile 65% of the samples
+are in the kernel, led by context switches (23%); no Quirelog function reaches 2%. A serving process's profile is flat,
+at 1.2 ms a commit, on cores that mostly wake from idle. A larger commit window was rejected by arithmetic: a typical lane
+has 0.3 batches in flight.
+
+## Three times the rate (T6)
+
+| Attempt | Result |
+| --- | --- |
+| Default caches, 3 generators | 40,000/s: small p99 665 ms. 50,000/s: 0.2% failed. 60,000/s: saturated |
+| 2 GiB each of tail memory and cache, 11 generators | 60,000/s without an error: small p50 26, p99 409 ms |
+| Default caches again, with the paced tail sweep of [serving-memory.md](serving-memory.md) and the other changes of the final build | 60,000/s without an error: small p50 20, p99 90 ms |
+
+At 50,000/s with default caches each store node sent 120 MiB/s, against 20 MiB/s at 60,000/s with large ones. Serving
+processes were evicting tails and reloading them, each with up to 2 MiB of packs.
+
+## Slow bulk storage (T11)
+
+One run, and no attempt at a fix. Lowering the budget put every shard near 90%, and the 30 s until the fault were too short:
+400-490 MiB of promotions per shard competed with demand reads, and 32% of the large ledgers' steps failed before the
+fault began. Of 196,040 failed steps of small ledgers in the fault, 98,968 were `overloaded`, 84,208 `bulk_unavailable`
+and 10,055 `hot_tier_full`. All 16 watched small ledgers had outgrown the threshold, after the earlier runs on the same
+ledgers, so probably others had too; the run cannot separate those from ledgers that were promoted under pressure. Recovery
+was slow: 19% of the large ledgers' steps still failed in its second half. The stand-in's one link is the suspect, since it
+collapsed before, but it was not observed at that time. The audit passed.
+
+## Rebalancing
+
+A test with 60 simulated servers, 50,000 Zipf sessions and Poisson noise showed that rebalancing never settled. A server
+whose busiest slot exceeds the mean cannot reach the mean, so it swapped nearly idle slots on noise.
+
+| Zipf exponent | Before: moves in minute 1, then per minute | After | Busiest server over the least possible, before and after |
+| --- | --- | --- | --- |
+| 0.6 | 36, 0 | 58, 0 | 1.23, 1.14 |
+| 0.8 | 850, 98-280 | 658, 0-2 | 1.06, 1.17 |
+| 1.0 | 2,120, 210-828 | 426, 0 | 1.02, 1.14 |
+| 1.2 | 2,770, 332-1,676 | 62, 0 | 1.00, 1.04 |
+
+A server's goal is now the larger of the mean and its own busiest slot, and shedding starts at 120% instead of 130%.
+
+## 15 against 60 machines (T7)
+
+The same machines ran either as one cluster or as four independent ones.
+
+| Attempt | 60 machines, steps/s | 15 machines | Finding |
+| --- | --- | --- | --- |
+| Load counted in steps | 120,000 | 54,000 | p99 of seconds from 132,000 |
+| With admission control | 132,000; the run was cut before its check | | Three machines collapsed while 57 had room |
+| Load counted in busy time; retries back off | 168,000 | 48,000, 63,000, 54,000 | Still stalls of seconds on single machines, from 132,000 |
+
+The three were the slow ones, with a quarter of their CPU stolen by the host. Counted in steps they looked underloaded.
+Load is now the workers' busy time, divided among slots by steps, and nothing moves below 40% busy. In the same change
+the generator's retries began to back off; before, it repeated a refused request every 20 ms.
+
+Two things still bind. A serving process talks to every shard, so with twelve shards a commit batch holds 1.4 records,
+and a packet costs more here than a step. And a collapse feeds itself: this generator speaks HTTP/1.1, so during a
+stall each new request opens a TLS connection, 6,100 on one machine, and the handshakes keep its two cores saturated.
+Not built: pacing handshakes while the CPU is saturated, and giving each process slots of only a few shards. The second
+conflicts with spreading a dead process's slots over all survivors, and would decay with every restart.
+
+## 1,020 serving processes
+
+Seventeen on each machine, started at once.
+
+| Attempt | Result |
+| --- | --- |
+| Map updates instead of whole maps | A lasting connection storm. After 80 s every store node had up to 10,000 connections and 80,000 packets a second, and a benchmark could not get past its setup |
+| Relays wait while handshakes are slow; seeds in turn; one map watch, on the heartbeat connection | All joined within 40 s, and the map then stayed unchanged |
+
+A handshake slower than 300 ms made a client ask three other nodes to relay, which is six more handshakes. Each process
+also had two store clients, each of which fetched the map from all twelve seeds and pinged the control leader ten times a
+second during its long poll. Before that, each downloaded the whole map three times on every change. With updates, and
+the other changes of the fourth T5 row, the median failover after SIGKILL fell from 494 to 254 ms.
+
+Under 20,000 steps/s, all sent to 60 of the processes and so nearly all forwarded, the median was 16 ms. But about 1% of
+the steps timed out in the second ten seconds. The machines were half busy with their 17 idle processes, and each held
+about 630 forwarding connections; which of these caused it was not isolated.
