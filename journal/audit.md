@@ -45,7 +45,7 @@ clients force checkpoints, promotions, compactions, cleanups and vacuums.
 
 **Not checked:** external calls (at least once, stable key, only after durable steps); the order of messages;
 version markers, `continue_as_new` and schedules; retention; the SQL sandbox, limits and token scopes;
-forced recovery; a real S3 service; every speed and memory figure. The virtual machines' power
+that small sessions never need bulk storage; forced recovery; a real S3 service; every speed and memory figure. The virtual machines' power
 loss keeps direct writes and whole 4 KiB blocks, and any fsync saves all renames. So it cannot show a missing fdatasync on the
 Raft log, a torn block or a missing directory fsync.
 
@@ -62,17 +62,18 @@ Every command of the page worked as written, including these:
 - **Certificate renewal** of all six nodes under load, with the key copied 2 s after the certificate. The store nodes logged
   the mismatch, kept the old pair, and then reported the new expiry.
 - **Replacement** of a store machine under load. The new one was ready about a second after its start.
-- **Alerts.** Prometheus evaluated all 20 rules of `deploy/alerts.yml`. Seven fired, each during a matching fault, and seven
-  more became pending. The other six saw no cause.
+- **Alerts.** Prometheus evaluated all 20 rules of `deploy/alerts.yml`. In runs 1 to 3 seven fired and seven more
+  became pending. The other six stayed inactive.
 
 ## Runs
 
 | Run | Commit | Load | Hot budget | Faults | Attempts | Acknowledged steps | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 | 2dc961b | 440 s | 128 MiB | 42 at random: power losses, kills, pauses, partitions, packet loss, slow, full, empty and old disks, bulk faults | 417,419 | 263,437 | 0 |
+| 1 | 2dc961b | 440 s | 128 MiB | 41 at random: power losses, kills, pauses, partitions, packet loss, slow, full, empty and old disks, bulk faults | 417,419 | 263,437 | 0 |
 | 2 | 48c7450 | 420 s | 48 MiB | Eight bulk outages of 25 s, power losses, empty disks and clocks off by 20 s, while servers were killed and paused | 274,306 | 164,453 | 0 |
-| 3 | 48c7450 | 400 s | 36 MiB | 72 store kills in 100 s; flipped bits in a store's files and in the disk caches; store clocks off by 2 h; full disks under a server and the stand-in; two rollback scenarios | 316,992 | 184,218 | 0 |
+| 3 | 48c7450 | 400 s | 36 MiB | About 70 store kills in 100 s; flipped bits in a store's files and in the disk caches; store clocks off by 2 h; full disks under a server and the stand-in; two rollback scenarios | 316,992 | 184,218 | 0 |
 | 4 | 99e8ded | 270 s | 64 MiB, lowered to 14-21 | A store machine replaced, a bulk outage, power loss of all stores, server kills and pauses | 255,467 | 159,070 | 0 |
+| 5 | b7765c3 | 1,830 s | 128 MiB, lowered 11 times | The kinds above, with 30 power losses and 23 partitions | Not counted | Not counted | **Failed**: see below |
 
 The step counts include the 5% of keys that are sent again. In the rollback scenarios store 1 is cut off, so that stores 2
 and 3 alone hold the newest steps. Store 2 then restarts with an empty or an old disk and meets store 1 while store 3 is
@@ -82,11 +83,29 @@ After runs 1 to 3 the stand-in held exactly the objects and bytes that the clust
 
 ## Findings
 
-No promise was violated, so the product is unchanged.
+### Open: a leader discards the only current copy of a shard
+
+Run 5 lost one shard after 19 minutes, and it never came back. The final exports were therefore impossible, and the
+history of that run is unchecked. The sequence was:
+
+1. Bits were flipped in store 3's value files, and stayed unnoticed.
+2. Store 1 was cut off, so stores 2 and 3 alone committed. Store 2 then restarted with an empty disk.
+3. Store 3 led the shard and began to send both peers a snapshot at index 245,825. It read the damaged value and logged
+   `rebuilding the replica from its peers`, although neither peer was current: store 1's log ends at 244,001.
+4. From then on stores 2 and 3 list no replica of the shard, and store 1 is never elected.
+
+No stale copy took over, but the entries after 244,001 exist on no running replica. Two disks were damaged, which is the limit
+of the durability guarantee. Still, `docs/store.md` says that a node with the only copy exits. This one discarded its
+replica for one bad value, and later logs name no cause for the missing leader. A replica should keep its log and state
+until a peer with a log as complete has sent a replacement. That is not yet implemented, and the audit must be repeated
+after it.
+
+### Others
 
 1. A full hot tier also refuses new snapshots, exports and clones. The manual named only steps, and now names these.
 2. A serving process of another cluster id reconnects without backoff. Two of them made a store node log 7,900 warnings
-   within about 15 s. Not fixed.
+   in under a minute. Not fixed.
 3. The audit's own first design was weak on P5. It forced promotions on every ledger, so in a bulk outage all writers soon
-   waited for cold pages, and only about 7 steps a second were acknowledged. The smallest ledgers now stay hot.
+   waited for cold pages, and only about 7 steps a second were acknowledged. The smallest ledgers now stay hot
+   until they outgrow the threshold. In run 5 the first outage had about 500 steps a second, and the later ones 5 to 30.
 4. Budgets of 48 and 36 MiB produced almost no `hot_tier_full`, because promotion kept up. Lowering the budget under load does.
