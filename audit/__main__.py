@@ -8,6 +8,7 @@ import uuid
 from collections import Counter
 from pathlib import Path
 
+from audit.bank import BankServer
 from audit.checker import check_record
 from audit.client import Cluster
 from audit.record import RecordWriter, read_record
@@ -19,12 +20,15 @@ PRINTED_VIOLATIONS_PER_RULE = 5
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m audit")
     commands = parser.add_subparsers(dest="command", required=True)
-    record = commands.add_parser("record", help="put load on a cluster of `ledger` servers and record every request")
+    record = commands.add_parser("record", help="put load on `audit_server` processes and record every request")
     record.add_argument("record_file", type=Path, help="file to create")
     record.add_argument("--urls", required=True, help="serving processes, separated by commas")
     record.add_argument("--ca-file", help="the cluster's CA certificate")
     record.add_argument("--token-file", type=Path, help="file with an admin token")
     record.add_argument("--bulk-url", help="URL of `quirelog s3`, to read its count of overwritten keys")
+    record.add_argument(
+        "--bank-address", default="127.0.0.1:0", help="where the servers reach the mock bank on this host"
+    )
     record.add_argument("--duration", type=float, default=600, help="seconds of load; end all faults within them")
     record.add_argument("--settle", type=float, default=60, help="seconds for workflows to finish after the load")
     record.add_argument("--processes", type=int, default=3, help="client processes")
@@ -46,6 +50,7 @@ def run_recorder(arguments: argparse.Namespace) -> int:
         process_count=arguments.processes,
         large_row_count=arguments.large_rows,
         bulk_url=arguments.bulk_url,
+        bank=BankServer(arguments.bank_address, cluster.writer),
     )
     record_run(cluster, options)
     return 0

@@ -3,12 +3,15 @@
 from audit.checks.copies import check_copies, list_clone_observations
 from audit.checks.hot_budget import check_hot_budget
 from audit.checks.ledgers import check_ledger
+from audit.checks.payments import check_payments
 from audit.checks.replies import check_reply
+from audit.checks.small_sessions import check_small_sessions
 from audit.checks.violation import Violations, group_attempts
 from audit.checks.workflows import check_workflows
 from audit.record import Attempt
 
 REQUIRED_OPERATIONS = ["step", "query", "snapshot_query", "export", "copy_export", "start_workflow", "cluster"]
+REQUIRED_OPERATIONS += ["bank_call", "small_status"]
 
 
 def check_record(attempts: list[Attempt]) -> Violations:
@@ -18,10 +21,13 @@ def check_record(attempts: list[Attempt]) -> Violations:
             yield "coverage", f"no {operation} succeeded, so the record cannot show that it is correct"
     for attempt in attempts:
         yield from check_reply(attempt)
-    yield from check_hot_budget([a for a in attempts if a.operation == "cluster" and a.is_success])
+    cluster_samples = [a for a in attempts if a.operation == "cluster" and a.is_success]
+    yield from check_hot_budget(cluster_samples)
+    yield from check_small_sessions(attempts, cluster_samples)
     cycles = group_attempts((a for a in attempts if "cycle" in a.arguments), lambda a: a.arguments["cycle"]).values()
     yield from check_copies(cycles)
     for session_attempts in group_attempts(attempts + list_clone_observations(cycles), lambda a: a.session).values():
         if session_attempts[0].operation == "create":
             yield from check_ledger(session_attempts)
     yield from check_workflows(attempts)
+    yield from check_payments(attempts)

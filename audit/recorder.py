@@ -8,8 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 
+from audit.bank import BankServer
 from audit.client import Client, Cluster, Request
-from audit.workloads import copies, ledgers, workflows
+from audit.workloads import copies, ledgers, payments, small_sessions, workflows
 from audit.workloads.ledgers import Ledger
 
 Workload = Callable[[Client], None]
@@ -26,6 +27,7 @@ class RunOptions:
     process_count: int
     large_row_count: int
     bulk_url: str | None
+    bank: BankServer
 
 
 def list_ledgers(options: RunOptions) -> list[Ledger]:
@@ -62,6 +64,8 @@ def list_workloads(options: RunOptions) -> list[Workload]:
         partial(copies.run_copy_cycles, ledgers=all_ledgers, prefix=options.prefix, max_delay_s=max_delay_s / 2),
         partial(workflows.run_script, companies=companies, max_delay_s=max_delay_s),
         partial(workflows.run_transfer, companies=companies),
+        partial(payments.run_payments, companies=companies, bank_address=options.bank.address),
+        partial(small_sessions.run_small_session, prefix=options.prefix),
         sample_cluster,
     ]
 
@@ -86,8 +90,11 @@ def record_run(cluster: Cluster, options: RunOptions) -> None:
         ledgers.create_ledger(client, ledger, is_imported=index % 3 != 0)
     for company in list_companies(options):
         workflows.create_company(client, company)
+        payments.create_tables(client, company)
     print(f"load runs for {options.duration_s} s", flush=True)
     context = multiprocessing.get_context("fork")
+    # A daemon process ends with the recorder, so the bank also answers while workflows settle.
+    context.Process(target=options.bank.serve_forever, daemon=True).start()
     processes = [context.Process(target=run_process, args=(cluster, options)) for _ in range(options.process_count)]
     for process in processes:
         process.start()
@@ -98,6 +105,7 @@ def record_run(cluster: Cluster, options: RunOptions) -> None:
     client = Client(cluster)
     for company in list_companies(options):
         workflows.read_final_state(client, company)
+        payments.read_final_state(client, company)
     for ledger in list_ledgers(options):
         ledgers.read_final_state(client, ledger)
     if options.bulk_url:

@@ -14,6 +14,7 @@ EXPECTED_ERRORS = {
     "delete": (404, "not_found"),
 }
 WRITE_OPERATIONS = {"step", "conflict", "copy_step", "clone", "import", "delete", "start_workflow", "signal", "cancel"}
+WRITE_OPERATIONS |= {"small_step"}
 
 
 def check_reply(attempt: Attempt) -> Violations:

@@ -49,8 +49,10 @@ def check_workflows(attempts: list[Attempt]) -> Violations:
             yield from check_cancelled_script(state, start)
         elif start.arguments["name"] == "sql_script":
             yield from check_script(state, start, signal_count)
-        else:
+        elif start.arguments["name"] == "transfer":
             yield from check_transfer(state, start, signal_count)
+        else:
+            yield from check_status(state, start, is_complete=True)
 
 
 def check_status(state: FinalState, start: Attempt, is_complete: bool) -> Violations:

@@ -1,4 +1,4 @@
-"""Records a short run on `quirelog dev`, with the debug builds of `quirelog` and `ledger`."""
+"""Records a short run on `quirelog dev`, with the debug builds of `quirelog` and `audit_server` that `cargo test` makes."""
 
 import json
 import subprocess
@@ -14,7 +14,8 @@ REPOSITORY = Path(__file__).parents[2]
 def record_path(tmp_path_factory: pytest.TempPathFactory) -> Path:
     directory, binaries = tmp_path_factory.mktemp("audit"), REPOSITORY / "target/debug"
     data_directory, path = directory / "cluster", directory / "record.jsonl"
-    options = ["--data-dir", str(data_directory), "--port", "0", "--server-binary", str(binaries / "ledger")]
+    server_binary = binaries / "examples/audit_server"
+    options = ["--data-dir", str(data_directory), "--port", "0", "--server-binary", str(server_binary)]
     with subprocess.Popen([str(binaries / "quirelog"), "dev", *options], stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout is not None

@@ -71,6 +71,18 @@ def delay_timer(start: Attempt) -> None:
     start.arguments["wake_time"] += 60
 
 
+def add_call_with_another_key(record: Record) -> None:
+    retry = copy.deepcopy(select_successes(record, "bank_call")[0])
+    retry.arguments["key"] += "-retry"
+    record.append(retry)
+
+
+def add_call_from_lost_step(record: Record) -> None:
+    call = copy.deepcopy(select_successes(record, "bank_call")[0])
+    call.arguments["payment"][3] = "another nonce"
+    record.append(call)
+
+
 CORRUPTIONS: list[tuple[str, Corruption]] = [
     ("durability", edit_attempts("final_export", lambda a: a.reply["keys"].pop())),
     ("exactly_once", edit_attempts("final_export", lambda a: a.reply["keys"].extend(a.reply["keys"][:1]))),
@@ -120,6 +132,21 @@ CORRUPTIONS: list[tuple[str, Corruption]] = [
     ("workflow_status", drop_signals),
     ("workflow_durability", set_fields("list_workflows", workflows=[])),
     ("workflow_not_committed", replace_reply("start_workflow", 503, REFUSAL)),
+    ("availability", replace_reply("final_payments", 503, REFUSAL)),
+    ("payment_steps", edit_rows("final_payments", 0, lambda rows: rows.extend(rows[:1]))),
+    ("payment_steps", edit_rows("final_payments", 0, list.clear)),
+    ("call_durability", add_call_from_lost_step),
+    ("call_result", set_fields("bank_call", receipt="another receipt")),
+    ("call_key", add_call_with_another_key),
+    ("call_key", edit_attempts("bank_call", lambda a: a.arguments.update(key=a.arguments["payment"][0]))),
+    ("message_delivery", edit_rows("final_payments", 1, lambda rows: rows.extend(rows[:1]))),
+    ("message_delivery", edit_rows("final_payments", 1, list.clear)),
+    ("message_delivery", edit_rows("final_payments", 1, lambda rows: rows.append(["other", 0, 0, ""]))),
+    ("message_order", edit_rows("final_payments", 1, list.reverse)),
+    ("small_session_steps", increment_cell("small_step", 1, 0)),
+    ("small_session_tier", set_fields("small_status", bulk_bytes=1)),
+    ("small_session_tier", replace_reply("small_step", 503, {**REFUSAL, "code": "bulk_unavailable"})),
+    ("coverage", set_fields("small_status", size_bytes=2**21)),
 ]
 
 

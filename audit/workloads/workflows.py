@@ -27,7 +27,7 @@ def create_company(client: Client, session: str) -> None:
         Request("open_company", session, "POST", "/transactions", table, key="schema"),
     ]:
         if not (attempt := client.send_until_definite(request)).is_success:
-            raise RuntimeError(f"cannot create a company; the servers must run examples/ledger: {attempt}")
+            raise RuntimeError(f"cannot create a company; the servers must run audit_server: {attempt}")
 
 
 def start_workflow(client: Client, session: str, arguments: dict[str, Json], workflow_input: Json) -> bool:
