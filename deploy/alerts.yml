@@ -35,10 +35,17 @@ groups:
         expr: >
           increase(quirelog_store_corrupt_replicas_total[1h]) > 0
           or increase(quirelog_store_corrupt_stores_total[1h]) > 0
+          or increase(quirelog_store_corrupt_values_total[1h]) > 0
+          or (quirelog_store_corrupt_values_total unless quirelog_store_corrupt_values_total offset 1h)
           or (quirelog_store_corrupt_replicas_total unless quirelog_store_corrupt_replicas_total offset 1h)
           or (quirelog_store_corrupt_stores_total unless quirelog_store_corrupt_stores_total offset 1h)
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} found corrupt data and is rebuilding it from its peers" }
+        annotations: { summary: "{{ $labels.instance }} found corrupt data and is repairing it from its peers" }
+      - alert: StoreDataLost
+        expr: quirelog_store_lost_values > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No replica has a copy of {{ $value }} damaged values of {{ $labels.instance }}" }
       - alert: HotTierFilling
         expr: max(quirelog_store_max_hot_budget_ratio) > 0.6
         for: 10m

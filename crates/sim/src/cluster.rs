@@ -167,6 +167,10 @@ impl Cluster {
                 *self.stores[&host].disk.image.lock() = DiskImage::default();
                 "fault.disk_wipes"
             }
+            Fault::DiskDamage(host) => {
+                self.stores[&host].damage_disk(&self.world);
+                "fault.disk_damages"
+            }
             Fault::Bulk(condition) => {
                 self.scenario.bucket.set_condition(condition, end_ms);
                 if condition == BulkCondition::Down { "fault.bulk_outages" } else { "fault.unreliable_bulk_periods" }

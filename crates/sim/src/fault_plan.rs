@@ -27,6 +27,8 @@ pub enum Fault {
     DiskRollback(Host),
     /// A crash after which the disk is empty.
     DiskWipe(Host),
+    /// Damages some stored values and log entries, without stopping the process.
+    DiskDamage(Host),
     Bulk(BulkCondition),
 }
 
@@ -51,7 +53,7 @@ pub fn generate_faults(scenario: &Scenario) -> VecDeque<PlannedFault> {
         };
         let duration_ms = world.draw_number(1..world.draw_item(&[100, 1_000, 2_500]));
         let (host, store) = (world.draw_item(&hosts), world.draw_item(&stores));
-        match world.draw_number(0..24) {
+        match world.draw_number(0..27) {
             0..2 => add_fault(Fault::Crash(host), 0, duration_ms),
             2 => add_fault(Fault::PowerLoss(host), 0, duration_ms),
             3 => add_fault(Fault::Pause(store), 0, duration_ms),
@@ -87,6 +89,13 @@ pub fn generate_faults(scenario: &Scenario) -> VecDeque<PlannedFault> {
                 add_fault(Fault::Crash(store), 300, 20);
                 add_fault(Fault::DiskRollback(lossy_store), world.draw_number(50..300), 20);
                 add_fault(Fault::Isolation(world.draw_item(&stores)), world.draw_number(50..600), duration_ms);
+            }
+            23..25 => add_fault(Fault::DiskDamage(lossy_store), 0, 0),
+            // `store` falls behind, so the damage is found by a snapshot or a start, while a good copy is unreachable.
+            25 => {
+                add_fault(Fault::Crash(store), 0, duration_ms);
+                add_fault(Fault::DiskDamage(lossy_store), duration_ms, 0);
+                add_fault(Fault::Crash(world.draw_item(&stores)), duration_ms, world.draw_number(1..1_500));
             }
             // `store` misses the newest entries, one node forgets them, and the others that hold them are down.
             _ => {

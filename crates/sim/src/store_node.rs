@@ -10,7 +10,7 @@ use quirelog_store::node::{NodeStatus, format_disks};
 use quirelog_store::storage::LogStorage;
 
 use crate::Check;
-use crate::environment::{Host, Process, SimulatedDisk};
+use crate::environment::{Host, Process, SimulatedDisk, World};
 use crate::scenario::{Scenario, create_store_info};
 
 pub struct StoreNode {
@@ -67,6 +67,14 @@ impl StoreNode {
         if let Some((_, scheduler)) = &self.running {
             scheduler.stall_until(time_ms);
         }
+    }
+
+    pub fn damage_disk(&self, world: &World) {
+        let mut image = self.disk.image.lock();
+        let (value_percent, entry_percent) = (world.draw_item(&[5, 30, 100]), world.draw_item(&[0, 0, 5]));
+        let values = image.maps.values_mut().flat_map(|map| Arc::make_mut(map).values.values_mut());
+        values.filter(|_| world.draw_chance(value_percent)).for_each(|value| *value = None);
+        image.entries.values_mut().for_each(|entries| entries.retain(|_, _| !world.draw_chance(entry_percent)));
     }
 
     pub fn get_status(&self) -> NodeStatus {

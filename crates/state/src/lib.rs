@@ -11,5 +11,5 @@ mod storage;
 
 pub use control::{ControlMachine, ControlSupervisor, SupervisorConfig};
 pub use memory_store::MemoryStore;
-pub use shard::{Answer, PendingRead, ShardMachine, ShardSupervisor};
-pub use storage::{MemoryStorage, ScanVisitor, StateChanges, StateStorage, StateWrite, StorageError};
+pub use shard::{Answer, MissingValue, PendingRead, ShardMachine, ShardSupervisor};
+pub use storage::{MemoryStorage, ScanVisitor, StateChanges, StateStorage, StateWrite, StorageError, is_value_intact};

@@ -18,7 +18,6 @@ const CHECKSUM_BYTES: usize = size_of::<u64>();
 pub enum StorageError {
     #[error("state storage could not be read: {0}")]
     Io(String),
-    /// The replica must be rebuilt from its peers.
     #[error("state storage is corrupt: {0}")]
     Corrupt(String),
 }
@@ -86,13 +85,18 @@ pub(crate) fn serialize_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_vec(value).expect("state types always serialize")
 }
 
+/// Whether `value`, which a machine stored at `key`, passes its checksum.
+pub fn is_value_intact(key: &[u8], value: &[u8]) -> bool {
+    let parts = value.split_last_chunk::<CHECKSUM_BYTES>();
+    parts.is_some_and(|(body, checksum)| u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, xxh3_64(key)))
+}
+
 /// Verifies `value` and returns its payload.
 pub(crate) fn decode_payload(key: &[u8], value: Bytes) -> Result<Bytes, StorageError> {
-    let (body, checksum) =
-        value.split_last_chunk::<CHECKSUM_BYTES>().ok_or_else(|| report_corruption(key, "is short"))?;
-    if u64::from_le_bytes(*checksum) != xxh3_64_with_seed(body, xxh3_64(key)) {
+    if !is_value_intact(key, &value) {
         return Err(report_corruption(key, "fails its checksum"));
     }
+    let body = &value[..value.len() - CHECKSUM_BYTES];
     if body.first() != Some(&FORMAT_VERSION) {
         // Not corruption: a newer release wrote it, so rebuilding the replica would not help.
         return Err(StorageError::Io(format!("format version {:?} is not {FORMAT_VERSION}", body.first())));

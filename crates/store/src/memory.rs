@@ -9,8 +9,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::storage::{
-    AppliedStorage, AppliedView, DiskError, DiskResult, Disks, Entry, GroupId, LogStorage, LogWrite, Witness,
-    WriteStamp,
+    AppliedStorage, AppliedView, DiskError, DiskResult, Disks, Entry, GroupId, LogStorage, LogWrite, ValueCheck,
+    Witness, WriteStamp,
 };
 
 /// The contents of a data directory. A clone is a backup, and the default is an empty directory.
@@ -160,6 +160,12 @@ impl AppliedView for MemoryMap {
             pairs.push((key.clone(), value));
         }
         Ok(pairs)
+    }
+
+    fn find_damaged_keys(&self, is_intact: &ValueCheck<'_>) -> DiskResult<Vec<Bytes>> {
+        let pairs =
+            self.values.iter().filter(|(key, value)| !value.as_ref().is_some_and(|value| is_intact(key, value)));
+        Ok(pairs.map(|(key, _)| key.clone()).collect())
     }
 }
 

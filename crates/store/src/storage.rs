@@ -41,7 +41,7 @@ impl fmt::Display for GroupId {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DiskError {
-    /// Stored data is damaged or missing. The node rebuilds the affected replica from its peers.
+    /// Stored data is damaged or missing. The affected replica is repaired from its peers.
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
     /// A read, write or fsync failed, or the disk is full. The node stops.
@@ -103,7 +103,8 @@ pub trait AppliedStorage: Send + Sync {
     /// An immutable view of the group's map, unaffected by later writes and installs. Does not wait for I/O.
     fn open_view(&self, group: GroupId) -> Arc<dyn AppliedView>;
 
-    /// Applies `changes` atomically and durably. Keys are distinct and ascending; `None` deletes.
+    /// Applies `changes` atomically and durably. Keys are distinct and ascending; `None` deletes. After `Corrupt` the
+    /// changes are durable too, but a damaged value prevents freeing space until it is overwritten or deleted.
     fn write(&self, group: GroupId, changes: &[(Bytes, Option<Bytes>)]) -> DiskResult<()>;
 
     /// Starts an empty staged map for the group, and discards any earlier one. A restart discards it too.
@@ -116,12 +117,18 @@ pub trait AppliedStorage: Send + Sync {
     fn install_staged(&self, group: GroupId) -> DiskResult<()>;
 }
 
+/// Takes a key and its value.
+pub type ValueCheck<'a> = dyn Fn(&[u8], &[u8]) -> bool + 'a;
+
 pub trait AppliedView: Send + Sync {
     fn get(&self, key: &[u8]) -> DiskResult<Option<Bytes>>;
 
     /// The pairs whose key starts with `prefix` and is greater than `after`, in key order, ending once they hold
     /// `max_bytes`. The result is empty only if there is no such pair.
     fn scan(&self, prefix: &[u8], after: Option<&[u8]>, max_bytes: usize) -> DiskResult<Vec<(Bytes, Bytes)>>;
+
+    /// Reads every value, and returns the keys of those that are damaged or fail `is_intact`.
+    fn find_damaged_keys(&self, is_intact: &ValueCheck<'_>) -> DiskResult<Vec<Bytes>>;
 }
 
 /// The stamp of the last acknowledged log write, kept outside the data directory.

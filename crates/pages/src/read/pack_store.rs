@@ -112,6 +112,9 @@ impl PackStore {
                 Ok(Reply::Blob(bytes)) => bytes,
                 Ok(_) => return Err(PackError::StoreUnavailable("reply to ReadBlob is not Blob".into())),
                 Err(StoreError::Rejected(Rejection::PackMissing(_))) => return Err(PackError::Missing(pack)),
+                Err(StoreError::Rejected(rejection @ Rejection::ValueLost)) => {
+                    return Err(PackError::Corrupt(format!("hot blob of pack {pack}: {rejection}")));
+                }
                 Err(error) => return Err(PackError::StoreUnavailable(error.to_string())),
             };
             match verify(bytes) {

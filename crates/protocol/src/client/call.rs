@@ -51,8 +51,12 @@ impl Call {
     }
 
     pub fn complete_shard_call(self, result: Result<Reply, Rejection>) {
+        let result = result.map_err(|rejection| match rejection {
+            Rejection::ValueMissing => StoreError::Unavailable(rejection.to_string()),
+            _ => rejection.into(),
+        });
         match self {
-            Self::Command { sender, .. } | Self::Query { sender, .. } => drop(sender.send(result.map_err(Into::into))),
+            Self::Command { sender, .. } | Self::Query { sender, .. } => drop(sender.send(result)),
             Self::Control { .. } => self.fail(create_mismatch_error()),
         }
     }

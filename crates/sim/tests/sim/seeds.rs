@@ -15,6 +15,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "errors.bulk_unavailable",
     "errors.hot_tier_full",
     "fault.clock_jumps",
+    "fault.disk_damages",
     "fault.disk_rollbacks",
     "fault.disk_wipes",
     "fault.frames_late_or_duplicated",

@@ -63,6 +63,11 @@ impl ControlMachine {
         storage.get(STATE_KEY)?.map(|value| decode_value(STATE_KEY, value)).transpose()
     }
 
+    /// Makes the next flush rewrite the stored state.
+    pub fn discard_stored_state(&mut self) {
+        self.is_dirty = true;
+    }
+
     /// Returns everything that changed since the last flush.
     pub fn flush(&mut self) -> StateChanges {
         let snapshot = std::mem::take(&mut self.is_dirty).then(|| self.clone());

@@ -4,6 +4,7 @@ use quirelog_format::{Lsn, PackId, SessionUid, SlotId};
 
 pub const HEADER: &[u8] = b"h";
 pub const REMOVED_EPOCHS: &[u8] = b"e";
+pub const MISSING_VALUES: &[u8] = b"m";
 pub const SLOT_VERSION_PREFIX: &[u8] = b"v";
 pub const SESSION_PREFIX: &[u8] = b"s";
 pub const SEGMENT_PREFIX: &[u8] = b"t";
@@ -13,12 +14,45 @@ const BLOB_PREFIX: &[u8] = b"b";
 /// A blob is stored in chunks of this size, so that a range can be read and verified without the rest.
 pub const BLOB_CHUNK_BYTES: usize = 256 << 10;
 
+/// Any key but the header's.
+pub enum Key {
+    RemovedEpochs,
+    MissingValues,
+    SlotVersion(SlotId),
+    Session(SessionUid),
+    Segment(SessionUid, Lsn),
+    Garbage(PackId),
+    Chunk(PackId, usize),
+}
+
+impl Key {
+    pub fn parse(key: &[u8]) -> Option<Self> {
+        let (prefix, fields) = key.split_at_checked(1)?;
+        let parse_u64 = |offset: usize| Some(u64::from_be_bytes(*fields.get(offset..)?.first_chunk()?));
+        let parse_u16 = |offset: usize| Some(u16::from_be_bytes(*fields.get(offset..)?.first_chunk()?));
+        Some(match prefix {
+            REMOVED_EPOCHS => Self::RemovedEpochs,
+            MISSING_VALUES => Self::MissingValues,
+            SLOT_VERSION_PREFIX => Self::SlotVersion(SlotId(parse_u16(0)?)),
+            SESSION_PREFIX => Self::Session(SessionUid(parse_u64(0)?)),
+            SEGMENT_PREFIX => Self::Segment(SessionUid(parse_u64(0)?), Lsn(parse_u64(8)?)),
+            GARBAGE_PREFIX => Self::Garbage(PackId(parse_u64(0)?)),
+            BLOB_PREFIX => Self::Chunk(PackId(parse_u64(0)?), parse_u16(8)?.into()),
+            _ => return None,
+        })
+    }
+}
+
 pub fn get_slot_version_key(slot: SlotId) -> Vec<u8> {
     [SLOT_VERSION_PREFIX, &slot.0.to_be_bytes()].concat()
 }
 
 pub fn get_session_key(uid: SessionUid) -> Vec<u8> {
     [SESSION_PREFIX, &uid.0.to_be_bytes()].concat()
+}
+
+pub fn get_segment_prefix(uid: SessionUid) -> Vec<u8> {
+    [SEGMENT_PREFIX, &uid.0.to_be_bytes()].concat()
 }
 
 pub fn get_segment_key(uid: SessionUid, first_lsn: Lsn) -> Vec<u8> {

@@ -16,11 +16,12 @@ mod pins;
 mod pressure;
 mod query;
 mod read;
+mod repair;
 mod session;
 mod supervisor;
 mod tail;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quirelog_format::{PackId, PinId, SessionId, SessionUid, ShardId, SlotId};
 use quirelog_protocol::control::ClusterSettings;
@@ -33,6 +34,7 @@ use self::epoch::EndedEpochs;
 use self::index::SessionIndex;
 use self::persistence::Unflushed;
 pub use self::read::PendingRead;
+pub use self::repair::MissingValue;
 use self::session::Session;
 pub use self::supervisor::ShardSupervisor;
 
@@ -77,6 +79,8 @@ pub struct ShardMachine {
     /// The last epochs of deleted sessions and placeholders.
     removed_epochs: EndedEpochs,
     garbage: BTreeMap<PackId, SessionUid>,
+    /// The chunks and segments that this replica lacks. Replicas differ in it, so no decision may depend on it.
+    missing_keys: BTreeSet<Vec<u8>>,
 
     // The rest is derived from `sessions`.
     uids_by_id: BTreeMap<SessionId, SessionUid>,
@@ -99,6 +103,7 @@ impl ShardMachine {
             slot_versions: BTreeMap::new(),
             removed_epochs: EndedEpochs::default(),
             garbage: BTreeMap::new(),
+            missing_keys: BTreeSet::new(),
             uids_by_id: BTreeMap::new(),
             uids_by_pack: FxHashMap::default(),
             uids_by_pin: BTreeMap::new(),

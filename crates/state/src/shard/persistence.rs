@@ -31,6 +31,9 @@ pub struct Unflushed {
     pub has_removed_epochs: bool,
     /// Segments and blob chunks.
     pub deleted_keys: Vec<Vec<u8>>,
+    pub has_missing_values: bool,
+    /// Encoded values by key.
+    pub restored_chunks: BTreeMap<Vec<u8>, Bytes>,
 }
 
 impl ShardMachine {
@@ -41,8 +44,9 @@ impl ShardMachine {
 
     /// Returns everything that changed since the last flush.
     pub fn flush(&mut self) -> StateChanges {
+        let mut writes = self.flush_repairs();
         let unflushed = std::mem::take(&mut self.unflushed);
-        let mut writes = vec![encode_value(keys::HEADER.to_vec(), &(&self.header, self.get_totals()))];
+        writes.push(encode_value(keys::HEADER.to_vec(), &(&self.header, self.get_totals())));
         if unflushed.has_removed_epochs {
             writes.push(encode_value(keys::REMOVED_EPOCHS.to_vec(), &self.removed_epochs));
         }
@@ -94,6 +98,7 @@ impl ShardMachine {
             Ok(())
         })?;
         storage.scan_prefix(keys::SEGMENT_PREFIX, &mut |key, value| machine.load_segment(key, value))?;
+        machine.load_missing_values(storage)?;
         machine.rebuild_indexes();
         if machine.get_totals() != expected_totals {
             return Err(report_corruption(keys::HEADER, "disagrees with the stored sessions and segments"));

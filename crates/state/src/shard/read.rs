@@ -52,6 +52,13 @@ impl PendingRead {
             Read::Image(read) => read.resolve(storage),
         }
     }
+
+    pub(super) fn list_keys(&self) -> Vec<Vec<u8>> {
+        match &self.0 {
+            Read::Blob(source) => source.list_keys(),
+            Read::Image(read) => read.segment_lsns.iter().map(|&lsn| get_segment_key(read.image.uid, lsn)).collect(),
+        }
+    }
 }
 
 impl Answer {
@@ -65,6 +72,12 @@ impl Answer {
 }
 
 impl BlobSource {
+    fn list_keys(&self) -> Vec<Vec<u8>> {
+        let Self::Storage(pack, range) = self else { return Vec::new() };
+        let indexes = range.start / BLOB_CHUNK_BYTES..range.end.div_ceil(BLOB_CHUNK_BYTES);
+        indexes.map(|index| get_chunk_key(*pack, index)).collect()
+    }
+
     fn read_bytes(self, storage: &dyn StateStorage) -> Result<Bytes, StorageError> {
         let (pack, range) = match self {
             Self::Memory(bytes) => return Ok(bytes),
@@ -95,6 +108,8 @@ impl ImageRead {
             tail.extend(records.into_iter().filter(|record| self.tail_range.contains(&record.state.lsn)));
         }
         tail.append(&mut image.tail);
+        // A restored segment is in memory until the next flush, although later ones are not.
+        tail.sort_by_key(|record| record.state.lsn);
         if !tail.iter().map(|record| record.state.lsn.0).eq(self.tail_range.start().0..=self.tail_range.end().0) {
             return Err(StorageError::Corrupt(format!("the tail of session uid {} has a gap", image.uid)));
         }
@@ -179,9 +194,13 @@ impl ShardMachine {
         let mut blobs = Vec::new();
         for info in packs {
             let size_bytes = info.hot_size_bytes();
-            if size_bytes <= remaining_bytes && self.uids_by_pack.contains_key(&info.id) {
+            if size_bytes > remaining_bytes || !self.uids_by_pack.contains_key(&info.id) {
+                continue;
+            }
+            let source = self.locate_blob(info.id, 0..size_bytes as usize);
+            if !self.has_missing_keys() || !source.list_keys().iter().any(|key| self.is_missing(key)) {
                 remaining_bytes -= size_bytes;
-                blobs.push((info.id, self.locate_blob(info.id, 0..size_bytes as usize)));
+                blobs.push((info.id, source));
             }
         }
         blobs

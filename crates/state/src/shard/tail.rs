@@ -10,6 +10,7 @@ use bytes::Bytes;
 use quirelog_format::{Checksum, CommitRecord, DatabaseState, Lsn, SessionUid};
 use quirelog_protocol::shard::get_record_charge;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::keys::get_segment_key;
 use crate::storage::{StateWrite, StorageError, decode_payload, encode_parts, report_corruption, serialize_value};
@@ -19,12 +20,37 @@ const SEGMENT_TARGET_BYTES: u64 = 256 << 10;
 
 pub type LsnRange = RangeInclusive<Lsn>;
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
     lsn: Lsn,
     checksum: Checksum,
     page_count: u32,
     charge_bytes: u32,
+}
+
+impl Entry {
+    fn new(record: &CommitRecord) -> Self {
+        let DatabaseState { lsn, checksum, page_count, .. } = record.state;
+        Self { lsn, checksum, page_count, charge_bytes: get_record_charge(record) as u32 }
+    }
+}
+
+/// What memory holds of one segment: its range, and an entry for each of its records that is still needed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SegmentIndex {
+    pub lsns: LsnRange,
+    entries: Vec<Entry>,
+}
+
+impl SegmentIndex {
+    pub fn contains(&self, record: &CommitRecord) -> bool {
+        self.entries.binary_search_by_key(&record.state.lsn, |entry| entry.lsn).is_ok()
+    }
+
+    /// Compares checksums too: after a forced recovery, another replica may hold other records at the same LSNs.
+    pub fn is_complete(&self, records: &[CommitRecord]) -> bool {
+        !records.is_empty() && records.iter().map(Entry::new).eq(self.entries.iter().cloned())
+    }
 }
 
 /// The segments that only memory holds, by session and first LSN.
@@ -47,7 +73,9 @@ impl UnflushedSegments {
     }
 
     pub fn into_writes(self) -> impl Iterator<Item = StateWrite> {
-        self.segments.into_values().map(|segment| encode_segment(segment.records))
+        self.segments
+            .into_iter()
+            .map(|((uid, lsn), segment)| encode_segment(get_segment_key(uid, lsn), segment.records))
     }
 }
 
@@ -55,14 +83,13 @@ impl UnflushedSegments {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Tail {
     entries: Vec<Entry>,
-    /// The flushed ones come first.
     segments: Vec<LsnRange>,
 }
 
 impl Tail {
     pub fn append_record(&mut self, record: CommitRecord, unflushed: &mut UnflushedSegments) {
         let (uid, lsn, size_bytes) = (record.uid, record.state.lsn, get_record_charge(&record));
-        self.append_entry(&record);
+        self.entries.push(Entry::new(&record));
         unflushed.size_bytes += size_bytes;
         if let Some(range) = self.segments.last_mut().filter(|range| range.end().next() == lsn)
             && let Some(segment) = unflushed.segments.get_mut(&(uid, *range.start()))
@@ -78,13 +105,31 @@ impl Tail {
     }
 
     pub fn append_segment(&mut self, records: &[CommitRecord]) {
-        records.iter().for_each(|record| self.append_entry(record));
+        self.entries.extend(records.iter().map(Entry::new));
         self.segments.extend(get_lsn_range(records));
     }
 
-    fn append_entry(&mut self, record: &CommitRecord) {
-        let DatabaseState { lsn, checksum, page_count, .. } = record.state;
-        self.entries.push(Entry { lsn, checksum, page_count, charge_bytes: get_record_charge(record) as u32 });
+    pub fn find_segment(&self, first_lsn: Lsn) -> Option<SegmentIndex> {
+        let lsns = self.segments.iter().find(|segment| *segment.start() == first_lsn)?.clone();
+        let entries = self.entries.iter().filter(|entry| lsns.contains(&entry.lsn)).cloned().collect();
+        Some(SegmentIndex { lsns, entries })
+    }
+
+    pub fn insert_segment(&mut self, index: SegmentIndex) {
+        self.entries.extend(index.entries);
+        self.entries.sort_by_key(|entry| entry.lsn);
+        self.segments.push(index.lsns);
+        self.segments.sort_by_key(|segment| *segment.start());
+    }
+
+    /// Replaces the missing segment at `first_lsn` with an unflushed one. `records` are its needed records.
+    pub fn replace_segment(&mut self, first_lsn: Lsn, records: Vec<CommitRecord>, unflushed: &mut UnflushedSegments) {
+        let segment = self.segments.iter_mut().find(|segment| *segment.start() == first_lsn);
+        let (Some(segment), Some(lsns)) = (segment, get_lsn_range(&records)) else { return };
+        let size_bytes = records.iter().map(get_record_charge).sum();
+        unflushed.size_bytes += size_bytes;
+        unflushed.segments.insert((records[0].uid, *lsns.start()), Segment { records, size_bytes });
+        *segment = lsns;
     }
 
     /// Whether the record at `state.lsn` produced `state`, or `None` if that record is not retained.
@@ -108,7 +153,7 @@ impl Tail {
             .collect()
     }
 
-    /// Returns the first LSNs of the flushed segments that hold records of `range`, and the records that follow them.
+    /// Returns the first LSNs of the flushed segments that hold records of `range`, and its unflushed records.
     pub fn locate_records(
         &self,
         uid: SessionUid,
@@ -137,9 +182,8 @@ fn is_overlapping(left: &LsnRange, right: &LsnRange) -> bool {
 }
 
 /// The payload is the records without their deltas, each with its deltas' size, then all the deltas. That lets
-/// decoding share the deltas with the stored value. `records` is not empty.
-fn encode_segment(mut records: Vec<CommitRecord>) -> StateWrite {
-    let key = get_segment_key(records[0].uid, records[0].state.lsn);
+/// decoding share the deltas with the stored value.
+pub fn encode_segment(key: Vec<u8>, mut records: Vec<CommitRecord>) -> StateWrite {
     let deltas: Vec<Bytes> = records.iter_mut().map(|record| std::mem::take(&mut record.deltas)).collect();
     let headers: Vec<(&CommitRecord, usize)> = records.iter().zip(deltas.iter().map(Bytes::len)).collect();
     let encoded_headers = serialize_value(&headers);

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::directory::{DataDirectory, create_directory, describe_io_error, quarantine_directory, replace_file};
 use super::value_file::WritePacer;
 use super::value_map::ValueMap;
-use crate::storage::{AppliedStorage, AppliedView, DiskError, DiskResult, GroupId};
+use crate::storage::{AppliedStorage, AppliedView, DiskError, DiskResult, GroupId, ValueCheck};
 
 const INSTALLED_FILE_NAME: &str = "installed";
 
@@ -123,6 +123,10 @@ impl AppliedView for EmptyView {
     }
 
     fn scan(&self, _prefix: &[u8], _after: Option<&[u8]>, _max_bytes: usize) -> DiskResult<Vec<(Bytes, Bytes)>> {
+        Ok(Vec::new())
+    }
+
+    fn find_damaged_keys(&self, _is_intact: &ValueCheck<'_>) -> DiskResult<Vec<Bytes>> {
         Ok(Vec::new())
     }
 }

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use super::directory::describe_io_error;
 use super::value_file::{FILE_EXTENSION, Footer, Key, Location, RELEASE_STEP_BYTES, SharedPath, ValueFile, WritePacer};
-use crate::storage::{AppliedView, DiskError, DiskResult};
+use crate::storage::{AppliedView, DiskError, DiskResult, ValueCheck};
 
 /// Each file counts as this much garbage on top of its size, so that small files are merged too.
 const FILE_OVERHEAD_BYTES: i64 = 256 << 10;
@@ -28,6 +28,8 @@ const COMPACTION_BYTES: u64 = 16 << 20;
 const MAX_COMPACTIONS_PER_WRITE: usize = 4;
 /// Bounds the disk space of `retired_files`, and the time that the next write spends on them.
 const MAX_RETIRED_BYTES: u64 = 64 << 20;
+/// How many values a scrub reads at once.
+const SCRUBBED_VALUE_COUNT: usize = 64;
 
 pub(super) struct ValueMap {
     directory: Arc<SharedPath>,
@@ -51,6 +53,8 @@ struct FileUsage {
     file: Arc<ValueFile>,
     size_bytes: u64,
     live_bytes: u64,
+    /// A copy of [`Footer::dead_values`], so that a file whose footer has been damaged can still be compacted.
+    dead_values: Arc<[(u64, u64)]>,
 }
 
 impl FileUsage {
@@ -79,11 +83,13 @@ impl ValueMap {
                     }
                 }
             }
-            dead_values.extend(footer.dead_values);
+            dead_values.extend(footer.dead_values.iter().copied());
             if version.files.is_empty() {
                 unread_ids = footer.older_file_ids;
             }
-            version.files.insert(id, FileUsage { file, size_bytes, live_bytes });
+            version
+                .files
+                .insert(id, FileUsage { file, size_bytes, live_bytes, dead_values: footer.dead_values.into() });
         }
         for id in file_ids.into_iter().filter(|id| !version.files.contains_key(id)) {
             ValueFile::new(&directory, id).location.mark_obsolete();
@@ -142,11 +148,9 @@ impl ValueMap {
 
     fn compact_files(&self, mut version: Version, inputs: &[&FileUsage]) -> DiskResult<()> {
         let (mut values, mut dead_values) = (Vec::new(), Vec::new());
-        for FileUsage { file, .. } in inputs {
-            let (footer, _) = file.read_footer()?;
-            let is_live = |(key, location): &(Key, Location)| version.index.get(key) == Some(location);
-            values.extend(file.read_values(&footer.list_locations(file.id).filter(is_live).collect::<Vec<_>>())?);
-            dead_values.extend(footer.dead_values);
+        for FileUsage { file, dead_values: file_dead_values, .. } in inputs {
+            values.extend(file.read_values(&version.list_live_locations(file)?)?);
+            dead_values.extend(file_dead_values.iter().copied());
             version.files.remove(&file.id);
         }
         dead_values.retain(|(file_id, _)| version.files.contains_key(file_id));
@@ -181,7 +185,7 @@ impl ValueMap {
         footer.dead_values = dead_values;
         let file = Arc::new(ValueFile::new(&self.directory, id));
         let size_bytes = file.write(values, &footer, &self.pacer)?;
-        version.files.insert(id, FileUsage { file, size_bytes, live_bytes });
+        version.files.insert(id, FileUsage { file, size_bytes, live_bytes, dead_values: footer.dead_values.into() });
         // Dropped after the lock is released.
         let _previous_version = std::mem::replace(&mut *self.current.lock(), Arc::new(version));
         Ok(())
@@ -193,6 +197,21 @@ impl Version {
     fn release_value(&mut self, location: Location) -> Option<(u64, u64)> {
         self.files.get_mut(&location.file_id)?.live_bytes -= location.get_stored_bytes();
         Some((location.file_id, location.offset))
+    }
+
+    /// In file order. The footer only saves a pass over the index.
+    fn list_live_locations(&self, file: &ValueFile) -> DiskResult<Vec<(Key, Location)>> {
+        let is_live = |(key, location): &(Key, Location)| self.index.get(key) == Some(location);
+        match file.read_footer() {
+            Ok((footer, _)) => Ok(footer.list_locations(file.id).filter(is_live).collect()),
+            Err(DiskError::Corrupt(_)) => {
+                let entries = self.index.iter().filter(|(_, location)| location.file_id == file.id);
+                let mut locations: Vec<_> = entries.map(|(&key, &location)| (key, location)).collect();
+                locations.sort_unstable_by_key(|(_, location)| location.offset);
+                Ok(locations)
+            }
+            Err(error) => Err(error),
+        }
     }
 
     fn select_compaction_inputs(&self) -> Vec<&FileUsage> {
@@ -244,6 +263,30 @@ impl AppliedView for Version {
         }
         values.sort_by_key(|(key, _)| *key);
         Ok(keys.into_iter().zip(values).map(|(key, (_, value))| (key, value)).collect())
+    }
+
+    fn find_damaged_keys(&self, is_intact: &ValueCheck<'_>) -> DiskResult<Vec<Bytes>> {
+        let mut damaged_keys = Vec::new();
+        for FileUsage { file, .. } in self.files.values() {
+            // A file that was moved away is not damaged, so the node stops instead of deleting its values.
+            fs::metadata(&file.location.path).map_err(|error| describe_io_error(&file.location.path, error))?;
+            for locations in self.list_live_locations(file)?.chunks(SCRUBBED_VALUE_COUNT) {
+                let are_intact = |locations: &[(Key, Location)]| match file.read_values(locations) {
+                    Ok(values) => Ok(values.iter().all(|(key, value)| is_intact(&key.to_bytes(), value))),
+                    Err(DiskError::Corrupt(_)) => Ok(false),
+                    Err(error) => Err(error),
+                };
+                if are_intact(locations)? {
+                    continue;
+                }
+                for &(key, location) in locations {
+                    if !are_intact(&[(key, location)])? {
+                        damaged_keys.push(key.to_bytes());
+                    }
+                }
+            }
+        }
+        Ok(damaged_keys)
     }
 }
 

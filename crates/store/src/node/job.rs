@@ -1,9 +1,10 @@
 //! Disk work that the core hands to its driver.
 
+use bytes::Bytes;
 use raft::GetEntriesContext;
 
 use super::machine::LoadedState;
-use super::message::GroupMessage;
+use super::message::{Copies, GroupMessage};
 use super::record::AppliedRecord;
 use crate::storage::{DiskResult, Disks, Entry, GroupId};
 use quirelog_protocol::control::NodeId;
@@ -32,10 +33,11 @@ pub struct Completion {
     pub(super) result: DiskResult<Outcome>,
 }
 
+/// A result inside a variant is that of a read which may meet a damaged value.
 pub(super) enum Outcome {
     Done,
-    Responded,
-    Flushed(AppliedRecord),
+    Responded(DiskResult<()>),
+    Flushed(AppliedRecord, DiskResult<()>),
     /// The read may fail because the log was truncated meanwhile, which only the replica can tell.
     EntriesRead {
         first_index: u64,
@@ -44,10 +46,20 @@ pub(super) enum Outcome {
     },
     ChunkRead {
         to: NodeId,
-        chunk: GroupMessage,
+        chunk: DiskResult<GroupMessage>,
     },
     ChunkStaged,
-    Installed(Box<LoadedState>),
+    Installed {
+        state: Box<LoadedState>,
+        /// The entries of the retained log that follow `state`, if the replica has such a log and can read it.
+        retained_entries: Option<Vec<Entry>>,
+    },
+    Scrubbed(Vec<Bytes>),
+    CopiesRead {
+        to: NodeId,
+        copies: Copies,
+        result: DiskResult<()>,
+    },
 }
 
 impl Job {

@@ -41,6 +41,14 @@ impl Machine {
         })
     }
 
+    /// Makes the next flush rewrite or delete the damaged value at `key`.
+    pub fn discard_value(&mut self, key: &[u8]) {
+        match self {
+            Self::Shard(machine) => machine.discard_value(key),
+            Self::Control(machine) => machine.discard_stored_state(),
+        }
+    }
+
     pub fn flush(&mut self) -> StateChanges {
         match self {
             Self::Shard(machine) => machine.flush(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use protobuf::ProtobufEnum;
 use quirelog_protocol::control::{ClusterMap, NodeId, StoreInfo};
+use quirelog_state::MissingValue;
 use raft::eraftpb::{EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +59,19 @@ pub enum GroupMessage {
         after: Option<Bytes>,
         pairs: Vec<(Bytes, Bytes)>,
     },
+    CopyRequest {
+        min_index: u64,
+        values: Vec<MissingValue>,
+    },
+    Copies(Copies),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Copies {
+    /// Whether the sender's stored state has reached the requested `min_index`.
+    pub is_current: bool,
+    /// By key. `None` if the sender lacks the value.
+    pub values: Vec<(Vec<u8>, Option<Bytes>)>,
 }
 
 /// The applied state at `index`, as flushed by the leader of `term`.
@@ -65,6 +79,8 @@ pub enum GroupMessage {
 pub struct SnapshotId {
     pub term: u64,
     pub index: u64,
+    /// Tells apart the states before and after a repair, which may have the same index.
+    pub flush_count: u64,
 }
 
 /// The fields of a raft-rs message that this store uses.

@@ -78,7 +78,7 @@ pub fn get_request_group(request: &RequestBody) -> GroupId {
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct NodeStatus {
-    /// Whether every replica that the map places here is a caught-up voter with a leader.
+    /// Whether every replica that the map places here is a caught-up voter with a leader, and awaits no copy.
     pub is_ready: bool,
     pub applied_command_count: u64,
     pub replicas: Vec<ReplicaStatus>,
@@ -156,7 +156,10 @@ impl Node {
     pub fn get_status(&self) -> NodeStatus {
         let Context { config, map, applied_command_count, .. } = &self.context;
         let is_replica_ready = |status: ReplicaStatus| {
-            status.is_caught_up && status.leader.is_some() && status.membership.voters.contains(&config.node)
+            status.is_caught_up
+                && status.leader.is_some()
+                && status.membership.voters.contains(&config.node)
+                && status.repair.missing_value_count == 0
         };
         let is_ready = map.as_ref().is_some_and(|map| {
             let mut groups = (0..=u32::from(map.settings.shard_count)).map(GroupId).filter(|&group| {
@@ -167,7 +170,11 @@ impl Node {
             map.stores.get(&config.node).is_some_and(|info| info.name == config.info.name)
                 && groups.all(|group| self.replicas.get(&group).map(Replica::get_status).is_some_and(is_replica_ready))
         });
-        let replicas = self.replicas.values().map(Replica::get_status).filter(|status| status.applied_index > 0);
+        let replicas = self
+            .replicas
+            .values()
+            .map(Replica::get_status)
+            .filter(|status| status.applied_index > 0 || status.load_error.is_some());
         NodeStatus { is_ready, applied_command_count: *applied_command_count, replicas: replicas.collect() }
     }
 

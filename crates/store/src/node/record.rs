@@ -1,5 +1,7 @@
 //! The Raft metadata that a replica stores: one record in the log, and one in the applied state.
 
+use std::fmt;
+
 use bytes::Bytes;
 use quirelog_protocol::codec::{decode_message, encode_message};
 use quirelog_protocol::control::NodeId;
@@ -19,6 +21,12 @@ pub const APPLIED_RECORD_KEY: Bytes = Bytes::from_static(b"\xffraft");
 pub struct LogPosition {
     pub term: u64,
     pub index: u64,
+}
+
+impl fmt::Display for LogPosition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "index {} of term {}", self.index, self.term)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,16 +71,54 @@ pub struct LogRecord {
     pub last_index: u64,
     /// The replica votes only for logs that reach this position. `None` until it is verified; see `verification`.
     pub vote_floor: Option<LogPosition>,
-    /// Whether the applied state on disk must not be loaded.
+    /// Whether the applied state on disk must not be loaded, because the replica has moved to another node.
     pub is_discarded: bool,
-    /// The last committed position of data that the replica discarded.
+    /// The last committed position of data that the replica discarded or cannot load.
     pub discarded_position: LogPosition,
     /// The newest committed membership. It outlives the applied state, to tell whether damaged state was the only copy
     /// and to direct replicas on old disks to the current members.
     pub known_membership: Membership,
+    /// The entries on disk while the replica cannot be loaded. The fields above then describe an empty log.
+    pub retained_log: Option<RetainedLog>,
+}
+
+/// The fields of the same names in [`LogRecord`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RetainedLog {
+    term_starts: Vec<LogPosition>,
+    last_index: u64,
+    commit_index: u64,
+}
+
+impl RetainedLog {
+    pub fn get_base_index(&self) -> u64 {
+        self.term_starts.first().map_or(0, |base| base.index)
+    }
+
+    pub fn get_last_position(&self) -> LogPosition {
+        LogPosition { term: self.term_starts.last().map_or(0, |start| start.term), index: self.last_index }
+    }
 }
 
 impl LogRecord {
+    /// Makes the log appear empty until `resume_log`.
+    pub fn retain_log(&mut self) {
+        self.resume_log();
+        let commit_position =
+            LogPosition { term: self.find_term(self.commit_index).unwrap_or(0), index: self.commit_index };
+        self.discarded_position = self.discarded_position.max(commit_position);
+        let (term_starts, last_index, commit_index) = (self.term_starts.clone(), self.last_index, self.commit_index);
+        self.retained_log = Some(RetainedLog { term_starts, last_index, commit_index });
+        self.reset_log(LogPosition::default());
+    }
+
+    pub fn resume_log(&mut self) {
+        if let Some(log) = self.retained_log.take() {
+            (self.term_starts, self.last_index, self.commit_index) =
+                (log.term_starts, log.last_index, log.commit_index);
+        }
+    }
+
     pub fn update_membership(&mut self, membership: &Membership) {
         if membership.index > self.known_membership.index {
             self.known_membership = membership.clone();

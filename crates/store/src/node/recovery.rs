@@ -32,7 +32,8 @@ pub fn force_recovery(
     lost_nodes: &[NodeId],
 ) -> DiskResult<Vec<(GroupId, RecoveryOutcome)>> {
     let mut outcomes = Vec::new();
-    for (group, record) in read_log_records(disks)?.into_iter().filter(|(_, record)| !record.is_discarded) {
+    for (group, mut record) in read_log_records(disks)?.into_iter().filter(|(_, record)| !record.is_discarded) {
+        record.resume_log();
         let LoadedState { applied, contents: Some((machine, _)) } = LoadedState::load(disks, group)? else { continue };
         let membership = std::cmp::max_by_key(&record.known_membership, &applied.membership, |known| known.index);
         let survivors: Vec<_> =

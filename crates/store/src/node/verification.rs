@@ -24,6 +24,9 @@ pub struct ReplicaReport {
     pub has_committed_change: bool,
     /// Whether the replica is verified and its log reaches its vote floor.
     pub is_caught_up: bool,
+    pub has_state: bool,
+    /// The end of the log of a replica that cannot be loaded. Its `last_position` covers only committed entries.
+    pub retained_position: Option<LogPosition>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,9 +60,20 @@ pub fn verify_replica(node: NodeId, reports: &BTreeMap<NodeId, ReplicaReport>) -
             || membership.voters.len() == 1
             || report.has_committed_change
     });
+    // A replica that cannot be loaded cannot campaign either, so its last entries count only if it may have committed
+    // them with other voters that have no state.
+    let stateless_reports =
+        membership.voters.iter().filter_map(|voter| reports.get(voter)).filter(|report| !report.has_state);
+    let has_stateless_majority = stateless_reports.clone().count() > membership.voters.len() / 2;
+    let retained_positions =
+        stateless_reports.filter_map(|report| report.retained_position).filter(|_| has_stateless_majority);
     (membership.index > 0 && (have_all_answered || has_majority_without_node)).then(|| Verification {
         term: reports.values().map(|report| report.term).max().unwrap_or_default(),
-        vote_floor: voter_reports.map(|(_, report)| report.last_position).max().unwrap_or_default(),
+        vote_floor: voter_reports
+            .map(|(_, report)| report.last_position)
+            .chain(retained_positions)
+            .max()
+            .unwrap_or_default(),
         is_sole_voter: membership.voters == [node],
     })
 }

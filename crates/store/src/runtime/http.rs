@@ -26,7 +26,10 @@ async fn check_readiness(State(driver): State<Arc<Driver>>) -> (StatusCode, &'st
     if driver.get_status().is_ready {
         (StatusCode::OK, "ok\n")
     } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "a replica has no leader or has not caught up; see /status\n")
+        (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "a replica has no leader, has not caught up or is being repaired; see /status\n",
+        )
     }
 }
 
@@ -42,6 +45,9 @@ async fn render_metrics(State(driver): State<Arc<Driver>>) -> String {
         ("quirelog_store_leaders", sum_replicas(&|replica| (replica.leader == node).into())),
         ("quirelog_store_leaderless_replicas", sum_replicas(&|replica| replica.leader.is_none().into())),
         ("quirelog_store_lagging_replicas", sum_replicas(&|replica| (!replica.is_caught_up).into())),
+        ("quirelog_store_unloaded_replicas", sum_replicas(&|replica| replica.load_error.is_some().into())),
+        ("quirelog_store_missing_values", sum_replicas(&|replica| replica.repair.missing_value_count)),
+        ("quirelog_store_lost_values", sum_replicas(&|replica| replica.repair.lost_value_count)),
         ("quirelog_store_log_entries", sum_replicas(&|replica| replica.last_index + 1 - replica.first_index)),
         ("quirelog_store_unapplied_entries", sum_replicas(&|replica| replica.last_index - replica.applied_index)),
         ("quirelog_store_hot_bytes", sum_usages(|usage| usage.hot_bytes)),

@@ -14,7 +14,7 @@ use super::Replica;
 use crate::node::config::to_ticks;
 use crate::node::context::Context;
 use crate::node::message::GroupMessage;
-use crate::node::record::{LogPosition, Membership};
+use crate::node::record::{LogPosition, Membership, RetainedLog};
 use crate::node::verification::{ReplicaReport, verify_replica};
 
 /// The delay between the campaigns of successive voters once the leader is known to be gone.
@@ -129,6 +129,8 @@ impl Replica {
             has_unapplied_change: change.is_some(),
             has_committed_change: change.is_some_and(|entry| entry.index <= self.raft.raft.raft_log.committed),
             is_caught_up: self.is_caught_up(),
+            has_state: self.state.is_some(),
+            retained_position: log.record.retained_log.as_ref().map(RetainedLog::get_last_position),
         }
     }
 
@@ -140,7 +142,7 @@ impl Replica {
             return;
         }
         self.last_contact_ticks.retain(|_, tick| context.tick - *tick <= context.config.election_ticks);
-        if self.state.is_none() && self.last_contact_ticks.is_empty() {
+        if !self.has_data() && self.last_contact_ticks.is_empty() {
             return;
         }
         let memberships = self.reports.values().map(|report| &report.membership).chain([self.get_newest_membership()]);
@@ -161,7 +163,7 @@ impl Replica {
             && !report.membership.contains(node)
             && !placement.is_empty()
             && !placement.contains(&node);
-        if is_removed && self.state.is_some() {
+        if is_removed && self.has_data() {
             self.remove_data(context, report.membership);
         } else {
             self.reports.insert(from, report);

@@ -12,7 +12,7 @@ use crate::node::job::{JobKind, Outcome};
 use crate::node::log::get_entry_bytes;
 use crate::node::record::AppliedRecord;
 use crate::node::state_view::{StateView, create_flush_batch};
-use crate::storage::Entry;
+use crate::storage::{DiskError, Entry};
 
 /// A replica stops accepting entries once this many times `flush_bytes` wait for a flush.
 const FLUSH_BACKLOG_FACTOR: usize = 4;
@@ -27,10 +27,15 @@ pub struct FlushState {
     /// The tick at which the unflushed entries began to accumulate.
     clean_tick: u64,
     is_running: bool,
+    /// Whether the next flush is due at once, even without new entries.
+    is_requested: bool,
+    pub completed_count: u64,
     /// The entries of each flush, oldest first. The last one is incomplete while `is_running`.
     segments: VecDeque<Segment>,
     /// The log is to be truncated up to this index regardless of retention.
     reclaimed_index: u64,
+    /// Likewise, and even if a follower needs the entries.
+    damaged_index: u64,
 }
 
 struct Segment {
@@ -48,9 +53,25 @@ impl FlushState {
             threshold_percent,
             clean_tick: tick,
             is_running: false,
+            is_requested: false,
+            completed_count: 0,
             segments,
             reclaimed_index: 0,
+            damaged_index: 0,
         }
+    }
+
+    pub fn request_flush(&mut self) {
+        self.is_requested = true;
+    }
+
+    /// `completed_count` after the next flush that has yet to start.
+    pub fn predict_next_flush_count(&self) -> u64 {
+        self.completed_count + u64::from(self.is_running) + 1
+    }
+
+    pub fn is_running_or_requested(&self) -> bool {
+        self.is_running || self.is_requested
     }
 
     pub fn count_entry(&mut self, entry: &Entry) {
@@ -72,11 +93,23 @@ impl Replica {
         self.flush.reclaimed_index = self.applied.index;
     }
 
+    /// Only applied entries are read from the log, so a flush covers the damaged one, and the follower that needs it
+    /// gets a snapshot instead.
+    pub(super) fn truncate_damaged_log(&mut self, first_index: u64, error: &DiskError) {
+        if first_index > self.flush.damaged_index {
+            tracing::error!(group = %self.group, %error, "truncating the log after the next flush");
+            metrics::counter!("quirelog_store_corrupt_values_total").increment(1);
+        }
+        self.flush.damaged_index = self.applied.index;
+        self.request_truncation();
+    }
+
     pub(super) fn start_flush_if_due(&mut self, context: &mut Context) {
         if self.flush.unflushed_bytes == 0 {
             self.flush.clean_tick = context.tick;
         }
-        if self.flush.unflushed_bytes == 0 || self.flush.is_running || self.is_installing() {
+        let is_clean = self.flush.unflushed_bytes == 0 && !self.flush.is_requested;
+        if is_clean || self.flush.is_running || self.is_installing() {
             return;
         }
         let log = self.raft.store();
@@ -84,19 +117,21 @@ impl Replica {
         let is_due = self.flush.unflushed_bytes as u64 >= scale_threshold(context.config.flush_bytes as u64)
             || context.tick - self.flush.clean_tick >= scale_threshold(context.config.flush_ticks)
             || self.flush.reclaimed_index > log.flushed.position.index
-            || log.is_flush_requested.take();
+            || log.is_flush_requested.take()
+            || self.flush.is_requested;
         let Some((machine, view)) = self.state.as_mut().filter(|_| is_due) else { return };
         let applied = AppliedRecord { position: self.applied, membership: log.membership.clone() };
         let changes = create_flush_batch(machine.flush(), &applied);
         view.running_flush = Some(changes.clone());
         let size_bytes = std::mem::take(&mut self.flush.unflushed_bytes);
         self.flush.segments.push_back(Segment { last_index: self.applied.index, size_bytes, tick: context.tick });
-        self.flush.is_running = true;
+        (self.flush.is_running, self.flush.is_requested) = (true, false);
         self.flush.threshold_percent = pick_threshold_percent(context);
         self.flush.clean_tick = context.tick;
         let group = self.group;
-        self.spawn_job(context, JobKind::Write, move |disks| {
-            disks.applied.write(group, &changes).map(|()| Outcome::Flushed(applied))
+        self.spawn_job(context, JobKind::Write, move |disks| match disks.applied.write(group, &changes) {
+            result @ (Ok(()) | Err(DiskError::Corrupt(_))) => Ok(Outcome::Flushed(applied, result)),
+            Err(error) => Err(error),
         });
     }
 
@@ -112,6 +147,7 @@ impl Replica {
         });
         self.raft.mut_store().flushed = applied;
         self.flush.is_running = false;
+        self.flush.completed_count += 1;
     }
 
     pub(super) fn maintain_storage(&mut self, context: &mut Context) {
@@ -126,7 +162,7 @@ impl Replica {
         let mut truncation_index = 0;
         while let Some(segment) = self.flush.segments.front().filter(|segment| segment.last_index <= flushed_index) {
             retained_bytes -= segment.size_bytes;
-            let is_expired = if segment.last_index > needed_index {
+            let is_expired = if segment.last_index > needed_index.max(self.flush.damaged_index) {
                 retained_bytes > CATCH_UP_RETENTION_FACTOR * retention_bytes
             } else {
                 retained_bytes >= retention_bytes

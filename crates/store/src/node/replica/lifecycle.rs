@@ -1,12 +1,14 @@
 //! Building a replica from its stored parts, and discarding its data.
 //!
-//! The log and the applied state are written independently, so after a crash either may be ahead of the other.
+//! The log and the applied state are written independently, so after a crash either may be ahead of the other. A
+//! replica that cannot be loaded acts as an empty one, but keeps both until it has installed a leader's snapshot.
 
 use metrics::counter;
 use raft::RawNode;
 
 use super::Replica;
 use super::flush::FlushState;
+use super::repair::Repair;
 use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
 use crate::node::log::GroupLog;
@@ -21,27 +23,38 @@ const MAX_APPLY_BYTES_PER_READY: u64 = 4 << 20;
 
 impl Replica {
     /// Loads a replica at start. Blocks on `disks`.
-    pub fn open(context: &mut Context, disks: &Disks, group: GroupId, record: LogRecord) -> DiskResult<Self> {
-        let mut replica = Self::create(context, group, record.clone(), LoadedState::default(), Vec::new(), false);
+    pub fn open(context: &mut Context, disks: &Disks, group: GroupId, mut record: LogRecord) -> DiskResult<Self> {
         if record.is_discarded {
-            return Ok(replica);
+            return Ok(Self::create(context, group, record, LoadedState::default(), Vec::new(), false));
         }
+        record.resume_log();
         let result = LoadedState::load(disks, group).and_then(|state| {
-            replica.raft.mut_store().membership = state.applied.membership.clone();
-            let entries = read_unapplied_entries(disks, group, &record, state.applied.position)?;
-            Ok(Self::create(context, group, record.clone(), state, entries, true))
+            record.update_membership(&state.applied.membership);
+            Ok((read_unapplied_entries(disks, group, &record, state.applied.position)?, state))
         });
         match result {
-            Ok(opened_replica) => return Ok(opened_replica),
-            Err(error) => {
-                let commit_term = record.find_term(record.commit_index).unwrap_or_default();
-                let discarded_position = &mut replica.raft.mut_store().record.discarded_position;
-                *discarded_position =
-                    LogPosition { term: commit_term, index: record.commit_index }.max(*discarded_position);
-                replica.handle_disk_error(context, error)?;
-            }
+            Ok((entries, state)) => Ok(Self::create(context, group, record, state, entries, true)),
+            Err(error) => Self::create_unloaded(context, group, record, error),
         }
-        Ok(replica)
+    }
+
+    /// Returns `error`, which stops the node, unless it is `Corrupt` and the group has another voter.
+    fn create_unloaded(
+        context: &mut Context,
+        group: GroupId,
+        mut record: LogRecord,
+        error: DiskError,
+    ) -> DiskResult<Self> {
+        if record.known_membership.voters == [context.config.node] || !matches!(error, DiskError::Corrupt(_)) {
+            return Err(error);
+        }
+        tracing::error!(%group, %error, "cannot load the replica; keeping its files until a leader sends a snapshot");
+        counter!("quirelog_store_corrupt_replicas_total").increment(1);
+        record.vote_floor = None;
+        record.retain_log();
+        context.write_log(record.to_write(group));
+        let replica = Self::create(context, group, record, LoadedState::default(), Vec::new(), false);
+        Ok(Self { load_error: Some(error), ..replica })
     }
 
     pub fn create_empty(context: &mut Context, group: GroupId) -> Self {
@@ -92,6 +105,7 @@ impl Replica {
             generation: context.generate_random(),
             raft: RawNode::new(&config, log, &logger).expect("the Raft configuration is valid"),
             state: state.contents.map(|(machine, view)| (machine, StateView::new(view))),
+            load_error: None,
             applied,
             write_sequence,
             term_write_sequence: write_sequence,
@@ -103,7 +117,9 @@ impl Replica {
             reports: Default::default(),
             last_contact_ticks: Default::default(),
             election_timeout_ticks: context.config.election_ticks,
+            leaderless_ticks: 0,
             flush: FlushState::new(context, applied.index),
+            repair: Repair::new(context, applied.index),
             download: None,
             leadership: None,
         };
@@ -112,41 +128,27 @@ impl Replica {
         replica
     }
 
-    /// Rebuilds a corrupt replica from its peers. Any other error, or corruption of the only copy, stops the node.
+    /// Handles an error that `repair` cannot, such as an installed snapshot that does not load.
     pub(super) fn handle_disk_error(&mut self, context: &mut Context, error: DiskError) -> DiskResult<()> {
-        let membership = self.get_newest_membership().clone();
-        let is_only_copy = membership.voters == [self.get_node()];
-        if is_only_copy || !matches!(error, DiskError::Corrupt(_)) {
-            return Err(error);
-        }
-        tracing::error!(group = %self.group, %error, "rebuilding the replica from its peers");
-        counter!("quirelog_store_corrupt_replicas_total").increment(1);
-        // The damaged state stays on disk until a snapshot replaces it, in case every replica is damaged.
-        self.discard_data(context, membership);
+        *self = Self::create_unloaded(context, self.group, self.raft.store().record.clone(), error)?;
         Ok(())
     }
 
     /// Deletes a replica that `membership` no longer lists.
     pub(super) fn remove_data(&mut self, context: &mut Context, membership: Membership) {
         tracing::info!(group = %self.group, "deleting the replica, which has moved to another node");
-        self.discard_data(context, membership);
-        let group = self.group;
+        let (index, term) = self.raft.raft.raft_log.commit_info();
+        let (group, mut record) = (self.group, self.raft.store().record.clone());
+        (record.vote_floor, record.is_discarded, record.retained_log) = (None, true, None);
+        record.discarded_position = record.discarded_position.max(LogPosition { term, index });
+        record.update_membership(&membership);
+        record.reset_log(LogPosition::default());
+        context.write_log(LogWrite { clear: true, ..record.to_write(group) });
+        *self = Self::create(context, group, record, LoadedState::default(), Vec::new(), false);
         self.spawn_job(context, JobKind::Write, move |disks| {
             disks.applied.begin_staging(group)?;
             disks.applied.install_staged(group).map(|()| Outcome::Done)
         });
-    }
-
-    fn discard_data(&mut self, context: &mut Context, membership: Membership) {
-        let (index, term) = self.raft.raft.raft_log.commit_info();
-        let mut record = self.raft.store().record.clone();
-        record.vote_floor = None;
-        record.is_discarded = true;
-        record.discarded_position = record.discarded_position.max(LogPosition { term, index });
-        record.update_membership(&membership);
-        record.reset_log(LogPosition::default());
-        context.write_log(LogWrite { clear: true, ..record.to_write(self.group) });
-        *self = Self::create(context, self.group, record, LoadedState::default(), Vec::new(), false);
     }
 }
 

@@ -4,11 +4,13 @@
 //! promise nothing, so they travel in parallel with its own fsync.
 
 mod control;
+mod diagnosis;
 mod election;
 mod flush;
 mod lifecycle;
 mod map_history;
 mod placement;
+mod repair;
 mod replication;
 mod requests;
 mod snapshot;
@@ -22,6 +24,7 @@ use serde::Serialize;
 
 use self::flush::FlushState;
 pub(super) use self::lifecycle::read_unapplied_entries;
+use self::repair::{Repair, RepairStatus};
 use self::requests::Leadership;
 use self::snapshot::Download;
 use super::context::Context;
@@ -41,6 +44,8 @@ pub struct Replica {
     raft: RawNode<GroupLog>,
     /// `None` until a snapshot arrives.
     state: Option<(Machine, StateView)>,
+    /// Why the stored state or log could not be loaded. Both stay on disk until a snapshot is installed.
+    load_error: Option<DiskError>,
     applied: LogPosition,
     /// The sequence number of the last log write, and of the last one that changed the term or vote.
     write_sequence: u64,
@@ -58,7 +63,9 @@ pub struct Replica {
     /// The tick of the last Raft message from each node.
     last_contact_ticks: BTreeMap<NodeId, u64>,
     election_timeout_ticks: u64,
+    leaderless_ticks: u64,
     flush: FlushState,
+    repair: Repair,
     download: Option<Download>,
     leadership: Option<Box<Leadership>>,
 }
@@ -68,6 +75,10 @@ pub struct ReplicaStatus {
     pub group: GroupId,
     pub term: u64,
     pub leader: Option<NodeId>,
+    pub no_leader_cause: Option<String>,
+    pub load_error: Option<String>,
+    #[serde(flatten)]
+    pub repair: RepairStatus,
     pub membership: Membership,
     /// Whether the replica may vote without restriction; see `verification`.
     pub is_caught_up: bool,
@@ -87,6 +98,9 @@ impl Replica {
             group: self.group,
             term: self.raft.raft.term,
             leader: self.get_leader(),
+            no_leader_cause: self.explain_missing_leader(),
+            load_error: self.load_error.as_ref().map(DiskError::to_string),
+            repair: self.get_repair_status(),
             membership: log.membership.clone(),
             is_caught_up: self.is_caught_up(),
             first_index: log.record.get_base().index + 1,
@@ -104,6 +118,10 @@ impl Replica {
 
     fn get_node(&self) -> NodeId {
         NodeId(self.raft.raft.id)
+    }
+
+    fn has_data(&self) -> bool {
+        self.state.is_some() || self.load_error.is_some()
     }
 
     fn is_leader(&self) -> bool {
@@ -125,6 +143,8 @@ impl Replica {
             GroupMessage::SnapshotOffer(snapshot) => self.handle_snapshot_offer(context, from, snapshot),
             GroupMessage::ChunkRequest { snapshot, after } => self.read_chunk(context, from, snapshot, after),
             GroupMessage::Chunk { snapshot, after, pairs } => self.stage_chunk(context, snapshot, after, pairs),
+            GroupMessage::CopyRequest { min_index, values } => self.read_copies(context, from, min_index, values),
+            GroupMessage::Copies(copies) => self.restore_values(from, copies),
         }
     }
 
@@ -139,6 +159,7 @@ impl Replica {
             self.tick_election(context);
         }
         self.update_leadership(context);
+        self.warn_of_missing_leader(context);
         self.sample_lags(context);
         self.supervise_cluster(context);
         if context.is_heartbeat_tick() {
@@ -147,6 +168,7 @@ impl Replica {
             self.expire_uploads(context);
             self.reconcile_placement(context);
             self.request_reports(context);
+            self.request_missing_values(context);
             self.maintain_storage(context);
         }
     }
@@ -166,14 +188,28 @@ impl Replica {
     fn handle_outcome(&mut self, context: &mut Context, outcome: Outcome) -> DiskResult<()> {
         match outcome {
             Outcome::Done => {}
-            Outcome::Responded => self.reply_read_count -= 1,
-            Outcome::Flushed(applied) => self.finish_flush(context, applied),
+            Outcome::Responded(result) => {
+                self.reply_read_count -= 1;
+                self.check_read(result)?;
+            }
+            Outcome::Flushed(applied, result) => {
+                self.check_read(result)?;
+                self.finish_flush(context, applied);
+            }
             Outcome::EntriesRead { first_index, continuation, entries } => {
                 self.finish_log_read(first_index, continuation, entries)?;
             }
-            Outcome::ChunkRead { to, chunk } => context.send(to, self.group, chunk),
+            Outcome::ChunkRead { to, chunk } => match self.check_read(chunk)? {
+                Some(chunk) => context.send(to, self.group, chunk),
+                None => self.abort_upload(to),
+            },
             Outcome::ChunkStaged => self.request_next_chunk(context),
-            Outcome::Installed(state) => self.finish_install(context, *state),
+            Outcome::Installed { state, retained_entries } => self.finish_install(context, *state, retained_entries),
+            Outcome::Scrubbed(keys) => self.finish_scrub(context, keys),
+            Outcome::CopiesRead { to, copies, result } => {
+                self.check_read(result)?;
+                context.send(to, self.group, GroupMessage::Copies(copies));
+            }
         }
         Ok(())
     }

@@ -94,6 +94,7 @@ impl Replica {
             self.process_ready(context)?;
         }
         self.start_log_reads(context);
+        self.start_scrub_if_due(context);
         self.start_flush_if_due(context);
         let followers = self.raft.raft.prs().iter().filter(|_| self.is_leader());
         let replicated_index = followers.map(|(_, progress)| progress.matched).min().unwrap_or(u64::MAX);
@@ -207,10 +208,14 @@ impl Replica {
         entries: DiskResult<Vec<Entry>>,
     ) -> DiskResult<()> {
         self.log_reads.remove(&first_index);
-        if first_index > self.raft.store().record.get_base().index {
-            self.raft.mut_store().fetched_entries = entries?;
-            self.raft.on_entries_fetched(continuation);
-            self.raft.mut_store().fetched_entries = Vec::new();
+        match entries {
+            _ if first_index <= self.raft.store().record.get_base().index => {}
+            Err(error @ DiskError::Corrupt(_)) => self.truncate_damaged_log(first_index, &error),
+            entries => {
+                self.raft.mut_store().fetched_entries = entries?;
+                self.raft.on_entries_fetched(continuation);
+                self.raft.mut_store().fetched_entries = Vec::new();
+            }
         }
         Ok(())
     }

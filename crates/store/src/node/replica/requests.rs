@@ -223,15 +223,22 @@ impl Replica {
         self.send_answers(context, answers, responder);
     }
 
-    fn send_answers(&mut self, context: &mut Context, answers: Vec<Result<Answer, Rejection>>, responder: Responder) {
-        let Some((_, view)) = &self.state else { return };
+    fn send_answers(
+        &mut self,
+        context: &mut Context,
+        mut answers: Vec<Result<Answer, Rejection>>,
+        responder: Responder,
+    ) {
+        let Some((_, view)) = self.state.as_ref().filter(|_| self.reject_missing_reads(context, &mut answers)) else {
+            return;
+        };
         if !answers.iter().any(|answer| matches!(answer, Ok(Answer::Pending(_)))) {
             return resolve_answers(answers, view, responder).expect("ready answers read nothing");
         }
         let view = view.clone();
         self.reply_read_count += 1;
         self.spawn_job(context, JobKind::Read, move |_| {
-            resolve_answers(answers, &view, responder).map(|()| Outcome::Responded)
+            Ok(Outcome::Responded(resolve_answers(answers, &view, responder)))
         });
     }
 
@@ -254,7 +261,7 @@ impl Replica {
     }
 }
 
-/// After a failed read nothing is sent, so the client resends to another replica.
+/// After a failed read nothing is sent, so the client resends.
 fn resolve_answers(answers: Vec<Result<Answer, Rejection>>, view: &StateView, responder: Responder) -> DiskResult<()> {
     let mut replies = Vec::with_capacity(answers.len());
     for answer in answers {

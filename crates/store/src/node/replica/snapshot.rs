@@ -11,13 +11,14 @@ use quirelog_protocol::control::NodeId;
 use raft::eraftpb::{Message, MessageType};
 use raft::{ProgressState, SnapshotStatus};
 
-use super::Replica;
+use super::{Replica, read_unapplied_entries};
 use crate::node::config::to_ticks;
 use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
 use crate::node::machine::LoadedState;
 use crate::node::message::{GroupMessage, SnapshotId};
-use crate::storage::AppliedView;
+use crate::node::record::LogRecord;
+use crate::storage::{AppliedView, DiskError, DiskResult, Disks, Entry, GroupId};
 
 const RETRY_TICKS: u64 = to_ticks(1_000);
 const TRANSFER_TIMEOUT_TICKS: u64 = to_ticks(10_000);
@@ -49,11 +50,16 @@ impl Replica {
     }
 
     pub(super) fn offer_snapshot(&mut self, context: &mut Context, message: &Message) {
+        if !self.may_send_snapshot() {
+            let cause = "a value is damaged, and not every other member has answered whether it has a copy";
+            return tracing::warn!(group = %self.group, to = message.to, cause, "delaying a snapshot");
+        }
         let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.term == message.term) else {
             return;
         };
         // A flush may have completed since raft-rs chose the index. Its newer state serves equally well.
-        let snapshot = SnapshotId { term: message.term, index: self.raft.store().flushed.position.index };
+        let index = self.raft.store().flushed.position.index;
+        let snapshot = SnapshotId { term: message.term, index, flush_count: self.flush.completed_count };
         let (_, view) = self.state.as_ref().expect("a leader has a state machine");
         let upload = Upload { snapshot, view: view.flushed.clone(), last_request_tick: context.tick };
         leadership.uploads.insert(NodeId(message.to), upload);
@@ -66,7 +72,6 @@ impl Replica {
             let is_needed = self.raft.raft.prs().get(to.0).is_some_and(|peer| peer.state == ProgressState::Snapshot);
             let idle_ticks = context.tick - upload.last_request_tick;
             if is_needed && idle_ticks >= TRANSFER_TIMEOUT_TICKS {
-                self.raft.report_snapshot(to.0, SnapshotStatus::Failure);
                 return false;
             }
             if is_needed && idle_ticks >= RETRY_TICKS {
@@ -74,6 +79,19 @@ impl Replica {
             }
             is_needed
         });
+        // raft-rs asks again for a snapshot that was delayed, aborted or timed out, and gets the newest flush.
+        let peers = self.raft.raft.prs().iter().filter(|(_, peer)| peer.state == ProgressState::Snapshot);
+        let waiting_ids: Vec<_> =
+            peers.map(|(&id, _)| id).filter(|&id| !leadership.uploads.contains_key(&NodeId(id))).collect();
+        if !waiting_ids.is_empty() && self.may_send_snapshot() {
+            waiting_ids.into_iter().for_each(|id| self.raft.report_snapshot(id, SnapshotStatus::Failure));
+        }
+    }
+
+    pub(super) fn abort_upload(&mut self, to: NodeId) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.uploads.remove(&to);
+        }
     }
 
     pub(super) fn read_chunk(&mut self, context: &mut Context, to: NodeId, snapshot: SnapshotId, after: Option<Bytes>) {
@@ -82,8 +100,8 @@ impl Replica {
         upload.last_request_tick = context.tick;
         let (view, max_bytes) = (upload.view.clone(), context.config.max_message_bytes);
         self.spawn_job(context, JobKind::Read, move |_| {
-            let pairs = view.scan(&[], after.as_deref(), max_bytes)?;
-            Ok(Outcome::ChunkRead { to, chunk: GroupMessage::Chunk { snapshot, after, pairs } })
+            let pairs = view.scan(&[], after.as_deref(), max_bytes);
+            Ok(Outcome::ChunkRead { to, chunk: pairs.map(|pairs| GroupMessage::Chunk { snapshot, after, pairs }) })
         });
     }
 
@@ -91,7 +109,10 @@ impl Replica {
         let is_busy = self.download.as_ref().is_some_and(|download| {
             download.snapshot == snapshot || !matches!(download.stage, Stage::Requesting { .. })
         });
-        if is_busy || self.get_vote_floor().is_none() || snapshot.term < self.raft.raft.term {
+        // The retained log could not continue an older snapshot. The leader offers a newer one after a timeout.
+        let retained_log = self.raft.store().record.retained_log.as_ref();
+        let is_too_old = retained_log.is_some_and(|log| snapshot.index < log.get_base_index());
+        if is_busy || is_too_old || self.get_vote_floor().is_none() || snapshot.term < self.raft.raft.term {
             return;
         }
         if snapshot.index <= self.raft.raft.raft_log.committed {
@@ -158,26 +179,46 @@ impl Replica {
             });
         } else if snapshot.index > self.raft.raft.raft_log.committed && !is_leader {
             download.stage = Stage::Installing;
-            self.spawn_job(context, JobKind::Write, move |disks| {
-                disks.applied.install_staged(group)?;
-                Ok(Outcome::Installed(Box::new(LoadedState::load(disks, group)?)))
-            });
+            let record = self.raft.store().record.clone();
+            self.spawn_job(context, JobKind::Write, move |disks| install_snapshot(disks, group, record));
         }
     }
 
-    pub(super) fn finish_install(&mut self, context: &mut Context, state: LoadedState) {
+    pub(super) fn finish_install(
+        &mut self,
+        context: &mut Context,
+        state: LoadedState,
+        retained_entries: Option<Vec<Entry>>,
+    ) {
         let Download { leader, snapshot, .. } = self.download.take().expect("an install ends a download");
         let (log, position) = (self.raft.store(), state.applied.position);
         assert_eq!(position.index, snapshot.index, "the snapshot of {} has the offered index", self.group);
-        let unapplied_entries = if log.record.find_term(position.index) == Some(position.term) {
+        let mut record = log.record.clone();
+        let unapplied_entries = if let Some(entries) = retained_entries {
+            record.resume_log();
+            entries
+        } else if log.record.find_term(position.index) == Some(position.term) {
             log.list_entries_after(position.index).cloned().collect()
         } else {
             Vec::new()
         };
-        let mut record = log.record.clone();
-        record.is_discarded = false;
+        (record.is_discarded, record.retained_log) = (false, None);
         *self = Self::create(context, self.group, record, state, unapplied_entries, true);
         counter!("quirelog_store_snapshots_installed_total").increment(1);
         self.report_commit_index(context, leader, snapshot.term);
     }
+}
+
+fn install_snapshot(disks: &Disks, group: GroupId, mut record: LogRecord) -> DiskResult<Outcome> {
+    disks.applied.install_staged(group)?;
+    let state = Box::new(LoadedState::load(disks, group)?);
+    if record.retained_log.is_none() {
+        return Ok(Outcome::Installed { state, retained_entries: None });
+    }
+    record.resume_log();
+    let retained_entries = match read_unapplied_entries(disks, group, &record, state.applied.position) {
+        Err(DiskError::Corrupt(_)) => None,
+        entries => Some(entries?),
+    };
+    Ok(Outcome::Installed { state, retained_entries })
 }

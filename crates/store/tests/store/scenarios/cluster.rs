@@ -70,12 +70,12 @@ fn create_store_info(node: u64) -> StoreInfo {
     StoreInfo { name: format!("store-{node}"), address: format!("{node}:1"), zone: String::new(), is_draining: false }
 }
 
-fn wrap_command(command: &Command) -> RequestBody {
+pub fn wrap_command(command: &Command) -> RequestBody {
     RequestBody::Commands { shard: ShardId(0), batch: CommandBatch::encode([command]) }
 }
 
 #[track_caller]
-fn unwrap_reply(response: ResponseBody) -> Reply {
+pub fn unwrap_reply(response: ResponseBody) -> Reply {
     let ResponseBody::Replies(mut replies) = response else { panic!("expected Replies, got {response:?}") };
     replies.pop().unwrap().unwrap()
 }

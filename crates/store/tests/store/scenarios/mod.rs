@@ -2,6 +2,7 @@
 
 mod cluster;
 mod control;
+mod damage;
 mod disk_faults;
 mod membership;
 mod old_disks;

@@ -1,0 +1,58 @@
+//! Tells the operator why a replica has no leader.
+
+use std::collections::BTreeMap;
+
+use quirelog_protocol::control::NodeId;
+
+use super::Replica;
+use crate::node::config::to_ticks;
+use crate::node::context::Context;
+
+/// Longer than an election.
+const FIRST_WARNING_TICKS: u64 = to_ticks(5_000);
+const WARNING_INTERVAL_TICKS: u64 = to_ticks(60_000);
+
+impl Replica {
+    pub(super) fn explain_missing_leader(&self) -> Option<String> {
+        if self.get_leader().is_some() {
+            return None;
+        }
+        let own_report = self.create_report();
+        let mut reports: BTreeMap<_, _> = self.reports.iter().map(|(&node, report)| (node, report)).collect();
+        reports.insert(self.get_node(), &own_report);
+        let memberships = reports.values().map(|report| &report.membership);
+        let voters = &memberships.max_by_key(|membership| membership.index)?.voters;
+        let describe_voter = |voter: &NodeId| {
+            let description = match reports.get(voter) {
+                None => "has not answered".to_owned(),
+                Some(report) => match (report.retained_position, report.has_state) {
+                    (Some(position), _) => format!("cannot load its damaged replica, whose log ends at {position}"),
+                    (None, false) => "has no replica".to_owned(),
+                    (None, true) => format!("has a log that ends at {}", report.last_position),
+                },
+            };
+            format!("node {} {description}", voter.0)
+        };
+        let cause = match self.get_vote_floor() {
+            None => "this replica votes only after every other voter has answered".to_owned(),
+            Some(floor) if !self.is_caught_up() => format!("this replica votes only for a log that reaches {floor}"),
+            Some(_) => "no majority of the voters has voted for one of them".to_owned(),
+        };
+        Some([cause].into_iter().chain(voters.iter().map(describe_voter)).collect::<Vec<_>>().join("; "))
+    }
+
+    /// Called on every tick.
+    pub(super) fn warn_of_missing_leader(&mut self, context: &Context) {
+        if self.get_leader().is_some() {
+            self.leaderless_ticks = 0;
+            return;
+        }
+        self.leaderless_ticks += 1;
+        if self.leaderless_ticks % WARNING_INTERVAL_TICKS == FIRST_WARNING_TICKS
+            && (self.get_newest_membership().contains(self.get_node())
+                || context.get_placement(self.group).contains(&self.get_node()))
+        {
+            tracing::warn!(group = %self.group, cause = self.explain_missing_leader(), "the group has no leader");
+        }
+    }
+}

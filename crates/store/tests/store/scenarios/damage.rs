@@ -1,0 +1,233 @@
+//! Stored values and log entries that fail their checksum.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quirelog_format::{PackId, SessionId, ShardId};
+use quirelog_protocol::envelope::{RequestBody, ResponseBody};
+use quirelog_protocol::shard::{Command, OpenRequest, Query, Rejection, Reply};
+use quirelog_store::memory::DiskImage;
+use quirelog_store::node::ReplicaStatus;
+
+use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD, unwrap_reply, wrap_command};
+use crate::ledger::Ledger;
+
+/// Longer than the flush interval.
+const FLUSH_TICKS: u64 = 600;
+/// Enough for a node that misses them to need a snapshot.
+const MANY_RECORDS: usize = 100;
+const BLOB: Bytes = Bytes::from_static(&[0xb1; 300]);
+
+fn damage_values(image: &mut DiskImage, is_selected: impl Fn(&[u8], &[u8]) -> bool) {
+    let values = Arc::make_mut(image.maps.get_mut(&SHARD).unwrap()).values.iter_mut();
+    let damaged_count = values.filter_map(|(key, value)| value.take_if(|value| is_selected(key, value))).count();
+    assert!(damaged_count > 0);
+}
+
+fn contains_bytes(value: &[u8], expected: &[u8]) -> bool {
+    value.windows(expected.len()).any(|bytes| bytes == expected)
+}
+
+/// Damages the flushed segment that holds the record at `lsn`.
+fn damage_record(cluster: &mut Cluster, node: u64, lsn: u64) {
+    damage_values(&mut cluster.get_disk(node).image.lock(), |_, value| {
+        contains_bytes(value, &lsn.to_le_bytes().repeat(32))
+    });
+    // A replica reopens its view at each heartbeat.
+    cluster.run_ticks(10);
+}
+
+fn damage_blob(cluster: &mut Cluster, node: u64) {
+    damage_values(&mut cluster.get_disk(node).image.lock(), |_, value| contains_bytes(value, &BLOB));
+    cluster.run_ticks(10);
+}
+
+/// Stores `BLOB` in the session `other`, and waits until it is flushed.
+fn stage_blob(cluster: &mut Cluster) -> PackId {
+    let Command::Open(request) = Ledger::create_open_command(ShardId(0), 1) else { unreachable!() };
+    let open = Command::Open(OpenRequest { session: SessionId::new("other").unwrap(), ..request });
+    let ownership = Ledger::new(ShardId(0), unwrap_reply(cluster.call_leader(wrap_command(&open)))).ownership;
+    let reply = unwrap_reply(cluster.call_leader(wrap_command(&Command::Reserve { ownership, count: 1 })));
+    let Reply::Reserved(packs) = reply else { panic!("expected Reserved, got {reply:?}") };
+    unwrap_reply(cluster.call_leader(wrap_command(&Command::Stage { ownership, pack: packs[0], blob: BLOB })));
+    cluster.run_ticks(FLUSH_TICKS);
+    packs[0]
+}
+
+fn call_shard(cluster: &mut Cluster, request: RequestBody) -> Result<Reply, Rejection> {
+    match cluster.call_leader(request) {
+        ResponseBody::Replies(mut replies) => replies.pop().unwrap(),
+        response => panic!("expected Replies, got {response:?}"),
+    }
+}
+
+fn read_blob(cluster: &mut Cluster, pack: PackId) -> Result<Reply, Rejection> {
+    let query = Query::ReadBlob { pack, offset: 0, size_bytes: BLOB.len() as u32 };
+    call_shard(cluster, RequestBody::Queries { shard: ShardId(0), queries: vec![query] })
+}
+
+fn get_status(cluster: &Cluster, node: u64) -> ReplicaStatus {
+    cluster.get_replica(node, SHARD).unwrap()
+}
+
+/// Leaves the leader with the only current copy: one follower is stale and the other has an empty disk.
+fn lose_both_followers(cluster: &mut Cluster, damage_leader: impl FnOnce(&mut Cluster, u64)) {
+    let [leader, stale_follower, empty_follower] = cluster.get_roles();
+    cluster.isolated_nodes.insert(stale_follower);
+    cluster.commit_records(MANY_RECORDS);
+    damage_leader(cluster, leader);
+    cluster.restore_node(empty_follower, DiskImage::default());
+    cluster.isolated_nodes.clear();
+}
+
+#[test]
+fn damaged_value_is_not_served_and_is_restored_from_a_peer() {
+    let mut cluster = Cluster::create(3);
+    let [leader, ..] = cluster.get_roles();
+    let pack = stage_blob(&mut cluster);
+    cluster.commit_records(30);
+    damage_record(&mut cluster, leader, 3);
+    damage_blob(&mut cluster, leader);
+    cluster.assert_nothing_lost();
+    assert_eq!(read_blob(&mut cluster, pack), Ok(Reply::Blob(BLOB)));
+    cluster.kill_node(leader);
+    cluster.start_node(leader);
+    cluster.assert_replica_complete(leader);
+    assert_eq!(cluster.snapshot_chunk_count, 0);
+}
+
+#[test]
+fn damaged_metadata_of_the_only_current_copy_loses_nothing() {
+    let mut cluster = Cluster::create(3);
+    lose_both_followers(&mut cluster, |cluster, leader| {
+        damage_values(&mut cluster.get_disk(leader).image.lock(), |key, _| key[0] != b't');
+        cluster.run_ticks(10);
+    });
+    (1..=3).for_each(|node| cluster.assert_replica_complete(node));
+}
+
+#[test]
+fn stale_follower_supplies_the_values_that_the_only_current_copy_lacks() {
+    let mut cluster = Cluster::create(3);
+    cluster.commit_records(30);
+    let pack = stage_blob(&mut cluster);
+    lose_both_followers(&mut cluster, |cluster, leader| {
+        damage_record(cluster, leader, 3);
+        damage_blob(cluster, leader);
+    });
+    (1..=3).for_each(|node| cluster.assert_replica_complete(node));
+    assert_eq!(read_blob(&mut cluster, pack), Ok(Reply::Blob(BLOB)));
+}
+
+#[test]
+fn value_that_only_a_damaged_replica_held_costs_only_its_session() {
+    let mut cluster = Cluster::create(3);
+    let pack = stage_blob(&mut cluster);
+    lose_both_followers(&mut cluster, |cluster, leader| damage_record(cluster, leader, 50));
+    cluster.wait_until_settled();
+    for node in 1..=3 {
+        cluster.kill_node(node);
+        cluster.start_node(node);
+        cluster.wait_until_settled();
+        let sessions = get_status(&cluster, node).repair.corrupt_sessions;
+        assert_eq!(Vec::from_iter(sessions), [SessionId::new("ledger-0").unwrap()]);
+    }
+    // The shard still knows the session's last state, so an owner that holds the records goes on.
+    cluster.commit_records(1);
+    let load_request = cluster.create_load_request();
+    assert_eq!(call_shard(&mut cluster, load_request), Err(Rejection::ValueLost));
+    assert_eq!(read_blob(&mut cluster, pack), Ok(Reply::Blob(BLOB)));
+}
+
+#[test]
+fn replicas_that_are_all_damaged_in_different_values_lose_nothing() {
+    let mut cluster = Cluster::create(3);
+    cluster.commit_records(MANY_RECORDS);
+    cluster.run_ticks(FLUSH_TICKS);
+    (1..=3).for_each(|node| damage_record(&mut cluster, node, 30 * node));
+    cluster.assert_nothing_lost();
+    cluster.wait_until_settled();
+    (1..=3).for_each(|node| cluster.assert_replica_complete(node));
+}
+
+#[test]
+fn damaged_leader_sends_no_snapshot_while_the_holder_of_a_copy_is_down() {
+    let mut cluster = Cluster::create(3);
+    let [leader, stale_follower, current_follower] = cluster.get_roles();
+    cluster.isolated_nodes.insert(stale_follower);
+    cluster.commit_records(MANY_RECORDS);
+    damage_record(&mut cluster, leader, 50);
+    cluster.kill_node(current_follower);
+    cluster.isolated_nodes.clear();
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    assert_eq!(get_status(&cluster, leader).repair.missing_value_count, 1);
+    assert!(get_status(&cluster, stale_follower).applied_index < 50);
+    cluster.start_node(current_follower);
+    (1..=3).for_each(|node| cluster.assert_replica_complete(node));
+}
+
+#[test]
+fn damaged_log_entry_of_the_only_current_copy_loses_nothing() {
+    let mut cluster = Cluster::create(3);
+    let [leader, stale_follower, current_follower] = cluster.get_roles();
+    cluster.isolated_nodes.insert(stale_follower);
+    cluster.commit_records(20);
+    let index = get_status(&cluster, stale_follower).last_index + 2;
+    cluster.get_disk(leader).image.lock().entries.get_mut(&SHARD).unwrap().remove(&index).unwrap();
+    cluster.restore_node(current_follower, DiskImage::default());
+    cluster.isolated_nodes.clear();
+    (1..=3).for_each(|node| cluster.assert_replica_complete(node));
+}
+
+#[test]
+fn only_current_copy_that_cannot_be_loaded_is_kept_and_named() {
+    let mut cluster = Cluster::create(3);
+    let [leader, stale_follower, _] = cluster.get_roles();
+    let mut intact_image = DiskImage::default();
+    lose_both_followers(&mut cluster, |cluster, leader| {
+        intact_image = cluster.copy_disk(leader);
+        damage_record(cluster, leader, 50);
+        cluster.kill_node(leader);
+    });
+    for _ in 0..2 {
+        cluster.start_node(leader);
+        cluster.assert_no_leader();
+        assert!(get_status(&cluster, leader).load_error.unwrap().contains("is damaged"));
+        let cause = get_status(&cluster, stale_follower).no_leader_cause.unwrap();
+        assert!(cause.contains(&format!("node {leader} cannot load its damaged replica")), "{cause}");
+        cluster.kill_node(leader);
+    }
+    cluster.get_disk(leader).image.lock().maps = intact_image.maps;
+    cluster.start_node(leader);
+    (1..=3).for_each(|node| cluster.assert_replica_complete(node));
+}
+
+#[test]
+fn entry_that_only_an_unloadable_replica_holds_blocks_an_election() {
+    let mut cluster = Cluster::create(3);
+    let [leader, stale_follower, current_follower] = cluster.get_roles();
+    cluster.commit_records(30);
+    cluster.isolated_nodes.insert(stale_follower);
+    // The leader's stored commit index does not cover this record.
+    cluster.commit_records(1);
+    damage_record(&mut cluster, leader, 3);
+    cluster.kill_node(leader);
+    cluster.restore_node(current_follower, DiskImage::default());
+    cluster.start_node(leader);
+    cluster.isolated_nodes.clear();
+    cluster.assert_no_leader();
+}
+
+#[test]
+fn sole_voter_with_a_damaged_value_serves_its_other_sessions() {
+    let mut cluster = Cluster::create(1);
+    cluster.commit_records(30);
+    let pack = stage_blob(&mut cluster);
+    damage_blob(&mut cluster, 1);
+    for _ in 0..2 {
+        assert_eq!(read_blob(&mut cluster, pack), Err(Rejection::ValueLost));
+        cluster.assert_nothing_lost();
+        cluster.kill_node(1);
+        cluster.start_node(1);
+    }
+}
