@@ -5,15 +5,18 @@
 //! returns the block that is still in them. journal/step-roofline.md has the measurements.
 //!
 //! Invariant: every block whose layout has a size class was allocated with that class's layout, so it can serve any
-//! other layout of the class.
+//! other layout of the class. The 4 KiB class comes from `page_pool` instead of mimalloc.
 
 #![allow(unsafe_code)]
+
+mod page_pool;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
 
 use mimalloc::MiMalloc;
+pub use page_pool::release_unused_blocks;
 
 const ALIGNMENT_BYTES: usize = 16;
 const MAX_CLASS_SIZE_BYTES: usize = 16 << 10;
@@ -56,6 +59,31 @@ fn get_class_layout(class_index: usize) -> Layout {
     unsafe { Layout::from_size_align_unchecked(compute_class_size(class_index), ALIGNMENT_BYTES) }
 }
 
+fn is_pooled(class_index: usize) -> bool {
+    class_index == compute_class_index(page_pool::BLOCK_SIZE_BYTES) && *page_pool::IS_ENABLED
+}
+
+fn allocate_class_block(class_index: usize) -> *mut u8 {
+    if is_pooled(class_index) {
+        return page_pool::allocate_block();
+    }
+    // SAFETY: a class's size is above zero.
+    unsafe { MiMalloc.alloc(get_class_layout(class_index)) }
+}
+
+/// # Safety
+/// `block` is a live result of `allocate_class_block(class_index)`.
+unsafe fn free_class_block(block: *mut u8, class_index: usize) {
+    // SAFETY: `is_pooled` is constant for a class, so `block` returns to its source.
+    unsafe {
+        if is_pooled(class_index) {
+            page_pool::free_block(block);
+        } else {
+            MiMalloc.dealloc(block, get_class_layout(class_index));
+        }
+    }
+}
+
 /// The blocks are listed here rather than linked, so that neither a push nor a pop touches a block's memory.
 struct Stack {
     block_count: Cell<usize>,
@@ -89,8 +117,8 @@ impl Drop for ThreadCache {
     fn drop(&mut self) {
         for (class_index, stack) in self.0.iter().enumerate() {
             while let Some(block) = stack.pop_block() {
-                // SAFETY: the stack owned `block`, which mimalloc allocated with this layout.
-                unsafe { MiMalloc.dealloc(block, get_class_layout(class_index)) };
+                // SAFETY: the stack owned `block`, which is of this class.
+                unsafe { free_class_block(block, class_index) };
             }
         }
     }
@@ -105,23 +133,27 @@ thread_local! {
 }
 
 // SAFETY: a block is in at most one stack, and only while it is free. Its size and alignment cover every layout of its
-// class. The cache never allocates, and calls made after its destructor has run go straight to mimalloc.
+// class. The cache never allocates, and calls made after its destructor has run bypass it.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let class_index = find_class_index(layout);
-        let block = class_index.and_then(|index| CACHE.try_with(|cache| cache.0[index].pop_block()).ok()?);
-        // SAFETY: both layouts have a size above zero.
-        block.unwrap_or_else(|| unsafe { MiMalloc.alloc(class_index.map_or(layout, get_class_layout)) })
+        let Some(class_index) = find_class_index(layout) else {
+            // SAFETY: the caller guarantees a size above zero.
+            return unsafe { MiMalloc.alloc(layout) };
+        };
+        let block = CACHE.try_with(|cache| cache.0[class_index].pop_block()).ok().flatten();
+        block.unwrap_or_else(|| allocate_class_block(class_index))
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        let class_index = find_class_index(layout);
-        let push_block = |index: usize| CACHE.try_with(|cache| cache.0[index].push_block(block, layout.size())).ok();
-        if class_index.and_then(push_block) != Some(true) {
+        let Some(class_index) = find_class_index(layout) else {
             // SAFETY: mimalloc allocated `block` with this layout.
-            unsafe { MiMalloc.dealloc(block, class_index.map_or(layout, get_class_layout)) };
+            return unsafe { MiMalloc.dealloc(block, layout) };
+        };
+        if CACHE.try_with(|cache| cache.0[class_index].push_block(block, layout.size())) != Ok(true) {
+            // SAFETY: `block` was allocated for a layout of this class.
+            unsafe { free_class_block(block, class_index) };
         }
     }
 

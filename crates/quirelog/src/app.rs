@@ -17,6 +17,9 @@ use crate::server::Server;
 use crate::workflow::Registry;
 
 const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// An idle thread keeps the allocator's pages that it owns. The pool hands out tasks in rotation, so with tokio's 10 s a
+/// trickle of tasks kept every thread of the largest burst alive. See journal/serving-memory.md.
+const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(20);
 
 /// A serving process and the workflows that it can run.
 #[derive(Default)]
@@ -51,7 +54,11 @@ impl App {
 
     fn run_runtimes(self, options: &ServeOptions) -> anyhow::Result<()> {
         let thread_count = options.threads.map_or_else(std::thread::available_parallelism, Ok)?;
-        let workers = Builder::new_multi_thread().worker_threads(thread_count.get()).enable_all().build()?;
+        let workers = Builder::new_multi_thread()
+            .worker_threads(thread_count.get())
+            .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
+            .enable_all()
+            .build()?;
         let heartbeats = Builder::new_multi_thread().worker_threads(1).thread_name("heartbeat").enable_all().build()?;
         let result = workers.block_on(self.run(options, heartbeats.handle()));
         // A step that is still on a blocking thread can no longer commit, so the exit does not wait for it.
