@@ -113,6 +113,13 @@ impl View {
         self.load_pages(numbers, Priority::Demand).await.map(drop)
     }
 
+    /// As `fetch_pages`, but the future holds no other page of the tail. Later commits replace those pages, and the old
+    /// versions are outside the memory budget, so thousands of steps that wait for bulk storage must not keep them.
+    pub fn into_page_fetch(self, number: PageNumber) -> impl Future<Output = Result<()>> {
+        let view = Self(Arc::new(Snapshot { tail: self.0.tail.retain_page(number), ..Snapshot::clone(&self.0) }));
+        async move { view.fetch_pages(&[number]).await }
+    }
+
     fn record_misses(&self, numbers: &[PageNumber]) {
         if let Retention::Owner { session, .. } = &*self.0.retention
             && let Some(session) = session.upgrade()

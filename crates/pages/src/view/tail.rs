@@ -163,6 +163,11 @@ impl Tail {
         }
     }
 
+    /// Returns a tail without the other pages.
+    pub fn retain_page(&self, number: PageNumber) -> Self {
+        Self::from_pages(self.pages.get(&number).map(|page| (number, page.clone())).into_iter().collect(), 0)
+    }
+
     /// Returns the tail that remains after a checkpoint at `lsn`. A checkpoint covers every record that was loaded,
     /// so no lazy page outlives the manifest that holds its base.
     pub fn retain_pages_after(&self, lsn: Lsn) -> Self {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quirelog_format::{PageNumber, PageSource};
 use quirelog_pages::{OwnedSession, PagesConfig};
 use quirelog_protocol::shard::Command;
 
@@ -38,6 +39,29 @@ async fn loaded_tail_occupies_less_than_its_pages_even_after_they_are_read() {
     model.assert_session_matches(&session).await;
     model.update_pages(&session, [1]).await;
     assert!(server.pages.get_tail_memory_bytes() < u64::from(PAGE_COUNT * PAGE_SIZE) * 3 / 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pending_page_fetch_does_not_retain_replaced_tail_pages() {
+    let cluster = Cluster::new();
+    let (session, mut model) = create_session(&cluster.start_server(create_manual_config()), 0).await;
+    model.update_pages(&session, [1]).await;
+
+    let mut config = create_manual_config();
+    config.preload_bytes = 0;
+    let server = cluster.start_server(config);
+    let session = server.open_session("s0").await;
+    model.update_pages(&session, [2]).await;
+    let view = session.get_view().await.unwrap();
+    assert!(view.read_page(PageNumber(1)).is_err());
+    let old_bytes = view.read_page(PageNumber(2)).unwrap().to_bytes();
+    let fetch = view.into_page_fetch(PageNumber(1));
+    assert!(!old_bytes.is_unique());
+    model.update_pages(&session, [2]).await;
+    assert!(old_bytes.is_unique());
+
+    fetch.await.unwrap();
+    assert!(session.get_view().await.unwrap().read_page(PageNumber(1)).unwrap() == model.pages[0]);
 }
 
 #[tokio::test(start_paused = true)]

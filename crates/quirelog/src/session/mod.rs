@@ -113,7 +113,7 @@ impl Session {
                 Ok(result) => return Ok(self.gate_on_view(result.map(|(value, ..)| value), &view)),
                 Err(rerun) => {
                     drop(lock);
-                    execution.prepare_rerun(rerun, &view).await.map_err(|error| self.convert_error(error))?;
+                    execution.prepare_rerun(rerun, view).await.map_err(|error| self.convert_error(error))?;
                 }
             }
         }
@@ -148,13 +148,13 @@ impl Session {
 
     /// Runs `body` without the lock and discards its changes, only to bring the pages that it reads into memory.
     pub async fn prefetch_pages(&self, mut body: impl FnMut(&mut Step<'_>) -> Result<()> + Send) -> Result<()> {
-        let view = self.get_view().await?;
         let execution = Execution::new(&self.executor);
         for _ in 0..MAX_INLINE_MISS_COUNT {
+            let view = self.get_view().await?;
             let Err(Rerun::PageMiss(page)) = execution.write(&view, self.summary(), &mut body)?.map(drop) else {
                 break;
             };
-            view.fetch_pages(&[page]).await?;
+            view.into_page_fetch(page).await?;
         }
         Ok(())
     }

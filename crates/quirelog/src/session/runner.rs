@@ -114,7 +114,7 @@ impl Executor {
             drop(permits);
             match attempt {
                 Ok(result) => return Ok(result),
-                Err(rerun) => execution.prepare_rerun(rerun, view).await?,
+                Err(rerun) => execution.prepare_rerun(rerun, view.clone()).await?,
             }
         }
     }
@@ -162,7 +162,7 @@ impl<'a> Execution<'a> {
         })
     }
 
-    pub async fn prepare_rerun(&mut self, rerun: Rerun, view: &View) -> Result<()> {
+    pub async fn prepare_rerun(&mut self, rerun: Rerun, view: View) -> Result<()> {
         let runner = &self.executor.runner;
         let Rerun::PageMiss(page) = rerun else {
             self.is_blocking = true;
@@ -175,7 +175,7 @@ impl<'a> Execution<'a> {
             return Err(Error::unavailable(format!("the transaction missed {MAX_MISS_COUNT} pages")));
         }
         self.is_blocking = runner.can_block && self.miss_count > MAX_INLINE_MISS_COUNT;
-        Ok(view.fetch_pages(&[page]).await?)
+        Ok(view.into_page_fetch(page).await?)
     }
 
     fn run<T, E: From<Error>>(
