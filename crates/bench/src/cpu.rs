@@ -30,6 +30,13 @@ impl CpuSample {
     }
 }
 
+/// The core-seconds since boot in which the hypervisor ran something else while this machine had work.
+pub fn read_stolen_seconds() -> anyhow::Result<f64> {
+    let stat = std::fs::read_to_string("/proc/stat")?;
+    let ticks: f64 = stat.split_whitespace().nth(8).context("/proc/stat has no steal field")?.parse()?;
+    Ok(ticks / rustix::param::clock_ticks_per_second() as f64)
+}
+
 pub fn read_allowed_cores(pid: u32) -> anyhow::Result<Vec<u32>> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
     let list = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"));

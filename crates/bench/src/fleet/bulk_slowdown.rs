@@ -24,8 +24,9 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The default of `--promotion-threshold`. A ledger that outgrows it counts as large from then on.
 const PROMOTION_THRESHOLD_BYTES: u64 = 8 << 20;
-/// Only the most active small ledgers can outgrow the threshold within a run.
-const WATCHED_LEDGER_COUNT: usize = 16;
+/// Small ledgers outgrow the threshold roughly in the order of their activity, so only the next ones are watched.
+const MIN_WATCHED_LEDGER_COUNT: usize = 16;
+const LATENCY_PERIOD_S: f64 = 60.0;
 
 #[derive(clap::Args)]
 pub struct BulkSlowdownOptions {
@@ -133,10 +134,13 @@ impl Observations {
     async fn record_sample(&mut self, fleet: &Fleet) -> anyhow::Result<()> {
         self.samples.push(BudgetSample::take(fleet).await?);
         for (index, ledger) in fleet.ledgers.iter().take_while(|ledger| !ledger.is_large).enumerate() {
-            if index < WATCHED_LEDGER_COUNT
+            if index >= MIN_WATCHED_LEDGER_COUNT + 2 * self.outgrown_at_s.len() {
+                break;
+            }
+            if !self.outgrown_at_s.contains_key(&index)
                 && fleet.client.session(&ledger.session_id).get_status().await?.size_bytes > PROMOTION_THRESHOLD_BYTES
             {
-                self.outgrown_at_s.entry(index).or_insert(fleet.get_time_s());
+                self.outgrown_at_s.insert(index, fleet.get_time_s());
             }
         }
         Ok(())
@@ -154,12 +158,14 @@ impl Observations {
             ("second half of the recovery", recovered_at_s..f64::INFINITY),
         ] {
             print_shard_usage(label, &self.samples, period_s.clone());
-            let [small, large] = self.summarize_steps(fleet, period_s);
+            let [small, outgrown, large] = self.summarize_steps(fleet, period_s);
             let p99_ms = small.latencies.get_quantile_ms(0.99);
             let p99_ratio = p99_ms / *baseline_p99_ms.get_or_insert(p99_ms);
             println!("  small ledgers: {small}; p99 is {p99_ratio:.2} times the baseline");
+            println!("  small ledgers above the promotion threshold: {outgrown}");
             println!("  large ledgers: {large}");
         }
+        self.print_latency_by_period(fleet);
         println!("{} small ledgers outgrew the promotion threshold", self.outgrown_at_s.len());
         let is_drained = |sample: &&BudgetSample| {
             sample.time_s > restored_at_s && sample.shards.iter().all(|shard| shard.promotion_backlog_bytes == 0)
@@ -170,13 +176,29 @@ impl Observations {
         }
     }
 
-    /// Returns the summary of small ledgers, then of large ones.
-    fn summarize_steps(&self, fleet: &Fleet, period_s: Range<f64>) -> [StepSummary; 2] {
-        let mut summaries = [StepSummary::default(), StepSummary::default()];
+    /// On a virtual machine, stolen CPU time can change the p99 by more than the fault does.
+    fn print_latency_by_period(&self, fleet: &Fleet) {
+        let get_period_index = |sample: &BudgetSample| (sample.time_s / LATENCY_PERIOD_S) as u64;
+        for samples in self.samples.chunk_by(|sample, next| get_period_index(sample) == get_period_index(next)) {
+            let [first, .., last] = samples else { continue };
+            let [small, ..] = self.summarize_steps(fleet, first.time_s..last.time_s);
+            println!(
+                "from {:.0} s: small ledgers' p99 {:.1} ms; {:.2} cores stolen from this machine",
+                first.time_s,
+                small.latencies.get_quantile_ms(0.99),
+                (last.stolen_s - first.stolen_s) / (last.time_s - first.time_s)
+            );
+        }
+    }
+
+    /// Returns the summaries of small ledgers, of those that have outgrown the threshold, and of large ones.
+    fn summarize_steps(&self, fleet: &Fleet, period_s: Range<f64>) -> [StepSummary; 3] {
+        let mut summaries: [StepSummary; 3] = Default::default();
         for step in fleet.recording.lock().steps.iter().filter(|step| period_s.contains(&step.sent_at_s)) {
             let has_outgrown =
                 self.outgrown_at_s.get(&step.ledger_index).is_some_and(|&time_s| time_s < step.sent_at_s);
-            let summary = &mut summaries[usize::from(fleet.ledgers[step.ledger_index].is_large || has_outgrown)];
+            let class_index = if fleet.ledgers[step.ledger_index].is_large { 2 } else { usize::from(has_outgrown) };
+            let summary = &mut summaries[class_index];
             step.add_to(&mut summary.latencies);
             if let Some(code) = &step.error_code {
                 *summary.error_counts.entry(code.clone()).or_default() += 1;

@@ -9,6 +9,7 @@ use serde_json::json;
 
 use super::cluster::BYTES_PER_MIB;
 use super::run::Fleet;
+use crate::cpu::read_stolen_seconds;
 
 pub const UNLIMITED_BUDGET_BYTES: u64 = 1 << 40;
 
@@ -40,6 +41,7 @@ pub struct BudgetSample {
     pub time_s: f64,
     pub shards: Vec<ShardSample>,
     pub throttled_count: f64,
+    pub stolen_s: f64,
 }
 
 impl BudgetSample {
@@ -52,7 +54,7 @@ impl BudgetSample {
             shard.refusal_count = fleet.sum_metric(&series).await?;
         }
         let throttled_count = fleet.sum_metric("quirelog_throttled_steps_total").await?;
-        Ok(Self { time_s: fleet.get_time_s(), shards, throttled_count })
+        Ok(Self { time_s: fleet.get_time_s(), shards, throttled_count, stolen_s: read_stolen_seconds()? })
     }
 }
 

@@ -29,7 +29,6 @@ const MAX_CLOCK_OFFSET: Duration = Duration::from_millis(50);
 const PROBE_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The bytes that each ledger has read from bulk storage are counted from this long before the failure.
 const READ_COUNT_MARGIN: Duration = Duration::from_millis(200);
-const MEMORY_PERIOD_COUNT: usize = 10;
 const CONCURRENT_STATUS_COUNT: usize = 128;
 
 #[derive(clap::Args)]
@@ -98,7 +97,6 @@ pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<(
     let (moved_uids, failed_at_s) = fleet.run_load(options.before + options.after, script).await?;
 
     let (is_moved, recovered_at_s) = (|index| moved_uids.contains_key(&index), failed_at_s + RECOVERY_S);
-    print_resident_memory(&fleet, failed_at_s);
     fleet.print_latency("baseline", failed_at_s / 2.0..failed_at_s - 1.0, |_| true);
     fleet.print_latency("not moved, first 2 s", failed_at_s..failed_at_s + 2.0, |index| !is_moved(index));
     fleet.print_latency("not moved, first 10 s", failed_at_s..recovered_at_s, |index| !is_moved(index));
@@ -108,19 +106,6 @@ pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<(
         processes.signal_node(&victim_name, Signal::CONT)?;
     }
     fleet.finish().await.map(drop)
-}
-
-fn print_resident_memory(fleet: &Fleet, failed_at_s: f64) {
-    let mut peaks_mib = [0.0_f64; MEMORY_PERIOD_COUNT + 1];
-    for sample in &fleet.recording.lock().cluster_samples {
-        let index = ((sample.time_s / failed_at_s * MEMORY_PERIOD_COUNT as f64) as usize).min(MEMORY_PERIOD_COUNT);
-        peaks_mib[index] = peaks_mib[index].max(sample.resident_mib);
-    }
-    let [before_mib @ .., after_mib] = peaks_mib;
-    let period_s = failed_at_s / MEMORY_PERIOD_COUNT as f64;
-    println!(
-        "peak resident MiB of any process, per {period_s:.0} s: {before_mib:.0?}; after the failure: {after_mib:.0}"
-    );
 }
 
 /// Returns the uid of each ledger, by its index.

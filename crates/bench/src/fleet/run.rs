@@ -207,9 +207,8 @@ impl Fleet {
                 *recording.error_counts.entry(code).or_default() += count;
             }
         }
-        let max_resident_mib = recording.cluster_samples.iter().map(|sample| sample.resident_mib).fold(0.0, f64::max);
         println!("all requests: {success_count} succeeded; errors by code: {:?}", recording.error_counts);
-        println!("largest serving process: {max_resident_mib:.0} MiB resident");
+        print_resident_memory(&recording.cluster_samples);
         Ok((value, dropped_count))
     }
 
@@ -255,6 +254,14 @@ impl Fleet {
         println!("audit: all {} ledgers match their acknowledged steps", self.ledgers.len());
         Ok(timer_delays)
     }
+}
+
+fn print_resident_memory(samples: &[ClusterSample]) {
+    let get_minute = |sample: &ClusterSample| sample.time_s as u64 / 60;
+    let minutes = samples.chunk_by(|sample, next| get_minute(sample) == get_minute(next));
+    let peaks_mib: Vec<_> =
+        minutes.map(|samples| samples.iter().map(|sample| sample.resident_mib).fold(0.0, f64::max)).collect();
+    println!("peak resident MiB of any serving process, per minute: {peaks_mib:.0?}");
 }
 
 pub fn format_stats(stats: &LatencyStats) -> String {
