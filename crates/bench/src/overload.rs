@@ -39,12 +39,18 @@ pub struct OverloadOptions {
     /// A step counts toward the goodput if it is acknowledged this soon after its intended send time
     #[arg(long, value_parser = humantime::parse_duration, default_value = "500ms")]
     pub deadline: Duration,
+    /// The offered rate of each phase of ordinary steps, as a multiple of the capacity
+    #[arg(long, value_name = "FACTOR", value_delimiter = ',', default_value = "0.5,2,0.5")]
+    pub loads: Vec<f64>,
+    /// What the abusive ledger gets in each later phase
+    #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "steps,slow-queries,large-requests")]
+    pub abuses: Vec<Abuse>,
     #[command(flatten)]
     pub cluster: ClusterOptions,
 }
 
-#[derive(Clone, Copy, Debug)]
-enum Abuse {
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Abuse {
     Steps,
     SlowQueries,
     LargeRequests,
@@ -90,15 +96,17 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
 
     let capacity = run.measure_capacity().await?;
     let mut lines = vec![format!("capacity: {capacity:.0} steps/s")];
-    for load in [0.5, 2.0, 0.5] {
+    for load in &run.options.loads {
         lines.push(format!("{load} x capacity: {}", run.offer_steps(load * capacity).await?));
     }
-    for abuse in [Abuse::Steps, Abuse::SlowQueries, Abuse::LargeRequests] {
+    for &abuse in &run.options.abuses {
         let (ordinary, abusive) =
             tokio::try_join!(run.offer_steps(ORDINARY_LOAD * capacity), run.offer_abuse(abuse, capacity))?;
         let (success_count, error_count) = (abusive.get_success_count(), abusive.error_count);
         lines.push(format!("beside {abuse:?} ({success_count} served, {error_count} not): {ordinary}"));
     }
+    // Steps cost more as the ledgers grow.
+    lines.push(format!("capacity at the end: {:.0} steps/s", run.measure_capacity().await?));
     lines.extend(run.error_counts.lock().iter().map(|(message, count)| format!("{count} x {message}")));
     run.check_ledgers().await.context("the figures are void")?;
     println!("{}\nall {ledger_count} ledgers match", lines.join("\n"));
