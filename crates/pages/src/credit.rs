@@ -23,7 +23,8 @@ const VALIDITY: Duration = Duration::from_millis(CREDIT_VALIDITY_MS);
 const ADMISSION_BYTES: u64 = 4 << 10;
 const MIN_TARGET_BYTES: u64 = 64 << 10;
 const MAX_TARGET_BYTES: u64 = 16 << 20;
-/// The target doubles if credit runs low sooner than this after a request, and halves if that takes ten times longer.
+/// The target doubles if credit runs low sooner than this after a reply, and halves if that takes ten times longer.
+/// Measured from the request, it would never grow on a slow shard, and would cap the commits per round trip.
 const TARGET_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 /// Delay after a request that the shard could not satisfy.
 const DENIAL_DELAY: Duration = Duration::from_millis(20);
@@ -53,6 +54,7 @@ struct Balance {
     available_bytes: u64,
     /// When the request that granted `available_bytes` was sent.
     granted_at: Instant,
+    replied_at: Instant,
     /// The charges that the reply to the last request does not reflect.
     unreported_bytes: u64,
     /// The largest charge that a waiting step needs.
@@ -101,6 +103,7 @@ impl Credit {
             let balance = Mutex::new(Balance {
                 available_bytes: 0,
                 granted_at: Instant::now(),
+                replied_at: Instant::now(),
                 unreported_bytes: 0,
                 minimum_bytes: 0,
                 target_bytes: MIN_TARGET_BYTES,
@@ -164,11 +167,8 @@ impl Account {
         Ok(())
     }
 
-    pub async fn debit(self: &Arc<Self>, size_bytes: u64, timeout: Duration) -> Result<Debit<'_>> {
-        match self.try_debit(size_bytes) {
-            Some(debit) => Ok(debit),
-            None => Box::pin(self.wait_for_credit(|| self.try_debit(size_bytes), timeout)).await,
-        }
+    pub async fn wait_for_debit(self: &Arc<Self>, size_bytes: u64, timeout: Duration) -> Result<Debit<'_>> {
+        self.wait_for_credit(|| self.try_debit(size_bytes), timeout).await
     }
 
     /// Repeats `attempt` after each reply from the shard.
@@ -190,7 +190,7 @@ impl Account {
         }
     }
 
-    fn try_debit(self: &Arc<Self>, size_bytes: u64) -> Option<Debit<'_>> {
+    pub fn try_debit(self: &Arc<Self>, size_bytes: u64) -> Option<Debit<'_>> {
         let mut balance = self.balance.lock();
         if !self.check_balance(&mut balance, size_bytes) {
             return None;
@@ -227,7 +227,7 @@ impl Account {
         if std::mem::replace(&mut balance.is_requesting, true) {
             return;
         }
-        let age = balance.granted_at.elapsed();
+        let age = balance.replied_at.elapsed();
         if age < TARGET_REQUEST_INTERVAL {
             balance.target_bytes = (balance.target_bytes * 2).min(MAX_TARGET_BYTES);
         } else if age > 10 * TARGET_REQUEST_INTERVAL {
@@ -259,7 +259,7 @@ impl Account {
                 Ok(Reply::Credit(grant)) => {
                     balance.available_bytes = grant.granted_bytes.saturating_sub(balance.unreported_bytes);
                     balance.low_water_bytes = (grant.granted_bytes / 2).max(1);
-                    balance.granted_at = sent_at;
+                    (balance.granted_at, balance.replied_at) = (sent_at, Instant::now());
                     balance.grant = grant;
                     let is_full = balance.available_bytes + grant.free_bytes < ADMISSION_BYTES;
                     (is_full || grant.granted_bytes < minimum_bytes).then_some(Error::HotTierFull)

@@ -1,137 +1,142 @@
 //! Bounds the commits that await one shard while that shard is the bottleneck.
 //!
-//! A *round* takes the commits that are pending and lasts until all are answered, so its duration is the commit latency
-//! and its count over its duration is the shard's throughput. The shard is congested after a series of slow rounds that
-//! do not get shorter. An election or a burst is one slow round followed by shorter ones, so it refuses nothing. Under
-//! congestion, the backlog is limited to what the shard acknowledges within the target latency.
+//! A `BacklogController` sets the limit. Steps beyond it wait in a queue before they run, where they can still be
+//! refused, and which absorbs a slow period of the shard. The newest runs first, so the shard serves steps that are
+//! still timely even before it is known whether the queue will drain. A queue that overflows shows overload: it is
+//! emptied, and steps beyond the limit are refused at once until the controller ends that.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::time::Instant;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use crate::{Error, Result};
 
-const SLOW_ROUND_DURATION: Duration = Duration::from_millis(100);
-const MIN_SLOW_ROUND_COUNT: u32 = 2;
-/// A disk that is busy with other writes can stall commits for a second, well below its capacity.
-const MIN_SLOW_DURATION: Duration = Duration::from_secs(2);
-/// A round shorter than this share of the previous one shows that the backlog is draining.
-const DRAINING_RATIO: f64 = 0.75;
-const TARGET_LATENCY: Duration = Duration::from_millis(200);
-/// Congestion lasts this long after the last refusal.
-const CONGESTION_INTERVAL: Duration = Duration::from_secs(1);
-/// A shard that is slow without a backlog refuses nothing.
-const MIN_LIMIT: usize = 128;
 /// A session with this many pending commits is refused at half the limit, which leaves room for the others.
 const BUSY_SESSION_COMMIT_COUNT: usize = 16;
-const NO_LIMIT: usize = usize::MAX;
+pub(super) const NO_LIMIT: usize = usize::MAX;
 
 pub(super) struct Backlog {
-    pub pending_count: AtomicUsize,
+    /// Unanswered commits and `Reservation`s.
+    pending_count: AtomicUsize,
+    /// Changed only with `queue` locked.
     limit: AtomicUsize,
-    has_refusal: AtomicBool,
+    queue: Mutex<Queue>,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiters: VecDeque<oneshot::Sender<Reservation>>,
+    max_length: usize,
+    is_refusing: bool,
+    refusal_count: usize,
+}
+
+/// Counts a step that is about to commit as pending.
+pub(super) struct Reservation(Arc<Backlog>);
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.0.remove_pending();
+    }
 }
 
 impl Backlog {
     pub fn new() -> Self {
-        Self { pending_count: 0.into(), limit: NO_LIMIT.into(), has_refusal: false.into() }
+        Self { pending_count: 0.into(), limit: NO_LIMIT.into(), queue: Mutex::default() }
     }
 
-    pub fn check_limit(&self, get_session_pending_count: impl FnOnce() -> usize) -> Result<()> {
-        let (pending_count, limit) = (self.pending_count.load(Relaxed), self.limit.load(Relaxed));
-        if pending_count < limit / 2
-            || (pending_count < limit && get_session_pending_count() < BUSY_SESSION_COMMIT_COUNT)
-        {
+    pub fn get_limit(&self) -> usize {
+        self.limit.load(Relaxed)
+    }
+
+    pub fn add_pending(&self) {
+        self.pending_count.fetch_add(1, Relaxed);
+    }
+
+    pub fn remove_pending(self: &Arc<Self>) {
+        self.pending_count.fetch_sub(1, Relaxed);
+        if self.get_limit() != NO_LIMIT {
+            self.resume_waiters();
+        }
+    }
+
+    pub fn create_reservation(self: &Arc<Self>) -> Reservation {
+        self.add_pending();
+        Reservation(self.clone())
+    }
+
+    pub async fn wait_for_room(&self, count_session_commits: impl FnOnce() -> usize, timeout: Duration) -> Result<()> {
+        if self.pending_count.load(Relaxed) < self.get_limit() / 2 {
             return Ok(());
         }
-        self.has_refusal.store(true, Relaxed);
-        Err(Error::ShardOverloaded { pending_count })
+        let Some(receiver) = self.join_queue(count_session_commits() >= BUSY_SESSION_COMMIT_COUNT)? else {
+            return Ok(());
+        };
+        match Box::pin(tokio::time::timeout(timeout, receiver)).await {
+            Ok(Ok(_reservation)) => Ok(()),
+            _ => Err(self.create_refusal()),
+        }
+    }
+
+    /// Returns `None` if the step may run at once.
+    fn join_queue(&self, is_session_busy: bool) -> Result<Option<oneshot::Receiver<Reservation>>> {
+        let mut queue = self.queue.lock();
+        let limit = if is_session_busy && queue.is_refusing { self.get_limit() / 2 } else { self.get_limit() };
+        if self.pending_count.load(Relaxed) < limit {
+            return Ok(None);
+        }
+        while queue.waiters.pop_front_if(|waiter| waiter.is_closed()).is_some() {
+            queue.refusal_count += 1;
+        }
+        if queue.is_refusing || queue.waiters.len() >= queue.max_length {
+            queue.is_refusing = true;
+            queue.refusal_count += 1 + std::mem::take(&mut queue.waiters).len();
+            return Err(self.create_refusal());
+        }
+        let (sender, receiver) = oneshot::channel();
+        queue.waiters.push_back(sender);
+        Ok(Some(receiver))
+    }
+
+    fn resume_waiters(self: &Arc<Self>) {
+        while self.pending_count.load(Relaxed) < self.get_limit() {
+            let Some(waiter) = self.queue.lock().waiters.pop_back() else { return };
+            // A reservation that comes back is dropped, which calls this function again.
+            if !waiter.is_closed() {
+                drop(waiter.send(self.create_reservation()));
+            }
+        }
+    }
+
+    pub fn set_limits(self: &Arc<Self>, limit: usize, max_queue_length: usize) {
+        let mut queue = self.queue.lock();
+        queue.max_length = max_queue_length;
+        self.limit.store(limit, Relaxed);
+        drop(queue);
+        self.resume_waiters();
+    }
+
+    /// Lets steps queue again unless more than `max_refusal_count` were refused since the last call. Returns whether
+    /// steps are being refused or queued.
+    pub fn review_refusals(&self, max_refusal_count: usize) -> bool {
+        let mut queue = self.queue.lock();
+        queue.is_refusing = std::mem::take(&mut queue.refusal_count) > max_refusal_count;
+        queue.is_refusing || !queue.waiters.is_empty()
+    }
+
+    fn create_refusal(&self) -> Error {
+        Error::ShardOverloaded { pending_count: self.pending_count.load(Relaxed) }
     }
 
     /// A request for credit queues behind the commits, so under congestion its timeout means overload.
     pub fn convert_credit_error(&self, error: Error) -> Error {
         match error {
-            Error::StoreUnavailable(_) if self.limit.load(Relaxed) != NO_LIMIT => {
-                Error::ShardOverloaded { pending_count: self.pending_count.load(Relaxed) }
-            }
+            Error::StoreUnavailable(_) if self.get_limit() != NO_LIMIT => self.create_refusal(),
             error => error,
         }
-    }
-}
-
-/// Sets the limit of a `Backlog` from its rounds.
-pub(super) struct BacklogController {
-    round_started_at: Instant,
-    acknowledged_count: usize,
-    previous_duration: Duration,
-    /// What the shard acknowledges within `TARGET_LATENCY`, according to the previous round.
-    sustainable_count: usize,
-    /// Consecutive slow rounds before the present one, and their total duration.
-    slow_round_count: u32,
-    slow_duration: Duration,
-    congested_until: Instant,
-}
-
-impl BacklogController {
-    pub fn new() -> Self {
-        Self {
-            round_started_at: Instant::now(),
-            acknowledged_count: 0,
-            previous_duration: Duration::ZERO,
-            sustainable_count: MIN_LIMIT,
-            slow_round_count: 0,
-            slow_duration: Duration::ZERO,
-            congested_until: Instant::now(),
-        }
-    }
-
-    pub fn start_round(&mut self, backlog: &Backlog) {
-        (self.round_started_at, self.acknowledged_count) = (Instant::now(), 0);
-        if self.round_started_at >= self.congested_until {
-            backlog.limit.store(NO_LIMIT, Relaxed);
-        }
-    }
-
-    /// Congestion can start in mid-round, because under overload each round is a multiple of the previous one.
-    pub fn record_acknowledgement(&mut self, backlog: &Backlog) {
-        self.acknowledged_count += 1;
-        if self.slow_round_count < MIN_SLOW_ROUND_COUNT {
-            return;
-        }
-        let duration = self.round_started_at.elapsed();
-        if duration > self.previous_duration.mul_f64(DRAINING_RATIO)
-            && self.slow_duration + duration > MIN_SLOW_DURATION
-        {
-            self.congested_until = self.round_started_at + duration + CONGESTION_INTERVAL;
-            backlog.limit.fetch_min(self.sustainable_count, Relaxed);
-        }
-    }
-
-    pub fn finish_round(&mut self, backlog: &Backlog) {
-        let duration = self.round_started_at.elapsed();
-        // A round that only timed out shows an outage.
-        (self.slow_round_count, self.slow_duration) = if duration > SLOW_ROUND_DURATION && self.acknowledged_count > 0 {
-            (self.slow_round_count.saturating_add(1), self.slow_duration + duration)
-        } else {
-            (0, Duration::ZERO)
-        };
-        self.previous_duration = duration;
-        let sustainable_count = self.acknowledged_count as f64 * TARGET_LATENCY.div_duration_f64(duration);
-        self.sustainable_count = (sustainable_count as usize).max(MIN_LIMIT);
-        let limit = backlog.limit.load(Relaxed);
-        if limit == NO_LIMIT {
-            return;
-        }
-        if backlog.has_refusal.swap(false, Relaxed) {
-            self.congested_until = self.round_started_at + duration + CONGESTION_INTERVAL;
-        }
-        let new_limit = if duration > TARGET_LATENCY {
-            self.sustainable_count
-        } else {
-            // A short round of few commits says little about the throughput.
-            self.sustainable_count.min(2 * self.acknowledged_count).max(limit)
-        };
-        backlog.limit.store(new_limit, Relaxed);
     }
 }

@@ -34,7 +34,7 @@ impl Session {
                 Box::pin(self.wait_for_shorter_tail()).await?;
             } else {
                 let admission = self.get_account(&current).admit_step(unpromoted_bytes, config.admission_timeout).await;
-                return admission.map_err(|error| self.convert_credit_error(error));
+                return admission.map_err(|error| self.get_backlog().convert_credit_error(error));
             }
         }
     }
@@ -96,8 +96,16 @@ impl Session {
         writes: Vec<PageWrite>,
     ) -> Result<()> {
         let charge_bytes = get_record_charge(&record);
-        let debit = self.get_account(&record.state).debit(charge_bytes, self.services.config.admission_timeout).await;
-        let debit = debit.map_err(|error| self.convert_credit_error(error))?;
+        let account = self.get_account(&record.state);
+        let debit = match account.try_debit(charge_bytes) {
+            Some(debit) => debit,
+            None => {
+                let _reservation = self.get_backlog().create_reservation();
+                let debit =
+                    Box::pin(account.wait_for_debit(charge_bytes, self.services.config.admission_timeout)).await;
+                debit.map_err(|error| self.get_backlog().convert_credit_error(error))?
+            }
+        };
         quirelog_faults::reach("commit.prepared");
         loop {
             {

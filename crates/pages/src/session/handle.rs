@@ -66,9 +66,10 @@ impl OwnedSession {
         self.0.state.lock().snapshot.clone().map(View)
     }
 
-    /// Fails with `ShardOverloaded` while commits queue up at the session's shard. Call it before a client's step runs.
-    pub fn check_backlog(&self) -> Result<()> {
-        self.0.check_backlog()
+    /// Waits, or fails with `ShardOverloaded`, while commits queue up at the session's shard. Call it before a client's
+    /// step runs.
+    pub async fn wait_for_backlog_room(&self) -> Result<()> {
+        self.0.wait_for_backlog_room().await
     }
 
     /// Waits for room in the commit window and for hot tier credit. Call it before a step runs.

@@ -5,6 +5,7 @@
 //! continue.
 
 mod backlog;
+mod backlog_controller;
 mod clone;
 mod commit;
 mod gate;

@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 
 use quirelog_format::{CommitRecord, Lsn};
@@ -14,7 +13,8 @@ use quirelog_protocol::{StoreError, StoreFuture};
 use tokio::sync::mpsc;
 
 use super::Session;
-use super::backlog::{Backlog, BacklogController};
+use super::backlog::Backlog;
+use super::backlog_controller::BacklogController;
 use crate::PagesConfig;
 
 /// Resends without an acknowledgement in between, after which the owner gives up.
@@ -103,19 +103,19 @@ impl ReplyQueues {
 }
 
 async fn handle_replies(mut receiver: mpsc::UnboundedReceiver<PendingReply>, backlog: Arc<Backlog>) {
-    let (mut round, mut wakers, mut controller) = (Vec::new(), Vec::new(), BacklogController::new());
+    let (mut round, mut wakers, mut controller) = (Vec::new(), Vec::new(), BacklogController::new(backlog.clone()));
     while receiver.recv_many(&mut round, usize::MAX).await > 0 {
-        controller.start_round(&backlog);
+        controller.start_round();
         for PendingReply { session, lsn, generation, reply } in round.drain(..) {
             let reply = reply.await;
             if reply.is_ok() {
-                controller.record_acknowledgement(&backlog);
+                controller.record_acknowledgement();
             }
-            backlog.pending_count.fetch_sub(1, Relaxed);
+            backlog.remove_pending();
             session.handle_reply(lsn, generation, reply, &mut wakers);
             wakers.drain(..).for_each(Waker::wake);
         }
-        controller.finish_round(&backlog);
+        controller.finish_round();
     }
 }
 
@@ -124,12 +124,13 @@ impl Session {
         &self.services.reply_queues.0[usize::from(self.shard().0)]
     }
 
-    pub(super) fn convert_credit_error(&self, error: crate::Error) -> crate::Error {
-        self.get_reply_queue().backlog.convert_credit_error(error)
+    pub(super) fn get_backlog(&self) -> &Arc<Backlog> {
+        &self.get_reply_queue().backlog
     }
 
-    pub(super) fn check_backlog(&self) -> crate::Result<()> {
-        self.get_reply_queue().backlog.check_limit(|| self.state.lock().pipeline.records.len())
+    pub(super) async fn wait_for_backlog_room(&self) -> crate::Result<()> {
+        let count_commits = || self.state.lock().pipeline.records.len();
+        self.get_backlog().wait_for_room(count_commits, self.services.config.admission_timeout).await
     }
 
     /// The caller holds the state lock, which keeps submissions in LSN order.
@@ -143,7 +144,7 @@ impl Session {
         let reply = self.services.store.submit(self.shard(), Command::Commit(record.clone()));
         let pending = PendingReply { session: self.clone(), lsn: record.state.lsn, generation, reply };
         let queue = self.get_reply_queue();
-        queue.backlog.pending_count.fetch_add(1, Relaxed);
+        queue.backlog.add_pending();
         // The task ends before its sender only when the runtime shuts down.
         queue.sender.send(pending).ok();
     }

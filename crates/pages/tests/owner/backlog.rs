@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use quirelog_pages::{Error, OwnedSession};
+use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep};
 
 use crate::faulty_store::{Delivery, is_commit};
@@ -18,10 +20,17 @@ const TICK: Duration = Duration::from_millis(10);
 const CAPACITY: usize = 20;
 const SESSION_COUNT: usize = 100;
 
+struct Step {
+    index: usize,
+    admission: BoxFuture<'static, Result<(), Error>>,
+    started_at: Instant,
+}
+
 struct Load {
     server: Server,
     sessions: Vec<(OwnedSession, Model)>,
     step_count: usize,
+    queued_steps: Vec<Step>,
     refusal_counts: Vec<usize>,
     latencies: Arc<Mutex<Vec<Duration>>>,
 }
@@ -35,32 +44,47 @@ impl Load {
             sessions.push((session, model));
         }
         server.store.intercept(Delivery::DelayReply, is_commit);
-        Self { server, sessions, step_count: 0, refusal_counts: vec![0; SESSION_COUNT], latencies: Arc::default() }
+        Self {
+            server,
+            sessions,
+            step_count: 0,
+            queued_steps: Vec::new(),
+            refusal_counts: vec![0; SESSION_COUNT],
+            latencies: Arc::default(),
+        }
     }
 
     async fn offer_steps(&mut self, step_count: usize, session_indexes: Range<usize>) {
         for _ in 0..step_count {
             self.step_count += 1;
             let index = session_indexes.start + self.step_count % session_indexes.len();
-            let (session, model) = &mut self.sessions[index];
-            if let Err(error) = session.check_backlog() {
-                assert!(matches!(error, Error::ShardOverloaded { .. }), "{error}");
-                self.refusal_counts[index] += 1;
-                continue;
-            }
-            // A step that finds its session's commit window full waits outside the backlog.
-            if session.admit_step().now_or_never().is_none() {
-                continue;
-            }
-            let (gate, started_at) = (model.start_update(session, [1]).await, Instant::now());
-            let latencies = self.latencies.clone();
-            tokio::spawn(async move { gate.await.map(|()| latencies.lock().push(started_at.elapsed())).unwrap() });
+            let session = self.sessions[index].0.clone();
+            let admission = unconstrained(async move { session.wait_for_backlog_room().await }).boxed();
+            self.poll_step(Step { index, admission, started_at: Instant::now() }).await;
         }
     }
 
-    async fn finish_tick(&self, acknowledged_count: usize) {
+    async fn poll_step(&mut self, mut step: Step) {
+        let Some(admission) = (&mut step.admission).now_or_never() else { return self.queued_steps.push(step) };
+        if let Err(error) = admission {
+            assert!(matches!(error, Error::ShardOverloaded { .. }), "{error}");
+            self.refusal_counts[step.index] += 1;
+            return;
+        }
+        let (session, model) = &mut self.sessions[step.index];
+        // A step that finds its session's commit window full waits outside the backlog.
+        if session.admit_step().now_or_never().is_some() {
+            let (gate, latencies) = (model.start_update(session, [1]).await, self.latencies.clone());
+            tokio::spawn(async move { gate.await.map(|()| latencies.lock().push(step.started_at.elapsed())).unwrap() });
+        }
+    }
+
+    async fn finish_tick(&mut self, acknowledged_count: usize) {
         self.server.store.deliver_delayed(acknowledged_count);
         sleep(TICK).await;
+        for step in std::mem::take(&mut self.queued_steps) {
+            self.poll_step(step).await;
+        }
     }
 
     /// The rates are per tick. Returns the number of refusals and the latencies of the acknowledged steps.
@@ -113,4 +137,35 @@ async fn only_the_session_that_saturates_the_shard_is_refused() {
     }
     assert!(load.refusal_counts[0] > 0);
     assert_eq!(load.refusal_counts[1..].iter().sum::<usize>(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_period_of_two_seconds_is_queued_without_a_refusal() {
+    let (mut load, step_rate) = (Load::start().await, CAPACITY / 2);
+    load.run_ticks(200, step_rate, CAPACITY).await;
+    assert_eq!(load.run_ticks(200, step_rate, CAPACITY * 3 / 10).await.0, 0);
+    assert!(!load.queued_steps.is_empty());
+    assert_eq!(load.run_ticks(300, step_rate, CAPACITY).await.0, 0);
+    assert_eq!((load.queued_steps.len(), load.server.store.count_delayed()), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stall_of_a_second_near_the_capacity_refuses_nothing() {
+    for stall_tick_count in [5, 10, 30, 100] {
+        let (mut load, step_rate) = (Load::start().await, CAPACITY * 9 / 10);
+        load.run_ticks(200, step_rate, CAPACITY).await;
+        assert_eq!(load.run_ticks(stall_tick_count, step_rate, 0).await.0, 0);
+        assert_eq!(load.run_ticks(1_100, step_rate, CAPACITY).await.0, 0, "stall_tick_count {stall_tick_count}");
+        assert_eq!((load.queued_steps.len(), load.server.store.count_delayed()), (0, 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn steps_stay_timely_from_the_start_of_a_moderate_or_heavy_overload() {
+    for step_rate in [CAPACITY * 5 / 4, 2 * CAPACITY] {
+        let mut load = Load::start().await;
+        let (_, latencies) = load.run_ticks(1_000, step_rate, CAPACITY).await;
+        let timely_count = latencies.iter().filter(|latency| **latency <= 50 * TICK).count();
+        assert!(timely_count >= 900 * CAPACITY, "timely_count {timely_count} at step_rate {step_rate}");
+    }
 }

@@ -24,7 +24,7 @@ pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> 
     let list = parse_statements(request)?;
     let (key, request_hash) = (&request.idempotency_key, list.compute_hash());
     let session = engine.open_session(&request.session, true).await?;
-    session.pages().check_backlog()?;
+    session.pages().wait_for_backlog_room().await?;
     let run_failed = Notify::new();
     let write = session.write(|step| {
         if let Some(recorded) = step.find_keyed_step(key, request_hash).inspect_err(|_| run_failed.notify_one())? {
