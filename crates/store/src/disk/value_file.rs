@@ -29,6 +29,10 @@ type Trailer = [[u8; 8]; 2];
 const PACED_BYTES_PER_US: usize = 256;
 const MIN_PIECE_BYTES: usize = 128 << 10;
 const MAX_PIECE_BYTES: usize = 2 << 20;
+/// A piece that takes longer shows a disk at its bandwidth limit, where large pieces only stall the log. It halves the
+/// maximum size, which each faster piece raises by an eighth. See journal/overload.md.
+const SLOW_PIECE_DURATION: Duration = Duration::from_millis(50);
+const SLOW_DISK_PIECE_BYTES: usize = 256 << 10;
 /// A file system mounted with `discard` stalls the device for about 5 ms when it frees a whole file.
 pub const RELEASE_STEP_BYTES: u64 = 512 << 10;
 const RELEASE_PAUSE: Duration = Duration::from_millis(1);
@@ -98,18 +102,37 @@ impl Footer {
 #[derive(Default)]
 pub struct WritePacer {
     /// Locked while a piece is written.
-    last_duration: Mutex<Duration>,
+    sizes: Mutex<PieceSizes>,
+}
+
+struct PieceSizes {
+    next_bytes: usize,
+    max_bytes: usize,
+}
+
+impl Default for PieceSizes {
+    fn default() -> Self {
+        Self { next_bytes: MIN_PIECE_BYTES, max_bytes: MAX_PIECE_BYTES }
+    }
+}
+
+impl PieceSizes {
+    fn record_duration(&mut self, duration: Duration) {
+        let max_bytes = if duration > SLOW_PIECE_DURATION { self.max_bytes / 2 } else { self.max_bytes * 9 / 8 };
+        self.max_bytes = max_bytes.clamp(SLOW_DISK_PIECE_BYTES, MAX_PIECE_BYTES);
+        self.next_bytes = (duration.as_micros() as usize * PACED_BYTES_PER_US).clamp(MIN_PIECE_BYTES, self.max_bytes);
+    }
 }
 
 impl WritePacer {
     /// Makes the concatenation of `parts` the durable contents of a new file.
     fn write_file<'a>(&self, path: &Path, parts: impl Iterator<Item = &'a [u8]>) -> io::Result<()> {
         let (mut file, mut piece) = (File::create(path)?, Vec::new());
-        let mut piece_bytes = compute_piece_bytes(*self.last_duration.lock());
+        let mut piece_bytes = self.sizes.lock().next_bytes;
         for mut part in parts {
             while let Some(fitting_part) = part.split_off(..piece_bytes - piece.len()) {
                 piece.extend_from_slice(fitting_part);
-                piece_bytes = compute_piece_bytes(self.write_piece(&mut file, &piece)?);
+                piece_bytes = self.write_piece(&mut file, &piece)?;
                 piece.clear();
             }
             piece.extend_from_slice(part);
@@ -117,18 +140,15 @@ impl WritePacer {
         self.write_piece(&mut file, &piece).map(drop)
     }
 
-    fn write_piece(&self, file: &mut File, piece: &[u8]) -> io::Result<Duration> {
-        let mut last_duration = self.last_duration.lock();
+    /// Returns the size of the next piece.
+    fn write_piece(&self, file: &mut File, piece: &[u8]) -> io::Result<usize> {
+        let mut sizes = self.sizes.lock();
         let start = Instant::now();
         file.write_all(piece)?;
         file.sync_data()?;
-        *last_duration = start.elapsed();
-        Ok(*last_duration)
+        sizes.record_duration(start.elapsed());
+        Ok(sizes.next_bytes)
     }
-}
-
-fn compute_piece_bytes(last_duration: Duration) -> usize {
-    (last_duration.as_micros() as usize * PACED_BYTES_PER_US).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES)
 }
 
 /// A file or directory that is deleted with its last reference, once it is obsolete.
