@@ -11,19 +11,27 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quirelog_format::{SLOT_COUNT, SlotId};
 
-use crate::error::{Error, ErrorCode, Result};
+use super::refusal::Refusal;
 
 /// Bounds the cost of probing.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(2);
 /// A longer round is slow. Under congestion, a round admits requests for this long.
 const TARGET_ROUND_DURATION: Duration = Duration::from_millis(20);
 const BUSY_SLOT_ROUND_DURATION: Duration = Duration::from_millis(2);
+/// Replaces `TARGET_ROUND_DURATION` in a round that is mostly a flood, whose start makes a few rounds very long.
+const FLOOD_ADMISSION_DURATION: Duration = Duration::from_millis(100);
 /// Congestion starts once rounds have been slow for this long, so that a burst is queued, and lasts this long after
 /// the last refusal.
 const CONGESTION_INTERVAL: Duration = Duration::from_millis(250);
+/// A stall of 100 ms leaves rounds shorter than this, which at 90% of the capacity stay slow for a second. Without a
+/// flood, such rounds start congestion only after `MAX_DRAIN_DURATION`.
+const MAX_STALL_ROUND_DURATION: Duration = Duration::from_millis(200);
+const MAX_DRAIN_DURATION: Duration = Duration::from_millis(1_500);
 /// Every round admits this many requests, so a process that is slow without a backlog refuses nothing.
 const MIN_ROUND_REQUEST_COUNT: u32 = 64;
+/// A slot's share of a round is this many requests, plus one for every `SLOT_SHARE_DIVISOR` within all slots' shares.
 const MIN_SLOT_REQUEST_COUNT: u32 = 16;
+const SLOT_SHARE_DIVISOR: u32 = 16;
 
 #[derive(Clone)]
 pub struct AdmissionControl(Arc<Mutex<State>>);
@@ -61,7 +69,7 @@ impl AdmissionControl {
         })))
     }
 
-    pub fn admit_request(&self, slot: SlotId, now: Instant) -> Result<()> {
+    pub fn admit_request(&self, slot: SlotId, now: Instant) -> Result<(), Refusal> {
         let mut state = self.0.lock();
         let is_new_round = !state.is_probe_queued && now >= state.round_started_at + MIN_PROBE_INTERVAL;
         if is_new_round {
@@ -101,23 +109,26 @@ impl State {
         self.slow_round_ended_at = Some(now).filter(|_| now - self.round_started_at > TARGET_ROUND_DURATION);
     }
 
-    fn count_request(&mut self, slot: SlotId, now: Instant) -> Result<()> {
+    fn count_request(&mut self, slot: SlotId, now: Instant) -> Result<(), Refusal> {
         let (slot_round, slot_request_count) = &mut self.slot_request_counts[usize::from(slot.0)];
         if *slot_round != self.round {
             (*slot_round, *slot_request_count) = (self.round, 0);
         }
-        let is_congested = now < self.congested_until || now - self.slow_since > CONGESTION_INTERVAL;
         let round_duration = now - self.round_started_at;
-        let is_excess = *slot_request_count >= MIN_SLOT_REQUEST_COUNT;
+        let is_flood = self.excess_count > self.request_count;
+        let may_drain = !is_flood && round_duration <= MAX_STALL_ROUND_DURATION;
+        let max_slow_duration = if may_drain { MAX_DRAIN_DURATION } else { CONGESTION_INTERVAL };
+        let is_congested = now < self.congested_until || now - self.slow_since > max_slow_duration;
+        let is_excess = *slot_request_count >= MIN_SLOT_REQUEST_COUNT + self.request_count / SLOT_SHARE_DIVISOR;
         self.excess_count += u32::from(is_excess);
         let is_slot_busy = is_excess && round_duration > BUSY_SLOT_ROUND_DURATION;
         // Even refusing a flood takes time, which is not charged to the other slots.
+        let admission_duration = if is_flood { FLOOD_ADMISSION_DURATION } else { TARGET_ROUND_DURATION };
         let is_round_full = self.request_count >= MIN_ROUND_REQUEST_COUNT
-            && round_duration * self.request_count > TARGET_ROUND_DURATION * (self.request_count + self.excess_count);
+            && round_duration * self.request_count > admission_duration * (self.request_count + self.excess_count);
         if is_congested && (is_slot_busy || is_round_full) {
             self.congested_until = now + CONGESTION_INTERVAL;
-            let detail = if is_slot_busy { ", and this session has had its share" } else { "" };
-            return Err(Error::new(ErrorCode::Overloaded, format!("this process's CPU is saturated{detail}")));
+            return Err(if is_slot_busy { Refusal::SlotBusy } else { Refusal::RoundFull });
         }
         self.request_count += u32::from(!is_excess);
         *slot_request_count += 1;

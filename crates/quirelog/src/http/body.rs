@@ -13,6 +13,7 @@ use crate::error::{Error, Result};
 
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_SKIPPED_BYTES: u64 = 8 << 10;
 /// A smaller body is not scanned, which keeps the scan off the path of a typical step.
 const MIN_SCANNED_BYTES: usize = 8 << 10;
 const PARSED_VALUE_BYTES: usize = 32;
@@ -82,6 +83,14 @@ pub fn check_body_size(size_bytes: u64, max_bytes: u64) -> Result<()> {
         return Err(Error::limit_exceeded(format!("the request body exceeds the limit of {max_bytes} bytes")));
     }
     Ok(())
+}
+
+/// As `discard_body`, but without the cost of a task for a small body that arrives as one chunk.
+pub async fn skip_body(mut body: impl RequestBody + Send + 'static) {
+    if body.size_hint().upper().is_some_and(|size_bytes| size_bytes <= MAX_SKIPPED_BYTES) {
+        _ = timeout(DISCARD_TIMEOUT, body.frame()).await;
+    }
+    discard_body(body);
 }
 
 /// Consumes the rest of a refused request in the background. Closing a socket with unread data resets it, and a client

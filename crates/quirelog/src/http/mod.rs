@@ -10,6 +10,7 @@ mod forward;
 mod inline_wakes;
 mod listener;
 mod openapi;
+mod refusal;
 mod request;
 mod response;
 mod route;

@@ -1,9 +1,12 @@
 //! Reply bodies: JSON for a success, RFC 9457 problem details for an error.
 
 use axum::body::Body;
+use bytes::Bytes;
 use http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode};
+use metrics::{Counter, counter};
 use serde::Serialize;
+use serde_json::json;
 
 use crate::error::{Error, ErrorCode, Outcome};
 
@@ -35,9 +38,17 @@ pub struct Problem<'a> {
     is_ownership_lost: bool,
 }
 
+pub fn get_error_counter(code: ErrorCode) -> Counter {
+    counter!("quirelog_request_errors_total", "code" => json!(code).as_str().unwrap_or("").to_owned())
+}
+
 pub fn build_problem_response(error: &Error, is_write: bool) -> Response {
+    build_encoded_problem_response(error, encode_problem(error, is_write))
+}
+
+pub fn encode_problem(error: &Error, is_write: bool) -> Bytes {
     let status = get_status(error.code);
-    let mut response = build_json_response(&Problem {
+    let problem = Problem {
         title: status.canonical_reason().unwrap_or_default(),
         status: status.as_u16(),
         code: error.code,
@@ -46,8 +57,14 @@ pub fn build_problem_response(error: &Error, is_write: bool) -> Response {
         outcome: is_write.then_some(error.outcome),
         statement_index: error.statement_index,
         is_ownership_lost: error.is_ownership_lost,
-    });
-    *response.status_mut() = status;
+    };
+    serde_json::to_vec(&problem).expect("a problem serializes to JSON").into()
+}
+
+/// `body` is the result of `encode_problem` for `error`.
+pub fn build_encoded_problem_response(error: &Error, body: Bytes) -> Response {
+    let mut response = Response::new(Body::from(body));
+    *response.status_mut() = get_status(error.code);
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
     if error.code == ErrorCode::Unauthenticated {
         response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));

@@ -8,18 +8,19 @@ use bytes::Bytes;
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Request};
 use hyper::body::Incoming;
-use metrics::{Histogram, counter, histogram};
+use metrics::{Histogram, histogram};
 use parking_lot::Mutex;
 use quirelog_format::{SessionId, SlotId};
 use serde_json::json;
 
 use super::admission::AdmissionControl;
-use super::body::{discard_body, read_body, reserve_parsed_memory};
+use super::body::{discard_body, read_body, reserve_parsed_memory, skip_body};
 use super::budget::{RequestBudget, Reservation};
 use super::forward::{ASSIGNMENT_VERSION, IDEMPOTENCY_KEY};
 use super::openapi::build_document;
+use super::refusal::RefusalReplies;
 use super::request::{parse_body, parse_session_id};
-use super::response::build_problem_response;
+use super::response::{build_problem_response, get_error_counter};
 use super::{Response, Route, SessionRequest, build_json_response, cluster, database};
 use crate::engine::{Engine, Limits};
 use crate::error::{Error, Result};
@@ -38,6 +39,7 @@ pub struct Service {
     /// Apart from `budget`, so that clients that read slowly cannot get small requests refused.
     reply_budget: Arc<RequestBudget>,
     admission: AdmissionControl,
+    refusal_replies: RefusalReplies,
     transaction_durations: Histogram,
     query_durations: Histogram,
 }
@@ -51,6 +53,7 @@ impl Service {
             budget: RequestBudget::new(limits.request_memory_bytes),
             reply_budget: Arc::new(RequestBudget::new(limits.request_memory_bytes)),
             admission: AdmissionControl::new(),
+            refusal_replies: RefusalReplies::new(),
             transaction_durations: histogram!("quirelog_request_duration_seconds", "route" => "transactions"),
             query_durations: histogram!("quirelog_request_duration_seconds", "route" => "query"),
         }
@@ -62,8 +65,7 @@ impl Service {
         let route = Route::resolve(&parts.method, parts.uri.path());
         let is_write = route.as_ref().map_or(parts.method != http::Method::GET, |route| route.is_write());
         let build_error_response = |mut error: Error| {
-            counter!("quirelog_request_errors_total", "code" => json!(error.code).as_str().unwrap_or("").to_owned())
-                .increment(1);
+            get_error_counter(error.code).increment(1);
             error.is_ownership_lost &= is_forwarded;
             build_problem_response(&error, is_write)
         };
@@ -89,9 +91,15 @@ impl Service {
             Ok(session) => session,
             Err(error) => return build_error_response(error),
         };
-        let result = self.serve_session_request(route, session.clone(), parts, body, prefix).await;
-        let result = result.and_then(|response| self.reply_budget.charge_reply(session.slot(), response, is_write));
-        let mut response = result.unwrap_or_else(build_error_response);
+        let slot = session.slot();
+        let mut response = if let Err(refusal) = self.admission.admit_request(slot, Instant::now()) {
+            skip_body(body).await;
+            self.refusal_replies.build_response(refusal, is_write)
+        } else {
+            let result = self.serve_session_request(route, session.clone(), parts, body, prefix).await;
+            let result = result.and_then(|response| self.reply_budget.charge_reply(slot, response, is_write));
+            result.unwrap_or_else(build_error_response)
+        };
         if let Some(engine) = self.engine.get()
             && let Some(url) = engine.membership.get_routes().find_owner_url(&session)
         {
@@ -126,7 +134,6 @@ impl Service {
             request.body = self.read_body(request.route, body, &mut reservation).await?;
             reserve_parsed_memory(&request.body, &mut reservation)?;
         }
-        self.admission.admit_request(request.session.slot(), Instant::now())?;
         if let Some(version) = parts.headers.get(ASSIGNMENT_VERSION) {
             return engine.serve_forwarded(&request, parse_version(version)?).await;
         }

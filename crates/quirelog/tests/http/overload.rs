@@ -59,7 +59,11 @@ async fn saturated_process_refuses_steps_without_running_them_and_recovers_at_on
         flood.is_stopping.store(true, Ordering::Relaxed);
     };
     let insert = format!("INSERT INTO items {EXPENSIVE_QUERY}");
-    let steps = flood.send_requests(async |client_index| api.transact(&ledgers[client_index], &[&insert]).await);
+    let steps = flood.send_requests(async |client_index| {
+        let reply = api.transact(&ledgers[client_index], &[&insert]).await;
+        assert!(reply.status == 200 || reply.json()["outcome"] == "not_committed");
+        reply
+    });
     let (step_count, ()) = tokio::join!(steps, stop_flood);
     let mut row_count = 0;
     for ledger in &ledgers {
@@ -81,7 +85,11 @@ async fn only_the_session_that_saturates_the_process_is_refused() {
         }
         flood.is_stopping.store(true, Ordering::Relaxed);
     };
-    let queries = flood.send_requests(async |_| api.query("flooded", EXPENSIVE_QUERY).await);
+    let queries = flood.send_requests(async |_| {
+        let reply = api.query("flooded", EXPENSIVE_QUERY).await;
+        assert_eq!(reply.json().get("outcome"), None);
+        reply
+    });
     tokio::join!(queries, send_quiet_steps);
     assert_eq!(api.query_value("flooded", EXPENSIVE_QUERY).await, 8000);
 }
