@@ -14,7 +14,7 @@ use super::backlog::{Backlog, NO_LIMIT};
 
 const SLOW_ROUND_DURATION: Duration = Duration::from_millis(100);
 const MIN_SLOW_ROUND_COUNT: u32 = 2;
-const TARGET_LATENCY: Duration = Duration::from_millis(200);
+const TARGET_LATENCY: Duration = Duration::from_millis(120);
 /// A shard that is slow without a backlog delays nothing.
 const MIN_LIMIT: usize = 64;
 /// The queue holds what the shard acknowledged in its best recent period.
