@@ -25,6 +25,7 @@ use crate::net::{Connection, FrameSender, Identity, Transport};
 const RELAY_DELAY: Duration = Duration::from_millis(300);
 /// How often a relayed link tries the direct path.
 const DIRECT_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const REFUSAL_DELAY: Duration = Duration::from_secs(2);
 const MAX_RELAY_COUNT: usize = 3;
 
 /// How to reach a link's node.
@@ -214,13 +215,27 @@ impl Link {
     }
 }
 
+/// Delays the next attempt if `error` will recur, as it does with another cluster id, version or certificate authority.
+pub(super) async fn wait_after_refusal(address: &str, error: &io::Error) {
+    if error.kind() == io::ErrorKind::InvalidData {
+        tracing::warn!(address, %error, "cannot connect to a store node");
+        sleep(REFUSAL_DELAY).await;
+    }
+}
+
 async fn forward_responses(
     key: LinkKey,
     destination: &Destination,
     is_silent: watch::Receiver<bool>,
     events: &mpsc::UnboundedSender<Event>,
 ) -> io::Result<()> {
-    let (mut connection, is_relayed) = destination.connect().await?;
+    let (mut connection, is_relayed) = match destination.connect().await {
+        Ok(connected) => connected,
+        Err(error) => {
+            wait_after_refusal(&destination.address, &error).await;
+            return Err(error);
+        }
+    };
     if !is_relayed {
         connection = tokio::select! {
             biased;

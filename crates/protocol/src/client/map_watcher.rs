@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::StoreClientConfig;
 use super::call::Caller;
 use super::congestion::Congestion;
+use super::link::wait_after_refusal;
 use crate::StoreError;
 use crate::codec::decode_message;
 use crate::control::{ClusterMap, ControlReply, ControlRequest};
@@ -43,7 +44,10 @@ pub(super) async fn fetch_initial_map(
                 match congestion.observe_handshake(fetch_map(transport, address, config.cluster_id)).await {
                     Ok(map) => return Ok(map),
                     Err(error) if Instant::now() >= deadline => return Err(format!("{address}: {error}")),
-                    Err(_) => sleep(config.tick_interval).await,
+                    Err(error) => {
+                        wait_after_refusal(address, &error).await;
+                        sleep(config.tick_interval).await;
+                    }
                 }
             }
         })

@@ -245,8 +245,25 @@ async fn connect_needs_only_one_live_seed() {
 #[tokio::test(start_paused = true)]
 async fn connect_names_a_cluster_id_mismatch() {
     let config = StoreClientConfig { cluster_id: Some(ClusterId(8)), ..create_config() };
-    let error = StoreClient::connect(Arc::new(MockCluster::create()), config).await.err().unwrap();
+    let cluster = MockCluster::create();
+    let error = StoreClient::connect(Arc::new(cluster.clone()), config).await.err().unwrap();
     assert!(error.to_string().contains("remote cluster id is 7, expected 8"), "{error}");
+    let connect_count = cluster.lock().connect_count;
+    assert!(connect_count <= 20, "connect_count is {connect_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_now_belong_to_another_cluster_are_retried_rarely() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    cluster.lock().other_cluster_id = Some(ClusterId(8));
+    (1..=3).for_each(|node| cluster.close_connections(NodeId(node)));
+    let start = tokio::time::Instant::now();
+    client.submit(SHARD, create_command(0)).await.unwrap_err();
+    // Two traffic classes on each of three nodes.
+    let (connect_count, max_count) = (cluster.lock().connect_count as u64, 6 * start.elapsed().as_secs());
+    assert!(connect_count <= max_count, "connect_count is {connect_count}, expected at most {max_count}");
+    cluster.lock().other_cluster_id = None;
+    expect_success(submit_commands(&client, 0..3)).await;
 }
 
 #[tokio::test(start_paused = true)]

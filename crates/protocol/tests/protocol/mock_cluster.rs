@@ -31,6 +31,8 @@ pub struct ClusterState {
     pub killed_nodes: BTreeSet<NodeId>,
     /// A client's direct connections and connection attempts to these hang. Those of other nodes succeed.
     pub unreachable_nodes: BTreeSet<NodeId>,
+    /// Replaces `CLUSTER_ID`.
+    pub other_cluster_id: Option<ClusterId>,
     pub relay_count: usize,
     pub connect_delay: Duration,
     pub connect_count: usize,
@@ -182,7 +184,7 @@ impl ClusterState {
 
 impl ConnectionHandler for MockNode {
     fn get_identity(&self) -> Identity {
-        Identity { cluster_id: Some(CLUSTER_ID), node: Some(self.0) }
+        Identity { cluster_id: self.1.lock().other_cluster_id.or(Some(CLUSTER_ID)), node: Some(self.0) }
     }
 
     async fn handle_request(&self, request: RequestBody, responder: Responder) {
