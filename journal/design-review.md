@@ -24,7 +24,7 @@ None is on the commit path. All are in defaults and operator procedures, which t
 | The applied state changed format under the same `format-version`. An old directory read as an empty state below its log, which counts as damage | A three-node cluster written by 626cd64 and started with the new binary: all 15 replicas discarded their logs | The version is 2, and version 1 is refused |
 | A store node kept the inherited limit on open files, usually 1,024, and accepted 16,384 connections, before any TLS handshake. It opens a file for each flush and read, and stops if that fails. All nodes see the same fleet | `descriptors::connections_leave_descriptors_for_the_files`: the node exited with `Too many open files` | It raises the limit, and derives the connection limit from it |
 | A single store that refused a restored backup advised emptying the runtime directory. That alone reuses pack ids. The documented `recover-store` procedure left out that step, so it ended in the same refusal | `forced_recovery::restored_backup_of_a_single_store_resumes_without_reusing_an_id`: without `recover-store`, a bulk object is overwritten | The message and the procedure name both steps |
-| After a forced recovery, a sender reuses outbox sequence numbers that a receiver has seen, so new messages are dropped as duplicates | Reading | Stated as a risk by the command and in `operations.md`. Not fixed: a new outbox origin would deliver the surviving messages twice |
+| After a forced recovery, a sender reuses outbox sequence numbers that a receiver has seen, so new messages are dropped as duplicates | Reading | A new outbox origin would deliver the surviving messages twice. So the origin stays, and a new message's number skips to the generation of its owner's epoch, as pack ids do |
 
 ## Checked and found sound
 

@@ -92,6 +92,11 @@ pub fn get_generation(sequence: u64) -> u64 {
     sequence >> GENERATION_SHIFT
 }
 
+/// The first sequence number of the generation of `sequence`.
+pub fn get_generation_start(sequence: u64) -> u64 {
+    get_generation(sequence) << GENERATION_SHIFT
+}
+
 /// The first sequence number of the generation after that of `sequence`.
 pub fn skip_to_next_generation(sequence: u64) -> u64 {
     (get_generation(sequence) + 1) << GENERATION_SHIFT

@@ -16,7 +16,7 @@ pub use delta::{PageDelta, apply_deltas, encode_deltas, split_deltas};
 pub use encoding::FormatError;
 pub use ids::{
     ClusterId, Epoch, InvalidSessionId, Lsn, PackId, PageNumber, PinId, SLOT_COUNT, SessionId, SessionUid, ShardId,
-    SlotId, get_generation, skip_to_next_generation,
+    SlotId, get_generation, get_generation_start, skip_to_next_generation,
 };
 pub use manifest::{Manifest, PackInfo, Tier};
 pub use object_key::ObjectKey;

@@ -81,6 +81,20 @@ impl MemoryStore {
         self.tick_control(&mut control);
     }
 
+    /// The argument of `recover_shard`.
+    pub fn copy_shard(&self, shard: ShardId) -> MemoryStorage {
+        let Shard { machine, storage, .. } = &mut *self.shards[usize::from(shard.0)].lock();
+        storage.write_changes(machine.flush());
+        storage.clone()
+    }
+
+    /// Acts as a forced recovery from a replica of `shard` that holds only `storage`.
+    pub fn recover_shard(&self, shard: ShardId, storage: MemoryStorage) {
+        let mut machine = ShardMachine::load(&storage).ok().flatten().expect("storage is a result of copy_shard");
+        machine.start_generation();
+        *self.shards[usize::from(shard.0)].lock() = Shard { machine, supervisor: ShardSupervisor::default(), storage };
+    }
+
     fn get_now_ms(&self) -> u64 {
         self.started_at.elapsed().as_millis() as u64
     }

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quirelog_format::{PageSource, PinId, SessionId, WorkflowSummary};
+use quirelog_format::{Epoch, PageSource, PinId, SessionId, WorkflowSummary};
 use quirelog_pages::View;
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
@@ -28,7 +28,7 @@ impl SnapshotExecutors {
         let mut executors = self.0.lock();
         executors.get(session).and_then(Weak::upgrade).unwrap_or_else(|| {
             executors.retain(|_, executor| executor.strong_count() > 0);
-            let executor = Arc::new(Executor::new(&engine.runner));
+            let executor = Arc::new(Executor::new(&engine.runner, Epoch::default()));
             executors.insert(session.clone(), Arc::downgrade(&executor));
             executor
         })

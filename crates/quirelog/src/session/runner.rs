@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use metrics::{Counter, counter};
-use quirelog_format::{PageNumber, PageReadError, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
+use quirelog_format::{Epoch, PageNumber, PageReadError, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
 use quirelog_pages::{BlockingSource, View};
 use quirelog_sqlite::{ConnectionPool, Database, Error as SqliteError, LimitExceeded};
 use tokio::runtime::{Handle, RuntimeFlavor};
@@ -71,17 +71,20 @@ pub struct Executor {
     pub(super) runner: Arc<Runner>,
     pub(super) database: Database,
     pub(super) journal: Journal,
+    /// The default for a snapshot, which never writes.
+    pub(super) epoch: Epoch,
     query_queue: Semaphore,
     inline_permits: Semaphore,
     blocking_permits: Semaphore,
 }
 
 impl Executor {
-    pub fn new(runner: &Arc<Runner>) -> Self {
+    pub fn new(runner: &Arc<Runner>, epoch: Epoch) -> Self {
         Self {
             runner: runner.clone(),
             database: runner.pool.create_database(),
             journal: Journal::default(),
+            epoch,
             query_queue: Semaphore::new(runner.limits.max_queued_steps),
             inline_permits: Semaphore::new(QUERY_CONCURRENCY),
             blocking_permits: Semaphore::new(QUERY_CONCURRENCY),

@@ -1,6 +1,6 @@
 //! One run of a transaction, as a step's body sees it.
 
-use quirelog_format::{Lsn, WorkflowSummary};
+use quirelog_format::{Epoch, Lsn, WorkflowSummary};
 use quirelog_sqlite::Transaction;
 use rusqlite::Connection;
 
@@ -62,6 +62,10 @@ impl<'a> Step<'a> {
     /// The LSN that a `write` commits at, or that a `read` sees.
     pub fn lsn(&self) -> Lsn {
         self.lsn
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.executor.epoch
     }
 
     pub fn now_ms(&self) -> u64 {

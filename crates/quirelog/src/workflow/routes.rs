@@ -218,7 +218,7 @@ impl Handler<'_> {
                 tasks.extend(row.wake(db, now_ms)?);
             }
             if self.parameters.force {
-                tasks.extend(row.finish(db, &Err(super::Error::cancelled()), now_ms, retention_ms)?);
+                tasks.extend(row.finish(step, &Err(super::Error::cancelled()), retention_ms)?);
                 tasks.extend(row.release_successor(db, now_ms)?);
                 tasks.push(Task::Execute(row.key));
             }

@@ -4,6 +4,7 @@ use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use quirelog::workflow::join_all;
 use quirelog::{App, Context};
+use quirelog_format::SessionId;
 use serde_json::{Value, json};
 
 use crate::harness::{Api, Cluster, build_bulk_insert, build_statements, wait_until};
@@ -117,6 +118,30 @@ async fn message_leaves_only_once_its_sender_is_durable() {
     cluster.nodes[0].link.are_replies_held.send_replace(false);
     start.await.unwrap().expect_ok();
     wait_until(async || api.query_value("b", "SELECT count(*) FROM items").await == 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn messages_after_a_forced_recovery_of_their_sender_are_not_taken_for_duplicates() {
+    async fn send_insert(context: Context, target: String) -> quirelog::Result<String> {
+        context.send(&target, "sql_script", &json!({"steps": [build_statements(&[INSERT])]})).await
+    }
+    let cluster = Cluster::start_app(1, || App::new().workflow("send_insert", send_insert), |_| {}).await;
+    let find_shard = |id: &str| SessionId::new(id).unwrap().slot().shard(cluster.store.get_settings().shard_count);
+    let target = (0..).map(|index| format!("b{index}")).find(|id| find_shard(id) != find_shard("a")).unwrap();
+    cluster.create_ledger(&target, 0).await;
+    let api = cluster.api(0);
+    let send_message = async |number: u64| {
+        let body = json!({"name": "send_insert", "input": target}).to_string();
+        let path = format!("/v1/sessions/a/workflows/send-{number}");
+        wait_until(async || api.send("PUT", &path, None, body.clone()).await.status == 200).await;
+        wait_until(async || api.query_value(&target, "SELECT count(*) FROM items").await == number).await;
+    };
+    send_message(1).await;
+    let lagging_replica = cluster.store.copy_shard(find_shard("a"));
+    send_message(2).await;
+    cluster.store.recover_shard(find_shard("a"), lagging_replica);
+    send_message(3).await;
+    send_message(4).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

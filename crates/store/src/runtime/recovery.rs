@@ -9,8 +9,8 @@ use crate::node::{RecoveryOutcome, force_recovery};
 use crate::options::RecoverOptions;
 
 const RISK: &str = "Forced recovery loses every acknowledged step that this node had not received, and a session that \
-    was compacted since then may be unreadable. A session that lost steps may have its next messages dropped as \
-    duplicates. The lost nodes must never start on their old data directories again. If one of their disks can still \
+    was compacted since then may be unreadable. The messages that those steps sent to other shards stay \
+    delivered. The lost nodes must never start on their old data directories again. If one of their disks can still \
     be read, start that node instead. Pass --accept-data-loss to continue";
 
 /// Makes a stopped node the only voter of each group whose other members are all lost, and prints the outcomes.

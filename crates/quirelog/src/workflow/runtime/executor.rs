@@ -309,7 +309,9 @@ impl Executor<'_> {
         let write = self.writer.write(|transaction| {
             let (db, now_ms, row) = (transaction.step.engine(), transaction.step.now_ms(), &transaction.row);
             match exit {
-                Exit::Returned(outcome) => transaction.tasks.extend(row.finish(db, outcome, now_ms, retention_ms)?),
+                Exit::Returned(outcome) => {
+                    transaction.tasks.extend(row.finish(transaction.step, outcome, retention_ms)?)
+                }
                 Exit::Paused(Defect(reason)) => row.mark_paused(db, reason)?,
                 Exit::ContinuedAsNew { input } => {
                     row.restart(db, input, now_ms)?;

@@ -96,7 +96,7 @@ impl<'a> Writer<'a> {
         for (entry, outgoing) in &self.buffer {
             transaction.append_entry(entry)?;
             if let Some(outgoing) = outgoing {
-                outbox::enqueue_message(transaction.get_connection(), outgoing, transaction.step.now_ms())?;
+                outbox::enqueue_message(transaction.step, outgoing)?;
                 transaction.is_summary_stale = true;
             }
         }

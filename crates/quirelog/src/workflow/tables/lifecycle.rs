@@ -4,6 +4,7 @@ use rusqlite::{Connection, OptionalExtension, Params};
 
 use super::{Json, Millis, build_corruption_error, execute, inbox, journal, outbox, query_page, query_value};
 use crate::error::Result;
+use crate::session::Step;
 use crate::workflow::entry::Outcome;
 use crate::workflow::message::{Caller, MAX_PAYLOAD_BYTES, Message, OutgoingMessage};
 use crate::workflow::runtime::Task;
@@ -194,7 +195,8 @@ impl WorkflowRow {
     }
 
     /// Stores the result. If the workflow has a caller, enqueues the reply and returns the task that delivers it.
-    pub fn finish(&self, db: &Connection, outcome: &Outcome, now_ms: u64, retention_ms: u64) -> Result<Option<Task>> {
+    pub fn finish(&self, step: &Step<'_>, outcome: &Outcome, retention_ms: u64) -> Result<Option<Task>> {
+        let (db, now_ms) = (step.engine(), step.now_ms());
         let status = match outcome {
             Ok(_) => Status::Completed,
             Err(error) if error.is_cancelled() => Status::Cancelled,
@@ -219,7 +221,7 @@ impl WorkflowRow {
             outcome => outcome.clone(),
         };
         let message = Message::Reply { workflow_key: caller.workflow_key, callee_id, outcome };
-        outbox::enqueue_message(db, &OutgoingMessage { target: caller.session.clone(), message }, now_ms)?;
+        outbox::enqueue_message(step, &OutgoingMessage { target: caller.session.clone(), message })?;
         Ok(Some(Task::Deliver(caller.session)))
     }
 

@@ -1,18 +1,22 @@
 //! Both ends of messaging: the sender's unacknowledged messages, and the receiver's position in each outbox.
 
-use quirelog_format::SessionId;
+use quirelog_format::{SessionId, get_generation_start};
 use rusqlite::Connection;
 
 use super::{Json, Millis, build_corruption_error, execute, query_page, query_value};
 use crate::error::Result;
+use crate::session::Step;
 use crate::workflow::message::{MessageBatch, OutgoingMessage};
 
 const MAX_BATCH_MESSAGE_COUNT: u32 = 128;
 
-pub fn enqueue_message(db: &Connection, outgoing: &OutgoingMessage, now_ms: u64) -> Result<()> {
-    execute(db, "UPDATE _quirelog_workflow_state SET last_sequence = last_sequence + 1", [])?;
+/// After a forced recovery of the shard, the sequence number skips those that receivers may have seen in the lost
+/// history. The messages that survived keep theirs, so they are still recognized as duplicates.
+pub fn enqueue_message(step: &Step<'_>, outgoing: &OutgoingMessage) -> Result<()> {
+    let (db, min_sequence) = (step.engine(), get_generation_start(step.epoch().0) as i64);
+    execute(db, "UPDATE _quirelog_workflow_state SET last_sequence = max(last_sequence, ?1) + 1", [min_sequence])?;
     let sql = "INSERT INTO _quirelog_workflow_outbox SELECT last_sequence, ?1, ?2, ?3 FROM _quirelog_workflow_state";
-    execute(db, sql, (outgoing.target.as_str(), Millis(now_ms), Json(&outgoing.message))).map(drop)
+    execute(db, sql, (outgoing.target.as_str(), Millis(step.now_ms()), Json(&outgoing.message))).map(drop)
 }
 
 pub fn list_targets(db: &Connection, limit: u32) -> Result<Vec<SessionId>> {
