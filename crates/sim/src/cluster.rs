@@ -167,6 +167,11 @@ impl Cluster {
                 *self.stores[&host].disk.image.lock() = DiskImage::default();
                 "fault.disk_wipes"
             }
+            Fault::LogLoss(host) => {
+                self.crash_process(host, end_ms);
+                self.stores[&host].disk.image.lock().remove_log();
+                "fault.log_losses"
+            }
             Fault::DiskDamage(host) => {
                 self.stores[&host].damage_disk(&self.world);
                 "fault.disk_damages"

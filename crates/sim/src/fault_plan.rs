@@ -27,6 +27,8 @@ pub enum Fault {
     DiskRollback(Host),
     /// A crash after which the disk is empty.
     DiskWipe(Host),
+    /// A crash after which the disk has the applied state but no log.
+    LogLoss(Host),
     /// Damages some stored values and log entries, without stopping the process.
     DiskDamage(Host),
     Bulk(BulkCondition),
@@ -53,7 +55,7 @@ pub fn generate_faults(scenario: &Scenario) -> VecDeque<PlannedFault> {
         };
         let duration_ms = world.draw_number(1..world.draw_item(&[100, 1_000, 2_500]));
         let (host, store) = (world.draw_item(&hosts), world.draw_item(&stores));
-        match world.draw_number(0..27) {
+        match world.draw_number(0..28) {
             0..2 => add_fault(Fault::Crash(host), 0, duration_ms),
             2 => add_fault(Fault::PowerLoss(host), 0, duration_ms),
             3 => add_fault(Fault::Pause(store), 0, duration_ms),
@@ -97,6 +99,7 @@ pub fn generate_faults(scenario: &Scenario) -> VecDeque<PlannedFault> {
                 add_fault(Fault::DiskDamage(lossy_store), duration_ms, 0);
                 add_fault(Fault::Crash(world.draw_item(&stores)), duration_ms, world.draw_number(1..1_500));
             }
+            26 => add_fault(Fault::LogLoss(lossy_store), 0, duration_ms),
             // `store` misses the newest entries, one node forgets them, and the others that hold them are down.
             _ => {
                 add_fault(Fault::DiskBackup(lossy_store), 0, 0);

@@ -72,8 +72,10 @@ impl StoreNode {
     pub fn damage_disk(&self, world: &World) {
         let mut image = self.disk.image.lock();
         let (value_percent, entry_percent) = (world.draw_item(&[5, 30, 100]), world.draw_item(&[0, 0, 5]));
-        let values = image.maps.values_mut().flat_map(|map| Arc::make_mut(map).values.values_mut());
-        values.filter(|_| world.draw_chance(value_percent)).for_each(|value| *value = None);
+        for map in image.maps.values_mut().map(Arc::make_mut) {
+            let keys: Vec<_> = map.values.keys().filter(|_| world.draw_chance(value_percent)).cloned().collect();
+            keys.iter().for_each(|key| map.flip_bit(key, world.draw_number(0..1 << 20) as usize));
+        }
         image.entries.values_mut().for_each(|entries| entries.retain(|_, _| !world.draw_chance(entry_percent)));
     }
 

@@ -104,6 +104,11 @@ pub(crate) fn decode_payload(key: &[u8], value: Bytes) -> Result<Bytes, StorageE
     Ok(value.slice(1..body.len()))
 }
 
+/// Returns the payload of a value that may fail its checksum.
+pub(crate) fn get_unverified_payload(value: Bytes) -> Bytes {
+    value.get(1..value.len().saturating_sub(CHECKSUM_BYTES)).map_or_else(Bytes::new, |payload| value.slice_ref(payload))
+}
+
 pub(crate) fn decode_value<T: DeserializeOwned>(key: &[u8], value: Bytes) -> Result<T, StorageError> {
     postcard::from_bytes(&decode_payload(key, value)?).map_err(|_| report_corruption(key, "cannot be decoded"))
 }

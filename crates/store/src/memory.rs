@@ -1,7 +1,7 @@
 //! The storage traits in memory, for tests and simulation. Every completed call is durable, so a crash is modelled by
 //! dropping the node with its unexecuted jobs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 
@@ -26,11 +26,38 @@ pub struct DiskImage {
     pub is_failing: bool,
 }
 
+impl DiskImage {
+    /// As after the quarantine of a log that cannot be opened.
+    pub fn remove_log(&mut self) {
+        (self.stamp, self.records, self.entries) = Default::default();
+    }
+}
+
 /// One group's applied state.
 #[derive(Clone, Default)]
 pub struct MemoryMap {
     /// A value of `None` reads as corrupt.
     pub values: BTreeMap<Bytes, Option<Bytes>>,
+    /// These read as corrupt too, except in an unverified view.
+    flipped_keys: BTreeSet<Bytes>,
+}
+
+impl MemoryMap {
+    /// Does nothing if the value is absent or already damaged.
+    pub fn flip_bit(&mut self, key: &Bytes, offset: usize) {
+        if let Some(Some(value)) = self.values.get_mut(key)
+            && self.flipped_keys.insert(key.clone())
+        {
+            let mut bytes = value.to_vec();
+            bytes[offset % value.len()] ^= 1;
+            *value = bytes.into();
+        }
+    }
+
+    fn check_value(&self, key: &[u8], value: &Option<Bytes>) -> DiskResult<Bytes> {
+        let value = value.clone().filter(|_| !self.flipped_keys.contains(key));
+        value.ok_or_else(|| DiskError::Corrupt(format!("value of key {key:02x?} is damaged")))
+    }
 }
 
 /// One machine's data directory and witness.
@@ -106,14 +133,19 @@ impl LogStorage for MemoryDisk {
 }
 
 impl AppliedStorage for MemoryDisk {
+    fn list_groups(&self) -> Vec<GroupId> {
+        self.image.lock().maps.keys().copied().collect()
+    }
+
     fn open_view(&self, group: GroupId) -> Arc<dyn AppliedView> {
         self.image.lock().maps.get(&group).cloned().unwrap_or_default()
     }
 
     fn write(&self, group: GroupId, changes: &[(Bytes, Option<Bytes>)]) -> DiskResult<()> {
         self.change_image(|image| {
-            let values = &mut Arc::make_mut(image.maps.entry(group).or_default()).values;
+            let MemoryMap { values, flipped_keys } = Arc::make_mut(image.maps.entry(group).or_default());
             for (key, value) in changes {
+                flipped_keys.remove(key);
                 match value {
                     Some(_) => values.insert(key.clone(), value.clone()),
                     None => values.remove(key),
@@ -139,13 +171,9 @@ impl AppliedStorage for MemoryDisk {
     }
 }
 
-fn check_value(key: &[u8], value: &Option<Bytes>) -> DiskResult<Bytes> {
-    value.clone().ok_or_else(|| DiskError::Corrupt(format!("value of key {key:02x?} is damaged")))
-}
-
 impl AppliedView for MemoryMap {
     fn get(&self, key: &[u8]) -> DiskResult<Option<Bytes>> {
-        self.values.get(key).map(|value| check_value(key, value)).transpose()
+        self.values.get(key).map(|value| self.check_value(key, value)).transpose()
     }
 
     fn scan(&self, prefix: &[u8], after: Option<&[u8]>, max_bytes: usize) -> DiskResult<Vec<(Bytes, Bytes)>> {
@@ -155,16 +183,22 @@ impl AppliedView for MemoryMap {
             if !key.starts_with(prefix) || size_bytes >= max_bytes.max(1) {
                 break;
             }
-            let value = check_value(key, value)?;
+            let value = self.check_value(key, value)?;
             size_bytes += key.len() + value.len();
             pairs.push((key.clone(), value));
         }
         Ok(pairs)
     }
 
+    fn open_unverified(&self) -> Arc<dyn AppliedView> {
+        Arc::new(Self { values: self.values.clone(), flipped_keys: BTreeSet::new() })
+    }
+
     fn find_damaged_keys(&self, is_intact: &ValueCheck<'_>) -> DiskResult<Vec<Bytes>> {
-        let pairs =
-            self.values.iter().filter(|(key, value)| !value.as_ref().is_some_and(|value| is_intact(key, value)));
+        let pairs = self
+            .values
+            .iter()
+            .filter(|(key, value)| !self.check_value(key, value).is_ok_and(|value| is_intact(key, &value)));
         Ok(pairs.map(|(key, _)| key.clone()).collect())
     }
 }

@@ -100,6 +100,9 @@ pub trait LogStorage: Send + Sync {
 ///
 /// The calls that change one group never overlap.
 pub trait AppliedStorage: Send + Sync {
+    /// The groups that have a map, which may be empty.
+    fn list_groups(&self) -> Vec<GroupId>;
+
     /// An immutable view of the group's map, unaffected by later writes and installs. Does not wait for I/O.
     fn open_view(&self, group: GroupId) -> Arc<dyn AppliedView>;
 
@@ -129,6 +132,9 @@ pub trait AppliedView: Send + Sync {
 
     /// Reads every value, and returns the keys of those that are damaged or fail `is_intact`.
     fn find_damaged_keys(&self, is_intact: &ValueCheck<'_>) -> DiskResult<Vec<Bytes>>;
+
+    /// The same view, except that it returns the bytes of a value that fails its checksum.
+    fn open_unverified(&self) -> Arc<dyn AppliedView>;
 }
 
 /// The stamp of the last acknowledged log write, kept outside the data directory.

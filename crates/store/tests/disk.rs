@@ -340,6 +340,32 @@ fn a_flipped_bit_in_applied_state_is_never_served() {
 }
 
 #[test]
+fn compaction_resumes_once_the_damaged_value_that_a_scrub_names_is_deleted() {
+    let root = tempdir().unwrap();
+    let disks = open_node(root.path()).unwrap();
+    let write_value =
+        |key: &'static str, size_bytes| disks.applied.write(GROUP, &[(key.into(), Some(vec![7; size_bytes].into()))]);
+    let values = [("a", 100), ("b", 100), ("c", 8 << 20)].map(|(key, size)| (key.into(), Some(vec![7; size].into())));
+    disks.applied.write(GROUP, &values).unwrap();
+    let path = list_files(&root.path().join("data/applied")).remove(0);
+    flip_bit(&path, 50);
+    // The footer's checksum.
+    flip_bit(&path, path.metadata().unwrap().len() as usize - 1);
+
+    assert!(matches!(write_value("c", 1), Err(DiskError::Corrupt(_))));
+    let view = disks.applied.open_view(GROUP);
+    assert_eq!(view.find_damaged_keys(&|_, _| true), Ok(vec!["a".into()]));
+    assert_eq!(view.find_damaged_keys(&|key, _| key != b"c"), Ok(vec!["a".into(), "c".into()]));
+    assert_eq!(view.open_unverified().get(b"a").unwrap().unwrap()[51..], [7; 49]);
+    disks.applied.write(GROUP, &[("a".into(), None)]).unwrap();
+    drop((view, disks));
+
+    let expected = Model::from([("b".into(), vec![7; 100].into()), ("c".into(), vec![7].into())]);
+    assert_eq!(read_all_pairs(&*open_node(root.path()).unwrap().applied.open_view(GROUP), &[]), Ok(expected));
+    assert!(get_total_bytes(&root.path().join("data/applied")) < 1 << 20);
+}
+
+#[test]
 fn the_witness_survives_a_restart_but_not_damage() {
     let root = tempdir().unwrap();
     let read_witness = || open_node(root.path()).unwrap().witness.read();

@@ -99,7 +99,7 @@ async fn wait_until_store_0_leads(cluster: &TestCluster) {
     .await;
 }
 
-async fn assert_damaged_store_is_repaired(subdirectory: &str, flush_size: &str) {
+async fn assert_damaged_store_is_repaired(subdirectory: &str, flush_size: &str, metric_name: &str) {
     let mut cluster = start_cluster(3, |options| {
         (options.shard_count, options.promotion_threshold) = (Some(1), None);
         options.store_arguments.push(format!("--flush-size={flush_size}"));
@@ -117,35 +117,61 @@ async fn assert_damaged_store_is_repaired(subdirectory: &str, flush_size: &str) 
     ledger.append_rows(1).await;
     ledger.assert_intact().await;
     let url = &cluster.find_node("store-0").unwrap().url;
-    assert!(read_metric(url, "quirelog_store_corrupt_replicas_total").await.unwrap() >= 1.0);
+    assert!(read_metric(url, metric_name).await.unwrap() >= 1.0);
 }
 
 #[tokio::test]
 async fn flipped_bit_in_a_store_log_is_repaired_from_the_other_replicas() {
-    assert_damaged_store_is_repaired("log", "16MiB").await;
+    assert_damaged_store_is_repaired("log", "16MiB", "quirelog_store_corrupt_replicas_total").await;
 }
 
 #[tokio::test]
 async fn flipped_bit_in_applied_state_is_repaired_from_the_other_replicas() {
-    assert_damaged_store_is_repaired("applied", "8KiB").await;
+    assert_damaged_store_is_repaired("applied", "8KiB", "quirelog_store_restored_values_total").await;
+}
+
+async fn start_single_store(flush_size: &str) -> TestCluster {
+    start_cluster(1, |options| {
+        options.promotion_threshold = None;
+        options.store_arguments.push(format!("--flush-size={flush_size}"));
+    })
+    .await
 }
 
 #[tokio::test]
-async fn flipped_bit_in_the_only_copy_stops_the_store() {
-    for (subdirectory, flush_size) in [("log", "16MiB"), ("applied", "8KiB")] {
-        let mut cluster = start_cluster(1, |options| {
-            options.promotion_threshold = None;
-            options.store_arguments.push(format!("--flush-size={flush_size}"));
-        })
-        .await;
-        let ledger = damage_leader(&mut cluster, subdirectory).await;
-        cluster.start_stopped_nodes().unwrap();
-        let exit = wait_until("the store has exited", async || (!cluster.is_running("store-0")).then_some(()));
-        tokio::select! {
-            () = exit => {}
-            result = ledger.check_rows() => panic!("the query returned {result:?} while the store was running"),
-        }
-        let log = cluster.find_node("store-0").unwrap().read_log_tail();
-        assert!(log.contains("corrupt"), "{log}");
+async fn flipped_bit_in_the_only_log_stops_the_store() {
+    let mut cluster = start_single_store("16MiB").await;
+    let ledger = damage_leader(&mut cluster, "log").await;
+    cluster.start_stopped_nodes().unwrap();
+    let exit = wait_until("the store has exited", async || (!cluster.is_running("store-0")).then_some(()));
+    tokio::select! {
+        () = exit => {}
+        result = ledger.check_rows() => panic!("the query returned {result:?} while the store was running"),
     }
+    let log = cluster.find_node("store-0").unwrap().read_log_tail();
+    assert!(log.contains("corrupt"), "{log}");
+}
+
+#[tokio::test]
+async fn flipped_bit_in_the_only_tail_fails_one_session_until_it_is_deleted() {
+    let mut cluster = start_single_store("8KiB").await;
+    let other_ledger = Ledger::create(&cluster.client, "other", 20).await;
+    let ledger = damage_leader(&mut cluster, "applied").await;
+    resume_cluster(&mut cluster).await;
+    assert_eq!(ledger.check_rows().await.unwrap_err().code(), Some("corrupt_data"));
+    other_ledger.assert_intact().await;
+    let list_corrupt_sessions = async || {
+        let replicas = list_replicas(&cluster, "store-0").await?;
+        Some(
+            replicas
+                .iter()
+                .flat_map(|replica| replica["corrupt_sessions"].as_array().unwrap().clone())
+                .collect::<Vec<_>>(),
+        )
+    };
+    wait_until("the store names the session", async || list_corrupt_sessions().await.filter(|ids| ids == &["acme"]))
+        .await;
+    ledger.session.delete().await.unwrap();
+    wait_until("the lost value is dead", async || list_corrupt_sessions().await.filter(Vec::is_empty)).await;
+    Ledger::create(&cluster.client, "acme", 5).await.assert_intact().await;
 }

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use http::Uri;
 use quirelog_format::{Lsn, SessionId, Tier};
 use quirelog_protocol::control::ControlCommand;
-use quirelog_protocol::shard::{Query, Reply, SessionFilter, SessionStatus};
+use quirelog_protocol::shard::{Command, Ownership, Query, Reply, SessionFilter, SessionStatus};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -18,7 +18,7 @@ use super::transactions::{truncate_page, validate_page_size};
 use super::{Response, SessionRequest, build_json_response};
 use crate::clock::format_time;
 use crate::engine::Engine;
-use crate::error::{Error, ErrorCode, Result};
+use crate::error::{Error, ErrorCode, Outcome, Result};
 use crate::security::SessionPrefix;
 use crate::session::Session;
 use crate::task::run_to_completion;
@@ -107,9 +107,21 @@ fn decode_cursor(cursor: &str) -> Result<SessionId> {
 
 pub async fn delete_session(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
     request.parse_optional_body::<NoFields>()?;
-    let session = engine.open_session(&request.session, false).await?;
-    run_to_completion(async move { session.delete().await }).await??;
+    match engine.open_session(&request.session, false).await {
+        Ok(session) => run_to_completion(async move { session.delete().await }).await??,
+        Err(error) if error.code == ErrorCode::CorruptData => {
+            delete_unreadable_session(engine, &request.session).await?
+        }
+        Err(error) => return Err(error),
+    }
     Ok(build_json_response(&json!({})))
+}
+
+/// An open that fails on a lost tail has still started an epoch, which is all that a delete needs.
+async fn delete_unreadable_session(engine: &Engine, session: &SessionId) -> Result<()> {
+    let SessionStatus { uid, epoch, .. } = fetch_status(engine, session).await?;
+    let reply = engine.store.submit(engine.find_shard(session), Command::Delete(Ownership { uid, epoch })).await;
+    reply.map(drop).map_err(|error| Error::from(error).with_outcome(Outcome::Unknown))
 }
 
 #[derive(Deserialize, schemars::JsonSchema)]

@@ -20,6 +20,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "fault.disk_wipes",
     "fault.frames_late_or_duplicated",
     "fault.frames_lost",
+    "fault.log_losses",
     "fault.one_way_partitions",
     "fault.pauses",
     "fault.power_losses",

@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use quirelog_format::{PackId, SessionUid, SlotId};
+use quirelog_format::{CommitRecord, PackId, SessionUid, SlotId};
 
 use super::index::IndexEntry;
 use super::session::Session;
-use super::tail::{UnflushedSegments, decode_segment};
+use super::tail::{UnflushedSegments, decode_segment, decode_segment_headers};
 use super::{ShardMachine, keys};
 use crate::storage::{
     StateChanges, StateStorage, StorageError, decode_value, encode_parts, encode_value, report_corruption,
@@ -18,6 +18,8 @@ use crate::storage::{
 
 /// Stored with the header, so that a load notices a missing value: hot bytes, and the number of values of each kind.
 type Totals = (u64, [usize; 3]);
+
+type SegmentDecoder = fn(&[u8], Bytes) -> Result<Vec<CommitRecord>, StorageError>;
 
 /// What changed since the last flush.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -78,6 +80,18 @@ impl ShardMachine {
 
     /// Returns `None` if `storage` holds no flush.
     pub fn load(storage: &dyn StateStorage) -> Result<Option<Self>, StorageError> {
+        Self::load_with_decoder(storage, decode_segment)
+    }
+
+    /// Like `load`, but accepts damaged deltas, on which no decision depends. `storage` need not verify values.
+    pub fn load_damaged(storage: &dyn StateStorage) -> Result<Option<Self>, StorageError> {
+        Self::load_with_decoder(storage, decode_segment_headers)
+    }
+
+    fn load_with_decoder(
+        storage: &dyn StateStorage,
+        decode_records: SegmentDecoder,
+    ) -> Result<Option<Self>, StorageError> {
         let Some(header) = storage.get(keys::HEADER)? else { return Ok(None) };
         let (header, expected_totals): (_, Totals) = decode_value(keys::HEADER, header)?;
         let mut machine = Self::from_header(header);
@@ -97,7 +111,9 @@ impl ShardMachine {
             machine.sessions.insert(session.uid, session);
             Ok(())
         })?;
-        storage.scan_prefix(keys::SEGMENT_PREFIX, &mut |key, value| machine.load_segment(key, value))?;
+        storage.scan_prefix(keys::SEGMENT_PREFIX, &mut |key, value| {
+            machine.load_segment(key, decode_records(key, value)?)
+        })?;
         machine.load_missing_values(storage)?;
         machine.rebuild_indexes();
         if machine.get_totals() != expected_totals {
@@ -111,8 +127,7 @@ impl ShardMachine {
         (self.index.hot_bytes, counts)
     }
 
-    fn load_segment(&mut self, key: &[u8], value: Bytes) -> Result<(), StorageError> {
-        let records = decode_segment(key, value)?;
+    fn load_segment(&mut self, key: &[u8], records: Vec<CommitRecord>) -> Result<(), StorageError> {
         let last_record = records.last().ok_or_else(|| report_corruption(key, "has no record"))?;
         let session =
             self.sessions.get_mut(&last_record.uid).ok_or_else(|| report_corruption(key, "has no session"))?;

@@ -11,9 +11,12 @@ use quirelog_format::{Checksum, CommitRecord, DatabaseState, Lsn, SessionUid};
 use quirelog_protocol::shard::get_record_charge;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::keys::get_segment_key;
-use crate::storage::{StateWrite, StorageError, decode_payload, encode_parts, report_corruption, serialize_value};
+use crate::storage::{
+    StateWrite, StorageError, decode_payload, encode_parts, get_unverified_payload, report_corruption, serialize_value,
+};
 
 /// A segment is deleted only with its last needed record, so this bounds the dead bytes that it can keep on disk.
 const SEGMENT_TARGET_BYTES: u64 = 256 << 10;
@@ -181,20 +184,36 @@ fn is_overlapping(left: &LsnRange, right: &LsnRange) -> bool {
     left.start().max(right.start()) <= left.end().min(right.end())
 }
 
-/// The payload is the records without their deltas, each with its deltas' size, then all the deltas. That lets
-/// decoding share the deltas with the stored value.
+/// The payload is the records without their deltas, each with its deltas' size, a checksum of those headers, and then
+/// all the deltas. That lets decoding share the deltas with the stored value, and a load survive damaged deltas.
 pub fn encode_segment(key: Vec<u8>, mut records: Vec<CommitRecord>) -> StateWrite {
     let deltas: Vec<Bytes> = records.iter_mut().map(|record| std::mem::take(&mut record.deltas)).collect();
     let headers: Vec<(&CommitRecord, usize)> = records.iter().zip(deltas.iter().map(Bytes::len)).collect();
     let encoded_headers = serialize_value(&headers);
-    let parts: Vec<&[u8]> = [&encoded_headers[..]].into_iter().chain(deltas.iter().map(|bytes| &bytes[..])).collect();
+    let checksum = compute_header_checksum(&key, &encoded_headers);
+    let parts: Vec<&[u8]> =
+        [&encoded_headers[..], &checksum].into_iter().chain(deltas.iter().map(|bytes| &bytes[..])).collect();
     encode_parts(key, &parts)
 }
 
+fn compute_header_checksum(key: &[u8], headers: &[u8]) -> [u8; 8] {
+    xxh3_64_with_seed(headers, xxh3_64(key)).to_le_bytes()
+}
+
 pub fn decode_segment(key: &[u8], value: Bytes) -> Result<Vec<CommitRecord>, StorageError> {
-    let payload = decode_payload(key, value)?;
+    parse_segment(key, decode_payload(key, value)?)
+}
+
+/// The deltas of the result have the right sizes, but may be damaged.
+pub fn decode_segment_headers(key: &[u8], value: Bytes) -> Result<Vec<CommitRecord>, StorageError> {
+    parse_segment(key, get_unverified_payload(value))
+}
+
+fn parse_segment(key: &[u8], payload: Bytes) -> Result<Vec<CommitRecord>, StorageError> {
     let (headers, mut remainder): (Vec<(CommitRecord, usize)>, _) =
         postcard::take_from_bytes(&payload).map_err(|_| report_corruption(key, "cannot be decoded"))?;
+    let checksum = compute_header_checksum(key, &payload[..payload.len() - remainder.len()]);
+    remainder = remainder.strip_prefix(&checksum).ok_or_else(|| report_corruption(key, "has damaged headers"))?;
     let attach_deltas = |(record, size_bytes)| {
         let deltas = remainder.split_off(..size_bytes).ok_or_else(|| report_corruption(key, "lacks deltas"))?;
         Ok(CommitRecord { deltas: payload.slice_ref(deltas), ..record })

@@ -82,6 +82,26 @@ fn damaged_or_missing_value_is_an_error_and_never_a_different_answer() {
 }
 
 #[test]
+fn damaged_segment_loads_as_the_same_machine_or_not_at_all() {
+    let mut shard = Shard::new();
+    let mut owner = shard.create_session("a", SMALL_PAGE_COUNT);
+    shard.commit_record(&mut owner, 100).unwrap();
+    shard.flush();
+    let expected = ShardMachine::load(&shard.storage).unwrap();
+    let (key, value) = shard.storage.0.iter().rfind(|(key, _)| key[0] == b't').unwrap();
+    let mut loaded_count = 0;
+    for bit_index in 0..8 * value.len() {
+        let (mut storage, mut flipped_value) = (shard.storage.clone(), value.to_vec());
+        flipped_value[bit_index / 8] ^= 1 << (bit_index % 8);
+        storage.0.insert(key.clone(), flipped_value.into());
+        let Ok(machine) = ShardMachine::load_damaged(&storage) else { continue };
+        assert_eq!(machine, expected, "flipped bit {bit_index}");
+        loaded_count += 1;
+    }
+    assert!((4 * value.len()..8 * value.len()).contains(&loaded_count), "loaded_count is {loaded_count}");
+}
+
+#[test]
 fn deleted_session_leaves_no_values_behind() {
     let mut shard = Shard::new();
     let mut owner = shard.create_session("a", SMALL_PAGE_COUNT);

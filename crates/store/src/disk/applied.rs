@@ -89,6 +89,10 @@ impl FileStorage {
 }
 
 impl AppliedStorage for FileStorage {
+    fn list_groups(&self) -> Vec<GroupId> {
+        self.current.lock().keys().copied().collect()
+    }
+
     fn open_view(&self, group: GroupId) -> Arc<dyn AppliedView> {
         self.current.lock().get(&group).map_or_else(|| Arc::new(EmptyView) as _, |map| map.open_view())
     }
@@ -124,6 +128,10 @@ impl AppliedView for EmptyView {
 
     fn scan(&self, _prefix: &[u8], _after: Option<&[u8]>, _max_bytes: usize) -> DiskResult<Vec<(Bytes, Bytes)>> {
         Ok(Vec::new())
+    }
+
+    fn open_unverified(&self) -> Arc<dyn AppliedView> {
+        Arc::new(Self)
     }
 
     fn find_damaged_keys(&self, _is_intact: &ValueCheck<'_>) -> DiskResult<Vec<Bytes>> {

@@ -64,6 +64,13 @@ impl Key {
     }
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Checksums {
+    #[default]
+    Verified,
+    Ignored,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Location {
     pub file_id: u64,
@@ -243,7 +250,7 @@ impl ValueFile {
     }
 
     /// `locations` are in this file, in ascending order of offset.
-    pub fn read_values(&self, locations: &[(Key, Location)]) -> DiskResult<Vec<(Key, Bytes)>> {
+    pub fn read_values(&self, locations: &[(Key, Location)], checksums: Checksums) -> DiskResult<Vec<(Key, Bytes)>> {
         let get_end = |(_, location): &(Key, Location)| location.offset + location.get_stored_bytes();
         self.read_file(|file| {
             let mut values = Vec::with_capacity(locations.len());
@@ -252,7 +259,7 @@ impl ValueFile {
                 let bytes = read_range(file, start, get_end(&run[run.len() - 1]) - start)?;
                 for &(key, Location { offset, value_bytes, .. }) in run {
                     let (value, remainder) = bytes[(offset - start) as usize..].split_at(value_bytes as usize);
-                    if !remainder.starts_with(&key.compute_checksum(value)) {
+                    if checksums == Checksums::Verified && !remainder.starts_with(&key.compute_checksum(value)) {
                         let message = format!("the value at offset {offset} fails its checksum");
                         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
                     }

@@ -16,7 +16,9 @@ use imbl::OrdMap;
 use parking_lot::Mutex;
 
 use super::directory::describe_io_error;
-use super::value_file::{FILE_EXTENSION, Footer, Key, Location, RELEASE_STEP_BYTES, SharedPath, ValueFile, WritePacer};
+use super::value_file::{
+    Checksums, FILE_EXTENSION, Footer, Key, Location, RELEASE_STEP_BYTES, SharedPath, ValueFile, WritePacer,
+};
 use crate::storage::{AppliedView, DiskError, DiskResult, ValueCheck};
 
 /// Each file counts as this much garbage on top of its size, so that small files are merged too.
@@ -46,6 +48,7 @@ pub(super) struct ValueMap {
 struct Version {
     index: OrdMap<Key, Location>,
     files: BTreeMap<u64, FileUsage>,
+    checksums: Checksums,
 }
 
 #[derive(Clone)]
@@ -149,7 +152,7 @@ impl ValueMap {
     fn compact_files(&self, mut version: Version, inputs: &[&FileUsage]) -> DiskResult<()> {
         let (mut values, mut dead_values) = (Vec::new(), Vec::new());
         for FileUsage { file, dead_values: file_dead_values, .. } in inputs {
-            values.extend(file.read_values(&version.list_live_locations(file)?)?);
+            values.extend(file.read_values(&version.list_live_locations(file)?, Checksums::Verified)?);
             dead_values.extend(file_dead_values.iter().copied());
             version.files.remove(&file.id);
         }
@@ -235,7 +238,11 @@ impl Version {
 impl AppliedView for Version {
     fn get(&self, key: &[u8]) -> DiskResult<Option<Bytes>> {
         let Some((&key, &location)) = self.index.get_key_value(&Key::new(key)?) else { return Ok(None) };
-        Ok(self.files[&location.file_id].file.read_values(&[(key, location)])?.pop().map(|(_, value)| value))
+        Ok(self.files[&location.file_id]
+            .file
+            .read_values(&[(key, location)], self.checksums)?
+            .pop()
+            .map(|(_, value)| value))
     }
 
     fn scan(&self, prefix: &[u8], after: Option<&[u8]>, max_bytes: usize) -> DiskResult<Vec<(Bytes, Bytes)>> {
@@ -259,10 +266,14 @@ impl AppliedView for Version {
         locations.sort_unstable_by_key(|(_, location)| (location.file_id, location.offset));
         let mut values = Vec::with_capacity(keys.len());
         for file_locations in locations.chunk_by(|left, right| left.1.file_id == right.1.file_id) {
-            values.extend(self.files[&file_locations[0].1.file_id].file.read_values(file_locations)?);
+            values.extend(self.files[&file_locations[0].1.file_id].file.read_values(file_locations, self.checksums)?);
         }
         values.sort_by_key(|(key, _)| *key);
         Ok(keys.into_iter().zip(values).map(|(key, (_, value))| (key, value)).collect())
+    }
+
+    fn open_unverified(&self) -> Arc<dyn AppliedView> {
+        Arc::new(Self { checksums: Checksums::Ignored, ..self.clone() })
     }
 
     fn find_damaged_keys(&self, is_intact: &ValueCheck<'_>) -> DiskResult<Vec<Bytes>> {
@@ -271,7 +282,8 @@ impl AppliedView for Version {
             // A file that was moved away is not damaged, so the node stops instead of deleting its values.
             fs::metadata(&file.location.path).map_err(|error| describe_io_error(&file.location.path, error))?;
             for locations in self.list_live_locations(file)?.chunks(SCRUBBED_VALUE_COUNT) {
-                let are_intact = |locations: &[(Key, Location)]| match file.read_values(locations) {
+                let are_intact = |locations: &[(Key, Location)]| match file.read_values(locations, Checksums::Verified)
+                {
                     Ok(values) => Ok(values.iter().all(|(key, value)| is_intact(&key.to_bytes(), value))),
                     Err(DiskError::Corrupt(_)) => Ok(false),
                     Err(error) => Err(error),

@@ -8,7 +8,7 @@ use quirelog_protocol::codec::decode_message;
 use quirelog_protocol::control::{ClusterSettings, ControlReply, NodeId, StoreInfo};
 use quirelog_protocol::envelope::CommandBatch;
 use quirelog_protocol::shard::Rejection;
-use quirelog_state::{Answer, ControlMachine, ShardMachine, StateChanges};
+use quirelog_state::{Answer, ControlMachine, ShardMachine, StateChanges, StorageError};
 
 use super::record::{APPLIED_RECORD_KEY, AppliedRecord, LogPosition, LogRecord, Membership, decode_record};
 use super::state_view::{StateView, create_flush_batch};
@@ -62,6 +62,8 @@ impl Machine {
 pub struct LoadedState {
     pub applied: AppliedRecord,
     pub contents: Option<(Machine, Arc<dyn AppliedView>)>,
+    /// The error of a damaged value that the load could do without.
+    pub damage: Option<DiskError>,
 }
 
 impl LoadedState {
@@ -69,12 +71,20 @@ impl LoadedState {
     pub fn load(disks: &Disks, group: GroupId) -> DiskResult<Self> {
         let view = StateView::new(disks.applied.open_view(group));
         let Some(record) = view.flushed.get(&APPLIED_RECORD_KEY)? else { return Ok(Self::default()) };
+        let mut damage = None;
         let machine = match group.to_shard() {
-            Some(_) => ShardMachine::load(&view)?.map(|machine| Machine::Shard(machine.into())),
+            Some(_) => match ShardMachine::load(&view) {
+                Err(error @ StorageError::Corrupt(_)) => {
+                    damage = Some(error.into());
+                    ShardMachine::load_damaged(&StateView::new(view.flushed.open_unverified()))?
+                }
+                result => result?,
+            }
+            .map(|machine| Machine::Shard(machine.into())),
             None => ControlMachine::load(&view)?.map(|machine| Machine::Control(machine.into())),
         };
         let machine = machine.ok_or_else(|| DiskError::Corrupt(format!("the state of {group} is missing")))?;
-        Ok(Self { applied: decode_record(&record)?, contents: Some((machine, view.flushed)) })
+        Ok(Self { applied: decode_record(&record)?, contents: Some((machine, view.flushed)), damage })
     }
 }
 

@@ -1,6 +1,6 @@
 //! Forced recovery of the groups whose other members are lost for good. It runs on the disks of a stopped node.
 //!
-//! The surviving replica applies its whole log, becomes the only voter, and skips far ahead in terms, log indexes and
+//! The surviving replica applies its log up to any damage, becomes the only voter, and skips far ahead in terms, log indexes and
 //! ids. So nothing that the lost history allocated is used again, and any other replica can rejoin only by snapshot.
 //! Each group changes with one atomic write of its applied state; the next start resets the log to match.
 
@@ -9,20 +9,28 @@ use raft::eraftpb::EntryType;
 
 use super::machine::{LoadedState, Machine};
 use super::record::{AppliedRecord, LogPosition, LogRecord, Membership};
-use super::replica::read_unapplied_entries;
+use super::replica::read_readable_entries;
 use super::state_view::create_flush_batch;
-use super::writer::read_log_records;
-use crate::storage::{DiskResult, Disks, GroupId};
+use super::writer::{FORMATTED_STAMP, read_log_records};
+use crate::storage::{DiskError, DiskResult, Disks, GroupId};
 
 /// More terms and entries than the lost members can have been ahead.
 const RECOVERY_GAP: u64 = 1 << 40;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RecoveryOutcome {
-    /// The node is now the only voter, with every entry up to this index.
-    Recovered { last_index: u64 },
+    /// The node is now the only voter, with every entry up to `last_index`. `damage` is why later ones are lost.
+    Recovered { last_index: u64, damage: Option<String> },
     /// These other members are not lost, so the group was left unchanged.
     HasSurvivors(Vec<NodeId>),
+    /// The applied state cannot be loaded, so the group was left unchanged.
+    Damaged(String),
+}
+
+impl RecoveryOutcome {
+    pub fn is_recovered(&self) -> bool {
+        matches!(self, Self::Recovered { .. })
+    }
 }
 
 /// Returns the outcome for each replica of `node`. Blocks on `disks`.
@@ -34,7 +42,19 @@ pub fn force_recovery(
     let mut outcomes = Vec::new();
     for (group, mut record) in read_log_records(disks)?.into_iter().filter(|(_, record)| !record.is_discarded) {
         record.resume_log();
-        let LoadedState { applied, contents: Some((machine, _)) } = LoadedState::load(disks, group)? else { continue };
+        let (applied, machine) = match LoadedState::load(disks, group) {
+            Ok(LoadedState { applied, contents: Some((machine, _)), .. }) => (applied, machine),
+            Ok(_) if record.last_index == 0 => continue,
+            Ok(_) => {
+                outcomes.push((group, RecoveryOutcome::Damaged("the applied state is missing".to_owned())));
+                continue;
+            }
+            Err(DiskError::Corrupt(reason)) => {
+                outcomes.push((group, RecoveryOutcome::Damaged(reason)));
+                continue;
+            }
+            Err(error) => return Err(error),
+        };
         let membership = std::cmp::max_by_key(&record.known_membership, &applied.membership, |known| known.index);
         let survivors: Vec<_> =
             membership.list_nodes().filter(|member| *member != node && !lost_nodes.contains(member)).collect();
@@ -44,6 +64,10 @@ pub fn force_recovery(
             RecoveryOutcome::HasSurvivors(survivors)
         };
         outcomes.push((group, outcome));
+    }
+    // A sole voter refuses to start without a log.
+    if disks.log.read_stamp()?.is_none() && outcomes.iter().any(|(_, outcome)| outcome.is_recovered()) {
+        disks.log.write(FORMATTED_STAMP, &[])?;
     }
     Ok(outcomes)
 }
@@ -58,7 +82,9 @@ fn recover_group(
     lost_nodes: &[NodeId],
 ) -> DiskResult<RecoveryOutcome> {
     // An entry that is not known to be committed may still have been acknowledged.
-    for entry in read_unapplied_entries(disks, group, record, applied)? {
+    let (entries, damage) = read_readable_entries(disks, group, record, applied)?;
+    let last_index = applied.index + entries.len() as u64;
+    for entry in entries {
         if entry.entry_type == EntryType::EntryNormal && !entry.data.is_empty() {
             machine.apply_entry(group, &entry)?;
         }
@@ -67,9 +93,11 @@ fn recover_group(
         Machine::Shard(machine) => machine.start_generation(),
         Machine::Control(machine) => machine.start_generation(lost_nodes),
     }
-    let last_index = record.last_index.max(applied.index);
-    let position = LogPosition { term: record.term.max(applied.term) + RECOVERY_GAP, index: last_index + RECOVERY_GAP };
+    let position = LogPosition {
+        term: record.term.max(applied.term) + RECOVERY_GAP,
+        index: record.last_index.max(applied.index) + RECOVERY_GAP,
+    };
     let membership = Membership { index: position.index, voters: vec![node], learners: Vec::new() };
     disks.applied.write(group, &create_flush_batch(machine.flush(), &AppliedRecord { position, membership }))?;
-    Ok(RecoveryOutcome::Recovered { last_index })
+    Ok(RecoveryOutcome::Recovered { last_index, damage })
 }

@@ -24,7 +24,7 @@ impl LogWriter {
                 .is_some_and(|witnessed| witnessed.lineage == stamp.lineage && witnessed.sequence <= stamp.sequence)
         });
         // A witness left by an earlier cluster says nothing about a freshly formatted directory.
-        let is_rolled_back = witnessed_stamp.is_some() && stored_stamp != Some(FORMATTED_STAMP);
+        let is_rolled_back = stored_stamp.is_none_or(|stamp| witnessed_stamp.is_some() && stamp != FORMATTED_STAMP);
         let mut writes = Vec::new();
         if intact_stamp.is_none() {
             tracing::info!(
@@ -67,6 +67,12 @@ fn is_only_voter(disks: &Disks, group: GroupId) -> bool {
     decode_record(&bytes).is_ok_and(|applied: AppliedRecord| applied.membership.voters.len() == 1)
 }
 
+/// An applied state that has outlived its log gets the default record, so it is loaded as an old disk would be.
 pub(super) fn read_log_records(disks: &Disks) -> DiskResult<BTreeMap<GroupId, LogRecord>> {
-    disks.log.read_records()?.into_iter().map(|(group, bytes)| Ok((group, decode_record(&bytes)?))).collect()
+    let mut records =
+        BTreeMap::from_iter(disks.applied.list_groups().into_iter().map(|group| (group, LogRecord::default())));
+    for (group, bytes) in disks.log.read_records()? {
+        records.insert(group, decode_record(&bytes)?);
+    }
+    Ok(records)
 }

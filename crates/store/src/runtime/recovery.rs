@@ -27,7 +27,11 @@ pub fn recover_store(options: RecoverOptions) -> anyhow::Result<()> {
         .with_context(|| format!("cannot recover {directory_name}"))?;
     for (group, outcome) in &outcomes {
         match outcome {
-            RecoveryOutcome::Recovered { last_index } => println!("{group}: recovered up to log index {last_index}"),
+            RecoveryOutcome::Recovered { last_index, damage } => {
+                let loss = damage.as_ref().map(|reason| format!("; later entries are lost: {reason}"));
+                println!("{group}: recovered up to log index {last_index}{}", loss.unwrap_or_default());
+            }
+            RecoveryOutcome::Damaged(reason) => println!("{group}: unchanged, because it cannot be loaded: {reason}"),
             RecoveryOutcome::HasSurvivors(nodes) => {
                 let node_ids: Vec<_> = nodes.iter().map(|node| node.0).collect();
                 println!("{group}: unchanged, because the members {node_ids:?} are not lost");
@@ -35,8 +39,8 @@ pub fn recover_store(options: RecoverOptions) -> anyhow::Result<()> {
         }
     }
     ensure!(
-        outcomes.iter().any(|(_, outcome)| matches!(outcome, RecoveryOutcome::Recovered { .. })),
-        "no group on this node has lost all its other members"
+        outcomes.iter().any(|(_, outcome)| outcome.is_recovered()),
+        "no group on this node can be loaded and has lost all its other members"
     );
     Ok(())
 }

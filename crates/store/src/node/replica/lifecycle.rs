@@ -123,6 +123,7 @@ impl Replica {
             download: None,
             leadership: None,
         };
+        state.damage.inspect(|error| replica.schedule_scrub(error));
         replica.publish_map(context);
         replica.schedule_campaign(context);
         replica
@@ -158,25 +159,44 @@ pub fn read_unapplied_entries(
     record: &LogRecord,
     applied: LogPosition,
 ) -> DiskResult<Vec<Entry>> {
-    let base_index = record.get_base().index;
+    let (entries, damage) = read_readable_entries(disks, group, record, applied)?;
+    damage.map_or(Ok(entries), |reason| Err(DiskError::Corrupt(reason)))
+}
+
+/// The entries after `applied` up to the first damaged one, and what is wrong with that one.
+pub fn read_readable_entries(
+    disks: &Disks,
+    group: GroupId,
+    record: &LogRecord,
+    applied: LogPosition,
+) -> DiskResult<(Vec<Entry>, Option<String>)> {
+    let (base_index, mut entries) = (record.get_base().index, Vec::new());
     if applied.index < base_index {
-        let message = format!("the log starts after index {base_index}, but the applied index is {}", applied.index);
-        return Err(DiskError::Corrupt(message));
+        let reason = format!("the log starts after index {base_index}, but the applied index is {}", applied.index);
+        return Ok((entries, Some(reason)));
     }
-    let mut entries: Vec<Entry> = Vec::new();
     if record.find_term(applied.index) != Some(applied.term) {
-        return Ok(entries);
+        return Ok((entries, None));
     }
-    let mut next_index = applied.index + 1;
+    let (mut next_index, mut max_bytes) = (applied.index + 1, usize::MAX);
     while next_index <= record.last_index {
-        for entry in disks.log.read_entries(group, next_index..record.last_index + 1, usize::MAX)? {
+        let batch = match disks.log.read_entries(group, next_index..record.last_index + 1, max_bytes) {
+            // Reads one entry at a time from here on, to find the damaged one.
+            Err(DiskError::Corrupt(_)) if max_bytes > 1 => {
+                max_bytes = 1;
+                continue;
+            }
+            Err(DiskError::Corrupt(reason)) => return Ok((entries, Some(reason))),
+            result => result?,
+        };
+        for entry in batch {
             if entry.index != next_index || record.find_term(next_index) != Some(entry.term) {
                 let found = LogPosition { term: entry.term, index: entry.index };
-                return Err(DiskError::Corrupt(format!("the log holds {found:?} at index {next_index}")));
+                return Ok((entries, Some(format!("the log holds {found} at index {next_index}"))));
             }
             entries.push(entry);
             next_index += 1;
         }
     }
-    Ok(entries)
+    Ok((entries, None))
 }

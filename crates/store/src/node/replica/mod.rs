@@ -23,7 +23,8 @@ use raft::{RawNode, StateRole};
 use serde::Serialize;
 
 use self::flush::FlushState;
-pub(super) use self::lifecycle::read_unapplied_entries;
+pub(super) use self::lifecycle::read_readable_entries;
+use self::lifecycle::read_unapplied_entries;
 use self::repair::{Repair, RepairStatus};
 use self::requests::Leadership;
 use self::snapshot::Download;

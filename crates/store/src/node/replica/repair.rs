@@ -110,11 +110,15 @@ impl Replica {
     /// Schedules a scrub if `result` of a read of the applied state is `Corrupt`. Returns any other error.
     pub(super) fn check_read<T>(&mut self, result: DiskResult<T>) -> DiskResult<Option<T>> {
         let Err(error @ DiskError::Corrupt(_)) = &result else { return result.map(Some) };
+        self.schedule_scrub(error);
+        Ok(None)
+    }
+
+    pub(super) fn schedule_scrub(&mut self, error: &DiskError) {
         if self.repair.scrub == Scrub::Idle && self.state.is_some() {
             tracing::error!(group = %self.group, %error, "checking every stored value of the replica");
             self.repair.scrub = Scrub::Due;
         }
-        Ok(None)
     }
 
     /// Earlier repairs must be in the scrubbed view, or a restored value would be discarded again.

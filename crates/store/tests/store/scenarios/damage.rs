@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quirelog_format::{PackId, SessionId, ShardId};
+use quirelog_protocol::control::NodeId;
 use quirelog_protocol::envelope::{RequestBody, ResponseBody};
 use quirelog_protocol::shard::{Command, OpenRequest, Query, Rejection, Reply};
 use quirelog_store::memory::DiskImage;
-use quirelog_store::node::ReplicaStatus;
+use quirelog_store::node::{RecoveryOutcome, ReplicaStatus, force_recovery};
+use quirelog_store::storage::DiskError;
 
 use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD, unwrap_reply, wrap_command};
 use crate::ledger::Ledger;
@@ -35,6 +37,24 @@ fn damage_record(cluster: &mut Cluster, node: u64, lsn: u64) {
     });
     // A replica reopens its view at each heartbeat.
     cluster.run_ticks(10);
+}
+
+/// Unlike `damage_record`, leaves the rest of the segment readable.
+fn flip_bit_in_deltas(cluster: &mut Cluster, node: u64, lsn: u64) {
+    let disk = cluster.get_disk(node);
+    let mut image = disk.image.lock();
+    let (map, deltas) = (Arc::make_mut(image.maps.get_mut(&SHARD).unwrap()), lsn.to_le_bytes().repeat(32));
+    let find_deltas = |(key, value): (&Bytes, &Option<Bytes>)| {
+        Some((key.clone(), value.as_ref()?.windows(deltas.len()).position(|bytes| bytes == deltas)?))
+    };
+    let (key, offset) = map.values.iter().find_map(find_deltas).unwrap();
+    map.flip_bit(&key, offset);
+}
+
+fn recover_shard(cluster: &mut Cluster, node: u64) -> RecoveryOutcome {
+    let lost_nodes: Vec<_> = (1..=3).filter(|&other| other != node).map(NodeId).collect();
+    let outcomes = force_recovery(&cluster.get_disk(node).to_disks(), NodeId(node), &lost_nodes).unwrap();
+    outcomes.into_iter().find(|(group, _)| *group == SHARD).unwrap().1
 }
 
 fn damage_blob(cluster: &mut Cluster, node: u64) {
@@ -148,6 +168,61 @@ fn replicas_that_are_all_damaged_in_different_values_lose_nothing() {
     cluster.assert_nothing_lost();
     cluster.wait_until_settled();
     (1..=3).for_each(|node| cluster.assert_replica_complete(node));
+}
+
+#[test]
+fn replicas_that_all_start_with_different_damaged_values_lose_nothing() {
+    let mut cluster = Cluster::create(3);
+    cluster.commit_records(MANY_RECORDS);
+    cluster.run_ticks(FLUSH_TICKS);
+    (1..=3).for_each(|node| cluster.cut_power(node));
+    (1..=3).for_each(|node| flip_bit_in_deltas(&mut cluster, node, 30 * node));
+    (1..=3).for_each(|node| cluster.start_node(node));
+    (1..=3).for_each(|node| cluster.assert_replica_complete(node));
+}
+
+#[test]
+fn applied_state_that_outlives_its_log_is_not_replaced_by_a_stale_one() {
+    let mut cluster = Cluster::create(3);
+    lose_both_followers(&mut cluster, |cluster, leader| {
+        cluster.run_ticks(FLUSH_TICKS);
+        let mut image = cluster.copy_disk(leader);
+        image.remove_log();
+        cluster.restore_node(leader, image);
+    });
+    (1..=3).for_each(|node| cluster.assert_replica_complete(node));
+}
+
+#[test]
+fn sole_voter_without_its_log_starts_only_after_a_forced_recovery() {
+    let mut cluster = Cluster::create(1);
+    cluster.commit_records(30);
+    cluster.run_ticks(FLUSH_TICKS);
+    let hot_bytes = get_status(&cluster, 1).usage.unwrap().hot_bytes;
+    cluster.cut_power(1);
+    cluster.get_disk(1).image.lock().remove_log();
+    cluster.start_node(1);
+    assert!(matches!(cluster.fatal_errors[&1], DiskError::Corrupt(_)));
+    assert!(recover_shard(&mut cluster, 1).is_recovered());
+    cluster.start_node(1);
+    cluster.wait_until_settled();
+    assert_eq!(get_status(&cluster, 1).usage.unwrap().hot_bytes, hot_bytes);
+}
+
+#[test]
+fn forced_recovery_keeps_the_log_up_to_a_damaged_entry_and_names_an_unloadable_state() {
+    let mut cluster = Cluster::create(3);
+    let [leader, follower, _] = cluster.get_roles();
+    cluster.run_ticks(FLUSH_TICKS);
+    cluster.commit_records(3);
+    let damaged_index = get_status(&cluster, leader).last_index - 1;
+    (1..=3).for_each(|node| cluster.kill_node(node));
+    cluster.get_disk(leader).image.lock().entries.get_mut(&SHARD).unwrap().remove(&damaged_index).unwrap();
+    let outcome = recover_shard(&mut cluster, leader);
+    let damage = Some(format!("entry {damaged_index} of {SHARD} is missing"));
+    assert_eq!(outcome, RecoveryOutcome::Recovered { last_index: damaged_index - 1, damage });
+    damage_values(&mut cluster.get_disk(follower).image.lock(), |key, _| key == b"h");
+    assert!(matches!(recover_shard(&mut cluster, follower), RecoveryOutcome::Damaged(_)));
 }
 
 #[test]
