@@ -10,6 +10,7 @@
 #![allow(unsafe_code)]
 
 mod page_pool;
+mod release;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
@@ -17,6 +18,7 @@ use std::ptr;
 
 use mimalloc::MiMalloc;
 pub use page_pool::release_unused_blocks;
+pub use release::{defer_heap_collection, start_release_thread};
 
 const ALIGNMENT_BYTES: usize = 16;
 const MAX_CLASS_SIZE_BYTES: usize = 16 << 10;

@@ -79,7 +79,7 @@ pub(crate) unsafe fn free_block(block: *mut u8) {
 }
 
 /// Returns to the operating system as many free 4 KiB blocks as were not needed since the previous call. It takes up to
-/// one system call per block, so call it on a thread that may block. An engine calls it every two seconds.
+/// one system call per block, so call it on a thread that may block.
 pub fn release_unused_blocks() {
     let unused_count = lock_pool().unused_count;
     let mut addresses = Vec::with_capacity(unused_count);

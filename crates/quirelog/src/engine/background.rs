@@ -40,7 +40,6 @@ const MAX_IDLE_TICKS_IF_ABSENT: u64 = 2;
 /// Free memory is returned to the system once half of the open sessions, with databases of this size, close together.
 const MIN_RELEASED_BYTES: u64 = 16 << 20;
 const WORKER_HOLD_TIME: Duration = Duration::from_millis(5);
-const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Pacing {
     wake_permits: Semaphore,
@@ -221,12 +220,6 @@ pub async fn close_unused_sessions(engine: Arc<Engine>) {
         metrics::gauge!("quirelog_memory_cache_bytes").set(engine.pages.pack_store().get_memory_cache_bytes() as f64);
         let map_change = engine.membership.wait_for_routes(|newer| newer.map.version > routes.map.version);
         let _ = timeout(EVICTION_TICK, map_change).await;
-    }
-}
-
-pub async fn release_memory_periodically() {
-    while tokio::task::spawn_blocking(quirelog_allocator::release_unused_blocks).await.is_ok() {
-        sleep(MEMORY_RELEASE_INTERVAL).await;
     }
 }
 

@@ -69,6 +69,9 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     let shutdown = quirelog_process::wait_for_shutdown_signal();
     quirelog_process::install_metrics();
     quirelog_process::reserve_descriptors();
+    quirelog_allocator::start_release_thread();
+    // Each flush frees, on a disk thread, tens of thousands of blocks that a Raft thread allocated.
+    quirelog_allocator::defer_heap_collection();
     let listener = Listener::bind(options.listen, &options.tls).await?;
     let http_listener = HttpListener::bind(options.http_listen, &options.tls).await?;
     let listen_address = listener.get_local_address()?;
