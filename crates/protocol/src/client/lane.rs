@@ -11,6 +11,10 @@ use super::link::TrafficClass;
 use crate::StoreError;
 use crate::envelope::{CommandBatch, GroupId, RequestBody, ResponseBody};
 
+/// A lane with many commits sends further batches, so that a commit does not first wait for another's round trip. Each
+/// needs this many more calls than the one before, so batches still grow when a shard slows down.
+const CALLS_PER_EXTRA_BATCH: usize = 6;
+const MAX_EXTRA_BATCH_COUNT: usize = 6;
 const READ_WINDOW: usize = 8;
 const STAGE_WINDOW: usize = 2;
 const CONTROL_WINDOW: usize = 64;
@@ -95,7 +99,11 @@ impl Lane {
     }
 
     pub fn can_send(&self, config: &StoreClientConfig) -> bool {
-        !self.queue.is_empty() && self.in_flight.len() < self.key.kind.get_window(config)
+        let extra_batch_count = match self.key.kind {
+            LaneKind::Commit => (self.queue.len() / CALLS_PER_EXTRA_BATCH).min(MAX_EXTRA_BATCH_COUNT),
+            _ => 0,
+        };
+        !self.queue.is_empty() && self.in_flight.len() < self.key.kind.get_window(config) + extra_batch_count
     }
 
     /// Whether a response is overdue. A map watch is a long poll, so its age says nothing.

@@ -40,7 +40,7 @@ pub struct StoreClientConfig {
     pub silence_timeout: Duration,
     /// Bound on the request bytes plus expected reply bytes of a batch. One larger call travels alone.
     pub max_batch_bytes: usize,
-    /// Batches of commits per shard that may await a response. Calls made meanwhile form the next batch.
+    /// Batches of commits per shard that may await a response, however small. Calls made meanwhile form the next batch.
     pub commit_window: usize,
     /// Bound on the unanswered calls of one shard and kind. Further calls fail with `StoreError::Unavailable`.
     pub max_queued_bytes: usize,

@@ -33,7 +33,7 @@ async fn expect_success(replies: Vec<StoreFuture<Reply>>) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn calls_made_while_the_window_is_full_form_one_batch() {
+async fn calls_made_while_the_window_is_full_form_growing_batches() {
     let (cluster, client) = start_cluster(create_config()).await;
     cluster.lock().response_delay = Duration::from_millis(100);
     let mut replies = Vec::new();
@@ -42,7 +42,7 @@ async fn calls_made_while_the_window_is_full_form_one_batch() {
         sleep(Duration::from_millis(1)).await;
     }
     expect_success(replies).await;
-    assert_eq!(cluster.lock().batch_sizes, [1, 1, 1, 38]);
+    assert_eq!(cluster.lock().batch_sizes, [1, 1, 1, 6, 12, 18, 2]);
 }
 
 #[tokio::test(start_paused = true)]
