@@ -12,8 +12,12 @@ not measured.
 | A reply stayed in memory until its client read it | 32 MiB per connection | Large replies have a budget of their own |
 | Nothing interrupts one SQL function | `randomblob` of 20 MB ran on an async worker | A transaction that needs more than 8 MiB moves to a blocking thread |
 
-The last one was seen, not reasoned: with 40 such queries on two workers, three failed with `unavailable`. That did not
-recur after the change; starved workers are the likely cause.
+The last one was seen, not reasoned: with 40 such queries on two workers, three failed with `unavailable`. That became
+rare after the change, and starved workers were the guess. The guess was half right. With four copies of the test and eight busy
+loops on a 4-core virtual machine, 19 of 25 runs failed with `no credit within 2s`, nearly all on the `randomblob` query.
+SQLite holds one process-wide mutex while it fills a blob, and each write transaction takes that mutex for its journal
+header, so the async workers queued behind 30 blocking threads. The engine now has its own `randomblob`, with a generator for
+each thread: 0 of 77 runs failed under the same load.
 
 SQLite's own heap limit was rejected without being built. It takes a global mutex on each allocation, and fails whichever
 transaction allocates next, which is usually a small one. A small transaction now touches no shared counter. A

@@ -14,6 +14,7 @@ use super::check_result_code;
 use super::counters::install_counters;
 use super::hooks::install_hooks;
 use super::math::install_math_functions;
+use super::random_blob::install_random_blob;
 use super::vfs::Vfs;
 use crate::context::Context;
 
@@ -144,6 +145,7 @@ impl Owner {
             install_hooks(self.raw, self.context)?;
             install_counters(self.raw, self.context)?;
             install_math_functions(self.raw)?;
+            install_random_blob(self.raw)?;
             let (user, engine) = (Connection::from_handle(self.raw)?, Connection::from_handle(self.raw)?);
             user.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
             engine.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);

@@ -5,6 +5,7 @@ mod counters;
 mod handle;
 mod hooks;
 mod math;
+mod random_blob;
 mod vfs;
 
 pub use allocator::{initialize_sqlite, release_free_memory};

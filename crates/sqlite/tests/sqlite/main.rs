@@ -4,5 +4,6 @@ mod fixture;
 mod import;
 mod isolation;
 mod math;
+mod random_blob;
 mod random_sql;
 mod sandbox;
