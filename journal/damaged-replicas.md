@@ -65,6 +65,9 @@ state, its last entry may have been committed with one of them, so then the last
 that nobody else has. It also damages all three replicas, running and stopped. The simulator now flips bits in the values of one
 store node, removes its log entries, and removes its whole log. No call may then report corrupt data.
 
+Sending a failed read down the path of an unloadable replica, which is close to the old behaviour, fails 7 of the 14 scenarios.
+Sending snapshots without waiting for answers fails 2.
+
 Three tests asserted the old behaviour and were replaced: a damaged value no longer causes a snapshot, and no longer stops a
 sole voter, whether it is found by a read or at a start.
 

@@ -97,6 +97,10 @@ No run showed a wrong answer or a lost step. Two runs failed, both through a wro
   harness took for a violation. The refusal is right. It is now documented, and expected for that route only. The
   histories of that run (two ledgers, 21,931 steps) passed.
 
+`single_store_survives_a_kill` was reported to have failed once under load, and its output was not kept. It did not recur on an
+oversubscribed 4-core virtual machine in about 2,000 runs, on disk and on tmpfs, nor in 224 runs of a variant with 40 kills at
+random times. The child process that inherited a log's lock (fixed in d26fced) would explain it, but that is unconfirmed.
+
 ## Not covered
 
 - Lost unsynced writes and network partitions. They need the simulator, or `check` against separate machines.
