@@ -12,6 +12,7 @@ use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use metrics::{counter, gauge};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{unconstrained, yield_now};
 use tokio::time::{sleep, timeout};
 
 use super::Service;
@@ -19,6 +20,9 @@ use super::inline_wakes::run_with_inline_wakes;
 
 /// The pause after a failed accept, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// tokio's own budget is 128. On a saturated runtime that leaves connections in the kernel's queue, where admission
+/// control cannot see them, and where an overflow costs a client a retransmission timeout of 1 s.
+const MAX_ACCEPTS_PER_POLL: u64 = 4_096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STREAMS_PER_CONNECTION: u32 = 4_096;
@@ -28,8 +32,14 @@ const MAX_HEADER_BYTES: u32 = 64 << 10;
 pub async fn serve_connections(listener: TcpListener, service: Arc<Service>, shutdown: impl Future<Output = ()>) {
     let connections = GracefulShutdown::new();
     let accept_connections = async {
-        loop {
-            match listener.accept().await.and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream)) {
+        for accept_count in 1_u64.. {
+            if accept_count % MAX_ACCEPTS_PER_POLL == 0 {
+                yield_now().await;
+            }
+            match unconstrained(listener.accept())
+                .await
+                .and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream))
+            {
                 Ok(_) if connections.count() >= service.limits.max_connections => {
                     counter!("quirelog_http_refused_connections_total", "reason" => "limit").increment(1);
                 }
