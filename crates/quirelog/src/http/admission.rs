@@ -23,10 +23,10 @@ const FLOOD_ADMISSION_DURATION: Duration = Duration::from_millis(100);
 /// Congestion starts once rounds have been slow for this long, so that a burst is queued, and lasts this long after
 /// the last refusal.
 const CONGESTION_INTERVAL: Duration = Duration::from_millis(250);
-/// A stall of 100 ms leaves rounds shorter than this, which at 90% of the capacity stay slow for a second. Without a
-/// flood, such rounds start congestion only after `MAX_DRAIN_DURATION`.
+/// The rounds after a stall of 100 ms are shorter than this, less one part in `DRAIN_DIVISOR` of the time since, at up
+/// to 90% of the capacity. Unless they are mostly a flood, such rounds do not start congestion.
 const MAX_STALL_ROUND_DURATION: Duration = Duration::from_millis(200);
-const MAX_DRAIN_DURATION: Duration = Duration::from_millis(1_500);
+const DRAIN_DIVISOR: u32 = 8;
 /// Every round admits this many requests, so a process that is slow without a backlog refuses nothing.
 const MIN_ROUND_REQUEST_COUNT: u32 = 64;
 /// A slot's share of a round is this many requests, plus one for every `SLOT_SHARE_DIVISOR` within all slots' shares.
@@ -116,9 +116,9 @@ impl State {
         }
         let round_duration = now - self.round_started_at;
         let is_flood = self.excess_count > self.request_count;
-        let may_drain = !is_flood && round_duration <= MAX_STALL_ROUND_DURATION;
-        let max_slow_duration = if may_drain { MAX_DRAIN_DURATION } else { CONGESTION_INTERVAL };
-        let is_congested = now < self.congested_until || now - self.slow_since > max_slow_duration;
+        let slow_duration = now - self.slow_since;
+        let is_draining = !is_flood && round_duration + slow_duration / DRAIN_DIVISOR <= MAX_STALL_ROUND_DURATION;
+        let is_congested = now < self.congested_until || (slow_duration > CONGESTION_INTERVAL && !is_draining);
         let is_excess = *slot_request_count >= MIN_SLOT_REQUEST_COUNT + self.request_count / SLOT_SHARE_DIVISOR;
         self.excess_count += u32::from(is_excess);
         let is_slot_busy = is_excess && round_duration > BUSY_SLOT_ROUND_DURATION;
