@@ -11,6 +11,7 @@ use quirelog_format::{CommitRecord, Lsn};
 use quirelog_protocol::shard::{Command, Rejection, Reply, get_record_charge};
 use quirelog_protocol::{StoreError, StoreFuture};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::Session;
 use super::backlog::Backlog;
@@ -80,6 +81,7 @@ struct PendingReply {
     session: Arc<Session>,
     lsn: Lsn,
     generation: u32,
+    sent_at: Instant,
     reply: StoreFuture<Reply>,
 }
 
@@ -103,19 +105,17 @@ impl ReplyQueues {
 }
 
 async fn handle_replies(mut receiver: mpsc::UnboundedReceiver<PendingReply>, backlog: Arc<Backlog>) {
-    let (mut round, mut wakers, mut controller) = (Vec::new(), Vec::new(), BacklogController::new(backlog.clone()));
-    while receiver.recv_many(&mut round, usize::MAX).await > 0 {
-        controller.start_round();
-        for PendingReply { session, lsn, generation, reply } in round.drain(..) {
+    let (mut batch, mut wakers, mut controller) = (Vec::new(), Vec::new(), BacklogController::new(backlog.clone()));
+    while receiver.recv_many(&mut batch, usize::MAX).await > 0 {
+        for PendingReply { session, lsn, generation, sent_at, reply } in batch.drain(..) {
             let reply = reply.await;
             if reply.is_ok() {
-                controller.record_acknowledgement();
+                controller.record_acknowledgement(sent_at);
             }
             backlog.remove_pending();
             session.handle_reply(lsn, generation, reply, &mut wakers);
             wakers.drain(..).for_each(Waker::wake);
         }
-        controller.finish_round();
     }
 }
 
@@ -142,7 +142,8 @@ impl Session {
 
     fn send_record(self: &Arc<Self>, record: &CommitRecord, generation: u32) {
         let reply = self.services.store.submit(self.shard(), Command::Commit(record.clone()));
-        let pending = PendingReply { session: self.clone(), lsn: record.state.lsn, generation, reply };
+        let pending =
+            PendingReply { session: self.clone(), lsn: record.state.lsn, generation, sent_at: Instant::now(), reply };
         let queue = self.get_reply_queue();
         queue.backlog.add_pending();
         // The task ends before its sender only when the runtime shuts down.
