@@ -14,8 +14,8 @@ use super::backlog::{Backlog, NO_LIMIT};
 const WINDOW_DURATION: Duration = Duration::from_millis(200);
 /// A window with a higher mean latency is slow.
 const SLOW_LATENCY: Duration = Duration::from_millis(150);
-const MIN_SLOW_WINDOW_COUNT: u32 = 3;
-const TARGET_LATENCY: Duration = Duration::from_millis(120);
+const MIN_SLOW_WINDOW_COUNT: u32 = 2;
+const TARGET_LATENCY: Duration = Duration::from_millis(200);
 /// A shard that is slow without a backlog delays nothing.
 const MIN_LIMIT: usize = 64;
 /// The queue holds what the shard acknowledged in its best recent period.
