@@ -54,11 +54,62 @@ ledgers from 8 to over 25 ms, because each reload delays a step. The cache does 
 
 [cold-open.md](cold-open.md) has the effect on a failover.
 
+## The growth that remained
+
+After the limits were reached, the resident size still gained 5 to 9 MiB a minute, and reached 1.5 GiB in F3. These runs
+sampled mimalloc's statistics every 15 s, and some took its heap profile every minute (`MIMALLOC_PROFILE=x.heap`,
+`MIMALLOC_PROFILE_TIME_INTERVAL=60`). The thread-local cache hides the call site of a reused block, so the profile gives
+totals and the larger owners only.
+
+Under healthy load nothing leaked. The live heap stayed at about 715 MiB: the 576 of the limits, 75 of idle SQLite
+connections, and the rest in buffers and maps. There were three causes.
+
+**1. Idle threads that never exit.** The growth was all in allocator pages that some thread owned: about 2,000 at first,
+and 10,000 in F3, when the process had 57 threads. `block_in_place` hands a worker's role to another thread, and the old
+one then idles in the blocking pool. Blocks that others free in its pages are reusable only by itself. tokio ends a thread
+after 10 idle seconds, but it wakes them in rotation, and the admission probe and the disk cache submit hundreds of tasks
+a second, so the threads of the largest burst lived on. A keep-alive of 20 ms leaves 11 threads. A process then
+creates at most three a second.
+
+**2. The 4 KiB class never shrank.** When evicted sessions reload, their tails are records of a few hundred bytes instead
+of pages. The 4 KiB class stayed at its peak of 545 MiB, because mimalloc can reassign only a group of 16 free blocks,
+and the other classes grew beside it. That is also why steering the cache by the resident size could not work. A block of
+this class is exactly one system page, so a pool with external free lists can release each by itself. It does so in the
+background, and only for blocks that were not needed for two seconds: shrinking the cache by 128 MiB would otherwise
+make 32,000 system calls under the cache's locks.
+
+One process with 783 small and 50 large ledgers of 300 MiB, aged, then 110 s of slow or absent bulk storage. One run each:
+
+| Change | Resident at the end of aging, MiB | Peak |
+| --- | --- | --- |
+| None | 943 | 1,065 |
+| `MIMALLOC_PAGE_RECLAIM_ON_FREE=-1` | 917 | 1,084 |
+| `MIMALLOC_PAGE_MAX_RECLAIM=4`, `MIMALLOC_PAGE_FULL_RETAIN=0` | 917 | 1,060 |
+| Keep-alive of 20 ms | 829 | 896 |
+| That with the two options of the third row | 833 | 897 |
+| That with no reclaim, no retained pages and a purge delay of 100 ms | 829 | 882 |
+
+The first guess, that mimalloc's options would stop threads from hoarding pages, was wrong in its effect. They cut the
+owned pages by half or more and left the resident size as it was, so they are not set.
+
+**3. Waiting steps kept old pages.** In a bulk slowdown the live heap did grow, by about 65 MiB more than the tails in
+six minutes. A step that waited for a page held its view, and with it the versions of the tail's pages that later commits
+replaced. Workflows retry without end, so up to 1,300 waited at once. A waiter now keeps only the tail's entry for its own
+page. A query still keeps its view, because it must run again on the same state.
+
+Three serving processes, `f3 --budget-factor 1.1` at full length:
+
+| Cumulative change | Before the fault, MiB | Peak |
+| --- | --- | --- |
+| None, two runs | 1,160 to 1,350 | 1,493 and 1,516 |
+| Keep-alive and the 4 KiB pool; the second run also with the two options | 775 to 830 | 1,052 and 960 |
+| Waiters drop their view | @PEAK3@ |
+
+The peak comes in the ten seconds after the outage, when waiting steps and promotions resume together.
+
 ## Known gaps
 
-- After the limits are reached, the resident size still gains 5 to 9 MiB a minute. The live Rust heap was flat in the
-  counted run, so the suspects are fragmentation and idle connections that gather statements. Neither was confirmed.
-- The limits bound the live heap, not the resident size. A survivor that takes over half of another process's ledgers
-  grows by about 200 to 260 MiB at once, while its live heap grew by under 20 MiB in the counted run.
-- Buffers of promotions and imports have their own limits, outside this budget. Memory under a bulk slowdown was
-  1.55 GiB before these changes and was not measured again here.
+- The limits bound the accounted bytes, not the resident size, which is about 200 MiB higher. Classes other than 4 KiB
+  still keep their peaks, and with system pages of another size the pool is off.
+- Each open HTTP connection takes about 40 KiB outside those limits, and a client of HTTP/1.1 opens one per waiting
+  request. When a full disk stopped the store, 6,000 connections and their requests added 400 MiB.
