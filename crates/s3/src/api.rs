@@ -13,7 +13,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use s3s::dto::{self, ETag, StreamingBlob};
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
-use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use crate::catalog::{Object, Record};
 use crate::faults::{Faults, sleep_ms};
@@ -93,17 +92,15 @@ impl Api {
         .await
     }
 
+    /// Holds no blocking thread between chunks, or a few hundred slow uploads would stop every read.
     async fn receive_body(&self, body: Option<StreamingBlob>) -> S3Result<PendingFile> {
-        let faults = self.faults.clone();
-        let chunks = stream::iter(body).flatten().map_err(io::Error::other).and_then(move |chunk| {
-            let faults = faults.clone();
-            async move {
-                faults.wait_for_transfer(chunk.len()).await;
-                Ok(chunk)
-            }
-        });
-        let reader = SyncIoBridge::new(StreamReader::new(chunks.boxed()));
-        let file = self.run_detached(0.0, |storage| storage.write_file(reader)).await?;
+        let mut writer = self.run_detached(0.0, Storage::create_file).await?;
+        let mut chunks = stream::iter(body).flatten().map_err(io::Error::other);
+        while let Some(chunk) = chunks.try_next().await.map_err(convert_io_error)? {
+            self.faults.wait_for_transfer(chunk.len()).await;
+            writer = self.run_detached(0.0, move |_| writer.append_bytes(&chunk).map(|()| writer)).await?;
+        }
+        let file = writer.finish();
         let mut stats = self.storage.request_stats.lock();
         stats.put_count += 1;
         stats.put_bytes += file.object.size_bytes;

@@ -5,7 +5,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand_distr::{Distribution, StandardNormal};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// The 99th percentile of the standard normal distribution.
 const NORMAL_P99: f64 = 2.326;
@@ -67,11 +68,12 @@ pub async fn sleep_ms(duration_ms: f64) {
 
 pub struct Faults {
     state: Mutex<(FaultSettings, Instant)>,
+    settings_replaced: Notify,
 }
 
 impl Faults {
     pub fn new() -> Self {
-        Self { state: Mutex::new((FaultSettings::default(), Instant::now())) }
+        Self { state: Mutex::new((FaultSettings::default(), Instant::now())), settings_replaced: Notify::new() }
     }
 
     pub fn settings(&self) -> FaultSettings {
@@ -80,19 +82,29 @@ impl Faults {
 
     pub fn replace_settings(&self, settings: FaultSettings) {
         *self.state.lock() = (settings, Instant::now());
+        self.settings_replaced.notify_waiters();
     }
 
-    /// Waits until the shared link has carried `size_bytes`, after every transfer that was queued earlier.
+    /// Waits until the shared link has carried `size_bytes`, after every transfer that was queued earlier. New settings
+    /// apply to the transfers that are waiting, so a slowdown ends when its settings do.
     pub async fn wait_for_transfer(&self, size_bytes: usize) {
-        let finished_at = {
-            let (settings, link_idle_at) = &mut *self.state.lock();
-            if settings.bandwidth_bytes_per_s == 0.0 {
+        loop {
+            let settings_replaced = self.settings_replaced.notified();
+            let Some(finished_at) = self.schedule_transfer(size_bytes) else { return };
+            if timeout_at(finished_at, settings_replaced).await.is_err() {
                 return;
             }
-            let transfer_s = (size_bytes as f64 / settings.bandwidth_bytes_per_s).min(MAX_DELAY_MS / 1000.0);
-            *link_idle_at = (*link_idle_at).max(Instant::now() - BANDWIDTH_BURST) + Duration::from_secs_f64(transfer_s);
-            *link_idle_at
-        };
-        sleep_until(finished_at).await;
+        }
+    }
+
+    /// Returns when the transfer will finish, or `None` if the bandwidth is unlimited.
+    fn schedule_transfer(&self, size_bytes: usize) -> Option<Instant> {
+        let (settings, link_idle_at) = &mut *self.state.lock();
+        if settings.bandwidth_bytes_per_s == 0.0 {
+            return None;
+        }
+        let transfer_s = (size_bytes as f64 / settings.bandwidth_bytes_per_s).min(MAX_DELAY_MS / 1000.0);
+        *link_idle_at = (*link_idle_at).max(Instant::now() - BANDWIDTH_BURST) + Duration::from_secs_f64(transfer_s);
+        Some(*link_idle_at)
     }
 }

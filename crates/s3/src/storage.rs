@@ -56,6 +56,26 @@ impl PendingFile {
     }
 }
 
+pub struct FileWriter {
+    pending_file: PendingFile,
+    file: File,
+    hasher: Xxh3,
+}
+
+impl FileWriter {
+    pub fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all(bytes)?;
+        self.hasher.update(bytes);
+        self.pending_file.object.size_bytes += bytes.len() as u64;
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> PendingFile {
+        self.pending_file.object.content_hash = self.hasher.digest();
+        self.pending_file
+    }
+}
+
 impl Storage {
     pub fn open(data_directory: &Path) -> io::Result<Self> {
         let object_directory = data_directory.join("objects");
@@ -87,22 +107,20 @@ impl Storage {
         }
     }
 
+    pub fn create_file(&self) -> io::Result<FileWriter> {
+        let pending_file = self.allocate_file();
+        Ok(FileWriter { file: File::create_new(&pending_file.path)?, pending_file, hasher: Xxh3::new() })
+    }
+
     pub fn write_file(&self, mut contents: impl Read) -> io::Result<PendingFile> {
-        let mut pending_file = self.allocate_file();
-        let mut file = File::create_new(&pending_file.path)?;
-        let mut hasher = Xxh3::new();
+        let mut writer = self.create_file()?;
         let mut buffer = vec![0; COPY_BUFFER_BYTES];
         loop {
-            let size_bytes = contents.read(&mut buffer)?;
-            if size_bytes == 0 {
-                break;
+            match contents.read(&mut buffer)? {
+                0 => return Ok(writer.finish()),
+                size_bytes => writer.append_bytes(&buffer[..size_bytes])?,
             }
-            file.write_all(&buffer[..size_bytes])?;
-            hasher.update(&buffer[..size_bytes]);
-            pending_file.object.size_bytes += size_bytes as u64;
         }
-        pending_file.object.content_hash = hasher.digest();
-        Ok(pending_file)
     }
 
     /// Copies an object as a hard link.

@@ -164,3 +164,25 @@ async fn network_listeners_and_browser_requests_are_refused() {
         assert_eq!(request.send().await.unwrap().status(), 403);
     }
 }
+
+#[test]
+fn throttled_uploads_hold_no_thread_and_finish_when_the_limit_is_removed() {
+    const UPLOAD_COUNT: usize = 4;
+    let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_all().build().unwrap();
+    runtime.block_on(async {
+        let directory = tempfile::tempdir().unwrap();
+        let fixture = Fixture::start(directory.path()).await;
+        assert_eq!(fixture.set_faults(json!({"bandwidth_bytes_per_s": 0.001})).await, 200);
+        let keys: Vec<_> = (0..UPLOAD_COUNT).map(|index| index.to_string()).collect();
+        let uploads = futures::future::try_join_all(keys.iter().map(|key| fixture.put(key, "contents")));
+        let remove_limit = async {
+            let count_files = || directory.path().join("objects").read_dir().unwrap().count();
+            wait_until(async || (count_files() == UPLOAD_COUNT).then_some(())).await;
+            fixture.store.delete(&"other".into()).await.unwrap();
+            assert_eq!(fixture.get_stats().await.put_count, 0);
+            assert_eq!(fixture.set_faults(json!({})).await, 200);
+        };
+        tokio::join!(uploads, remove_limit).0.unwrap();
+        assert_eq!(fixture.get("0").await.unwrap(), "contents");
+    });
+}
