@@ -162,7 +162,9 @@ impl Observations {
             let p99_ms = small.latencies.get_quantile_ms(0.99);
             let p99_ratio = p99_ms / *baseline_p99_ms.get_or_insert(p99_ms);
             println!("  small ledgers: {small}; p99 is {p99_ratio:.2} times the baseline");
-            println!("  small ledgers above the promotion threshold: {outgrown}");
+            if outgrown.latencies.get_success_count() + outgrown.latencies.error_count > 0 {
+                println!("  small ledgers above the promotion threshold: {outgrown}");
+            }
             println!("  large ledgers: {large}");
         }
         self.print_latency_by_period(fleet);
