@@ -75,4 +75,8 @@ sole voter, whether it is found by a read or at a start.
 
 - Nothing reads cold values in the background, so damage stays unnoticed until a read, a compaction or a start.
 - A sole voter that cannot load one shard stops with all its shards.
-- A replica that cannot load is not repaired value by value, so three of them need a backup.
+- A replica that cannot load is not repaired value by value, so three of them need a backup. The audit met this limit: it
+  repeated its sequence with a restart of the damaged node, and a flip had hit a segment's headers. The files were kept and the
+  cause was logged, but the shard stayed without a leader, and a forced recovery on the stale node would drop 2,271 entries.
+  That node probably held the segment's records. The next step is to fetch them before the load, by session and LSN range, and
+  to check them against the checksum chain of the neighbouring records.
