@@ -40,6 +40,7 @@ const MAX_IDLE_TICKS_IF_ABSENT: u64 = 2;
 /// Free memory is returned to the system once half of the open sessions, with databases of this size, close together.
 const MIN_RELEASED_BYTES: u64 = 16 << 20;
 const WORKER_HOLD_TIME: Duration = Duration::from_millis(5);
+pub const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Pacing {
     wake_permits: Semaphore,

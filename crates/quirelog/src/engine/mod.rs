@@ -189,7 +189,7 @@ impl Engine {
         });
         self.spawn_task(&runtime, |engine| async move { engine.membership.watch_map(&*engine.store).await });
         self.spawn_task(&runtime, background::close_unused_sessions);
-        quirelog_allocator::start_release_thread();
+        quirelog_allocator::start_release_thread(background::MEMORY_RELEASE_INTERVAL);
         let started_at = Instant::now();
         for shard in self.list_shards() {
             self.spawn_task(&runtime, |engine| background::poll_due_sessions(engine, shard, started_at));

@@ -24,6 +24,9 @@ use crate::driver::{Driver, DriverParts};
 use crate::node::{NodeConfig, TICK_MS, format_disks};
 use crate::options::{InitOptions, StoreOptions};
 
+/// Long, because the memory that a flush frees is needed again for the next one.
+const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(60);
+
 fn get_default_name(node: NodeId) -> String {
     format!("store-{}", node.0)
 }
@@ -69,7 +72,7 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     let shutdown = quirelog_process::wait_for_shutdown_signal();
     quirelog_process::install_metrics();
     quirelog_process::reserve_descriptors();
-    quirelog_allocator::start_release_thread();
+    quirelog_allocator::start_release_thread(MEMORY_RELEASE_INTERVAL);
     // Each flush frees, on a disk thread, tens of thousands of blocks that a Raft thread allocated.
     quirelog_allocator::defer_heap_collection();
     let listener = Listener::bind(options.listen, &options.tls).await?;
