@@ -75,6 +75,17 @@ The unanswered attempts are checked by the same rule.
 At commit 9ee4526: 400 F1 cycles (87 stale commits and 72 stale edits refused), and two runs of 150 s of random faults,
 one of them with 48 clients on two ledgers (34,466 acknowledged steps and 1,479 workflows in all). No violation.
 
+### Repeat after the repair of damaged replicas
+
+Each run had its own virtual machine: 8 cores for F1 and 4 for the random faults. No violation, and no overwritten object.
+
+| | c5a8836 | d2e088b |
+| --- | --- | --- |
+| F1, 1,000 cycles: stale commits and stale edits refused | 188, 139 | 197, 173 |
+| F1: objects deleted while the old owner was paused | 4,328 | 4,343 |
+| Random faults for 10 minutes: faults | 223 | 215 |
+| Acknowledged steps, workflows, queries | 105,327, 4,709, 40,434 | 89,942, 3,808, 35,700 |
+
 ### Deliberate defects
 
 | Defect | First caught in cycle | How |
