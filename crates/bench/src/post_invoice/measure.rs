@@ -1,4 +1,4 @@
-//! Runs a list of rates on one system, then checks every ledger. No figure is returned unless the check passes.
+//! Runs one rate on one system, then checks every ledger. No figure is returned unless the check passes.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -19,8 +19,6 @@ use crate::load::{Completion, LatencyStats, LoadPlan, run_open_loop};
 pub const P99_LIMIT_MS: f64 = 10.0;
 /// Requests are dropped, and count as errors, while this many seconds of arrivals are in flight.
 const MAX_BACKLOG_S: u32 = 2;
-/// A p50 above this shows saturation, so higher rates are skipped.
-const SATURATED_P50_MS: f64 = 100.0;
 const RESEND_CONCURRENCY: usize = 64;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -31,7 +29,7 @@ pub struct WorkloadOptions {
     /// Time at each rate
     #[arg(long, value_parser = humantime::parse_duration, default_value = "30s")]
     pub duration: Duration,
-    /// Unmeasured time at the first rate
+    /// Unmeasured time before that
     #[arg(long, value_parser = humantime::parse_duration, default_value = "5s")]
     pub warmup: Duration,
 }
@@ -83,12 +81,12 @@ struct Run<B> {
 }
 
 /// Reports the writes to the device that holds `data_directory`.
-pub async fn measure_rates<B: Backend>(
+pub async fn measure_checked_rate<B: Backend>(
     backend: B,
     data_directory: Option<PathBuf>,
     options: &WorkloadOptions,
-    rates_per_s: &[u32],
-) -> anyhow::Result<Vec<RateResult>> {
+    rate_per_s: u32,
+) -> anyhow::Result<RateResult> {
     let ledger_count = options.ledgers as usize;
     let run = Arc::new(Run {
         data_directory,
@@ -98,20 +96,12 @@ pub async fn measure_rates<B: Backend>(
         next_invoice_id: AtomicI64::new(1),
         unresolved_invoices: Mutex::default(),
     });
-    run.measure_rate(*rates_per_s.first().context("the list of rates is empty")?, options.warmup).await?;
-    let mut results = Vec::new();
-    for &rate_per_s in rates_per_s {
-        let result = run.measure_rate(rate_per_s, options.duration).await?;
-        eprintln!("unchecked: {result}");
-        let is_saturated = result.stats.get_quantile_ms(0.5) > SATURATED_P50_MS;
-        results.push(result);
-        if is_saturated {
-            break;
-        }
-    }
+    run.measure_rate(rate_per_s, options.warmup).await?;
+    let result = run.measure_rate(rate_per_s, options.duration).await?;
+    eprintln!("unchecked: {result}");
     let invoice_count = run.check().await.with_context(|| format!("the {} figures are void", B::NAME))?;
     eprintln!("{}: all {ledger_count} ledgers match the {invoice_count} acknowledged steps", B::NAME);
-    Ok(results)
+    Ok(result)
 }
 
 impl<B: Backend> Run<B> {

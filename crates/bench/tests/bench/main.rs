@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use quirelog_bench::load::{Completion, LatencyStats};
-use quirelog_bench::post_invoice::{Backend, Invoice, LedgerTotals, WorkloadOptions, measure_rates};
+use quirelog_bench::post_invoice::{Backend, Invoice, LedgerTotals, WorkloadOptions, measure_checked_rate};
 
 #[test]
 fn failed_requests_count_as_infinitely_slow() {
@@ -39,7 +39,7 @@ impl Backend for LossyBackend {
 #[tokio::test]
 async fn lost_step_voids_the_figures() {
     let options = WorkloadOptions { ledgers: 1, duration: Duration::from_millis(10), warmup: Duration::ZERO };
-    let error = measure_rates(LossyBackend, None, &options, &[1000]).await.err().expect("the check must fail");
+    let error = measure_checked_rate(LossyBackend, None, &options, 1000).await.err().expect("the check must fail");
     assert!(format!("{error:#}").contains("figures are void: ledger 0: expected"), "{error:#}");
 }
 
