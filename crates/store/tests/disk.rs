@@ -390,5 +390,5 @@ fn unsafe_directories_are_refused() {
     drop(disks);
     assert_refusal("data", "data/runtime", "inside the data directory");
     fs::write(root.path().join("data/format-version"), "1").unwrap();
-    assert_refusal("data", "runtime", "version is \"1\", expected 2");
+    assert_refusal("data", "runtime", "version is \"1\", expected 3");
 }
