@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use super::workload::{Backend, ExpectedTotals, Invoice, create_invoice_generator};
-use crate::cpu::CpuSample;
+use crate::cpu::{CpuSample, read_stolen_seconds};
 use crate::disk::DiskSample;
 use crate::load::{Completion, LatencyStats, LoadPlan, run_open_loop};
 
@@ -41,6 +41,7 @@ pub struct RateResult {
     elapsed: Duration,
     cpu_seconds_by_role: BTreeMap<&'static str, f64>,
     disk_usage: Option<DiskSample>,
+    stolen_seconds: f64,
 }
 
 impl RateResult {
@@ -66,7 +67,7 @@ impl fmt::Display for RateResult {
             let [bytes, flushes] = [written_bytes, flush_count].map(|count| count as f64 / step_count);
             write!(formatter, ", disk {bytes:.0} B and {flushes:.3} flushes/step")?;
         }
-        Ok(())
+        write!(formatter, ", steal {:.2} cores", self.stolen_seconds / self.elapsed.as_secs_f64())
     }
 }
 
@@ -111,7 +112,7 @@ impl<B: Backend> Run<B> {
         let (run, generate_invoice) = (self.clone(), create_invoice_generator(self.ledger_count)?);
         let cpu_before = CpuSample::take(self.backend.list_processes());
         let take_disk_sample = || DiskSample::take(self.data_directory.as_ref()?);
-        let (disk_before, start) = (take_disk_sample(), Instant::now());
+        let (disk_before, stolen_seconds_before, start) = (take_disk_sample(), read_stolen_seconds()?, Instant::now());
         let [stats] = run_open_loop(plan, move |rng, _| {
             (0, run.clone().post_invoice(generate_invoice(rng, run.next_invoice_id.fetch_add(1, Relaxed))))
         })
@@ -119,7 +120,16 @@ impl<B: Backend> Run<B> {
         let elapsed = start.elapsed();
         let cpu_seconds_by_role = CpuSample::take(self.backend.list_processes()).compute_seconds_since(&cpu_before);
         let disk_usage = take_disk_sample().zip(disk_before).map(|(after, before)| after.subtract(before));
-        Ok(RateResult { rate_per_s, stats, system_name: B::NAME, elapsed, cpu_seconds_by_role, disk_usage })
+        let stolen_seconds = read_stolen_seconds()? - stolen_seconds_before;
+        Ok(RateResult {
+            rate_per_s,
+            stats,
+            system_name: B::NAME,
+            elapsed,
+            cpu_seconds_by_role,
+            disk_usage,
+            stolen_seconds,
+        })
     }
 
     async fn post_invoice(self: Arc<Self>, invoice: Invoice) -> Completion {
