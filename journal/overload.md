@@ -106,9 +106,117 @@ their ratio is r, goodput is (1 - 2r) / (1 - r), so 85% needs r = 0.13. No thres
 Endless queries were already bounded: four blocking threads for a session, and four for its snapshots. A test now sends
 64 of them, and fails without that bound.
 
+## A queue in front of a slow shard
+
+The same machines, with the disk capped at 15 MiB/s and phases of 15 s. The capacity was 3,100-3,300 steps/s. It is measured
+on new ledgers: at the end of a run the same clients get 2,200-2,500. Each row adds to the last one that was kept.
+
+| Variant | Goodput at twice the capacity | p99 |
+| --- | --- | --- |
+| Before (23dc295), alternating with the last row | 29, 13, 17% | 13-16 s |
+| Steps wait in a FIFO queue before they run, and waiting for credit counts as pending | 57% | 4.8 s |
+| The credit target grows with the time since the reply | 75, 80% | 0.8-1.3 s |
+| Not kept: FIFO with a limit of at least 64 and a target of 120 ms | 76% | 1.2 s |
+| LIFO | 82% | 0.9 s |
+| Not kept: LIFO with 64 and 200 ms; 64 and 120 ms; 32 and 100 ms | 71%; 86, 65%; 78% | 0.7-1.4 s |
+| Background writes capped at 256 KiB, with 128 and 200 ms; 64 and 200 ms; 64 and 120 ms | 86%; 96%; 94% | 0.6-1.1 s |
+| That cap only after slow writes, with 64 and 200 ms | 93, 87, 72, 76% | 1.0-1.8 s |
+| 120 ms (ee5ad30), 18 runs | 67-110%, median 86% | 0.5-4.6 s |
+| Averages over windows of 200 ms instead of rounds (b18a7e3) | 94, 60, 81, 81, 85, 84% | 0.5-1.5 s |
+| **A limit after two slow windows instead of three, and 200 ms (8e0a537)** | 92, 92, 94%; six other runs 88-98% | 0.5-0.8 s |
+
+- The guess that steps waiting for credit caused the tail was half right. The credit target doubled only if credit ran low
+  within 100 ms of the *request*, which a slower round trip rules out. Credit per round trip then capped the throughput.
+- A commit that is sent cannot be refused, so every second spent on making sure of the overload cost two of goodput.
+  Delaying a step is harmless if the guess is wrong, so the limit can start early. Refusals start when the queue overflows.
+- LIFO keeps the served steps timely while the queue grows. Its cost is that the oldest waiters reach the timeout of 2 s.
+- The store's pacer took a slow write for a slow fsync, and grew its pieces to 2 MiB. Each log write then waited for three
+  of them. A disk whose fsync alone takes over 50 ms now flushes in smaller pieces than before; that was not measured.
+- A trace showed rounds of one commit in 190 ms followed by 200 commits in 4 ms, and a limit swinging between 64 and 550.
+- Copying binaries to a capped disk disturbed some of the middle rows. It probably explains one run's 3 s without a commit.
+- No run since the queue had an `unavailable`. The old code had 29-494 in each.
+
+At 90% of the first capacity, which is more than this disk sustains, three runs refused 0, 1,498 and 0 of 43,000 steps
+before, and 322, 0 and 3,435 after. Goodput was 75-98% of those offered before and 88-100% after. Right after an overload,
+half the capacity now gets 37-132 refusals, where it got none: refusing ends only at the end of a period of 1 s.
+
+## What binds when the CPU is saturated
+
+Samples of the serving process in 2 s, of 8,000 that its two workers can have:
+
+| Phase | Requests/s | All | Kernel: write | The client's receive path, inside that write | Kernel: read and epoll |
+| --- | --- | --- | --- | --- | --- |
+| Capacity | 29,500 | 7,377 | 444 | 671 | 180 |
+| Twice that | 59,000 | 7,901 | 998 | 1,376 | 666 |
+
+The kernel takes 13 us for any request, and a whole step takes 62 us. With no user code at all, a refusal would have r = 0.2
+and goodput would be about 84%. The rest is flat: hyper, tokio and `http` have 7, 7 and 3%. The capacity also falls by about
+15% during a run as the ledgers grow, and the host's speed drifts by up to 40% between phases. The generator has cores of its own.
+
+| Attempt | Goodput at twice the capacity | Kept |
+| --- | --- | --- |
+| Before, alternating with the last row | 66, 66, 45, 73, 71, 74% | |
+| The generator without backtraces in its errors | 40, 39, 52, 51% against 60, 43, 48, 75% | |
+| Each request's own wait for a worker as the signal, refusing above 2-15 ms | 27-38%; 2-7% in four runs | No |
+| A prepared reply, before the body and the key are looked at | 52, 63% | Yes |
+| Also dropping the body unread | 54, 50% | No: it closes the connection if the body arrives late |
+| Admitting for 10 ms; for 40 ms | 48%; 49% | No |
+| Polling tokio's shared queue every first or second task, 6 s | 8-12% in four runs, 50, 82% | No: the probe passes the backlog |
+| Accepting up to 4,096 connections in one poll, 6 s | 58, 60% against 42, 41%; p99 0.6 s against 2.1 s | Yes |
+| All that were kept (8e0a537) | 63, 49, 70, 70, 60, 66% | |
+
+- **Goodput did not improve.** The prepared reply removed a few percent of the samples, which is below the noise.
+- The guess that a short queue makes refusals cheap, by keeping few connections in the caches, was wrong. With a wait of 3 ms,
+  goodput was lower. That signal also missed the overload for seconds, probably because the backlog was in the listen queue.
+- tokio lets a task accept 128 connections per poll, which is per round under overload. The listen queue overflowed, and clients
+  retransmitted after 1 s. A new connection also costs about 30 us of page faults.
+
+### Stalls
+
+The serving process was stopped for 100 ms, and later for 50 ms, in a phase of 5 s. In the next phase a store node was killed.
+A cell counts the runs with any refusal. No run had another error.
+
+| Variant | Load | No fault | Stalls | Store node killed |
+| --- | --- | --- | --- | --- |
+| Before | 80-90% | 1 of 4 | 4 of 4 | 1 of 4 |
+| Rounds under 200 ms start congestion only after 1.5 s | 80-90% | 1 of 4 | 1 of 4 | 1 of 4 |
+| Before | 90% | 4 of 5 | 5 of 5 | 4 of 5 |
+| That threshold falls with time (8e0a537) | 90% | 2 of 5 | 5 of 5 | 1 of 5 |
+| Before | 70% | 0 of 5 | 2 of 5 | 0 of 5 |
+| 8e0a537 | 70% | 0 of 5 | 2 of 5 | 0 of 5 |
+
+The fixed threshold (11eed34) noticed a real overload up to 1.5 s late, with a p99 of 1.6-2.5 s in five of twelve runs. It was replaced
+after six alternating pairs in which both refused at 85-90% about equally often. The last four rows, measured afterwards, suggest that
+the replacement lost that tolerance of stalls. An open-loop client opens a connection for each delayed request, so a
+stall of 100 ms leaves rounds of about 140 ms and a slower process.
+
+### Fairness
+
+A slot's share now grows with the round, and a round that is mostly a flood admits other slots for 100 ms.
+
+| Others' goodput beside a flood of steps | Runs | Their refusals |
+| --- | --- | --- |
+| Before | 88, 100, 89, 89, 94, 100% | 5-3,690 |
+| 8e0a537, alternating | 100, 79, 100, 79, 100, 99% | 0, and 228 once |
+| 8e0a537's predecessor, whose host slowed by 35-40% in the first two | 37, 69, 93, 99% | 0-22,994 |
+| d2e088b, built with LTO | 63, 86, 100% | 6,590, 0, 0 |
+| Saturated disk, before; after | 91, 97, 89%; 97, 94, 99% | 148-271; 128-223 |
+
+**Refusals became rarer, but the worst runs are worse than before.** Twelve runs with phases of 5 s all had over 99%. In a bad run, ordinary steps are admitted but take 1-2 s during the flood's first
+4 s. The likely cause is that tokio starves its shared queue while the refusals keep the local ones full.
+
+### The cost below saturation
+
+The closed-loop capacity of 8e0a537 was below that of 23dc295 in all ten pairs of the stall runs, by 12% on average. It was 4%
+lower in five later pairs (three lower, two higher), and the pairs of the goodput runs went both ways. The commits between
+them also changed the allocator and the batching of commits, and no build separated those. Admission control added two
+clock readings to a commit.
+
 ## Not solved
 
-- Steps that wait for credit are not counted in the backlog. While credit is missing, the queue of commits can drain,
-  which probably ends the congestion just before all those steps run at once. That would explain the long tail and the
-  remaining `unavailable`. Next: count them, and send credit requests ahead of the commits.
-- Refusals need a cheaper path than one HTTP/1.1 request on each of thousands of connections.
+- A refusal needs a cheaper transport than one HTTP/1.1 request on each of thousands of connections.
+- A stall of 100 ms can still start congestion, and near the capacity the cost of refusing prolongs it. A queue in front of the
+  workers, like the shard's, would separate delaying from refusing, and would keep the runtime's own queues short.
+- The start of a flood can delay other sessions for seconds.
+- A shard's limit and its refusals end only on acknowledgements. After an overload and complete silence, the first burst of
+  more than the limit is refused for a second or two.
