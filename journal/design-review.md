@@ -77,3 +77,58 @@ and signatures. Removed: a timer that nothing read, and three unused dependencie
   sessions was not measured.
 - The stand-in counts the bytes read from each key and never forgets a key.
 - Releasing free memory blocks each worker for 5 ms, because a task cannot choose its thread.
+
+## Second review: 23dc295 to 7fb9973
+
+### Method
+
+A model that had written none of it read the diff of the product crates, and every changed line of an existing test,
+simulator check, audit rule and benchmark. It also read the test changes since 2dc961b that the table above omits, and
+those for map updates, rebalancing and prefetch. It built and ran nothing, so each finding is a trace through the code.
+
+### Findings
+
+None gives a wrong answer, or loses a step with one faulty disk of three. None is fixed yet.
+
+| Finding | Sequence |
+| --- | --- |
+| A damaged value delays other sessions' commits | A read that fails, or needs a missing value, drops its responder. The client takes that for `NotLeader` and requeues every lane of the shard. A `Pin` shares its batch with commits, so they get no reply until the scrub and the repair end, and each resend creates another pin |
+| A scrub deletes the only copy | `discard_value` deletes a whole segment or chunk for one bad bit, also on a sole voter, which used to stop and keep the bytes |
+| `recover-store` can stop halfway | `recover_group` treats `Corrupt` from a write as a failure. It means that the write is durable and a compaction met a damaged value. Later groups are not recovered |
+| Two faulty disks can lose a record that one still holds | A replica that cannot load reports only its stored commit index unless a majority has no state, and a rolled-back peer has state. It also reports no copy of a record if any segment of that session is damaged, which lets a snapshot overwrite it |
+
+### Checked and found sound
+
+| Area | Reason |
+| --- | --- |
+| A copy from a stale peer | Peers read only applied state. A pack's blob is written once, its id is never reused, and the checksum covers the key. Each record must match the LSN, database checksum, page count and size in memory. The previous checksum is not compared, but an owner checks each delta's result |
+| Divergence | No command reads storage or the list of missing values. A missing segment keeps its entries, its session is rewritten in the same flush, and a load checks the hot bytes |
+| `Corrupt` from a flush | Only a compaction's read returns it, after the new file is durable |
+| `not_committed` | CPU admission precedes the body, and the backlog's queue precedes the step. `ValueMissing` and `ValueLost` replace only replies that carry data, never a commit's |
+| Eight commit batches in flight | Nothing in a lane depends on the window. A rejection waits for all earlier batches, a requeue keeps call order, and the shard checks each record's LSN and accepts a repeated one |
+| Outbox sequences | A receiver compares with `<`, so gaps are harmless. Recovery ends every epoch, and later ones are in the new generation |
+| Backlog | A waiter joins under the lock that a release takes after its decrement, and no `Reservation` is dropped under that lock |
+| Page pool | Nothing under its lock allocates from the 4 KiB class. A block is in neither list during `madvise` |
+| `randomblob` | The length is checked first, the bytes are initialized before the slice exists, and SQLite frees them |
+
+### Changed tests
+
+| Test | As strict? |
+| --- | --- |
+| store `corrupt_value_is_not_served_and_the_replica_is_rebuilt` | Yes. Its replacement has the same checks for loss and completeness, damages one segment and a blob instead of nine records' segments, and adds a restart. It expects no snapshot instead of one |
+| store `corruption_of_the_only_copy_stops_the_node_and_deletes_nothing` | Partly. No damaged value is served and other sessions keep working, but "deletes nothing" no longer holds for a value. It is still tested for a replica that cannot load |
+| cli `flipped_bit_in_the_only_copy_stops_the_store` | Yes. The log case is unchanged. The other has the same flip, and expects `corrupt_data`, an intact second ledger and a working delete |
+| cli `flipped_bit_in_applied_state_is_repaired_from_the_other_replicas` | Stricter: the metric now shows a restored value, not only a detected one |
+| Simulator | No check changed. A seed draws as many faults from 28 cases instead of 24, so each old fault is a seventh rarer |
+| pages `backlog.rs` | The same assertions, and latency now includes the queue. Looser since d58f57e, and no fault test: congestion may take 5 s and 4 s to settle instead of 3 s. A new test bounds the latency from the start |
+| protocol `calls_made_while_the_window_is_full_*` | Yes: exact batch sizes |
+| quirelog `overload.rs`, protocol `connect_names_a_cluster_id_mismatch`, pages `caching.rs` | Stricter |
+| Format sample, `versions.rs`, `disk.rs` | Yes: the versions rose with the format |
+| store `control` (map updates) | Stricter: the watched map must equal the leader's |
+| state `control_slots` (rebalancing) | Yes: the same bounds, with the load in its new unit, and two new tests |
+| pages `disk_cache`, `commit` (prefetch) | Yes: the same seven requests, and none before the threshold. One test sets the threshold to 0, since it checks only the trigger |
+| cli `reopening_after_many_steps_needs_few_bulk_requests` | Yes: rows are half as large again, under the same limits |
+| Audit | New rules only since 23dc295. Before, the cluster's hot bytes were replaced by the enforced limit, since a lowered budget drains, and the smallest ledgers stopped getting forced maintenance |
+| `f3` benchmark | Looser: every small ledger that outgrows the threshold leaves the class, not only the first 16. They are reported separately |
+| `post-invoice` benchmark | The same checks on an easier workload: each rate starts with empty ledgers, for PostgreSQL too. Earlier figures are not comparable |
+| S3 stand-in | Waiting transfers follow new settings, so a slowdown ends on time. That shortens the recovery in `f3` without any change to the engine |
