@@ -70,6 +70,22 @@ still 1.6x and 2.2x at the end of the recovery, and in another run it fell from 
 The machines' noise is as large as the limit, and a control run on the same host at the same time would be needed to
 separate it.
 
+Later runs did separate it. A process beside the cluster sampled `/proc/stat` and timed an fsync every 50 ms, and the
+benchmark now prints each minute's p99 with the CPU time that the hypervisor stole. Within one slowdown, with the same load
+and no burst of maintenance:
+
+| Cores stolen, of 8 | 0.02 to 0.03 | 0.05 to 0.07 | 0.17 to 0.26 | 0.40 | 0.72 |
+| --- | --- | --- | --- | --- | --- |
+| Small ledgers' p99 in such a minute, ms | 4.1, 4.4 | 4.9 to 5.5 | 6.3, 6.9 | 8.6 | 10.7 |
+
+That is a factor of 2.6 from the machine alone. Two simultaneous runs of one binary both lost about 0.35 cores during the
+baseline. During the fault one lost 0.3 and had a p99 of 0.88 times normal, and the other lost 0.75 and had 1.91. In a
+run with `--settle 0s`, which gave 1.99, the worst minute had a p99 of 41 ms with nothing stolen, and the probe's fsync
+took 60 ms in it. The run that gave 2.36 has no such samples, so for it this cause is an inference.
+
+The fault's own cost is small and comes in two minutes: that of the rewrites after the budget is set, and that of the outage,
+in which the retries of failed reads raise the serving processes' CPU time by about 80%.
+
 With a minute to settle, the fault only grazes the throttle, at 66 to 69% use. Half of the large ledgers' steps fail on
 cold pages and add nothing, and the rewrites absorb the rest. `--settle 0s` is the run that exercises throttling and
 refusal.

@@ -103,9 +103,14 @@ Three serving processes, `f3 --budget-factor 1.1` at full length:
 | --- | --- | --- |
 | None, two runs | 1,160 to 1,350 | 1,493 and 1,516 |
 | Keep-alive and the 4 KiB pool; the second run also with the two options | 775 to 830 | 1,052 and 960 |
-| Waiters drop their view | @PEAK3@ |
+| Waiters drop their view; the second run with `--settle 0s` | 770 to 810 | 961 and 934 |
 
 The peak comes in the ten seconds after the outage, when waiting steps and promotions resume together.
+
+**Is it flat?** One process with default options went from 750 MiB in its fifth minute to about 785 in its 25th, and stayed
+there until the 38th. To see further, another ran at six times the rate for 17 minutes, which is the steps of 100. Its
+live heap was 662 to 690 MiB throughout. Its resident size went from 790 to 838 MiB in the first six minutes, and then
+stayed between 828 and 853.
 
 ## Known gaps
 

@@ -70,6 +70,22 @@ ledgers, so probably others had too; the run cannot separate those from ledgers 
 was slow: 19% of the large ledgers' steps still failed in its second half. The stand-in's one link is the suspect, since it
 collapsed before, but it was not observed at that time. The audit passed.
 
+A later run on eight serving machines, at 2,667 steps/s, reproduced the slow recovery and showed two causes.
+
+**The stand-in did not recover.** Each throttled upload held one of its 512 blocking threads, even after the client had
+timed out, and slept until its turn on the slow link, even after the settings changed. Once uploads had every thread,
+reads queued behind them, each with an open file, until 20,000 descriptors were gone. Five minutes after the outage, 38% of
+the large ledgers' steps still failed, and the run ended without its audit. Three serving processes never started that
+many uploads. An upload now holds no thread between chunks, and waiting transfers follow new settings. A test covers
+both, but F3 was not repeated on separate machines afterwards.
+
+**Ledgers that had outgrown the threshold were counted as small.** The benchmark watched only 16. It now watches as many
+as needed, and reports them apart. On eight machines 13 outgrew it. They took 10% of the small ledgers' steps in the fault,
+and while the stand-in was stuck 19% of their steps failed, nearly all as `overloaded`: the most frequent error of the run
+on sixty machines. The others lost none of their 1.2 million steps in the fault, at 0.70 times their normal p99. On sixty machines
+the busiest ledgers get nearly five times as many steps, and had been through several runs, so far more than 16 must have
+outgrown it. That explains the 97.8% but does not prove that no smaller ledger failed.
+
 ## Rebalancing
 
 A test with 60 simulated servers, 50,000 Zipf sessions and Poisson noise showed that rebalancing never settled. A server
