@@ -163,3 +163,82 @@ for 125 s gave a p99 of 24 ms and a p99.9 of 64 ms, and 60,000 a p99 of 25 ms. N
 | 256 connections | 6.7 | 118 | 410 |
 | 96 connections, `commit_delay = 200` | 6.6 | 448 | |
 | 64 connections, two calls in flight on each | 6.5 | 7.9 | 516 |
+
+# Third round: timing each stage of a step
+
+Figures are from a 32-core virtual machine with 20 cores for the cluster, built without LTO. Its host had other tenants,
+and their load moved the p99 more than most changes did: equal runs ranged from 9 to 19 ms as steal time ranged from 0.05 to
+0.7 cores. Six runs on a second machine saw 1 to 5 cores of waiting, saturated at 66,000 to 94,000 steps/s with either
+build, and were discarded. The benchmark now prints steal time.
+
+## Method
+
+A temporary patch wrote timestamps to a buffer in every process: the intended send, the send, the handler's start, the
+commit's submission, the gate's opening, the reply, and each batch, log write, Raft turn and background piece. They were
+joined by idempotency key. Variants that can change at run time were drawn at random for every 250 ms of one run, by
+the same hash in all processes, so they saw the same host.
+
+| Stage at 80,000 steps/s, with a profiler running | p50, ms | p99 | Mean in the slowest 1% |
+| --- | --- | --- | --- |
+| Generator, including the wait for a connection | 0.12 | 1.6 | 4.8 |
+| Socket and run queue of the serving process | 0.17 | 1.9 | 0.8 |
+| Parsing, SQL and the commit record | 0.07 | 0.19 | 0.08 |
+| **Waiting for durability** | 4.8 | 17.7 | 20.0 |
+| Reply | 0.22 | 1.2 | 0.7 |
+
+So the second round's conclusion, that the rest of the tail was in busy serving processes, was wrong. A batch's round trip
+was only 2.7 ms of the 4.8: the remainder was the wait for the client's window. And single turns of a Raft thread took
+10 to 20 ms, every few seconds.
+
+## The allocator
+
+92% of the profile's samples inside turns of more than 4 ms were in mimalloc's periodic collection, which runs inside
+every 10,000th slow allocation. 53% walked the lists of blocks that a flush had freed on another thread, and 39% were
+`madvise` calls that purged free ranges. Both grow with the heap, which is probably why long runs worsened.
+
+| Variant | Longest turns, and their sum above 2 ms | Step p99, ms |
+| --- | --- | --- |
+| Defaults, 90,000/s for 12 s | 12 ms, 182 ms | 11.3 |
+| No purging and a collection every million (an upper bound: memory is never returned) | 3.4 ms, 8 ms | 8.5 |
+
+Purging then moved to a thread of its own, and a store node collects every million allocations. A wrong guess was that
+this would be free. In alternating runs at 85,000/s for 10 s:
+
+| Pair | p99 of each run, ms | Against |
+| --- | --- | --- |
+| Every 2 s, against never | 19.1, 12.4, 11.1 | 13.4, 10.4, 9.2 |
+| Every 2 s, against once a minute in store nodes (kept) | 13.2, 11.0, 13.5 | 11.3, 8.9, 9.0 |
+
+Each flush frees what the next one needs, so frequent purging presumably turns into page faults on the Raft thread.
+Serving processes keep the 2 s, which their memory target needs.
+
+## Other attempts
+
+| Change | Effect by itself | Kept |
+| --- | --- | --- |
+| Up to six more batches in flight, each needing six more queued commits | Drawn at random, 85,000/s: p50 4.61 to 4.15 ms, p99 16.4 to 14.7. In separate runs, steps of 2 and 4 commits had shown no gain | Yes |
+| Waiting 150 us before a log write, for larger groups | Drawn at random: p50 2.98 to 3.42 ms, p99 14.1 to 15.7 | No |
+| `sync_file_range` instead of `fdatasync` for a background piece | Drawn at random: p50 3.21 to 3.06, p99 13.8 to 15.4 | No |
+| Pieces fixed at 128 KiB | Drawn at random, twice: p99 15.2 to 11.5 and 15.9 to 13.8, but no gain in the median p99 of a period | No: it would cap a disk with a 2 ms fsync at 64 MB/s |
+| Pieces that grow by at most an eighth at a time | Drawn at random: p99 15.9 to 16.7 | No |
+| Dropping written pieces from the page cache | 65 s each: p99 12.7 to 10.6 ms. Drawn at random: 15.7 to 15.3 | No: every open would read its tail from disk |
+| Flush threads at idle priority, or at nice 10 | 15.1, 9.7 and 10.4 ms against 8.5, with more steal time. Long turns became more frequent | No |
+| `--flush-size 64MiB` | Store CPU about 42 to 37 us and 8% fewer disk bytes; no clear change in p99 | No: four times the memory |
+| Profile-guided optimization of the Rust code and SQLite, with clang | Serving CPU 102 and 102 to 94 and 88 us; p99 8.6 and 11.8 against 14.3 and 9.0, following steal time | No: a second compiler and a training run for no gain in latency |
+| Data on tmpfs (not durable; the floor) | 80,000/s: p50 2.9 to 1.3 ms, p99 9.1 to 6.0 | |
+
+## What binds now
+
+Each of the three log threads is inside a write 80% of the time, on one device that serves one request at a time. A log
+write takes 0.3 ms at the median and 1.4 at p99, and a commit waits for the running write and then its own, on the leader
+and a follower. The device also takes 150 to 270 MB/s of flushes and compaction. Separate disks would remove that
+sharing, and the comparison with PostgreSQL too.
+
+The p99 rises as the ledgers fill: in the best variant's run at 85,000/s it was 6 to 7 ms for the first 3 million steps and
+13 to 14 ms after 4.5 million. Checkpoints raise the log from 580 to 880 bytes a step, compaction starts, and flush threads reach
+45% of the store's CPU. A quarter of that copies nodes of the persistent index, since a flush inserts one key into nearly every leaf. That is the next thing to change.
+
+The benchmark used to run all rates on one cluster. Its result then depended on the rates before, and Quirelog reached its
+limit with three times PostgreSQL's rows. Each rate now starts on empty ledgers, for both systems, and
+[docs/benchmarks.md](../docs/benchmarks.md) reports a long run beside them. That change is not a gain of the engine: by the
+old method, the build before this round had a p99 of 8.7 ms at 60,000/s and 13.3 at 80,000.

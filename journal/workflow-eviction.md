@@ -94,6 +94,9 @@ in a smaller run with 115-136 MiB after the starts and 7 MiB when empty (19 with
 The remaining 45 MiB or so were not traced. Reopening every session brings back 206-234 MiB, probably because an open
 preloads a small session's packs whole.
 
+A later run added two controls. A million completed workflows left 64-72 MiB and a million sleeping ones 63-67, and after a
+restart both left the 23 MiB of an empty cluster. So the remainder comes from the burst of starts, not from sleeping.
+
 A shorter idle time was rejected by arithmetic. The least active small ledger of the fleet takes a step every 14 s, so
 30 s would make one in nine of its steps pay for a new epoch, and 60 s one in seventy.
 
