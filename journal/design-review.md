@@ -88,7 +88,7 @@ those for map updates, rebalancing and prefetch. It built and ran nothing, so ea
 
 ### Findings
 
-None gives a wrong answer, or loses a step with one faulty disk of three. None is fixed yet.
+None gives a wrong answer, or loses a step with one faulty disk of three.
 
 | Finding | Sequence |
 | --- | --- |
@@ -96,6 +96,10 @@ None gives a wrong answer, or loses a step with one faulty disk of three. None i
 | A scrub deletes the only copy | `discard_value` deletes a whole segment or chunk for one bad bit, also on a sole voter, which used to stop and keep the bytes |
 | `recover-store` can stop halfway | `recover_group` treats `Corrupt` from a write as a failure. It means that the write is durable and a compaction met a damaged value. Later groups are not recovered |
 | Two faulty disks can lose a record that one still holds | A replica that cannot load reports only its stored commit index unless a majority has no state, and a rolled-back peer has state. It also reports no copy of a record if any segment of that session is damaged, which lets a snapshot overwrite it |
+
+Three were then fixed, each with a test. A scrub keeps a copy of the damaged bytes, which restores the "deletes nothing" check
+below. A forced recovery continues. An unloadable replica supplies the records of its intact segments. The delay to other
+sessions, and the rolled-back disk beside an unloadable one, remain as limits in [docs/store.md](../docs/store.md).
 
 ### Checked and found sound
 

@@ -130,7 +130,8 @@ pub trait AppliedView: Send + Sync {
     /// `max_bytes`. The result is empty only if there is no such pair.
     fn scan(&self, prefix: &[u8], after: Option<&[u8]>, max_bytes: usize) -> DiskResult<Vec<(Bytes, Bytes)>>;
 
-    /// Reads every value, and returns the keys of those that are damaged or fail `is_intact`.
+    /// Reads every value, and returns the keys of those that are damaged or fail `is_intact`. A storage on disk
+    /// keeps a copy of their bytes.
     fn find_damaged_keys(&self, is_intact: &ValueCheck<'_>) -> DiskResult<Vec<Bytes>>;
 
     /// The same view, except that it returns the bytes of a value that fails its checksum.

@@ -173,5 +173,10 @@ async fn flipped_bit_in_the_only_tail_fails_one_session_until_it_is_deleted() {
         .await;
     ledger.session.delete().await.unwrap();
     wait_until("the lost value is dead", async || list_corrupt_sessions().await.filter(Vec::is_empty)).await;
+    let quarantine_directory = get_data_directory(&cluster, "store-0").join("applied/damaged");
+    assert!(
+        !find_text(&quarantine_directory, &ledger.create_payload(10)[101..133]).is_empty(),
+        "the damaged bytes are kept"
+    );
     Ledger::create(&cluster.client, "acme", 5).await.assert_intact().await;
 }

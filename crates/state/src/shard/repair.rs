@@ -37,12 +37,16 @@ impl MissingValue {
             let key = self.get_key();
             return storage.get(&key)?.map(|value| decode_payload(&key, value.clone()).map(|_| value)).transpose();
         };
-        let mut records: Vec<CommitRecord> = Vec::new();
+        let (mut records, mut damage) = (Vec::<CommitRecord>::new(), Ok(None));
         storage.scan_prefix(&keys::get_segment_prefix(*uid), &mut |key, value| {
-            records.extend(decode_segment(key, value)?.into_iter().filter(|record| index.contains(record)));
+            match decode_segment(key, value) {
+                Ok(segment) => records.extend(segment.into_iter().filter(|record| index.contains(record))),
+                // It matters only if the intact segments lack a record.
+                Err(error) => damage = Err(error),
+            }
             Ok(())
         })?;
-        Ok(index.is_complete(&records).then(|| encode_segment(self.get_key(), records)).and_then(|(_, value)| value))
+        if index.is_complete(&records) { Ok(encode_segment(self.get_key(), records).1) } else { damage }
     }
 }
 

@@ -3,7 +3,7 @@
 //! A file gets its name only once it is durable, so a named file is complete unless it is damaged.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,10 +16,12 @@ use quirelog_protocol::codec::{decode_message, encode_message};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::directory::{describe_io_error, sync_parent};
+use super::directory::{create_directory, describe_io_error, replace_file, sync_parent};
 use crate::storage::{DiskError, DiskResult};
 
 pub const FILE_EXTENSION: &str = "values";
+/// Beside the directories of the maps.
+const QUARANTINE_DIRECTORY_NAME: &str = "damaged";
 const MAX_KEY_BYTES: usize = 23;
 const CHECKSUM_BYTES: u64 = 8;
 /// The footer's size and checksum.
@@ -194,13 +196,13 @@ pub struct ValueFile {
     pub id: u64,
     pub location: SharedPath,
     /// Declared last, so that the directory outlives its files.
-    _directory: Arc<SharedPath>,
+    directory: Arc<SharedPath>,
 }
 
 impl ValueFile {
     pub fn new(directory: &Arc<SharedPath>, id: u64) -> Self {
         let location = SharedPath::new(directory.path.join(format!("{id}.{FILE_EXTENSION}")));
-        Self { id, location, _directory: directory.clone() }
+        Self { id, location, directory: directory.clone() }
     }
 
     /// `values` are those of `footer`. Returns the size of the file.
@@ -269,6 +271,19 @@ impl ValueFile {
             }
             Ok(values)
         })
+    }
+
+    /// Keeps what the file still holds of a damaged value, which is about to be deleted and may be the only copy.
+    pub fn quarantine_value(&self, key: Key, location: Location) -> DiskResult<()> {
+        let mut bytes = Vec::new();
+        self.read_file(|mut file| {
+            file.seek(SeekFrom::Start(location.offset))?;
+            file.take(location.get_stored_bytes()).read_to_end(&mut bytes)
+        })?;
+        let map_name = self.directory.path.file_name().unwrap_or_default().display();
+        let directory = create_directory(&self.directory.path.with_file_name(QUARANTINE_DIRECTORY_NAME))?;
+        let path = directory.join(format!("{map_name}-{}-{:x}", self.id, key.to_bytes()));
+        replace_file(&path, &bytes).map_err(|error| describe_io_error(&path, error))
     }
 
     fn read_file<T>(&self, read: impl FnOnce(&File) -> io::Result<T>) -> DiskResult<T> {

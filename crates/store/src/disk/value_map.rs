@@ -293,6 +293,7 @@ impl AppliedView for Version {
                 }
                 for &(key, location) in locations {
                     if !are_intact(&[(key, location)])? {
+                        file.quarantine_value(key, location)?;
                         damaged_keys.push(key.to_bytes());
                     }
                 }

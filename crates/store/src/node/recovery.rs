@@ -98,6 +98,9 @@ fn recover_group(
         index: record.last_index.max(applied.index) + RECOVERY_GAP,
     };
     let membership = Membership { index: position.index, voters: vec![node], learners: Vec::new() };
-    disks.applied.write(group, &create_flush_batch(machine.flush(), &AppliedRecord { position, membership }))?;
-    Ok(RecoveryOutcome::Recovered { last_index, damage })
+    match disks.applied.write(group, &create_flush_batch(machine.flush(), &AppliedRecord { position, membership })) {
+        // After `Corrupt` the write is durable, and the running node deals with the damaged value.
+        Ok(()) | Err(DiskError::Corrupt(_)) => Ok(RecoveryOutcome::Recovered { last_index, damage }),
+        Err(error) => Err(error),
+    }
 }

@@ -167,8 +167,10 @@ impl Replica {
         if flushed_index < min_index.min(self.applied.index) {
             return self.flush.request_flush();
         }
-        let view = StateView::new(context.applied.open_view(self.group));
         let (max_bytes, is_loaded) = (context.config.max_message_bytes, self.state.is_some());
+        // Without a scrub, a damaged value would hide the session's intact ones. Each also has a checksum of its own.
+        let view = context.applied.open_view(self.group);
+        let view = StateView::new(if is_loaded { view } else { view.open_unverified() });
         self.spawn_job(context, JobKind::Read, move |_| {
             let (mut copies, mut size_bytes, mut result) = (Vec::new(), 0, Ok(()));
             for value in values {
@@ -177,7 +179,6 @@ impl Replica {
                         size_bytes += copy.as_ref().map_or(0, Bytes::len);
                         copies.push((value.get_key(), copy));
                     }
-                    // Only a scrub could remove the damaged value, which may be another segment of the session.
                     Err(StorageError::Corrupt(_)) if !is_loaded => copies.push((value.get_key(), None)),
                     Err(error) => result = Err(error.into()),
                 }

@@ -9,7 +9,7 @@ use quirelog_protocol::envelope::{RequestBody, ResponseBody};
 use quirelog_protocol::shard::{Command, OpenRequest, Query, Rejection, Reply};
 use quirelog_store::memory::DiskImage;
 use quirelog_store::node::{RecoveryOutcome, ReplicaStatus, force_recovery};
-use quirelog_store::storage::DiskError;
+use quirelog_store::storage::{AppliedStorage, AppliedView, DiskError, DiskResult, GroupId};
 
 use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD, unwrap_reply, wrap_command};
 use crate::ledger::Ledger;
@@ -18,6 +18,7 @@ use crate::ledger::Ledger;
 const FLUSH_TICKS: u64 = 600;
 /// Enough for a node that misses them to need a snapshot.
 const MANY_RECORDS: usize = 100;
+const SEGMENT_HEADER_OFFSET: usize = 4;
 const BLOB: Bytes = Bytes::from_static(&[0xb1; 300]);
 
 fn damage_values(image: &mut DiskImage, is_selected: impl Fn(&[u8], &[u8]) -> bool) {
@@ -239,6 +240,68 @@ fn damaged_leader_sends_no_snapshot_while_the_holder_of_a_copy_is_down() {
     assert!(get_status(&cluster, stale_follower).applied_index < 50);
     cluster.start_node(current_follower);
     (1..=3).for_each(|node| cluster.assert_replica_complete(node));
+}
+
+#[test]
+fn unloadable_follower_supplies_records_beside_its_damaged_segment() {
+    let mut cluster = Cluster::create(3);
+    let [leader, stale_follower, current_follower] = cluster.get_roles();
+    cluster.isolated_nodes.insert(stale_follower);
+    cluster.commit_records(MANY_RECORDS);
+    damage_record(&mut cluster, leader, 50);
+    cluster.kill_node(current_follower);
+    {
+        let disk = cluster.get_disk(current_follower);
+        let mut image = disk.image.lock();
+        let map = Arc::make_mut(image.maps.get_mut(&SHARD).unwrap());
+        let first_segment_key = map.values.keys().find(|key| key[0] == b't').unwrap().clone();
+        map.flip_bit(&first_segment_key, SEGMENT_HEADER_OFFSET);
+    }
+    cluster.start_node(current_follower);
+    cluster.run_ticks(1);
+    assert!(get_status(&cluster, current_follower).load_error.is_some());
+    cluster.isolated_nodes.clear();
+    (1..=3).for_each(|node| cluster.assert_replica_complete(node));
+}
+
+/// Reports each write as one whose compaction met a damaged value.
+struct StorageWithDamagedValue(Arc<dyn AppliedStorage>);
+
+impl AppliedStorage for StorageWithDamagedValue {
+    fn list_groups(&self) -> Vec<GroupId> {
+        self.0.list_groups()
+    }
+
+    fn open_view(&self, group: GroupId) -> Arc<dyn AppliedView> {
+        self.0.open_view(group)
+    }
+
+    fn write(&self, group: GroupId, changes: &[(Bytes, Option<Bytes>)]) -> DiskResult<()> {
+        self.0.write(group, changes).and(Err(DiskError::Corrupt("a value fails its checksum".to_owned())))
+    }
+
+    fn begin_staging(&self, group: GroupId) -> DiskResult<()> {
+        self.0.begin_staging(group)
+    }
+
+    fn stage(&self, group: GroupId, pairs: &[(Bytes, Bytes)]) -> DiskResult<()> {
+        self.0.stage(group, pairs)
+    }
+
+    fn install_staged(&self, group: GroupId) -> DiskResult<()> {
+        self.0.install_staged(group)
+    }
+}
+
+#[test]
+fn forced_recovery_continues_after_a_compaction_meets_a_damaged_value() {
+    let mut cluster = Cluster::create(3);
+    cluster.commit_records(30);
+    (1..=3).for_each(|node| cluster.kill_node(node));
+    let mut disks = cluster.get_disk(1).to_disks();
+    disks.applied = Arc::new(StorageWithDamagedValue(disks.applied));
+    let outcomes = force_recovery(&disks, NodeId(1), &[NodeId(2), NodeId(3)]).unwrap();
+    assert!(outcomes.len() > 1 && outcomes.iter().all(|(_, outcome)| outcome.is_recovered()), "{outcomes:?}");
 }
 
 #[test]
