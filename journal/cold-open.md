@@ -69,6 +69,48 @@ pace for the small ones. Their size is known only after the open.
 After a SIGSTOP, the moved ledgers' p99 stayed at 1 s for over 10 s, because the client waited out its timeout on the
 paused process once for each ledger. It now avoids that process for all requests, and that p99 was 3 ms.
 
+The results after these changes, with three serving processes on one machine and 822 to 856 ledgers on the victim:
+
+| | Target | SIGKILL after 3 min | SIGKILL after 15 min | SIGSTOP after 3 min |
+| --- | --- | --- | --- | --- |
+| Signal to next commit, p99, s | 1; 2 if silent | 0.65, 0.76, 0.73 | 0.93, 0.93, **1.17** | 1.43, 1.60, 1.57 |
+| The same, maximum | 2; 3 if silent | 0.86, 0.85, 0.86 | 1.04, 1.02, 1.29 | 1.55, 1.84, 1.64 |
+| Largest share of a large ledger fetched until its commit, % | 1 | 0.06, 0.06, 0.32 | 0.10, 0.06, 0.65 | 0.33, 0.08, 0.10 |
+| Small ledgers' p99 before, ms | | 7, 7, 9 | 5, 13, 26 | 6, 6, 7 |
+| Those that did not move, in the next 10 s | 2x before | **23, 38, 81** | **80, 87, 132** | **99, 120, 168** |
+| Those that moved, after 10 s | As before | 6, 8, 13 | 10, 18, 33 | 13, 9, 9 |
+| Moved large ledgers' p99 after 10 s, ms | 500 | 224, 191, 167 | 157, 159, 172 | 193, 196, 182 |
+
+## On separate machines
+
+If two survivors on one machine were the whole cause, seven survivors with four cores each would meet the target. They did
+not. All runs are of `d2e088b`, on an aged fleet:
+
+| Store nodes, of 3 cores | Kill to next commit, p99 | Other small ledgers' p99: before, next 10 s |
+| --- | --- | --- |
+| 3 | 1.06 s | 34, 150 ms |
+| 9, and 4 cores instead of 2 for the stand-in | 1.01, 0.80, 0.69 s | 29, 88; 52, 101; 21, 80 ms |
+
+With three, the busiest store node used 2.3 cores in the second after the kill and lost 0.5 more to the hypervisor. With
+nine, none passed 1.7. Each survivor still went from 0.8 to about 2 cores in that second, and most ledgers had committed
+after half of it, so the survivors were probably saturated briefly. Samples of one second cannot show that. The load generator,
+which opens a TLS connection for each probe, lost 1.5 to 2 cores to the hypervisor in the same seconds, and its delay counts
+as latency. The two were not separated. The target allows 1% of ten seconds, so any stall above 0.1 s misses it.
+
+## A deadlock after a failover
+
+In the first run with nine store nodes, a large ledger answered nothing until its new owner was restarted. Its requests
+timed out and nothing was logged. The process was gone before it could be inspected, so the cause comes from reading the
+code, and from a test that hangs in the same way.
+
+A request runs its transaction and a prefetch of its statements as two futures of one task. A transaction that exceeds its
+inline budget blocks that task, which suspends the prefetch. If the prefetch had begun to load a pack's index, it held that
+index's `OnceCell`, and the transaction then waited for it forever, with the session's write lock. It needs an index that the
+open did not preload and a slow first run, and a failover supplies both. The simulator has no blocking threads, so it
+cannot reach this.
+
+It is not fixed yet.
+
 ## The first runs
 
 These are single runs on a shared machine whose load average moved between 45 and 125.

@@ -79,12 +79,26 @@ and no burst of maintenance:
 | Small ledgers' p99 in such a minute, ms | 4.1, 4.4 | 4.9 to 5.5 | 6.3, 6.9 | 8.6 | 10.7 |
 
 That is a factor of 2.6 from the machine alone. Two simultaneous runs of one binary both lost about 0.35 cores during the
-baseline. During the fault one lost 0.3 and had a p99 of 0.88 times normal, and the other lost 0.75 and had 1.91. In a
-run with `--settle 0s`, which gave 1.99, the worst minute had a p99 of 41 ms with nothing stolen, and the probe's fsync
-took 60 ms in it. The run that gave 2.36 has no such samples, so for it this cause is an inference.
+baseline. During the fault one lost 0.3 and had a p99 of 0.88 times normal, and the other lost 0.75 and had 1.91. The
+run that gave 2.36 has no such samples, so for it this cause is an inference.
 
-The fault's own cost is small and comes in two minutes: that of the rewrites after the budget is set, and that of the outage,
-in which the retries of failed reads raise the serving processes' CPU time by about 80%.
+The guess that the machine explains everything was wrong. Two costs recur in the three runs that were examined per 10 s:
+
+- About ten minutes after the budget is set, the probe's fsync takes 60 to 80 ms for a few seconds, and that minute's p99 is
+  41 to 53 ms even with nothing stolen. The three store nodes share that disk, so a compaction that they start together is
+  the suspect. It was not confirmed.
+- During the outage, the retries of failed reads raise the serving processes' CPU time by 60 to 80%. A shared pause after
+  consecutive failures would remove that, and was not built.
+
+On a quiet machine those two minutes alone bring the ratio close to 2, because they hold most of the slowest 1% of eleven.
+
+| Full runs on an aged fleet, in order | 1.1x | 1.1x, set with the fault | 1.5x |
+| --- | --- | --- | --- |
+| Before the changes in [serving-memory.md](serving-memory.md) | 0.88, 1.91 | | |
+| After them | 1.54, 0.86, 1.10 | 1.99 | |
+| `d2e088b` | 3.64, with up to 1.76 cores stolen | | 1.91 |
+
+No step of a small ledger failed in any of them.
 
 With a minute to settle, the fault only grazes the throttle, at 66 to 69% use. Half of the large ledgers' steps fail on
 cold pages and add nothing, and the rewrites absorb the rest. `--settle 0s` is the run that exercises throttling and

@@ -49,6 +49,9 @@ are in the kernel, led by context switches (23%); no Quirelog function reaches 2
 at 1.2 ms a commit, on cores that mostly wake from idle. A larger commit window was rejected by arithmetic: a typical lane
 has 0.3 batches in flight.
 
+The largest process had 842 MiB resident in the last of those runs, 1,230 MiB at three times the rate and 2.0 GiB in the
+bulk slowdown. [serving-memory.md](serving-memory.md#the-growth-that-remained) has the causes.
+
 ## Three times the rate (T6)
 
 | Attempt | Result |
