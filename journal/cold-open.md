@@ -109,7 +109,8 @@ index's `OnceCell`, and the transaction then waited for it forever, with the ses
 open did not preload and a slow first run, and a failover supplies both. The simulator has no blocking threads, so it
 cannot reach this.
 
-It is not fixed yet.
+An index now loads in a task of its own, which still makes progress when its caller is suspended. A suspended prefetch can
+also hold permits of the bulk scheduler, but a read that waits for one times out. The failovers were not repeated.
 
 ## The first runs
 

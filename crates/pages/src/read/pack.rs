@@ -10,7 +10,7 @@ use tokio::sync::OnceCell;
 
 use super::prefetch::PrefetchProgress;
 use super::{PackError, PackStore};
-use crate::bulk::Priority;
+use crate::bulk::{Priority, spawn_cancellable};
 
 pub(super) struct Pack {
     pub store: PackStore,
@@ -55,7 +55,17 @@ impl Pack {
         Ok(index)
     }
 
-    pub async fn load_index(&self) -> Result<&Arc<PackIndex>, PackError> {
+    /// Concurrent callers wait for one load, so it runs in a task of its own. The caller's task may stop polling it: a
+    /// transaction that blocks suspends its request's prefetch, and then waits for the same index.
+    pub async fn load_index(self: &Arc<Self>) -> Result<Arc<PackIndex>, PackError> {
+        if let Some(index) = self.index.get() {
+            return Ok(index.clone());
+        }
+        let pack = self.clone();
+        spawn_cancellable(async move { pack.initialize_index().await.cloned() }).await
+    }
+
+    async fn initialize_index(&self) -> Result<&Arc<PackIndex>, PackError> {
         let PackInfo { id, tier, size_bytes, .. } = self.info;
         let load = || async {
             let index = if tier == Tier::Hot && size_bytes <= u64::from(self.store.0.config.hot_read_bytes) {

@@ -127,7 +127,7 @@ impl PackSet {
     /// Returns the index of `pack`, or `Missing` if the manifest lacks that pack.
     pub async fn load_index(&self, pack: PackId) -> Result<Arc<PackIndex>, PackError> {
         let found = self.0.packs.iter().find(|candidate| candidate.info.id == pack);
-        found.ok_or(PackError::Missing(pack))?.load_index().await.cloned()
+        found.ok_or(PackError::Missing(pack))?.load_index().await
     }
 
     /// The packs that hold page `number`, or might because their index is not loaded. Newest first.

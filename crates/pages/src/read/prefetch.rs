@@ -64,9 +64,9 @@ impl Pack {
 }
 
 /// Returns how many bytes of `pack` have been prefetched, by this call and earlier ones.
-async fn prefetch_pack(pack: &Pack, disk: &Arc<DiskCache>, limit_bytes: u64) -> Result<u64, PackError> {
+async fn prefetch_pack(pack: &Arc<Pack>, disk: &Arc<DiskCache>, limit_bytes: u64) -> Result<u64, PackError> {
     let (config, budget) = (&pack.store.0.config, &pack.store.0.prefetch_budget);
-    let index = pack.load_index().await?;
+    let index = &pack.load_index().await?;
     let blocks_per_request = (config.scan_request_bytes / (index.pages_per_block() * index.page_size())).max(1);
     let mut progress = pack.prefetch.lock().await;
     while progress.block_count < index.block_count() {

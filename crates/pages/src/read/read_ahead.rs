@@ -90,7 +90,7 @@ impl ReadAhead {
             .map(|pack| async move {
                 let index = match bypass_caches {
                     true => pack.reread_index(*priority).await?,
-                    false => pack.load_index().await?.clone(),
+                    false => pack.load_index().await?,
                 };
                 Ok::<_, PackError>((pack.clone(), index))
             })

@@ -47,7 +47,7 @@ impl Store for MockShard {
             }
             other => panic!("unexpected query {other:?}"),
         };
-        async { reply }.boxed()
+        tokio::task::yield_now().map(|()| reply).boxed()
     }
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {

@@ -1,5 +1,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -10,6 +11,16 @@ use quirelog_s3::{S3Options, S3Server};
 use rand::{RngExt, SeedableRng};
 
 use crate::fixture::*;
+
+/// A request's prefetch is suspended like this while its transaction blocks the task that they share.
+#[tokio::test(start_paused = true)]
+async fn suspended_fetch_does_not_block_another_fetch_from_the_same_pack() {
+    let set = Fixture::new(build_config()).open_bulk_pack(100).await;
+    let mut suspended_fetch = std::pin::pin!(fetch_page(&set, 1));
+    assert!(futures::poll!(&mut suspended_fetch).is_pending());
+    let page = tokio::time::timeout(Duration::from_secs(60), fetch_page(&set, 1)).await;
+    assert!(page.expect("the fetch waits for the suspended one").unwrap() == build_page(1, 1));
+}
 
 #[tokio::test(start_paused = true)]
 async fn every_read_path_returns_the_newest_version() {
