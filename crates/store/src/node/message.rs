@@ -68,8 +68,8 @@ pub enum GroupMessage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Copies {
-    /// Whether the sender's stored state has reached the requested `min_index`.
-    pub is_current: bool,
+    /// The index of the sender's stored state, if that has reached the requested `min_index`.
+    pub state_index: Option<u64>,
     /// By key. `None` if the sender lacks the value.
     pub values: Vec<(Vec<u8>, Option<Bytes>)>,
 }

@@ -188,7 +188,7 @@ impl Replica {
             }
             Ok(Outcome::CopiesRead {
                 to,
-                copies: Copies { is_current: flushed_index >= min_index, values: copies },
+                copies: Copies { state_index: (flushed_index >= min_index).then_some(flushed_index), values: copies },
                 result,
             })
         });
@@ -196,7 +196,9 @@ impl Replica {
 
     pub(super) fn restore_values(&mut self, from: NodeId, copies: Copies) {
         let progress = self.raft.raft.prs().get(from.0).filter(|_| self.is_leader());
-        let is_final = copies.is_current || progress.is_some_and(|progress| progress.state == ProgressState::Snapshot);
+        // A state that is ahead of this one may lack a value only because an entry that is not applied here freed it.
+        let is_final = copies.state_index.is_some_and(|index| index <= self.applied.index)
+            || progress.is_some_and(|progress| progress.state == ProgressState::Snapshot);
         for (key, copy) in copies.values {
             let was_lost = self.is_lost(&key);
             let Some((Machine::Shard(machine), _)) = &mut self.state else { return };

@@ -39,7 +39,7 @@ pub struct Cluster {
     processes: BTreeMap<u64, Process>,
     network: VecDeque<(u64, u64, Vec<PeerMessage>)>,
     next_seed: u64,
-    ledger: Option<Ledger>,
+    pub ledger: Option<Ledger>,
     pub tick: u64,
     /// Nodes whose messages are lost, in both directions.
     pub isolated_nodes: BTreeSet<u64>,

@@ -264,6 +264,27 @@ fn unloadable_follower_supplies_records_beside_its_damaged_segment() {
     (1..=3).for_each(|node| cluster.assert_replica_complete(node));
 }
 
+#[test]
+fn lagging_replica_does_not_report_a_value_as_lost_that_its_peers_have_freed() {
+    let mut cluster = Cluster::create(3);
+    let [_, follower, _] = cluster.get_roles();
+    cluster.commit_records(30);
+    cluster.run_ticks(FLUSH_TICKS);
+    cluster.kill_node(follower);
+    flip_bit_in_deltas(&mut cluster, follower, 3);
+    let delete = Command::Delete(cluster.ledger.as_ref().unwrap().ownership);
+    unwrap_reply(cluster.call_leader(wrap_command(&delete)));
+    cluster.run_ticks(FLUSH_TICKS);
+    cluster.stalled_logs.insert(follower);
+    cluster.start_node(follower);
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    let repair = get_status(&cluster, follower).repair;
+    assert_eq!((repair.missing_value_count, repair.lost_value_count), (1, 0));
+    cluster.stalled_logs.clear();
+    cluster.wait_until(|cluster| get_status(cluster, follower).repair.missing_value_count == 0);
+    assert_eq!(get_status(&cluster, follower).repair.lost_value_count, 0);
+}
+
 /// Reports each write as one whose compaction met a damaged value.
 struct StorageWithDamagedValue(Arc<dyn AppliedStorage>);
 
