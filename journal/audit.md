@@ -19,7 +19,15 @@ and a tenth of the steps have no key. Requests go to random servers. Idle connec
 its successor has committed. 32 ledgers of 80 KiB to 24 MiB take steps of one page up to the whole ledger, while other
 clients force checkpoints, promotions, compactions, cleanups and vacuums.
 
-`audit/tests` corrupts a real record in 54 ways, and expects the matching rule each time. Every rule has such a case.
+The ledger example's bank runs inside the process, and its concurrent transfers have no known order of sending. So the audit
+serves `audit_server`, which adds one workflow through the public API. It inserts a random nonce, passes it to a mock bank in
+the recorder, stores the receipt, sends four numbered messages and continues as new, three times. A step that was lost after
+its call would run again with another nonce. The bank fails 15% of the calls after recording them.
+
+Other clients write 4.6 MiB, more than the promotion threshold, into sessions that stay at 76 KiB.
+
+`audit/tests` corrupts a real record in 69 ways, and expects the matching rule each time. Every rule has such a case. Run 8
+is a control with a real loss. Checking takes about 60 s for a million attempts.
 
 | Promise | Rules |
 | --- | --- |
@@ -39,23 +47,26 @@ clients force checkpoints, promotions, compactions, cleanups and vacuums.
 | An acknowledged cancellation stops a script | `cancellation` |
 | A timer is never early by the owner's clock | `early_timer` |
 | A message takes effect once, so transfers conserve money | `transfer_postings`, `conservation` |
+| Messages run once and in the order of sending, also across `continue_as_new` | `message_delivery`, `message_order`, `payment_steps` |
+| An external call runs at least once, under one key of its own, after the steps before it are durable; a recorded value is the same on replay | `call_result`, `call_key`, `call_durability` |
+| A session below the promotion floor has no bulk bytes and never gets `bulk_unavailable` | `small_session_tier`, `small_session_steps` |
 | Errors have the documented code, status, `retryable`, `outcome` and `Retry-After`; flipped bits in a GET are repaired | `error_code`, `error_format` |
 | No shard exceeds its limit, which is above the budget only while falling to a lowered one | `hot_budget`, `enforced_hot_budget`, from the cluster's own figures, three times a second |
 | No object key is written twice | `object_keys` |
 
-**Not checked:** external calls (at least once, stable key, only after durable steps); the order of messages;
-version markers, `continue_as_new` and schedules; retention; the SQL sandbox, limits and token scopes;
-that small sessions never need bulk storage; forced recovery; a real S3 service; every speed and memory figure. The virtual machines' power
-loss keeps direct writes and whole 4 KiB blocks, and any fsync saves all renames. So it cannot show a missing fdatasync on the
-Raft log, a torn block or a missing directory fsync.
+**Not checked:** version markers and schedules; retention; the SQL sandbox, limits and token scopes; a real S3 service; every
+speed and memory figure. Availability is checked only after the faults, so a restart hides a session that hangs: the audit
+did not find the deadlock that eda5e3a fixed. The virtual machines' power loss keeps direct writes and whole 4 KiB blocks, and
+any fsync saves all renames. So it cannot show a missing fdatasync on the Raft log, a torn block or a missing directory fsync.
 
 ## Deployment
 
 Three store nodes, three serving machines and the stand-in had 2 cores each, and the client had 4, on separate virtual
 machines. The deployment followed `docs/operations.md` with mutual TLS, tokens and release builds. It differed in host names,
-in `ledger` as the serving binary, and in options that make background work frequent: 4 shards, `--flush-size 1MiB`,
-`--log-retention 8MiB`, a promotion threshold of 1 MiB (4 MiB in the last run), 24 MiB of page cache, 32 MiB of tails, 64 MiB
-of disk cache and a sweep every 20 s. The stand-in answered in 10 ms at the median. A real bucket and systemd were not tried.
+in the serving binary (`ledger`, and `audit_server` from run 6), and in options that make background work frequent: 4 shards,
+`--flush-size 1MiB`, `--log-retention 8MiB`, a promotion threshold of 1 MiB (4 MiB from run 5), 24 MiB of page cache, 32 MiB of
+tails, 64 MiB of disk cache and a sweep every 20 s. The stand-in answered in 10 ms at the median. A real bucket and systemd were
+not tried.
 
 Every command of the page worked as written, including these:
 
@@ -73,17 +84,57 @@ Every command of the page worked as written, including these:
 | 2 | 48c7450 | 420 s | 48 MiB | Eight bulk outages of 25 s, power losses, empty disks and clocks off by 20 s, while servers were killed and paused | 274,306 | 164,453 | 0 |
 | 3 | 48c7450 | 400 s | 36 MiB | About 70 store kills in 100 s; flipped bits in a store's files and in the disk caches; store clocks off by 2 h; full disks under a server and the stand-in; two rollback scenarios | 316,992 | 184,218 | 0 |
 | 4 | 99e8ded | 270 s | 64 MiB, lowered to 14-21 | A store machine replaced, a bulk outage, power loss of all stores, server kills and pauses | 255,467 | 159,070 | 0 |
-| 5 | b7765c3 | 1,830 s | 128 MiB, lowered 11 times | The kinds above, with 30 power losses and 23 partitions | Not counted | Not counted | **Failed**: see below |
+| 5 | b7765c3 | 1,830 s | 128 MiB, lowered 11 times | The kinds above, with 30 power losses and 23 partitions | Not counted | Not counted | **Failed**: a shard was lost |
+| 6 | 23dc295 | 1,950 s | 128 MiB, lowered to 14-21 | The full set without bit flips and the replaced machine | 1,221,192 | 621,122 | 0 |
+| 7 | a949555 | 420 s | The same | The sequence of run 5, five times, with 3 to 100 flips. 72 values were replaced | 355,442 | 188,483 | 0 |
+| 8 | a949555 | 270 s | The same | That sequence with a restart of the damaged node, then a forced recovery | 48,365 | 23,073 | **Failed**: 3,284 |
+| 9 | d2e088b | 2,160 s | The same | The full set. 119 values were replaced | 1,469,781 | 761,380 | 0 |
 
 The step counts include the 5% of keys that are sent again. In the rollback scenarios store 1 is cut off, so that stores 2
 and 3 alone hold the newest steps. Store 2 then restarts with an empty or an old disk and meets store 1 while store 3 is
 absent. No step was acknowledged until store 3 returned, and none was lost.
 
-After runs 1 to 3 the stand-in held exactly the objects and bytes that the cluster listed as live, so no object had leaked.
+The full set, with the counts of run 9:
+
+| Fault | Count |
+| --- | --- |
+| Power loss of one or all stores, with and without the witness; of one or all servers; of the stand-in | 23 |
+| Partitions, also one-way, between servers, and from the stand-in | 24 |
+| Store kills | 147 |
+| Server kills, planned stops and pauses, at random throughout | 240 |
+| Bulk outages of 12 or 25 s | 21 |
+| Bulk errors, flipped bits, lost replies and late mutations for 20 s; then a lowered budget for 22 s | 13 each |
+| The sequence of run 5, on each store in turn, with 3 to 100 flips and an empty or an old disk | 6 |
+| Other flips in a store's values and log, followed by a kill or a power loss | 3 |
+| Rollback scenarios without flips | 3 |
+| An empty disk, an old disk, a paused store, a replaced store machine, renewed certificates, server clocks off by 20 s, store clocks off by 2 h, flips in the disk caches, packet loss, slow disks, a full disk under each kind of node | At least 1 each |
+
+A fault that rolls a disk back or flips its bits starts only while all stores are ready. That guard skipped the flips of one
+sequence in run 9, which was repeated later in the run. **The full set leaves out the sequence of run 8, which still fails.**
+
+Run 9 also had 42,066 acknowledged workflow starts, 33,635 bank calls and 81,200 steps of small sessions. 14,505 of those steps
+began and ended within a bulk outage. Two outages had none; other faults overlap them, and the cause was not traced. The longest
+time without any acknowledged step was 13.4 s.
+
+After runs 1 to 3, 6 and 9 the stand-in held exactly the objects and bytes that the cluster listed as live, so no object had leaked.
 
 ## Findings
 
-### Open: a leader discards the only current copy of a shard
+### Open: a damaged replica that restarts as the only current copy
+
+Run 8 added a restart to the sequence below, and failed at the first attempt:
+
+1. Three bits were flipped in store 2's value files, and one in its log.
+2. Store 3 was cut off for 12 s. Store 1 then restarted with an empty disk, and store 2 restarted too.
+3. One flip had hit the headers of a tail segment, so store 2 could not load that shard. Its log ends at 110,224, store 3's at 107,953.
+4. The shard stayed without a leader. Store 2 kept its files, and the logs and `/status` named the cause.
+
+[store.md](../docs/store.md#damaged-data) states this limit, and no client got a wrong answer up to there. But its only remedy
+is a forced recovery on store 3. That worked as written and lost 1,444 acknowledged ledger steps, which the checker reported
+under eleven rules. The flip preceded the partition, so store 3 probably held the damaged records and nothing had to be lost.
+It takes two faulty disks and a stale third. [damaged-replicas.md](damaged-replicas.md#not-done) has the next step.
+
+### Fixed: a leader discards the only current copy of a shard
 
 Run 5 lost one shard after 19 minutes, and it never came back. The final exports were therefore impossible, and the
 history of that run is unchecked. The sequence was:
@@ -94,18 +145,20 @@ history of that run is unchecked. The sequence was:
    `rebuilding the replica from its peers`, although neither peer was current: store 1's log ends at 244,001.
 4. From then on stores 2 and 3 list no replica of the shard, and store 1 is never elected.
 
-No stale copy took over, but the entries after 244,001 exist on no running replica. Two disks were damaged, which is the limit
-of the durability guarantee. Still, `docs/store.md` says that a node with the only copy exits. This one discarded its
-replica for one bad value, and later logs name no cause for the missing leader. A replica should keep its log and state
-until a peer with a log as complete has sent a replacement. That is not yet implemented, and the audit must be repeated
-after it.
+No stale copy took over, but the entries after 244,001 existed on no running replica. The leader had discarded its replica for
+one bad value, and no log named a cause for the missing leader. Since 3575f2b a replica
+[replaces single values](damaged-replicas.md) from any peer. Runs 7 and 9 repeated the sequence eleven times without a loss.
 
 ### Others
 
 1. A full hot tier also refuses new snapshots, exports and clones. The manual named only steps, and now names these.
 2. A serving process of another cluster id reconnects without backoff. Two of them made a store node log 7,900 warnings
-   in under a minute. Not fixed.
+   in under a minute. Fixed in 053fd5b.
 3. The audit's own first design was weak on P5. It forced promotions on every ledger, so in a bulk outage all writers soon
    waited for cold pages, and only about 7 steps a second were acknowledged. The smallest ledgers now stay hot
    until they outgrow the threshold. In run 5 the first outage had about 500 steps a second, and the later ones 5 to 30.
 4. Budgets of 48 and 36 MiB produced almost no `hot_tier_full`, because promotion kept up. Lowering the budget under load does.
+5. In run 9 a store restarted with 100 flipped bits beside two healthy peers, and logged three times that no replica has a copy of
+   a damaged value. It was catching up, and later entries had freed those values. No client got `corrupt_data`, but the remedy for
+   that alert is to delete the session. Fixed in d173246.
+6. A page of workflows has 10,000 items by default, and the manual said 1,000. The manual was corrected.
