@@ -79,12 +79,12 @@ one of them with 48 clients on two ledgers (34,466 acknowledged steps and 1,479 
 
 Each run had its own virtual machine: 8 cores for F1 and 4 for the random faults. No violation, and no overwritten object.
 
-| | c5a8836 | d2e088b |
-| --- | --- | --- |
-| F1, 1,000 cycles: stale commits and stale edits refused | 188, 139 | 197, 173 |
-| F1: objects deleted while the old owner was paused | 4,328 | 4,343 |
-| Random faults for 10 minutes: faults | 223 | 215 |
-| Acknowledged steps, workflows, queries | 105,327, 4,709, 40,434 | 89,942, 3,808, 35,700 |
+| | c5a8836 | d2e088b | d173246 |
+| --- | --- | --- | --- |
+| F1, 1,000 cycles: stale commits and stale edits refused | 188, 139 | 197, 173 | 226, 160 |
+| F1: objects deleted while the old owner was paused | 4,328 | 4,343 | 4,344 |
+| Random faults for 10 minutes: faults | 223 | 215 | 217 |
+| Acknowledged steps, workflows, queries | 105,327, 4,709, 40,434 | 89,942, 3,808, 35,700 | 110,963, 4,819, 42,970 |
 
 ### Deliberate defects
 

@@ -78,7 +78,7 @@ server) can still be filled by such remainders alone.
 
 ## Runs
 
-The last two ran on 8-core virtual machines, and the others on a shared machine.
+The last three ran on 8-core virtual machines, and the others on a shared machine.
 
 | Code | Seeds | Failed |
 | --- | --- | --- |
@@ -90,6 +90,7 @@ The last two ran on 8-core virtual machines, and the others on a shared machine.
 | 0470583, with the relay around partial partitions | 0 to 99,999 | 0 |
 | c5a8836, with damaged values and lost logs | 100,000 to 149,999 | 0 |
 | d2e088b | 0 to 99,999 | 0 |
+| d173246, which keeps the bytes of damaged values | 0 to 99,999 | 0 |
 
 The run at 0470583 took 351 s on 30 threads. It acknowledged 13.2 million steps, refused 577,339 commits and 257,902 edits of
 ended epochs, and included 266,326 crashes, 133,739 power losses and 87,631 disk rollbacks.
