@@ -71,6 +71,13 @@ Sending snapshots without waiting for answers fails 2.
 Three tests asserted the old behaviour and were replaced: a damaged value no longer causes a snapshot, and no longer stops a
 sole voter, whether it is found by a read or at a start.
 
+## After review and audit
+
+An [independent review](design-review.md) found that a scrub deleted the only copy of a damaged value, whose bytes are now kept,
+and that an unloadable replica denied records that it held. The audit saw a restarted replica log that no replica had a copy,
+with both peers healthy: they had already freed the value. An absence now counts only from a state that is not ahead of the
+replica's own. `scenarios/damage.rs` reproduces the last two.
+
 ## Not done
 
 - Nothing reads cold values in the background, so damage stays unnoticed until a read, a compaction or a start.

@@ -238,6 +238,10 @@ The p99 rises as the ledgers fill: in the best variant's run at 85,000/s it was 
 13 to 14 ms after 4.5 million. Checkpoints raise the log from 580 to 880 bytes a step, compaction starts, and flush threads reach
 45% of the store's CPU. A quarter of that copies nodes of the persistent index, since a flush inserts one key into nearly every leaf. That is the next thing to change.
 
+At 20,000/s, the variant without purging had a p99 of 3.7 ms over 150 s, with 0.07 cores of steal time, against the second
+round's 6.6. Two ten-minute runs of the final code were abandoned when steal time reached several cores and about one: one after 15 s at a
+p99 of 12 to 18 ms, the other after 7 minutes, of which the first five had a p99 of 2.4 to 5.8 ms in the sampled seconds.
+
 The benchmark used to run all rates on one cluster. Its result then depended on the rates before, and Quirelog reached its
 limit with three times PostgreSQL's rows. Each rate now starts on empty ledgers, for both systems, and
 [docs/benchmarks.md](../docs/benchmarks.md) reports a long run beside them. That change is not a gain of the engine: by the
