@@ -91,6 +91,21 @@ not. All runs are of `d2e088b`, on an aged fleet:
 | 3 | 1.06 s | 34, 150 ms |
 | 9, and 4 cores instead of 2 for the stand-in | 1.01, 0.80, 0.69 s | 29, 88; 52, 101; 21, 80 ms |
 
+The runs with nine in full:
+
+| | Target | SIGKILL, three runs | SIGSTOP |
+| --- | --- | --- | --- |
+| The victim's ledgers; large ones | | 827, 838, 860; 48, 45, 48 | 838; 45 |
+| Signal to next commit, median, s | | 0.40, 0.34, 0.36 | 0.87 |
+| The same, p99 | 1; 2 if silent | **1.01**, 0.80, 0.69 | 1.11 |
+| The same, maximum | 2; 3 if silent | **36**, 1.30, 0.88 | 1.29 |
+| Largest share of a large ledger fetched until its commit, % | 1 | 0.63, 0.05, 0.07 | 0.03 |
+| Small ledgers' p99 before, ms | | 29, 52, 21 | 23 |
+| Those that did not move, in the next 10 s | 2x before | **88**, 101, **80** | **83** |
+| Those that moved, after 10 s | As before | 30, 54, **46** | 26 |
+| Moved large ledgers' p99 after 10 s, ms | 500 | 219, 199, 179 | 175 |
+| Failed requests, of 321,000 | | 21, 0, 0 | 0 |
+
 With three, the busiest store node used 2.3 cores in the second after the kill and lost 0.5 more to the hypervisor. With
 nine, none passed 1.7. Each survivor still went from 0.8 to about 2 cores in that second, and most ledgers had committed
 after half of it, so the survivors were probably saturated briefly. Samples of one second cannot show that. The load generator,
@@ -99,7 +114,7 @@ as latency. The two were not separated. The target allows 1% of ten seconds, so 
 
 ## A deadlock after a failover
 
-In the first run with nine store nodes, a large ledger answered nothing until its new owner was restarted. Its requests
+In the first run with nine store nodes, a large ledger answered nothing until its new owner was restarted, 35 s later. Its requests
 timed out and nothing was logged. The process was gone before it could be inspected, so the cause comes from reading the
 code, and from a test that hangs in the same way.
 
@@ -110,7 +125,16 @@ open did not preload and a slow first run, and a failover supplies both. The sim
 cannot reach this.
 
 An index now loads in a task of its own, which still makes progress when its caller is suspended. A suspended prefetch can
-also hold permits of the bulk scheduler, but a read that waits for one times out. The failovers were not repeated.
+also hold permits of the bulk scheduler, but a read that waits for one times out.
+
+Eight failovers of `d173246`, which has the fix, followed on new machines of the same sizes: five SIGKILLs and three SIGSTOPs,
+in an order set beforehand. [docs/large-ledgers.md](../docs/large-ledgers.md#a-serving-process-fails-f2) has all of them. Each of
+the 6,783 moved ledgers, 401 of them large, committed within 1.66 s, no request failed and no node logged an error. The hang had
+appeared in one of five runs, and at that rate eight runs pass by chance one time in six, so the test is the stronger evidence.
+
+The other ledgers' p99 was 70 to 109 ms, as before. Its ratio rose to 3.3-5.3 because the baseline was quieter. In three runs the
+load generator lost under 0.1 cores to the hypervisor around the signal, and the ratio was still 3.4 to 4.4, so CPU time stolen
+from the generator does not explain the miss.
 
 ## The first runs
 
