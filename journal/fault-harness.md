@@ -118,3 +118,10 @@ random times. The child process that inherited a log's lock (fixed in d26fced) w
 - A timer that fires with no request at all: the workload keeps its ledgers open.
 - External calls and messages between sessions, which `sql_script` cannot express. `examples/ledger` tests those.
 - Ledgers above a few MiB, and deleting and re-creating one id under load.
+
+## The pause was not at its point
+
+`missing_epoch_check_on_publish_is_caught` once ran its 100 cycles without a violation. Twelve copies side by side needed 1.6
+to over 40 s. A fault point sent SIGSTOP to its own process, and the kernel may give that to another thread, so the calling
+thread usually sent its edit before the process stopped. The edit was then not stale. The thread now sleeps after the signal, and
+twelve copies each caught the defect in under 2 s. The test is unchanged. Earlier runs of `f1` were weaker than they seemed.
