@@ -89,34 +89,35 @@ Every command of the page worked as written, including these:
 | 7 | a949555 | 420 s | The same | The sequence of run 5, five times, with 3 to 100 flips. 72 values were replaced | 355,442 | 188,483 | 0 |
 | 8 | a949555 | 270 s | The same | That sequence with a restart of the damaged node, then a forced recovery | 48,365 | 23,073 | **Failed**: 3,284 |
 | 9 | d2e088b | 2,160 s | The same | The full set. 119 values were replaced | 1,469,781 | 761,380 | 0 |
+| 10 | d173246 | 1,830 s | The same | The full set. 82 values were replaced | 1,295,512 | 672,477 | **2** of `early_timer`: see below |
 
 The step counts include the 5% of keys that are sent again. In the rollback scenarios store 1 is cut off, so that stores 2
 and 3 alone hold the newest steps. Store 2 then restarts with an empty or an old disk and meets store 1 while store 3 is
 absent. No step was acknowledged until store 3 returned, and none was lost.
 
-The full set, with the counts of run 9:
+The full set, with the counts of runs 9 and 10:
 
 | Fault | Count |
 | --- | --- |
-| Power loss of one or all stores, with and without the witness; of one or all servers; of the stand-in | 23 |
-| Partitions, also one-way, between servers, and from the stand-in | 24 |
-| Store kills | 147 |
-| Server kills, planned stops and pauses, at random throughout | 240 |
-| Bulk outages of 12 or 25 s | 21 |
-| Bulk errors, flipped bits, lost replies and late mutations for 20 s; then a lowered budget for 22 s | 13 each |
-| The sequence of run 5, on each store in turn, with 3 to 100 flips and an empty or an old disk | 6 |
-| Other flips in a store's values and log, followed by a kill or a power loss | 3 |
-| Rollback scenarios without flips | 3 |
+| Power loss of one or all stores, with and without the witness; of one or all servers; of the stand-in | 23, 20 |
+| Partitions, also one-way, between servers, and from the stand-in | 24, 22 |
+| Store kills | 147, 140 |
+| Server kills, planned stops and pauses, at random throughout | 240, 214 |
+| Bulk outages of 12 or 25 s | 21, 18 |
+| Bulk errors, flipped bits, lost replies and late mutations for 20 s; then a lowered budget for 22 s | 13, 11 |
+| The sequence of run 5, on each store in turn, with 3 to 100 flips and an empty or an old disk | 6, 6 |
+| Other flips in a store's values and log, followed by a kill or a power loss | 3, 3 |
+| Rollback scenarios without flips | 3, 2 |
 | An empty disk, an old disk, a paused store, a replaced store machine, renewed certificates, server clocks off by 20 s, store clocks off by 2 h, flips in the disk caches, packet loss, slow disks, a full disk under each kind of node | At least 1 each |
 
 A fault that rolls a disk back or flips its bits starts only while all stores are ready. That guard skipped the flips of one
 sequence in run 9, which was repeated later in the run. **The full set leaves out the sequence of run 8, which still fails.**
 
-Run 9 also had 42,066 acknowledged workflow starts, 33,635 bank calls and 81,200 steps of small sessions. 14,505 of those steps
-began and ended within a bulk outage. Two outages had none; other faults overlap them, and the cause was not traced. The longest
-time without any acknowledged step was 13.4 s.
+Run 10 also had 37,148 acknowledged workflow starts, 29,430 bank calls and 74,000 steps of small sessions. 14,772 of those steps
+began and ended within a bulk outage. One outage had none, as had two in run 9; other faults ran meanwhile, and the cause was not
+traced. The longest time without any acknowledged step was 15.8 s.
 
-After runs 1 to 3, 6 and 9 the stand-in held exactly the objects and bytes that the cluster listed as live, so no object had leaked.
+After runs 1 to 3, 6, 9 and 10 the stand-in held exactly the objects and bytes that the cluster listed as live, so no object had leaked.
 
 ## Findings
 
@@ -134,6 +135,20 @@ is a forced recovery on store 3. That worked as written and lost 1,444 acknowled
 under eleven rules. The flip preceded the partition, so store 3 probably held the damaged records and nothing had to be lost.
 It takes two faulty disks and a stale third. [damaged-replicas.md](damaged-replicas.md#not-done) has the next step.
 
+### Open: two timers of run 10 expired while the owner's clock was behind their deadline
+
+At 10:53:11.97 two serving machines had their clocks set back by 20 s, during a bulk outage and under a budget of 15 MiB.
+
+| Deadline | Expiry in the journal, by the owner's clock | The same in true time |
+| --- | --- | --- |
+| 10:53:09.992 | 10:52:55.007 | 10:53:15.007 |
+| 10:53:10.480 | 10:52:56.325 | 10:53:16.325 |
+
+Both deadlines had passed on every clock before the change, so neither timer was early in true time. The rule reads the clock in
+the step after the timer. Probably the owner found each timer due before the change, and the outage delayed the commit. The record
+cannot show when the owner compared the times, so that is not proven. The rule was not changed and the run was not repeated.
+Either the owner should compare again when it commits, or the promise should say that its clock has *reached* the deadline.
+
 ### Fixed: a leader discards the only current copy of a shard
 
 Run 5 lost one shard after 19 minutes, and it never came back. The final exports were therefore impossible, and the
@@ -147,7 +162,7 @@ history of that run is unchecked. The sequence was:
 
 No stale copy took over, but the entries after 244,001 existed on no running replica. The leader had discarded its replica for
 one bad value, and no log named a cause for the missing leader. Since 3575f2b a replica
-[replaces single values](damaged-replicas.md) from any peer. Runs 7 and 9 repeated the sequence eleven times without a loss.
+[replaces single values](damaged-replicas.md) from any peer. Runs 7, 9 and 10 repeated the sequence 17 times without a loss.
 
 ### Others
 
@@ -160,5 +175,5 @@ one bad value, and no log named a cause for the missing leader. Since 3575f2b a 
 4. Budgets of 48 and 36 MiB produced almost no `hot_tier_full`, because promotion kept up. Lowering the budget under load does.
 5. In run 9 a store restarted with 100 flipped bits beside two healthy peers, and logged three times that no replica has a copy of
    a damaged value. It was catching up, and later entries had freed those values. No client got `corrupt_data`, but the remedy for
-   that alert is to delete the session. Fixed in d173246.
+   that alert is to delete the session. Fixed in d173246; run 10 repeated the fault without that message.
 6. A page of workflows has 10,000 items by default, and the manual said 1,000. The manual was corrected.
