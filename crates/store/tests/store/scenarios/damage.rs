@@ -101,6 +101,16 @@ fn lose_both_followers(cluster: &mut Cluster, damage_leader: impl FnOnce(&mut Cl
     cluster.isolated_nodes.clear();
 }
 
+/// Leaves the only intact copy of record 50 on a stopped follower. Returns the leader, the isolated follower and that one.
+fn stop_only_intact_replica(cluster: &mut Cluster) -> [u64; 3] {
+    let [leader, stale_follower, current_follower] = cluster.get_roles();
+    cluster.isolated_nodes.insert(stale_follower);
+    cluster.commit_records(MANY_RECORDS);
+    damage_record(cluster, leader, 50);
+    cluster.kill_node(current_follower);
+    [leader, stale_follower, current_follower]
+}
+
 #[test]
 fn damaged_value_is_not_served_and_is_restored_from_a_peer() {
     let mut cluster = Cluster::create(3);
@@ -229,11 +239,7 @@ fn forced_recovery_keeps_the_log_up_to_a_damaged_entry_and_names_an_unloadable_s
 #[test]
 fn damaged_leader_sends_no_snapshot_while_the_holder_of_a_copy_is_down() {
     let mut cluster = Cluster::create(3);
-    let [leader, stale_follower, current_follower] = cluster.get_roles();
-    cluster.isolated_nodes.insert(stale_follower);
-    cluster.commit_records(MANY_RECORDS);
-    damage_record(&mut cluster, leader, 50);
-    cluster.kill_node(current_follower);
+    let [leader, stale_follower, current_follower] = stop_only_intact_replica(&mut cluster);
     cluster.isolated_nodes.clear();
     cluster.run_ticks(LONG_WAIT_TICKS);
     assert_eq!(get_status(&cluster, leader).repair.missing_value_count, 1);
@@ -245,11 +251,7 @@ fn damaged_leader_sends_no_snapshot_while_the_holder_of_a_copy_is_down() {
 #[test]
 fn unloadable_follower_supplies_records_beside_its_damaged_segment() {
     let mut cluster = Cluster::create(3);
-    let [leader, stale_follower, current_follower] = cluster.get_roles();
-    cluster.isolated_nodes.insert(stale_follower);
-    cluster.commit_records(MANY_RECORDS);
-    damage_record(&mut cluster, leader, 50);
-    cluster.kill_node(current_follower);
+    let [.., current_follower] = stop_only_intact_replica(&mut cluster);
     {
         let disk = cluster.get_disk(current_follower);
         let mut image = disk.image.lock();
