@@ -29,6 +29,8 @@ pub(crate) struct Context {
     /// Cleared for statements that must run to completion, such as the final ROLLBACK.
     pub is_interruptible: Cell<bool>,
     pub total_changes_at_start: Cell<u64>,
+    /// The Unix time that SQL reads in this transaction instead of the system clock.
+    pub fixed_time_ms: Cell<Option<u64>>,
     /// A panic of the page source, which must not unwind through SQLite.
     pub source_panic: Cell<Option<Box<dyn Any + Send>>>,
     source: RefCell<Option<Arc<dyn PageSource>>>,
@@ -48,6 +50,7 @@ impl Context {
             is_rolled_back: Cell::new(false),
             is_interruptible: Cell::new(false),
             total_changes_at_start: Cell::new(0),
+            fixed_time_ms: Cell::new(None),
             source_panic: Cell::new(None),
             source: RefCell::new(None),
             overlay: RefCell::default(),
@@ -61,6 +64,7 @@ impl Context {
         self.borrow_overlay().reset(source.state(), self.options.page_size);
         self.source.replace(Some(source));
         self.limits.set(*limits);
+        self.fixed_time_ms.take();
         self.failure.take();
         self.is_rolled_back.set(false);
         self.started_at.set(Instant::now());

@@ -67,6 +67,11 @@ impl<'a> Transaction<'a> {
         self.handle.engine()
     }
 
+    /// Makes SQL's `'now'` and `CURRENT_TIMESTAMP` the Unix time `time_ms` for the rest of the transaction.
+    pub fn set_time(&mut self, time_ms: u64) {
+        self.handle.context().fixed_time_ms.set(Some(time_ms));
+    }
+
     /// The rule behind the last "not authorized" error of `user`, to append to that error's message.
     pub fn take_denial_reason(&mut self) -> Option<String> {
         self.handle.context().sandbox.denial_reason.take()

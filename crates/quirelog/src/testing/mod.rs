@@ -149,6 +149,11 @@ impl TestEngine {
         Ok(())
     }
 
+    /// Sets the clock back by `duration`, as a clock correction or a failover to a machine with a slower clock does.
+    pub fn set_clock_back(&mut self, duration: Duration) {
+        self.clock.set_time(self.clock.now_ms().saturating_sub(convert_to_ms(duration)));
+    }
+
     /// Crashes the process and moves the clock forward by `duration` while it is down.
     pub fn simulate_outage(&mut self, duration: Duration) {
         self.crash();

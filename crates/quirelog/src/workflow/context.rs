@@ -64,7 +64,8 @@ impl Context {
 
     /// Waits for at least `duration`.
     pub async fn sleep(&self, name: &str, duration: Duration) -> Result<()> {
-        let until_ms = self.shared.clock.now_ceiling_ms().saturating_add(convert_to_ms(duration));
+        let start_ms = self.clamp_time(self.shared.clock.now_ceiling_ms());
+        let until_ms = start_ms.saturating_add(convert_to_ms(duration));
         self.sleep_until(name, convert_to_timestamp(until_ms)).await
     }
 
@@ -152,9 +153,13 @@ impl Context {
         self.register(kind, name, Request::Record(outcome, Some(OutgoingMessage { target, message }))).wait().await
     }
 
-    /// The current time, recorded so that a replay sees the same value.
+    /// The current time, recorded so that a replay sees the same value. It never precedes an expired timer's deadline.
     pub async fn now(&self) -> Timestamp {
-        self.record(EntryKind::Time, "now", convert_to_timestamp(self.shared.clock.now_ms())).await
+        self.record(EntryKind::Time, "now", convert_to_timestamp(self.clamp_time(self.shared.clock.now_ms()))).await
+    }
+
+    fn clamp_time(&self, time_ms: u64) -> u64 {
+        time_ms.max(self.shared.operations.lock().min_time_ms)
     }
 
     /// A uniformly distributed random number, recorded so that a replay sees the same value.

@@ -83,6 +83,9 @@ pub struct Operations {
     pub has_new_receiver: bool,
     /// The number of `defer_cancellation` scopes in progress.
     pub cancellation_deferral_count: u32,
+    /// The latest deadline of an expired timer. The workflow's time is never earlier, even if the owner's clock is set
+    /// back or a new owner's is behind. Replay restores it.
+    pub min_time_ms: u64,
     pub exit: Option<Exit>,
 }
 
@@ -191,6 +194,9 @@ impl Operations {
 
     pub fn complete(&mut self, id: OperationId, outcome: Outcome) {
         if let Some(mut operation) = self.remove(id) {
+            if let (Request::Sleep { until_ms }, Ok(_)) = (&operation.request, &outcome) {
+                self.min_time_ms = self.min_time_ms.max(*until_ms);
+            }
             self.completed.insert(id, outcome);
             operation.wake();
         }

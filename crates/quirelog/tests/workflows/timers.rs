@@ -49,6 +49,59 @@ async fn timer_that_expires_during_an_outage_fires_after_it() -> Result<()> {
     Ok(())
 }
 
+/// The workflow's time according to `Context::now` and to SQL.
+async fn read_times(context: &Context) -> quirelog::Result<[Timestamp; 2]> {
+    let sql = "SELECT strftime('%Y-%m-%dT%H:%M:%fZ', 'now')";
+    let sql_time: String = context.transact("read", |db| Ok(db.query_row(sql, [], |row| row.get(0))?)).await?;
+    Ok([context.now().await, sql_time.parse()?])
+}
+
+#[tokio::test]
+async fn time_never_precedes_an_expired_timer_after_the_clock_is_set_back() {
+    let read_after_timer = async |context: Context, (): ()| {
+        let times_before = read_times(&context).await?;
+        context.sleep("day", DAY).await?;
+        context.wait_for_signal::<()>("clock is back").await?;
+        Ok([times_before, read_times(&context).await?])
+    };
+    check_with_crashes(
+        || App::new().workflow("main", read_after_timer),
+        async |engine| {
+            let start_time = engine.now();
+            start_main(engine).await?;
+            engine.advance_clock(DAY).await?;
+            let deadline = engine.now();
+            engine.set_clock_back(DAY / 2);
+            engine.send_signal(SESSION, ID, "clock is back", &()).await?;
+            engine.run_until_idle().await?;
+            assert_eq!(engine.get_output::<[[Timestamp; 2]; 2]>(SESSION, ID).await?, [[start_time; 2], [deadline; 2]]);
+            Ok(())
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn continue_as_new_waits_until_the_clock_has_reached_an_expired_timer_again() -> Result<()> {
+    let restart_after_timer = async |context: Context, is_restarted: bool| {
+        if is_restarted {
+            return read_times(&context).await;
+        }
+        context.sleep("day", DAY).await?;
+        context.wait_for_signal::<()>("clock is back").await?;
+        context.continue_as_new(&true).await
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", restart_after_timer)).await?;
+    engine.start_workflow(SESSION, ID, "main", &false).await?;
+    engine.advance_clock(DAY).await?;
+    let deadline = engine.now();
+    engine.set_clock_back(DAY / 2);
+    engine.send_signal(SESSION, ID, "clock is back", &()).await?;
+    engine.advance_clock(DAY).await?;
+    assert_eq!(engine.get_output::<[Timestamp; 2]>(SESSION, ID).await?, [deadline; 2]);
+    Ok(())
+}
+
 #[tokio::test]
 async fn extreme_deadlines_do_not_overflow() -> Result<()> {
     let sleep_forever = async |context: Context, (): ()| {

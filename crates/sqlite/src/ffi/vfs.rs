@@ -4,6 +4,7 @@
 //! A transaction has its state to itself and nothing outlives it, so locks and syncs are no-ops.
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::time::SystemTime;
 use std::{ptr, slice};
 
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_vfs};
@@ -12,6 +13,9 @@ use super::check_result_code;
 use crate::context::Context;
 use crate::error::Failure;
 use crate::temporary_file::TemporaryFile;
+
+/// The Unix epoch on SQLite's time scale: Julian day 2440587.5, in milliseconds.
+const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
 
 /// A registered VFS. Each connection has its own, because `xOpen` has no other way to find the connection.
 pub(super) struct Vfs {
@@ -24,7 +28,7 @@ impl Vfs {
     /// `context` and the result must outlive every connection that is opened with this VFS.
     pub unsafe fn register(context: *const Context) -> rusqlite::Result<Self> {
         let name = CString::new(format!("quirelog-{context:p}"))?;
-        // SAFETY: the platform's VFS is static. Its clock and randomness methods, which the copy inherits, ignore
+        // SAFETY: the platform's VFS is static. Its sleep and randomness methods, which the copy inherits, ignore
         // their VFS argument. The box and `name` stay allocated until `drop` has unregistered them.
         unsafe {
             let platform = ffi::sqlite3_vfs_find(c"unix".as_ptr()).as_ref().expect("SQLite has a unix VFS");
@@ -40,8 +44,7 @@ impl Vfs {
                 xFullPathname: Some(resolve_path),
                 xRandomness: platform.xRandomness,
                 xSleep: platform.xSleep,
-                xCurrentTime: platform.xCurrentTime,
-                xCurrentTimeInt64: platform.xCurrentTimeInt64,
+                xCurrentTimeInt64: Some(get_current_time),
                 ..std::mem::zeroed()
             }));
             let vfs = Self { raw, name };
@@ -128,6 +131,16 @@ unsafe extern "C" fn check_access(_: *mut sqlite3_vfs, _name: *const c_char, _: 
 unsafe extern "C" fn resolve_path(_: *mut sqlite3_vfs, name: *const c_char, size: c_int, output: *mut c_char) -> c_int {
     // SAFETY: `name` is a C string, and `output` has room for `size` bytes.
     unsafe { ffi::sqlite3_snprintf(size, output, c"%s".as_ptr(), name) };
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn get_current_time(vfs: *mut sqlite3_vfs, julian_ms: *mut i64) -> c_int {
+    // SAFETY: `pAppData` is the context, which outlives the connection.
+    let context = unsafe { &*(*vfs).pAppData.cast::<Context>() };
+    let read_system_clock = || SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64);
+    let time_ms = context.fixed_time_ms.get().unwrap_or_else(read_system_clock);
+    // SAFETY: SQLite passes a valid output pointer.
+    unsafe { *julian_ms = UNIX_EPOCH_JULIAN_MS.saturating_add_unsigned(time_ms) };
     ffi::SQLITE_OK
 }
 

@@ -113,7 +113,9 @@ impl Executor<'_> {
     /// Markers come first, which replay relies on. Events precede timers, so that a signal that arrived in time wins
     /// against its timeout however late the workflow wakes. Timers precede transactions, which could starve them.
     fn choose_action(&mut self) -> Action {
-        if let Some(exit) = self.instance.advance() {
+        let exit = self.instance.advance();
+        self.writer.min_time_ms = self.instance.lock_operations().min_time_ms;
+        if let Some(exit) = exit {
             return Action::Exit(exit);
         }
         // One index stays free for a cancellation.
@@ -307,14 +309,14 @@ impl Executor<'_> {
     async fn exit(&mut self, exit: &Exit) -> Result<Progress> {
         let retention_ms = convert_to_ms(self.engine.config.limits.retention);
         let write = self.writer.write(|transaction| {
-            let (db, now_ms, row) = (transaction.step.engine(), transaction.step.now_ms(), &transaction.row);
+            let (db, row) = (transaction.step.engine(), &transaction.row);
             match exit {
                 Exit::Returned(outcome) => {
                     transaction.tasks.extend(row.finish(transaction.step, outcome, retention_ms)?)
                 }
                 Exit::Paused(Defect(reason)) => row.mark_paused(db, reason)?,
                 Exit::ContinuedAsNew { input } => {
-                    row.restart(db, input, now_ms)?;
+                    row.restart(db, input, transaction.time_ms)?;
                     transaction.tasks.push(Task::Execute(row.key));
                 }
             }

@@ -27,12 +27,16 @@ pub struct Writer<'a> {
     stored_entry_count: u32,
     buffer: Vec<(Entry, Option<OutgoingMessage>)>,
     buffered_bytes: usize,
+    /// A copy of `Operations::min_time_ms`.
+    pub min_time_ms: u64,
 }
 
 /// One run of a transaction on an active workflow, with the buffered entries already written.
 pub struct Transaction<'a, 'step> {
     pub step: &'a mut Step<'step>,
     pub row: WorkflowRow,
+    /// The workflow's time: the owner's clock, but not earlier than an expired timer's deadline.
+    pub time_ms: u64,
     /// Tasks to wake after the commit.
     pub tasks: Vec<Task>,
     pub is_summary_stale: bool,
@@ -41,7 +45,7 @@ pub struct Transaction<'a, 'step> {
 
 impl<'a> Writer<'a> {
     pub fn new(engine: &'a Arc<Engine>, session: &'a Arc<Session>, key: i64, stored_entry_count: u32) -> Self {
-        Self { engine, session, key, stored_entry_count, buffer: Vec::new(), buffered_bytes: 0 }
+        Self { engine, session, key, stored_entry_count, buffer: Vec::new(), buffered_bytes: 0, min_time_ms: 0 }
     }
 
     pub fn count_entries(&self) -> u32 {
@@ -91,8 +95,10 @@ impl<'a> Writer<'a> {
     ) -> Result<Option<(T, u32, Vec<Task>)>, E> {
         let row = lifecycle::find_by_key(step.engine(), self.key)?;
         let Some(row) = row.filter(|row| row.status.is_active()) else { return Ok(None) };
-        let entry_count = self.stored_entry_count;
-        let mut transaction = Transaction { step, row, tasks: Vec::new(), is_summary_stale: false, entry_count };
+        let (entry_count, time_ms) = (self.stored_entry_count, step.now_ms().max(self.min_time_ms));
+        step.set_sql_time(time_ms);
+        let mut transaction =
+            Transaction { step, row, time_ms, tasks: Vec::new(), is_summary_stale: false, entry_count };
         for (entry, outgoing) in &self.buffer {
             transaction.append_entry(entry)?;
             if let Some(outgoing) = outgoing {
@@ -114,13 +120,7 @@ impl Transaction<'_, '_> {
     }
 
     pub fn append_entry(&mut self, entry: &Entry) -> Result<()> {
-        journal::append_entry(
-            self.get_connection(),
-            self.row.journal_key,
-            self.entry_count,
-            entry,
-            self.step.now_ms(),
-        )?;
+        journal::append_entry(self.get_connection(), self.row.journal_key, self.entry_count, entry, self.time_ms)?;
         self.entry_count += 1;
         Ok(())
     }

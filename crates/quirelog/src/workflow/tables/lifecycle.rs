@@ -225,18 +225,19 @@ impl WorkflowRow {
         Ok(Some(Task::Deliver(caller.session)))
     }
 
-    /// Gives the workflow a new input and an empty journal. The old journal is left to the pruner.
-    pub fn restart(&self, db: &Connection, input: &str, now_ms: u64) -> Result<()> {
+    /// Gives the workflow a new input and an empty journal, and runs it from `start_ms`. The old journal is left to
+    /// the pruner.
+    pub fn restart(&self, db: &Connection, input: &str, start_ms: u64) -> Result<()> {
         let journal_key = allocate_key(db)?;
         let sql = "INSERT INTO _quirelog_workflows(key, status, wake_at_ms, cancellation, journal_key, start_hash) \
             VALUES (?1, 'completed', ?2, 0, ?3, 0)";
-        execute(db, sql, (journal_key, Millis(now_ms), self.journal_key))?;
+        execute(db, sql, (journal_key, Millis(start_ms), self.journal_key))?;
         execute(db, "UPDATE _quirelog_workflows SET journal_key = ?2 WHERE key = ?1", (self.key, journal_key))?;
         execute(db, "UPDATE _quirelog_workflow_inputs SET input = ?2 WHERE key = ?1", (self.key, input))?;
         if self.cancellation == Cancellation::Delivered {
             self.set_cancellation(db, Cancellation::None)?;
         }
-        self.mark_running(db, now_ms).map(drop)
+        self.set_status(db, Status::Running, Some(start_ms), None)
     }
 }
 
