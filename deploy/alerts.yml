@@ -36,11 +36,13 @@ groups:
           increase(quirelog_store_corrupt_replicas_total[1h]) > 0
           or increase(quirelog_store_corrupt_stores_total[1h]) > 0
           or increase(quirelog_store_corrupt_values_total[1h]) > 0
+          or increase(quirelog_store_corrected_sectors_total[1h]) > 0
+          or (quirelog_store_corrected_sectors_total unless quirelog_store_corrected_sectors_total offset 1h)
           or (quirelog_store_corrupt_values_total unless quirelog_store_corrupt_values_total offset 1h)
           or (quirelog_store_corrupt_replicas_total unless quirelog_store_corrupt_replicas_total offset 1h)
           or (quirelog_store_corrupt_stores_total unless quirelog_store_corrupt_stores_total offset 1h)
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} found corrupt data and is repairing it from its peers" }
+        annotations: { summary: "{{ $labels.instance }} found corrupt data and is repairing it" }
       - alert: StoreDataLost
         expr: quirelog_store_lost_values > 0
         for: 1m

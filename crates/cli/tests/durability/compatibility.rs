@@ -1,4 +1,4 @@
-//! This release opens the store directory and the bucket in `data/v3`. A change that fails this test breaks existing
+//! This release opens the store directory and the bucket in `data/v4`. A change that fails this test breaks existing
 //! clusters: see docs/formats.md, and add a new directory instead of rewriting that one.
 
 use std::path::{Path, PathBuf};
@@ -20,7 +20,7 @@ const STEP_ROW_COUNT: u64 = 20;
 const ROW_COUNT: u64 = BULK_ROW_COUNT + 2 * STEP_ROW_COUNT + 1;
 
 fn get_fixture_directory() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/durability/data/v3")
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/durability/data/v4")
 }
 
 async fn start_small_cluster() -> TestCluster {
@@ -33,7 +33,7 @@ async fn start_small_cluster() -> TestCluster {
 }
 
 #[tokio::test]
-async fn data_of_format_version_3_opens_and_takes_steps() {
+async fn data_of_format_version_4_opens_and_takes_steps() {
     let mut cluster = start_small_cluster().await;
     cluster.kill_all_nodes().unwrap();
     for name in STORED_NODES {

@@ -1,10 +1,10 @@
 //! A flipped bit is repaired from another copy or reported, and is never served.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use quirelog_testkit::{FaultSettings, TestCluster, read_metric, wait_until};
 
-use crate::files::{find_text, flip_bit, list_files};
+use crate::files::{find_text, flip_bit, list_files, reseal_sector};
 use crate::ledger::Ledger;
 use crate::nodes::*;
 
@@ -74,7 +74,7 @@ async fn flipped_bit_in_the_cache_file_is_repaired_from_bulk_storage() {
 }
 
 /// Stops `store-0`, the leader of the only shard, and flips a bit in each copy of one payload in `subdirectory`.
-async fn damage_leader(cluster: &mut TestCluster, subdirectory: &str) -> Ledger {
+async fn flip_leader_bits(cluster: &mut TestCluster, subdirectory: &str) -> (Ledger, Vec<(PathBuf, u64)>) {
     let mut ledger = Ledger::create(&cluster.client, "acme", 20).await;
     let directory = get_data_directory(cluster, "store-0").join(subdirectory);
     let text = ledger.create_payload(10)[100..132].to_owned();
@@ -89,6 +89,13 @@ async fn damage_leader(cluster: &mut TestCluster, subdirectory: &str) -> Ledger 
     let copies = find_text(&directory, &text);
     assert!(!copies.is_empty());
     copies.iter().for_each(|(path, offset)| flip_bit(path, *offset));
+    (ledger, copies)
+}
+
+/// Likewise, but the store cannot correct the bits.
+async fn damage_leader(cluster: &mut TestCluster, subdirectory: &str) -> Ledger {
+    let (ledger, copies) = flip_leader_bits(cluster, subdirectory).await;
+    copies.iter().for_each(|(path, offset)| reseal_sector(path, *offset));
     ledger
 }
 
@@ -121,12 +128,12 @@ async fn assert_damaged_store_is_repaired(subdirectory: &str, flush_size: &str, 
 }
 
 #[tokio::test]
-async fn flipped_bit_in_a_store_log_is_repaired_from_the_other_replicas() {
+async fn uncorrectable_bit_in_a_store_log_is_repaired_from_the_other_replicas() {
     assert_damaged_store_is_repaired("log", "16MiB", "quirelog_store_corrupt_replicas_total").await;
 }
 
 #[tokio::test]
-async fn flipped_bit_in_applied_state_is_repaired_from_the_other_replicas() {
+async fn uncorrectable_bit_in_applied_state_is_repaired_from_the_other_replicas() {
     assert_damaged_store_is_repaired("applied", "8KiB", "quirelog_store_restored_values_total").await;
 }
 
@@ -139,7 +146,19 @@ async fn start_single_store(flush_size: &str) -> TestCluster {
 }
 
 #[tokio::test]
-async fn flipped_bit_in_the_only_log_stops_the_store() {
+async fn flipped_bit_in_the_only_log_or_tail_is_corrected() {
+    for (subdirectory, flush_size) in [("log", "16MiB"), ("applied", "8KiB")] {
+        let mut cluster = start_single_store(flush_size).await;
+        let (ledger, _) = flip_leader_bits(&mut cluster, subdirectory).await;
+        resume_cluster(&mut cluster).await;
+        ledger.assert_intact().await;
+        let url = &cluster.find_node("store-0").unwrap().url;
+        assert!(read_metric(url, "quirelog_store_corrected_sectors_total").await.unwrap() >= 1.0);
+    }
+}
+
+#[tokio::test]
+async fn uncorrectable_bit_in_the_only_log_stops_the_store() {
     let mut cluster = start_single_store("16MiB").await;
     let ledger = damage_leader(&mut cluster, "log").await;
     cluster.start_stopped_nodes().unwrap();
@@ -153,7 +172,7 @@ async fn flipped_bit_in_the_only_log_stops_the_store() {
 }
 
 #[tokio::test]
-async fn flipped_bit_in_the_only_tail_fails_one_session_until_it_is_deleted() {
+async fn uncorrectable_bit_in_the_only_tail_fails_one_session_until_it_is_deleted() {
     let mut cluster = start_single_store("8KiB").await;
     let other_ledger = Ledger::create(&cluster.client, "other", 20).await;
     let ledger = damage_leader(&mut cluster, "applied").await;

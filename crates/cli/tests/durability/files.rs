@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use quirelog_store::disk::sector::{SECTOR_BYTES, read_payload, seal_sector, to_file_bytes};
+
 /// Every file below `directory`, in path order.
 pub fn list_files(directory: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
@@ -33,13 +35,22 @@ pub fn flip_bit(path: &Path, offset: u64) {
     file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
 }
 
-/// The file and offset of each occurrence of `text` below `directory`.
+/// Gives the sector at `offset` of a store node's file a matching CRC, so that the node cannot correct it alone.
+pub fn reseal_sector(path: &Path, offset: u64) {
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    let (mut sector, start) = ([0; SECTOR_BYTES], offset - offset % SECTOR_BYTES as u64);
+    let size_bytes = file.read_at(&mut sector, start).unwrap();
+    file.write_all_at(&seal_sector(sector)[..size_bytes], start).unwrap();
+}
+
+/// The file and offset of each occurrence of `text` in the sectors below a store node's `directory`.
 pub fn find_text(directory: &Path, text: &str) -> Vec<(PathBuf, u64)> {
     let mut matches = Vec::new();
     for path in list_files(directory) {
         // A running node may have removed the file.
         let contents = fs::read(&path).unwrap_or_default();
-        let windows = (0..).zip(contents.windows(text.len()));
+        let payload = read_payload(&&contents[..], 0, contents.len(), |_, _| Ok(())).unwrap();
+        let windows = (1..).map(|end| to_file_bytes(end) as u64 - 1).zip(payload.windows(text.len()));
         matches
             .extend(windows.filter(|(_, window)| *window == text.as_bytes()).map(|(offset, _)| (path.clone(), offset)));
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use crate::storage::{DiskError, DiskResult};
 
-const FORMAT_VERSION: &str = "3";
+const FORMAT_VERSION: &str = "4";
 
 pub(super) struct DataDirectory {
     _lock: LockedFile,

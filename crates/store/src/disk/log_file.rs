@@ -2,6 +2,8 @@
 //!
 //! An fdatasync then costs one device write and one flush: no page is read or allocated in the cache, and no metadata
 //! changes. A file that is not a recycled one is extended with zeros, well ahead of its data. Reads use the page cache.
+//!
+//! The engine sees only the payload of a file's sectors, and its offsets and sizes count only that.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -11,8 +13,14 @@ use std::sync::Arc;
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
+use super::damage::DamageFlag;
+use super::sector::{
+    PAYLOAD_BYTES, SECTOR_BYTES, SectorFile, correct_bit, encode_sectors, read_payload, to_file_bytes, to_payload_bytes,
+};
+
 /// The alignment of direct I/O, for memory, offsets and sizes.
 const BLOCK_BYTES: usize = 4096;
+const BLOCK_PAYLOAD_BYTES: usize = BLOCK_BYTES / SECTOR_BYTES * PAYLOAD_BYTES;
 /// A larger extension changes the metadata less often, but delays the commit that writes it.
 const EXTENSION_BYTES: usize = 256 << 10;
 /// Bounds the buffer of a writer.
@@ -27,6 +35,31 @@ pub(super) struct DirectFileSystem;
 pub(super) struct LogFile {
     file: File,
     path: PathBuf,
+    damage: DamageFlag,
+}
+
+impl LogFile {
+    fn read_payload(&self, offset: usize, size_bytes: usize) -> io::Result<Vec<u8>> {
+        read_payload(&self.file, offset, size_bytes, |index, sector| {
+            // The sectors after the last write fail their CRC too, so only a correction shows damage.
+            if correct_bit(sector) {
+                self.damage.record_sector(&self.path, index, true);
+            }
+            Ok(())
+        })
+    }
+
+    /// The payload between `offset` and the preceding multiple of `alignment`.
+    fn read_preceding_payload(&self, offset: usize, alignment: usize) -> io::Result<Vec<u8>> {
+        let size_bytes = offset % alignment;
+        let payload = self.read_payload(offset - size_bytes, size_bytes)?;
+        if payload.len() == size_bytes { Ok(payload) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+    }
+
+    /// Only zeros may be cut from a sector, or its CRC would no longer match.
+    fn set_size(&self, size_bytes: usize) -> io::Result<()> {
+        self.file.set_len(to_file_bytes(size_bytes) as u64)
+    }
 }
 
 impl FileSystem for DirectFileSystem {
@@ -36,12 +69,12 @@ impl FileSystem for DirectFileSystem {
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
-        Ok(LogFile { file, path: path.as_ref().to_owned() })
+        Ok(LogFile { file, path: path.as_ref().to_owned(), damage: DamageFlag::default() })
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
         let file = File::options().read(true).write(permission == Permission::ReadWrite).open(&path)?;
-        Ok(LogFile { file, path: path.as_ref().to_owned() })
+        Ok(LogFile { file, path: path.as_ref().to_owned(), damage: DamageFlag::default() })
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -63,13 +96,14 @@ impl FileSystem for DirectFileSystem {
             result => result,
         }?;
         let size_bytes = handle.file_size()?;
-        let mut buffer = vec![0; MAX_WRITE_BYTES + EXTENSION_BYTES + 3 * BLOCK_BYTES];
+        let mut buffer = vec![0; to_file_bytes(MAX_WRITE_BYTES + EXTENSION_BYTES) + 3 * BLOCK_BYTES];
         let buffer_start = buffer.as_mut_ptr().align_offset(BLOCK_BYTES);
         Ok(LogFileWriter {
             handle,
             direct_file,
             buffer,
             buffer_start,
+            partial_block: Vec::new(),
             offset: 0,
             size_bytes,
             capacity_bytes: size_bytes,
@@ -79,11 +113,15 @@ impl FileSystem for DirectFileSystem {
 
 impl Handle for LogFile {
     fn truncate(&self, size_bytes: usize) -> io::Result<()> {
-        self.file.set_len(size_bytes as u64)
+        let payload = self.read_preceding_payload(size_bytes, PAYLOAD_BYTES)?;
+        if let Some(sector) = encode_sectors([&payload[..]].into_iter()).next() {
+            self.file.write_all_at(&sector, to_file_bytes(size_bytes - payload.len()) as u64)?;
+        }
+        self.set_size(size_bytes)
     }
 
     fn file_size(&self) -> io::Result<usize> {
-        Ok(self.file.metadata()?.len() as usize)
+        Ok(to_payload_bytes(self.file.get_size_bytes()? as usize))
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -98,7 +136,10 @@ pub(super) struct LogFileReader {
 
 impl Read for LogFileReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.handle.file.read_at(buffer, self.offset).inspect(|&size_bytes| self.offset += size_bytes as u64)
+        let payload = self.handle.read_payload(self.offset as usize, buffer.len())?;
+        buffer[..payload.len()].copy_from_slice(&payload);
+        self.offset += payload.len() as u64;
+        Ok(payload.len())
     }
 }
 
@@ -111,9 +152,11 @@ impl Seek for LogFileReader {
 pub(super) struct LogFileWriter {
     handle: Arc<LogFile>,
     direct_file: File,
-    /// From `buffer_start` on, it holds the bytes between the start of the current block and `offset`.
+    /// It is aligned from `buffer_start` on.
     buffer: Vec<u8>,
     buffer_start: usize,
+    /// The payload between the start of the current block and `offset`.
+    partial_block: Vec<u8>,
     offset: usize,
     size_bytes: usize,
     /// The size that the engine assumes. The file is never longer: the engine would not truncate it when it moves to
@@ -124,14 +167,20 @@ pub(super) struct LogFileWriter {
 impl Write for LogFileWriter {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
         let data = &data[..data.len().min(MAX_WRITE_BYTES)];
-        let (start, data_end) = (self.offset / BLOCK_BYTES * BLOCK_BYTES, self.offset + data.len());
+        let (start, data_end) = (self.offset - self.partial_block.len(), self.offset + data.len());
         let extension_bytes = if data_end > self.size_bytes { EXTENSION_BYTES } else { 0 };
-        let end = (data_end + extension_bytes).min(self.capacity_bytes).max(data_end).next_multiple_of(BLOCK_BYTES);
-        let blocks = &mut self.buffer[self.buffer_start..][..end - start];
-        blocks[self.offset - start..data_end - start].copy_from_slice(data);
-        blocks[data_end - start..].fill(0);
-        self.direct_file.write_all_at(blocks, start as u64)?;
-        blocks.copy_within(data_end / BLOCK_BYTES * BLOCK_BYTES - start..data_end - start, 0);
+        let end = (data_end + extension_bytes).min(self.capacity_bytes).max(data_end);
+        let end = end.next_multiple_of(BLOCK_PAYLOAD_BYTES);
+        let blocks = &mut self.buffer[self.buffer_start..][..to_file_bytes(end - start)];
+        let sectors = encode_sectors([&self.partial_block[..], data].into_iter());
+        let sectors = sectors.chain(std::iter::repeat([0; SECTOR_BYTES]));
+        blocks.as_chunks_mut().0.iter_mut().zip(sectors).for_each(|(target, sector)| *target = sector);
+        self.direct_file.write_all_at(blocks, to_file_bytes(start) as u64)?;
+        let partial_bytes = data_end % BLOCK_PAYLOAD_BYTES;
+        if partial_bytes <= data.len() {
+            self.partial_block.clear();
+        }
+        self.partial_block.extend_from_slice(&data[data.len().saturating_sub(partial_bytes)..]);
         self.offset = data_end;
         self.size_bytes = self.size_bytes.max(end);
         if self.size_bytes > self.capacity_bytes {
@@ -148,8 +197,7 @@ impl Write for LogFileWriter {
 impl Seek for LogFileWriter {
     fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
         let offset = get_absolute_offset(position)?;
-        let partial_block = &mut self.buffer[self.buffer_start..][..offset as usize % BLOCK_BYTES];
-        self.handle.file.read_exact_at(partial_block, offset - partial_block.len() as u64)?;
+        self.partial_block = self.handle.read_preceding_payload(offset as usize, BLOCK_PAYLOAD_BYTES)?;
         self.offset = offset as usize;
         Ok(offset)
     }
@@ -157,7 +205,7 @@ impl Seek for LogFileWriter {
 
 impl WriteExt for LogFileWriter {
     fn truncate(&mut self, size_bytes: usize) -> io::Result<()> {
-        self.handle.truncate(size_bytes)?;
+        self.handle.set_size(size_bytes)?;
         (self.size_bytes, self.capacity_bytes) = (size_bytes, size_bytes);
         Ok(())
     }

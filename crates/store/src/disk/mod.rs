@@ -4,9 +4,12 @@
 //! renamed to `*.corrupt` and replaced with an empty one, which the node refills from its peers. The other stores stay.
 
 mod applied;
+mod damage;
 mod directory;
 mod log;
 mod log_file;
+pub mod parity;
+pub mod sector;
 mod value_file;
 mod value_map;
 mod witness;

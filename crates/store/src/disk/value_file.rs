@@ -1,10 +1,10 @@
 //! An immutable file of values: each value and its checksum, then a [`Footer`], its size and its checksum.
+//! Those are the payload of the file's sectors, and offsets count only that.
 //!
 //! A file gets its name only once it is durable, so a named file is complete unless it is damaged.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,7 +16,10 @@ use quirelog_protocol::codec::{decode_message, encode_message};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::damage::DamageFlag;
 use super::directory::{create_directory, describe_io_error, replace_file, sync_parent};
+use super::parity::{correct_sector, count_payload_bytes, encode_file};
+use super::sector::{PAYLOAD_BYTES, SECTOR_BYTES, Sector, SectorFile, read_payload};
 use crate::storage::{DiskError, DiskResult};
 
 pub const FILE_EXTENSION: &str = "values";
@@ -134,19 +137,16 @@ impl PieceSizes {
 }
 
 impl WritePacer {
-    /// Makes the concatenation of `parts` the durable contents of a new file.
-    fn write_file<'a>(&self, path: &Path, parts: impl Iterator<Item = &'a [u8]>) -> io::Result<()> {
-        let (mut file, mut piece) = (File::create(path)?, Vec::new());
+    /// Makes `sectors` the durable contents of a new file, and returns its size.
+    fn write_file(&self, path: &Path, sectors: impl Iterator<Item = Sector>) -> io::Result<u64> {
+        let (mut file, mut piece, mut sectors) = (File::create(path)?, Vec::new(), sectors.peekable());
         let mut piece_bytes = self.sizes.lock().next_bytes;
-        for mut part in parts {
-            while let Some(fitting_part) = part.split_off(..piece_bytes - piece.len()) {
-                piece.extend_from_slice(fitting_part);
-                piece_bytes = self.write_piece(&mut file, &piece)?;
-                piece.clear();
-            }
-            piece.extend_from_slice(part);
+        while sectors.peek().is_some() {
+            piece.clear();
+            piece.extend(sectors.by_ref().take(piece_bytes / SECTOR_BYTES));
+            piece_bytes = self.write_piece(&mut file, piece.as_flattened())?;
         }
-        self.write_piece(&mut file, &piece).map(drop)
+        file.get_size_bytes()
     }
 
     /// Returns the size of the next piece.
@@ -195,6 +195,8 @@ impl Drop for SharedPath {
 pub struct ValueFile {
     pub id: u64,
     pub location: SharedPath,
+    /// A damaged file is rewritten, so that further damage does not add to it.
+    pub damage: DamageFlag,
     /// Declared last, so that the directory outlives its files.
     directory: Arc<SharedPath>,
 }
@@ -202,7 +204,7 @@ pub struct ValueFile {
 impl ValueFile {
     pub fn new(directory: &Arc<SharedPath>, id: u64) -> Self {
         let location = SharedPath::new(directory.path.join(format!("{id}.{FILE_EXTENSION}")));
-        Self { id, location, directory: directory.clone() }
+        Self { id, location, damage: DamageFlag::default(), directory: directory.clone() }
     }
 
     /// `values` are those of `footer`. Returns the size of the file.
@@ -211,12 +213,15 @@ impl ValueFile {
         let footer = encode_message(footer);
         let trailer: Trailer = [footer.len() as u64, xxh3_64_with_seed(&footer, self.id)].map(u64::to_le_bytes);
         let parts = values.iter().zip(&checksums).flat_map(|((_, value), checksum)| [&value[..], checksum]);
-        let parts = parts.chain([&footer[..], trailer.as_flattened()]);
-        let size_bytes = parts.clone().map(|part| part.len() as u64).sum();
+        let content_bytes = parts.clone().map(<[u8]>::len).sum::<usize>() + footer.len() + size_of::<Trailer>();
+        // The trailer ends the last data sector, so the size of the file locates it.
+        let padding = &[0; PAYLOAD_BYTES][..content_bytes.next_multiple_of(PAYLOAD_BYTES) - content_bytes];
+        let sectors = encode_file(parts.chain([padding, &footer, trailer.as_flattened()]), content_bytes);
         let (path, temporary_path) = (&self.location.path, self.location.path.with_extension("tmp"));
-        (pacer.write_file(&temporary_path, parts))
-            .and_then(|()| fs::rename(&temporary_path, path))
-            .and_then(|()| sync_parent(path))
+        let size_bytes = (pacer.write_file(&temporary_path, sectors))
+            .and_then(|size_bytes| {
+                fs::rename(&temporary_path, path).and_then(|()| sync_parent(path)).and(Ok(size_bytes))
+            })
             .map_err(|error| describe_io_error(path, error))?;
         metrics::counter!("quirelog_store_applied_written_bytes_total").increment(size_bytes);
         Ok(size_bytes)
@@ -238,12 +243,16 @@ impl ValueFile {
     /// Also returns the size of the file.
     pub fn read_footer(&self) -> DiskResult<(Footer, u64)> {
         self.read_file(|file| {
-            let (size_bytes, mut trailer) = (file.metadata()?.len(), Trailer::default());
-            let trailer_offset = size_bytes.saturating_sub(size_of::<Trailer>() as u64);
-            file.read_exact_at(trailer.as_flattened_mut(), trailer_offset)?;
+            let (size_bytes, mut trailer) = (file.get_size_bytes()?, Trailer::default());
+            let trailer_offset = count_payload_bytes(size_bytes as usize).saturating_sub(size_of::<Trailer>()) as u64;
+            trailer.as_flattened_mut().copy_from_slice(&self.read_exact(
+                file,
+                trailer_offset,
+                size_of::<Trailer>() as u64,
+            )?);
             let [footer_bytes, checksum] = trailer.map(u64::from_le_bytes);
             let offset = trailer_offset.checked_sub(footer_bytes).ok_or(io::ErrorKind::UnexpectedEof)?;
-            let footer = read_range(file, offset, footer_bytes)?;
+            let footer = self.read_exact(file, offset, footer_bytes)?;
             if xxh3_64_with_seed(&footer, self.id) != checksum {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "the footer fails its checksum"));
             }
@@ -258,7 +267,7 @@ impl ValueFile {
             let mut values = Vec::with_capacity(locations.len());
             for run in locations.chunk_by(|left, right| right.1.offset - get_end(left) <= MAX_READ_GAP_BYTES) {
                 let start = run[0].1.offset;
-                let bytes = read_range(file, start, get_end(&run[run.len() - 1]) - start)?;
+                let bytes = self.read_exact(file, start, get_end(&run[run.len() - 1]) - start)?;
                 for &(key, Location { offset, value_bytes, .. }) in run {
                     let (value, remainder) = bytes[(offset - start) as usize..].split_at(value_bytes as usize);
                     if checksums == Checksums::Verified && !remainder.starts_with(&key.compute_checksum(value)) {
@@ -273,17 +282,21 @@ impl ValueFile {
         })
     }
 
-    /// Keeps what the file still holds of a damaged value, which is about to be deleted and may be the only copy.
-    pub fn quarantine_value(&self, key: Key, location: Location) -> DiskResult<()> {
-        let mut bytes = Vec::new();
-        self.read_file(|mut file| {
-            file.seek(SeekFrom::Start(location.offset))?;
-            file.take(location.get_stored_bytes()).read_to_end(&mut bytes)
-        })?;
+    /// Keeps a copy of the file, whose damaged values are about to be deleted and may exist nowhere else.
+    pub fn quarantine_copy(&self) -> DiskResult<()> {
+        let contents = fs::read(&self.location.path).map_err(|error| describe_io_error(&self.location.path, error))?;
         let map_name = self.directory.path.file_name().unwrap_or_default().display();
         let directory = create_directory(&self.directory.path.with_file_name(QUARANTINE_DIRECTORY_NAME))?;
-        let path = directory.join(format!("{map_name}-{}-{:x}", self.id, key.to_bytes()));
-        replace_file(&path, &bytes).map_err(|error| describe_io_error(&path, error))
+        let path = directory.join(format!("{map_name}-{}.{FILE_EXTENSION}", self.id));
+        replace_file(&path, &contents).map_err(|error| describe_io_error(&path, error))
+    }
+
+    fn read_exact(&self, file: &File, offset: u64, size_bytes: u64) -> io::Result<Bytes> {
+        let bytes = read_payload(file, offset as usize, size_bytes as usize, |index, sector| {
+            self.damage.record_sector(&self.location.path, index, correct_sector(file, index, sector)?);
+            Ok(())
+        })?;
+        if bytes.len() as u64 == size_bytes { Ok(bytes.into()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
     fn read_file<T>(&self, read: impl FnOnce(&File) -> io::Result<T>) -> DiskResult<T> {
@@ -295,9 +308,4 @@ impl ValueFile {
             _ => describe_io_error(path, error),
         })
     }
-}
-
-fn read_range(file: &File, offset: u64, size_bytes: u64) -> io::Result<Bytes> {
-    let mut bytes = vec![0; size_bytes as usize];
-    file.read_exact_at(&mut bytes, offset).map(|()| bytes.into())
 }

@@ -1,8 +1,8 @@
 //! One group's applied state: immutable value files, and an index of them in memory.
 //!
 //! The Raft log is already the write-ahead log, so a write adds one file and is atomic. A file names the older values
-//! that it makes dead, and the newest file lists all others. Compaction copies the live values of the emptiest files
-//! to a new one. It runs in the writing thread, so its errors reach the caller and it cannot fall behind.
+//! that it makes dead, and the newest file lists all others. Compaction copies the live values of damaged files
+//! and the emptiest ones to a new file. It runs in the writing thread, so its errors reach the caller and it cannot fall behind.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs;
@@ -61,6 +61,10 @@ struct FileUsage {
 }
 
 impl FileUsage {
+    fn is_damaged(&self) -> bool {
+        self.file.damage.is_set()
+    }
+
     /// The garbage minus the live bytes.
     fn get_excess_bytes(&self) -> i64 {
         self.size_bytes as i64 + FILE_OVERHEAD_BYTES - 2 * self.live_bytes as i64
@@ -219,14 +223,17 @@ impl Version {
 
     fn select_compaction_inputs(&self) -> Vec<&FileUsage> {
         let mut excess_bytes: i64 = self.files.values().map(FileUsage::get_excess_bytes).sum();
-        if excess_bytes <= MAX_EXCESS_BYTES {
+        if excess_bytes <= MAX_EXCESS_BYTES && !self.files.values().any(FileUsage::is_damaged) {
             return Vec::new();
         }
-        let mut candidates: Vec<_> = self.files.values().filter(|usage| usage.get_excess_bytes() > 0).collect();
-        candidates.sort_by_key(|usage| 1000 * usage.live_bytes / (usage.size_bytes + FILE_OVERHEAD_BYTES as u64));
+        let mut candidates: Vec<_> =
+            self.files.values().filter(|usage| usage.is_damaged() || usage.get_excess_bytes() > 0).collect();
+        candidates.sort_by_cached_key(|usage| {
+            (!usage.is_damaged(), 1000 * usage.live_bytes / (usage.size_bytes + FILE_OVERHEAD_BYTES as u64))
+        });
         let mut live_bytes = 0;
         let is_needed = |usage: &&FileUsage| {
-            let is_needed = excess_bytes > 0 && live_bytes < COMPACTION_BYTES;
+            let is_needed = (usage.is_damaged() || excess_bytes > 0) && live_bytes < COMPACTION_BYTES;
             excess_bytes -= usage.size_bytes as i64 + FILE_OVERHEAD_BYTES - usage.live_bytes as i64;
             live_bytes += usage.live_bytes;
             is_needed
@@ -281,6 +288,7 @@ impl AppliedView for Version {
         for FileUsage { file, .. } in self.files.values() {
             // A file that was moved away is not damaged, so the node stops instead of deleting its values.
             fs::metadata(&file.location.path).map_err(|error| describe_io_error(&file.location.path, error))?;
+            let initial_count = damaged_keys.len();
             for locations in self.list_live_locations(file)?.chunks(SCRUBBED_VALUE_COUNT) {
                 let are_intact = |locations: &[(Key, Location)]| match file.read_values(locations, Checksums::Verified)
                 {
@@ -293,10 +301,12 @@ impl AppliedView for Version {
                 }
                 for &(key, location) in locations {
                     if !are_intact(&[(key, location)])? {
-                        file.quarantine_value(key, location)?;
                         damaged_keys.push(key.to_bytes());
                     }
                 }
+            }
+            if damaged_keys.len() > initial_count {
+                file.quarantine_copy()?;
             }
         }
         Ok(damaged_keys)

@@ -1,6 +1,7 @@
 //! Store nodes as processes, with real sockets and disks, killed while every shard commits records.
 
 mod cluster;
+mod damage;
 
 use std::time::{Duration, Instant};
 

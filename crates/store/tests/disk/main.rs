@@ -3,12 +3,16 @@
 //! These tests have their own binary because they reopen locked directories. A child process of a concurrent test would
 //! inherit the locks and hold them until its `exec`.
 
+mod correction;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quirelog_store::disk::parity::count_payload_bytes;
+use quirelog_store::disk::sector::{SECTOR_BYTES, seal_sector, to_file_bytes};
 use quirelog_store::disk::{DiskConfig, open_disks_with_config};
 use quirelog_store::storage::{AppliedView, DiskError, DiskResult, Disks, Entry, GroupId, LogWrite, WriteStamp};
 use rand::{Rng, RngExt, SeedableRng};
@@ -52,6 +56,20 @@ fn flip_bit(path: &Path, offset: usize) {
     fs::write(path, contents).unwrap();
 }
 
+/// Flips the bit at `offset` of the payload, and gives its sector a matching CRC, so that nothing corrects it.
+fn damage_payload(path: &Path, offset: usize) {
+    let file_offset = to_file_bytes(offset + 1) - 1;
+    flip_bit(path, file_offset);
+    let mut contents = fs::read(path).unwrap();
+    let sector = &mut contents.as_chunks_mut().0[file_offset / SECTOR_BYTES];
+    *sector = seal_sector(*sector);
+    fs::write(path, contents).unwrap();
+}
+
+fn get_payload_bytes(value_file: &Path) -> usize {
+    count_payload_bytes(value_file.metadata().unwrap().len() as usize)
+}
+
 fn create_stamp(sequence: u64) -> WriteStamp {
     WriteStamp { lineage: 9, sequence }
 }
@@ -77,6 +95,12 @@ fn create_log(entry_count: u64) -> TempDir {
 fn list_append_files(root: &TempDir) -> Vec<PathBuf> {
     let mut files = list_files(&root.path().join("data/log"));
     files.retain(|path| path.extension().is_some_and(|extension| extension == "raftlog"));
+    files
+}
+
+fn list_value_files(root: &TempDir) -> Vec<PathBuf> {
+    let mut files = list_files(&root.path().join("data/applied"));
+    files.retain(|path| path.extension().is_some_and(|extension| extension == "values"));
     files
 }
 
@@ -193,7 +217,7 @@ fn a_torn_tail_loses_only_the_last_write_and_its_stamp() {
 #[test]
 fn a_damaged_entry_is_reported_when_read() {
     let root = create_log(40);
-    flip_bit(&list_append_files(&root)[0], 500);
+    damage_payload(&list_append_files(&root)[0], 500);
     let disks = open_node(root.path()).unwrap();
     assert!(matches!(disks.log.read_entries(GROUP, 1..41, usize::MAX), Err(DiskError::Corrupt(_))));
 }
@@ -201,7 +225,7 @@ fn a_damaged_entry_is_reported_when_read() {
 #[test]
 fn a_log_that_cannot_be_recovered_is_quarantined() {
     let root = create_log(40);
-    flip_bit(&list_append_files(&root)[0], 0);
+    damage_payload(&list_append_files(&root)[0], 0);
     let disks = open_node(root.path()).unwrap();
     assert_eq!((disks.log.read_stamp(), disks.log.read_records()), (Ok(None), Ok(Vec::new())));
     assert!(get_total_bytes(&root.path().join("data/log.corrupt")) > 40_000);
@@ -315,18 +339,17 @@ fn staged_state_appears_only_when_installed() {
 }
 
 #[test]
-fn a_flipped_bit_in_applied_state_is_never_served() {
+fn an_uncorrected_bit_in_applied_state_is_never_served() {
     let (original, mut random) = (tempdir().unwrap(), ChaCha8Rng::seed_from_u64(4));
     let mut model = Model::new();
     let disks = open_node(original.path()).unwrap();
     (0..7).for_each(|_| write_random_changes(&disks, &mut model, &mut random, 30));
     drop(disks);
-    let files = list_files(&original.path().join("data/applied"));
     let (mut error_count, mut quarantine_count) = (0, 0);
-    for damaged_file in files.iter().filter(|path| path.metadata().unwrap().len() > 0).cycle().take(300) {
+    for damaged_file in list_value_files(&original).iter().cycle().take(300) {
         let root = copy_directory(original.path());
-        let offset = random.random_range(0..damaged_file.metadata().unwrap().len() as usize);
-        flip_bit(&root.path().join(damaged_file.strip_prefix(original.path()).unwrap()), offset);
+        let offset = random.random_range(0..get_payload_bytes(damaged_file));
+        damage_payload(&root.path().join(damaged_file.strip_prefix(original.path()).unwrap()), offset);
         match read_all_pairs(&*open_node(root.path()).unwrap().applied.open_view(GROUP), &[]) {
             Ok(pairs) if pairs.is_empty() && root.path().join("data/applied/1.corrupt").exists() => {
                 quarantine_count += 1
@@ -348,9 +371,9 @@ fn compaction_resumes_once_the_damaged_value_that_a_scrub_names_is_deleted() {
     let values = [("a", 100), ("b", 100), ("c", 8 << 20)].map(|(key, size)| (key.into(), Some(vec![7; size].into())));
     disks.applied.write(GROUP, &values).unwrap();
     let path = list_files(&root.path().join("data/applied")).remove(0);
-    flip_bit(&path, 50);
+    damage_payload(&path, 50);
     // The footer's checksum.
-    flip_bit(&path, path.metadata().unwrap().len() as usize - 1);
+    damage_payload(&path, get_payload_bytes(&path) - 1);
 
     assert!(matches!(write_value("c", 1), Err(DiskError::Corrupt(_))));
     let view = disks.applied.open_view(GROUP);
@@ -362,7 +385,8 @@ fn compaction_resumes_once_the_damaged_value_that_a_scrub_names_is_deleted() {
 
     let expected = Model::from([("b".into(), vec![7; 100].into()), ("c".into(), vec![7].into())]);
     assert_eq!(read_all_pairs(&*open_node(root.path()).unwrap().applied.open_view(GROUP), &[]), Ok(expected));
-    assert!(get_total_bytes(&root.path().join("data/applied")) < 1 << 20);
+    assert!(get_total_bytes(&root.path().join("data/applied/1-0")) < 1 << 20);
+    assert!(get_total_bytes(&root.path().join("data/applied/damaged")) > 8 << 20);
 }
 
 #[test]
@@ -390,5 +414,5 @@ fn unsafe_directories_are_refused() {
     drop(disks);
     assert_refusal("data", "data/runtime", "inside the data directory");
     fs::write(root.path().join("data/format-version"), "1").unwrap();
-    assert_refusal("data", "runtime", "version is \"1\", expected 3");
+    assert_refusal("data", "runtime", "version is \"1\", expected 4");
 }
