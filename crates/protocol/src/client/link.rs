@@ -19,13 +19,12 @@ use super::lane::LaneKey;
 use crate::codec::decode_message;
 use crate::control::{ClusterMap, NodeId};
 use crate::envelope::{GroupId, Request, RequestBody};
-use crate::net::{Connection, FrameSender, Identity, Transport};
+use crate::net::{Connection, FrameSender, Identity, Transport, wait_after_refusal};
 
 /// How long a direct connection attempt may hang before the other store nodes are asked to relay.
 const RELAY_DELAY: Duration = Duration::from_millis(300);
 /// How often a relayed link tries the direct path.
 const DIRECT_RETRY_INTERVAL: Duration = Duration::from_secs(2);
-const REFUSAL_DELAY: Duration = Duration::from_secs(2);
 const MAX_RELAY_COUNT: usize = 3;
 
 /// How to reach a link's node.
@@ -212,14 +211,6 @@ impl Link {
         } else if self.silence > config.probe_delay / 2 && !self.is_awaiting(Purpose::Ping) {
             self.send_request(ping_id, RequestBody::Ping, Purpose::Ping);
         }
-    }
-}
-
-/// Delays the next attempt if `error` will recur, as it does with another cluster id, version or certificate authority.
-pub(super) async fn wait_after_refusal(address: &str, error: &io::Error) {
-    if error.kind() == io::ErrorKind::InvalidData {
-        tracing::warn!(address, %error, "cannot connect to a store node");
-        sleep(REFUSAL_DELAY).await;
     }
 }
 

@@ -13,12 +13,11 @@ use tokio::time::{Instant, sleep, timeout};
 use super::StoreClientConfig;
 use super::call::Caller;
 use super::congestion::Congestion;
-use super::link::wait_after_refusal;
 use crate::StoreError;
 use crate::codec::decode_message;
 use crate::control::{ClusterMap, ControlReply, ControlRequest};
 use crate::envelope::{Request, RequestBody, Response, ResponseBody};
-use crate::net::{Connection, Identity, Transport};
+use crate::net::{Connection, Identity, Transport, wait_after_refusal};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const SEED_DELAY: Duration = Duration::from_millis(100);

@@ -13,6 +13,7 @@ use crate::codec::{decode_message, encode_message};
 use crate::control::NodeId;
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const REFUSAL_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -74,5 +75,13 @@ impl Connection {
             return Err(create_invalid_data_error(format!("remote cluster id is {remote_id}, expected {local_id}")));
         }
         Ok(Self { remote, reader, sender: FrameSender::spawn(write_half) })
+    }
+}
+
+/// Delays the next attempt if `error` will recur, as it does with another cluster id, version or certificate authority.
+pub async fn wait_after_refusal(address: &str, error: &io::Error) {
+    if error.kind() == io::ErrorKind::InvalidData {
+        tracing::warn!(address, %error, "cannot connect to a store node");
+        tokio::time::sleep(REFUSAL_DELAY).await;
     }
 }

@@ -7,7 +7,7 @@ use std::ffi::{c_char, c_int, c_void};
 
 use rusqlite::ffi::{self, sqlite3_vtab};
 
-use super::check_result_code;
+use super::{check_result_code, create_function};
 use crate::context::Context;
 
 pub(crate) const RESET_CHANGES_SQL: &str = "DELETE FROM _quirelog_no_rows WHERE 0";
@@ -36,17 +36,7 @@ pub(super) unsafe fn install_counters(database: *mut ffi::sqlite3, context: *con
             std::ptr::null_mut(),
             None,
         ))?;
-        check_result_code(ffi::sqlite3_create_function_v2(
-            database,
-            c"total_changes".as_ptr(),
-            0,
-            ffi::SQLITE_UTF8 | ffi::SQLITE_INNOCUOUS,
-            context.cast_mut().cast(),
-            Some(get_total_changes),
-            None,
-            None,
-            None,
-        ))
+        create_function(database, c"total_changes", 0, 0, context, get_total_changes)
     }
 }
 

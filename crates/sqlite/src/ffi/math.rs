@@ -8,7 +8,7 @@ use std::ffi::{CStr, c_int};
 
 use rusqlite::ffi;
 
-use super::check_result_code;
+use super::create_function;
 
 // The standard library approximates these three instead of calling the C library, as SQLite does.
 unsafe extern "C" {
@@ -79,20 +79,8 @@ pub(super) unsafe fn install_math_functions(database: *mut ffi::sqlite3) -> rusq
             Function::Rounding(_) | Function::Unary(_) => 1,
             Function::Binary(_) => 2,
         };
-        // SAFETY: guaranteed by the caller; `name` and `function` are static.
-        check_result_code(unsafe {
-            ffi::sqlite3_create_function_v2(
-                database,
-                name.as_ptr(),
-                argument_count,
-                ffi::SQLITE_UTF8 | ffi::SQLITE_DETERMINISTIC | ffi::SQLITE_INNOCUOUS,
-                std::ptr::from_ref(function).cast_mut().cast(),
-                Some(call_function),
-                None,
-                None,
-                None,
-            )
-        })
+        // SAFETY: guaranteed by the caller; `function` is static.
+        unsafe { create_function(database, name, argument_count, ffi::SQLITE_DETERMINISTIC, function, call_function) }
     })
 }
 

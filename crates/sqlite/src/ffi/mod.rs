@@ -8,14 +8,49 @@ mod math;
 mod random_blob;
 mod vfs;
 
+use std::ffi::{CStr, c_int};
+
+use rusqlite::ffi;
+
 pub use allocator::{initialize_sqlite, release_free_memory};
 pub(crate) use counters::RESET_CHANGES_SQL;
 pub(crate) use handle::Handle;
 pub(crate) use math::list_math_function_names;
 
-fn check_result_code(code: std::ffi::c_int) -> rusqlite::Result<()> {
+type ScalarFunction = unsafe extern "C" fn(*mut ffi::sqlite3_context, c_int, *mut *mut ffi::sqlite3_value);
+
+/// Adds or replaces a SQL function that schemas and triggers may call too.
+///
+/// # Safety
+/// `database` must be open. `user_data` must be what `function` expects, and outlive `database`.
+unsafe fn create_function<T>(
+    database: *mut ffi::sqlite3,
+    name: &CStr,
+    argument_count: c_int,
+    extra_flags: c_int,
+    user_data: *const T,
+    function: ScalarFunction,
+) -> rusqlite::Result<()> {
+    let (flags, user_data) = (ffi::SQLITE_UTF8 | ffi::SQLITE_INNOCUOUS | extra_flags, user_data.cast_mut().cast());
+    // SAFETY: guaranteed by the caller; SQLite copies `name`.
+    check_result_code(unsafe {
+        ffi::sqlite3_create_function_v2(
+            database,
+            name.as_ptr(),
+            argument_count,
+            flags,
+            user_data,
+            Some(function),
+            None,
+            None,
+            None,
+        )
+    })
+}
+
+fn check_result_code(code: c_int) -> rusqlite::Result<()> {
     match code {
-        rusqlite::ffi::SQLITE_OK => Ok(()),
-        _ => Err(rusqlite::Error::SqliteFailure(rusqlite::ffi::Error::new(code), None)),
+        ffi::SQLITE_OK => Ok(()),
+        _ => Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)),
     }
 }

@@ -7,26 +7,13 @@ use std::ffi::c_int;
 
 use rusqlite::ffi;
 
-use super::check_result_code;
+use super::create_function;
 
 /// # Safety
 /// `database` must be open.
 pub(super) unsafe fn install_random_blob(database: *mut ffi::sqlite3) -> rusqlite::Result<()> {
-    let (name, flags) = (c"randomblob".as_ptr(), ffi::SQLITE_UTF8 | ffi::SQLITE_INNOCUOUS);
-    // SAFETY: guaranteed by the caller; `name` is static.
-    check_result_code(unsafe {
-        ffi::sqlite3_create_function_v2(
-            database,
-            name,
-            1,
-            flags,
-            std::ptr::null_mut(),
-            Some(generate_blob),
-            None,
-            None,
-            None,
-        )
-    })
+    // SAFETY: guaranteed by the caller; `generate_blob` reads no user data.
+    unsafe { create_function(database, c"randomblob", 1, 0, std::ptr::null::<()>(), generate_blob) }
 }
 
 unsafe extern "C" fn generate_blob(call: *mut ffi::sqlite3_context, _: c_int, arguments: *mut *mut ffi::sqlite3_value) {

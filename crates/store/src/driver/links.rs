@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use quirelog_protocol::control::NodeId;
-use quirelog_protocol::net::{Connection, ConnectionHandler, FrameSender, Identity, SendError, Transport};
+use quirelog_protocol::net::{
+    Connection, ConnectionHandler, FrameSender, Identity, SendError, Transport, wait_after_refusal,
+};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
@@ -15,7 +18,6 @@ use super::Driver;
 use crate::node::{Input, PeerMessage};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
-const REFUSAL_DELAY: Duration = Duration::from_secs(2);
 /// A connection to a silent node is replaced, since TCP could back off for minutes after a network partition.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -49,19 +51,17 @@ impl Links {
         get_identity: impl Fn() -> Identity,
     ) -> Connection {
         loop {
-            let refusal = match Connection::open(&*self.transport, address, get_identity()).await {
-                Ok(connection) if expected_node.is_none_or(|node| connection.remote.node == Some(node)) => {
-                    return connection;
+            let result = match (Connection::open(&*self.transport, address, get_identity()).await, expected_node) {
+                (Ok(connection), Some(node)) => {
+                    connection.require_node(node).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
                 }
-                Ok(connection) => format!("remote node is {:?}, expected {expected_node:?}", connection.remote.node),
-                Err(error) if error.kind() == std::io::ErrorKind::InvalidData => error.to_string(),
-                Err(_) => {
-                    sleep(RECONNECT_DELAY).await;
-                    continue;
-                }
+                (result, _) => result,
             };
-            tracing::warn!(address, refusal, "cannot connect to a store node");
-            sleep(REFUSAL_DELAY).await;
+            match result {
+                Ok(connection) => return connection,
+                Err(error) => wait_after_refusal(address, &error).await,
+            }
+            sleep(RECONNECT_DELAY).await;
         }
     }
 
