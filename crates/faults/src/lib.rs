@@ -5,16 +5,12 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
+use nix::sys::signal::{Signal, raise};
 use parking_lot::Mutex;
-use rustix::process::{Signal, getpid, kill_process};
 use serde::de::IntoDeserializer;
 use serde::de::value::{Error, StringDeserializer};
 use serde::{Deserialize, Serialize};
-
-/// An upper estimate. It elapses during a pause, so it does not delay the resumption.
-const SIGNAL_DELIVERY_TIME: Duration = Duration::from_millis(200);
 
 /// Whether this build contains fault points and defects.
 pub const IS_ENABLED: bool = cfg!(debug_assertions);
@@ -47,12 +43,11 @@ pub fn reach(point: &str) {
     }
     let Some(action) = ARMED_POINTS.lock().remove(point) else { return };
     let signal = match action {
-        Action::Pause => Signal::STOP,
-        Action::Crash => Signal::KILL,
+        Action::Pause => Signal::SIGSTOP,
+        Action::Crash => Signal::SIGKILL,
     };
-    kill_process(getpid(), signal).expect("a process can signal itself");
-    // Another thread may take the signal, and this one would run past the point until that thread stops the process.
-    std::thread::sleep(SIGNAL_DELIVERY_TIME);
+    // `kill` may deliver the signal to another thread, and this one would run past the point meanwhile.
+    raise(signal).expect("a thread can signal itself");
 }
 
 static CLOCK_OFFSET_MS: LazyLock<u64> = LazyLock::new(|| {
