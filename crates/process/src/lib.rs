@@ -4,8 +4,11 @@ mod descriptors;
 mod options;
 mod resources;
 
+use std::fs::DirBuilder;
 use std::io::{self, IsTerminal};
 use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
 use std::process::ExitCode;
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -75,6 +78,11 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
         socket.listen(LISTEN_BACKLOG)
     };
     bind().map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
+}
+
+/// Creates `path` and its missing parents, closed to other users. An existing directory keeps its mode.
+pub fn create_private_directory(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
 /// Prints an error with its causes and converts the result to an exit code.

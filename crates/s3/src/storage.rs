@@ -79,7 +79,7 @@ impl FileWriter {
 impl Storage {
     pub fn open(data_directory: &Path) -> io::Result<Self> {
         let object_directory = data_directory.join("objects");
-        fs::create_dir_all(&object_directory)?;
+        quirelog_process::create_private_directory(&object_directory)?;
         let catalog = Catalog::open(&data_directory.join("catalog.jsonl"))?;
         File::open(data_directory)?.sync_all()?;
         let file_names: HashSet<&str> = catalog.objects().map(|object| object.file_name.as_str()).collect();

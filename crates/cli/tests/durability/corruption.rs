@@ -93,7 +93,7 @@ async fn flip_leader_bits(cluster: &mut TestCluster, subdirectory: &str) -> (Led
 }
 
 /// Likewise, but the store cannot correct the bits.
-async fn damage_leader(cluster: &mut TestCluster, subdirectory: &str) -> Ledger {
+pub async fn damage_leader(cluster: &mut TestCluster, subdirectory: &str) -> Ledger {
     let (ledger, copies) = flip_leader_bits(cluster, subdirectory).await;
     copies.iter().for_each(|(path, offset)| reseal_sector(path, *offset));
     ledger
@@ -137,7 +137,7 @@ async fn uncorrectable_bit_in_applied_state_is_repaired_from_the_other_replicas(
     assert_damaged_store_is_repaired("applied", "8KiB", "quirelog_store_restored_values_total").await;
 }
 
-async fn start_single_store(flush_size: &str) -> TestCluster {
+pub async fn start_single_store(flush_size: &str) -> TestCluster {
     start_cluster(1, |options| {
         options.promotion_threshold = None;
         options.store_arguments.push(format!("--flush-size={flush_size}"));

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -79,7 +79,7 @@ impl DiskCache {
     pub fn create(config: &DiskCacheConfig) -> io::Result<Arc<Self>> {
         let path = config.directory.join(FILE_NAME);
         let file = std::fs::create_dir_all(&config.directory)
-            .and_then(|()| File::options().read(true).write(true).create(true).truncate(true).open(&path))
+            .and_then(|()| File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(&path))
             .map_err(|error| io::Error::new(error.kind(), format!("cannot create {}: {error}", path.display())))?;
         let pending_writes = Arc::new(Semaphore::new(MAX_PENDING_WRITES));
         Ok(Arc::new(Self { file, capacity_bytes: config.size_bytes, ring: Mutex::default(), pending_writes }))

@@ -51,7 +51,7 @@ pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
 
 /// Durably creates `path` if it is absent, and returns its canonical form.
 pub(super) fn create_directory(path: &Path) -> DiskResult<PathBuf> {
-    fs::create_dir_all(path)
+    quirelog_process::create_private_directory(path)
         .and_then(|()| path.canonicalize())
         .and_then(|path| sync_parent(&path).map(|()| path))
         .map_err(|error| describe_io_error(path, error))

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::IntoResponse;
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use metrics::{counter, gauge};
 use quirelog_protocol::net::ConnectionHandler;
 use quirelog_protocol::shard::ShardUsage;
 
+use super::http_listener::Channel;
 use crate::driver::Driver;
 use crate::node::ReplicaStatus;
 
@@ -18,8 +20,28 @@ pub fn create_router(driver: Arc<Driver>) -> Router {
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(check_readiness))
         .route("/metrics", get(render_metrics))
-        .route("/status", get(async |State(driver): State<Arc<Driver>>| Json(driver.get_status())))
+        .route("/status", get(get_status))
         .with_state(driver)
+}
+
+/// Session ids are the only user data on this port, which needs no token, so only trusted clients get them.
+async fn get_status(
+    State(driver): State<Arc<Driver>>,
+    Extension(channel): Extension<Channel>,
+    headers: HeaderMap,
+) -> impl IntoResponse {
+    let is_trusted = match channel {
+        Channel::Tls { has_node_certificate } => has_node_certificate,
+        // A web page whose DNS name resolves to a loopback address sends that name.
+        Channel::Loopback => headers
+            .get(header::HOST)
+            .is_none_or(|host| host.to_str().is_ok_and(quirelog_process::is_loopback_authority)),
+    };
+    let mut status = driver.get_status();
+    if !is_trusted {
+        status.replicas.iter_mut().for_each(|replica| replica.repair.corrupt_sessions.clear());
+    }
+    Json(status)
 }
 
 async fn check_readiness(State(driver): State<Arc<Driver>>) -> (StatusCode, &'static str) {

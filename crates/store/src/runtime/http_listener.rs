@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use axum::Router;
 use axum::serve::Listener;
+use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
@@ -18,6 +18,13 @@ use tokio_rustls::TlsAcceptor;
 
 const MAX_CONNECTION_COUNT: usize = 128;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How a request arrived. Every request carries it as an extension.
+#[derive(Clone, Copy)]
+pub enum Channel {
+    Loopback,
+    Tls { has_node_certificate: bool },
+}
 
 pub struct HttpListener {
     listener: TcpListener,
@@ -56,10 +63,15 @@ impl HttpListener {
 }
 
 async fn serve_request(stream: TcpStream, acceptor: Option<TlsAcceptor>, router: Router) -> anyhow::Result<()> {
-    let stream: Stream = match acceptor {
-        Some(acceptor) => Box::new(acceptor.accept(stream).await?),
-        None => Box::new(stream),
+    let (stream, channel): (Stream, _) = match acceptor {
+        Some(acceptor) => {
+            let stream = acceptor.accept(stream).await?;
+            // The handshake fails for a certificate that the cluster's CA did not sign.
+            let has_node_certificate = stream.get_ref().1.peer_certificates().is_some();
+            (Box::new(stream), Channel::Tls { has_node_certificate })
+        }
+        None => (Box::new(stream), Channel::Loopback),
     };
-    let service = TowerToHyperService::new(router);
+    let service = TowerToHyperService::new(router.layer(Extension(channel)));
     Ok(http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service).await?)
 }
