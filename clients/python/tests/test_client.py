@@ -75,3 +75,9 @@ def test_steps_commit_once_when_the_owner_is_killed(client: Client, servers: lis
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(insert_row, range(200)))
     assert session.query("SELECT a FROM t ORDER BY a").results[0].rows == [(index,) for index in range(200)]
+
+
+def test_url_that_would_expose_the_token_is_refused() -> None:
+    Client(["http://localhost:1", "http://[::1]:1", "https://api.invalid"], token="secret").close()
+    with pytest.raises(ValueError, match="unencrypted"):
+        Client(["http://127.0.0.1:1", "http://api.invalid"], token="secret")

@@ -1,12 +1,13 @@
 //! Sending one request: choosing a serving process, retrying, and tracking what is known about the outcome.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use quick_cache::sync::Cache;
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
-use reqwest::{Body, Certificate, Method, RequestBuilder, Response};
+use reqwest::{Body, Certificate, Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
@@ -110,6 +111,9 @@ impl Client {
         }
         if let Some(url) = urls.iter().find(|url| !url.starts_with("http://") && !url.starts_with("https://")) {
             return Err(Error::InvalidArgument(format!("URL `{url}` must start with http:// or https://")));
+        }
+        if let Some(url) = urls.iter().find(|url| options.token.is_some() && !is_confidential(url)) {
+            return Err(Error::InvalidArgument(format!("URL `{url}` would send the token unencrypted; use https://")));
         }
         let mut builder = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).no_proxy();
         if let Some(certificates) = &options.ca_certificates {
@@ -247,4 +251,11 @@ impl Client {
         let problem: Problem = response.json().await.map_err(|error| (error.into(), retry_after))?;
         Err((Error::Problem(Problem { status, ..problem }), retry_after))
     }
+}
+
+/// Whether requests to `url` are encrypted or stay on this machine.
+fn is_confidential(url: &str) -> bool {
+    let Ok(url) = Url::parse(url) else { return false };
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    url.scheme() == "https" || host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
 }

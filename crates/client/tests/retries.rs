@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use quirelog_client::{Client, Method};
+use quirelog_client::{Client, ClientOptions, Method};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
@@ -59,4 +59,16 @@ async fn later_requests_avoid_a_process_that_did_not_reply() {
         client.get_cluster().await.unwrap();
     }
     assert_eq!(broken_request_count.load(Ordering::Relaxed), 1);
+}
+
+#[test]
+fn url_that_would_expose_the_token_is_refused() {
+    let options = ClientOptions { token: Some("secret".into()), ..ClientOptions::default() };
+    let create_client = |url| Client::with_options(["http://127.0.0.1:1", url], options.clone());
+    for url in ["http://localhost:1", "http://[::1]:1", "https://api.invalid"] {
+        assert!(create_client(url).is_ok(), "{url}");
+    }
+    for url in ["http://api.invalid", "http://localhost.invalid", "http://localhost:1@api.invalid"] {
+        assert!(create_client(url).is_err_and(|error| error.to_string().contains("unencrypted")), "{url}");
+    }
 }

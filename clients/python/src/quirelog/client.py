@@ -1,5 +1,6 @@
 """The client and the routes of one session."""
 
+import ipaddress
 import secrets
 import ssl
 import time
@@ -26,6 +27,14 @@ def encode_id(identifier: str) -> str:
         raise ValueError("an id must not be empty")
     # URL normalization would remove the segments "." and "..".
     return quote(identifier, safe="").replace(".", "%2E")
+
+
+def is_confidential(url: httpx.URL) -> bool:
+    """Returns whether requests to `url` are encrypted or stay on this machine."""
+    try:
+        return url.scheme == "https" or url.host == "localhost" or ipaddress.ip_address(url.host).is_loopback
+    except ValueError:
+        return False
 
 
 class Session:
@@ -84,9 +93,12 @@ class Client:
         timeout_s: float = 35,
         retry_timeout_s: float = 120,
     ) -> None:
+        urls = [urls] if isinstance(urls, str) else urls
+        if token is not None and not all(is_confidential(httpx.URL(url)) for url in urls):
+            raise ValueError(f"urls {urls!r} would send the token unencrypted; use https://")
         headers = {} if token is None else {"Authorization": f"Bearer {token.strip()}"}
         self._http = httpx.Client(headers=headers, verify=ssl.create_default_context(cafile=ca_file), trust_env=False)
-        self._transport = Transport(self._http, [urls] if isinstance(urls, str) else urls, timeout_s, retry_timeout_s)
+        self._transport = Transport(self._http, urls, timeout_s, retry_timeout_s)
 
     def get_session(self, session_id: str) -> Session:
         """Sends nothing: the first successful write creates the session."""

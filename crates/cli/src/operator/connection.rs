@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use quirelog_client::{Client, ClientOptions, Request, encode_path_segment};
-use quirelog_process::{is_loopback_authority, parse_duration};
+use quirelog_process::parse_duration;
 use serde_json::Value;
 
 use super::output::Output;
@@ -45,10 +45,6 @@ impl ConnectionOptions {
             |path: PathBuf| std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()));
         let token = self.token_file.map(read_file).transpose()?.or_else(|| std::env::var(TOKEN_VARIABLE).ok());
         let token = token.map(|token| token.trim().to_owned()).filter(|token| !token.is_empty());
-        for authority in self.url.iter().filter_map(|url| url.strip_prefix("http://")?.split('/').next()) {
-            let is_token_safe = token.is_none() || is_loopback_authority(authority);
-            ensure!(is_token_safe, "--url http://{authority} would send the token unencrypted; use https://");
-        }
         let options = ClientOptions {
             token,
             ca_certificates: self.ca_file.map(read_file).transpose()?.map(String::into_bytes),
