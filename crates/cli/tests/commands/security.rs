@@ -83,6 +83,16 @@ fn a_serving_process_refuses_another_address_without_tls_and_tokens() {
 }
 
 #[test]
+fn a_serving_process_with_credentials_has_no_default_bucket() {
+    let directory = tempfile::tempdir().unwrap();
+    let cli = Cli::new(directory.path()).with_variable("AWS_ACCESS_KEY_ID", "test");
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let (stores, endpoint) = (format!("--stores={address}"), format!("--bulk-endpoint=http://{address}"));
+    cli.expect_error(&["serve", "--listen=127.0.0.1:0", &stores, &endpoint], "--bulk-bucket is required");
+}
+
+#[test]
 fn a_mistyped_variable_is_named() {
     let directory = tempfile::tempdir().unwrap();
     let cli = Cli::new(directory.path()).with_variable("QUIRELOG_TOKNES", "tokens.toml");

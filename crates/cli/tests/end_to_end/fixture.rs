@@ -21,6 +21,7 @@ pub async fn start_tiering_cluster(configure: impl FnOnce(&mut DevOptions)) -> T
                 assert!(env::var(name).is_ok(), "QUIRELOG_TEST_S3_ENDPOINT requires {name}");
             }
             options.bulk_endpoint = Some(endpoint);
+            options.server_arguments.push("--bulk-bucket=quirelog".into());
             options.server_arguments.push(format!("--bulk-prefix=test-{:016x}", rand::random::<u64>()));
         }
         configure(options);

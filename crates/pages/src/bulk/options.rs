@@ -9,13 +9,15 @@ use object_store::{ClientConfigKey, RetryConfig};
 
 use super::BulkStore;
 
+const STAND_IN_BUCKET: &str = "quirelog";
+
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Bulk storage")]
 pub struct BulkOptions {
     /// S3 bucket. Credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or, without those, from the
-    /// machine's web identity, container role or instance role
-    #[arg(long, env = "QUIRELOG_BULK_BUCKET", value_name = "NAME", default_value = "quirelog")]
-    pub bulk_bucket: String,
+    /// machine's web identity, container role or instance role [required; default with --bulk-anonymous: quirelog]
+    #[arg(long, env = "QUIRELOG_BULK_BUCKET", value_name = "NAME")]
+    pub bulk_bucket: Option<String>,
     /// URL of an S3-compatible service [default: AWS_ENDPOINT_URL, or Amazon S3]
     #[arg(long, env = "QUIRELOG_BULK_ENDPOINT", value_name = "URL", value_parser = parse_endpoint)]
     pub bulk_endpoint: Option<String>,
@@ -33,9 +35,14 @@ pub struct BulkOptions {
 impl BulkOptions {
     /// Builds the client without sending a request.
     pub fn build_store(&self) -> Result<Arc<dyn BulkStore>, object_store::Error> {
+        // Bucket names of a public service are global, so a default could name a bucket that someone else owns.
+        let is_stand_in = self.bulk_anonymous && self.bulk_endpoint.is_some();
+        let bucket = self.bulk_bucket.as_deref().or(is_stand_in.then_some(STAND_IN_BUCKET));
+        let bucket = bucket
+            .ok_or_else(|| object_store::Error::Generic { store: "S3", source: "--bulk-bucket is required".into() })?;
         // The scheduler owns retries and timeouts, so the client's are set out of the way.
         let mut builder = AmazonS3Builder::from_env()
-            .with_bucket_name(&self.bulk_bucket)
+            .with_bucket_name(bucket)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
             .with_disable_bulk_delete(true);

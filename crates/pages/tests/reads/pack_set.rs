@@ -140,7 +140,7 @@ async fn packs_round_trip_through_the_s3_api() {
     });
     let server = server.await.unwrap();
     let options = BulkOptions {
-        bulk_bucket: "test".into(),
+        bulk_bucket: Some("test".into()),
         bulk_endpoint: Some(format!("http://{}", server.local_address().unwrap())),
         bulk_region: None,
         bulk_prefix: Some("some/prefix".into()),
