@@ -72,11 +72,11 @@ impl<'a> Step<'a> {
         self.executor.runner.clock.now_ms()
     }
 
-    /// Returns the step recorded under `key`, or `idempotency_conflict` if its request had another hash.
     pub fn set_sql_time(&mut self, time_ms: u64) {
         self.transaction.set_time(time_ms);
     }
 
+    /// Returns the step recorded under `key`, or `idempotency_conflict` if its request had another hash.
     pub fn find_keyed_step(&mut self, key: &str, request_hash: u64) -> Result<Option<KeyedStep>> {
         assert!(!self.is_journaled, "keys are looked up before the step is journaled");
         self.executor.journal.find_keyed_step(self.engine(), key, request_hash)
