@@ -130,7 +130,7 @@ which is exactly the change that an older replica cannot decode.
 
 | Option | Why not |
 | --- | --- |
-| Start empty nodes under the lost ids | Works already, but the survivor may lag, and then allocates epochs and pack ids that the lost history used: a stale owner passes the fence, and objects are overwritten |
+| Start empty nodes under the lost ids | The survivor may lag, and then allocates epochs and pack ids that the lost history used: a stale owner passes the fence, and objects are overwritten. It worked at first, and is now [refused](design-review.md#defaults) |
 | Append committed "remove node" entries to the survivor's log | A replica that was ahead, such as a learner, has other committed entries at those indexes |
 | A new cluster id | It is in every object key, so each manifest would have to name its packs' cluster |
 | Rewrite the applied state offline, far ahead in term and index | Chosen |

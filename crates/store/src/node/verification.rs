@@ -4,7 +4,8 @@
 //! stores its term before it asks for votes, and a committed entry is on a majority. So the replica asks all other
 //! voters for their status, and takes no part in Raft until they have answered. It then adopts the highest term, with
 //! its vote spent, and treats the voters' most advanced log as a *vote floor*: it votes only for logs that reach the
-//! floor, and campaigns only when its own does.
+//! floor, and campaigns only when its own does. That argument needs one surviving copy, so with most voters
+//! empty nobody is verified, and the group waits for a forced recovery.
 
 use std::collections::BTreeMap;
 
@@ -37,10 +38,20 @@ pub struct Verification {
     pub is_sole_voter: bool,
 }
 
+/// Whether a whole quorum has lost its data. The remaining voter may then lack acknowledged entries, and would allocate
+/// their epochs and pack ids again.
+pub fn has_empty_majority<'a>(voters: &[NodeId], get_report: impl Fn(&NodeId) -> Option<&'a ReplicaReport>) -> bool {
+    let is_empty = |report: &&ReplicaReport| !report.has_state && report.retained_position.is_none();
+    voters.iter().filter_map(get_report).filter(is_empty).count() > voters.len() / 2
+}
+
 /// Returns `None` until enough replicas have answered. `reports` holds the report of `node` itself, and answers to
 /// requests that it sent after it last lost its memory or its data.
 pub fn verify_replica(node: NodeId, reports: &BTreeMap<NodeId, ReplicaReport>) -> Option<Verification> {
     let membership = reports.values().map(|report| &report.membership).max_by_key(|membership| membership.index)?;
+    if has_empty_majority(&membership.voters, |voter| reports.get(voter)) {
+        return None;
+    }
     let is_changing =
         reports.values().any(|report| report.has_unapplied_change && report.membership.index == membership.index);
     // A learner may already have been promoted by a change that these replicas have yet to apply.

@@ -7,6 +7,7 @@ use quirelog_protocol::control::NodeId;
 use super::Replica;
 use crate::node::config::to_ticks;
 use crate::node::context::Context;
+use crate::node::verification::has_empty_majority;
 
 /// Longer than an election.
 const FIRST_WARNING_TICKS: u64 = to_ticks(5_000);
@@ -34,6 +35,10 @@ impl Replica {
             format!("node {} {description}", voter.0)
         };
         let cause = match self.get_vote_floor() {
+            _ if has_empty_majority(voters, |voter| reports.get(voter).copied()) => {
+                "most voters have empty disks, so acknowledged steps may be lost; restore a disk, or run recover-store"
+                    .to_owned()
+            }
             None => "this replica votes only after every other voter has answered".to_owned(),
             Some(floor) if !self.is_caught_up() => format!("this replica votes only for a log that reaches {floor}"),
             Some(_) => "no majority of the voters has voted for one of them".to_owned(),

@@ -1,9 +1,14 @@
 //! Nodes that return with an old disk, an empty disk, or no witness.
 
 use quirelog_faults::{Defect, set_thread_defect};
+use quirelog_format::ShardId;
+use quirelog_protocol::control::NodeId;
+use quirelog_protocol::shard::Reply;
 use quirelog_store::memory::DiskImage;
+use quirelog_store::node::force_recovery;
 
-use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD};
+use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD, unwrap_reply, wrap_command};
+use crate::ledger::Ledger;
 
 /// Leaves the last records only on the stopped leader, which is returned. The follower that also acknowledged them
 /// runs on an earlier copy of its disk, beside a follower that never had them.
@@ -153,13 +158,54 @@ fn power_loss_of_all_nodes_resumes_once_all_are_back() {
 }
 
 #[test]
-fn one_intact_disk_restores_two_empty_ones() {
+fn two_empty_disks_do_not_elect_a_lagging_replica() {
     let mut cluster = Cluster::create(3);
-    let [leader, follower, _] = cluster.get_roles();
+    let [leader, follower, lagging] = cluster.get_roles();
+    cluster.kill_node(lagging);
+    cluster.commit_records(30);
+    let follower_image = cluster.copy_disk(follower);
+    cluster.restore_node(leader, DiskImage::default());
+    cluster.restore_node(follower, DiskImage::default());
+    cluster.start_node(lagging);
+    cluster.assert_no_leader();
+    let cause = cluster.get_replica(lagging, SHARD).unwrap().no_leader_cause.unwrap();
+    assert!(cause.contains("most voters have empty disks"), "{cause}");
+    cluster.restore_node(follower, follower_image);
+    cluster.assert_replica_complete(leader);
+}
+
+#[test]
+fn one_intact_disk_restores_two_empty_ones_after_a_forced_recovery() {
+    let mut cluster = Cluster::create(3);
+    let [leader, follower, survivor] = cluster.get_roles();
     cluster.commit_records(30);
     cluster.restore_node(leader, DiskImage::default());
     cluster.restore_node(follower, DiskImage::default());
-    cluster.assert_replica_complete(follower);
+    cluster.assert_no_leader();
+    cluster.kill_node(survivor);
+    force_recovery(&cluster.get_disk(survivor).to_disks(), NodeId(survivor), &[leader, follower].map(NodeId)).unwrap();
+    cluster.start_node(survivor);
+    [leader, follower].into_iter().for_each(|node| cluster.restore_node(node, DiskImage::default()));
+    cluster.wait_until(|cluster| cluster.get_replica(survivor, SHARD).unwrap().membership.voters.len() == 3);
+    cluster.wait_until_settled();
+    cluster.kill_node(survivor);
+    let reply = unwrap_reply(cluster.call_leader(wrap_command(&Ledger::create_open_command(ShardId(0), 1))));
+    let Reply::Opened { image, .. } = reply else { panic!("expected Opened, got {reply:?}") };
+    cluster.ledger.unwrap().assert_complete(Reply::Image(image));
+}
+
+#[test]
+fn second_disk_can_be_lost_while_the_first_awaits_its_snapshot() {
+    let mut cluster = Cluster::create(3);
+    let [_, first, second] = cluster.get_roles();
+    cluster.commit_records(30);
+    cluster.restore_node(first, DiskImage::default());
+    cluster.stalled_jobs.insert(first);
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    cluster.restore_node(second, DiskImage::default());
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    cluster.stalled_jobs.clear();
+    cluster.assert_replica_complete(second);
 }
 
 #[test]
