@@ -71,6 +71,7 @@ pub enum Defect {
     CleanupIgnoresPins,
     NoEpochCheckOnRead,
     VoteFromOldDisk,
+    NoErrorCorrection,
 }
 
 static PROCESS_DEFECT: LazyLock<Option<Defect>> = LazyLock::new(|| {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use quirelog_store::memory::DiskImage;
 use tokio::sync::oneshot;
 
+use crate::bit_flips::flip_disk_bits;
 use crate::checker::ReplicaChecker;
 use crate::environment::{BulkCondition, Host, Process, World};
 use crate::fault_plan::{Fault, PlannedFault, generate_faults};
@@ -175,6 +176,11 @@ impl Cluster {
             Fault::DiskDamage(host) => {
                 self.stores[&host].damage_disk(&self.world);
                 "fault.disk_damages"
+            }
+            Fault::BitFlips(host) => {
+                self.crash_process(host, end_ms);
+                flip_disk_bits(&self.world, &mut self.stores[&host].disk.image.lock());
+                "fault.bit_flips"
             }
             Fault::Bulk(condition) => {
                 self.scenario.bucket.set_condition(condition, end_ms);

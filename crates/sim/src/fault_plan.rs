@@ -31,6 +31,8 @@ pub enum Fault {
     LogLoss(Host),
     /// Damages some stored values and log entries, without stopping the process.
     DiskDamage(Host),
+    /// A crash after which the disk has a few flipped bits, which the node can correct alone.
+    BitFlips(Host),
     Bulk(BulkCondition),
 }
 
@@ -109,6 +111,16 @@ pub fn generate_faults(scenario: &Scenario) -> VecDeque<PlannedFault> {
                     add_fault(Fault::Crash(other), 390, duration_ms);
                 }
             }
+        }
+    }
+    // One node falls behind and one forgets everything, so the only current copies are those with flipped bits.
+    if world.draw_chance(15) {
+        let (stale_store, start_ms) = (world.draw_item(&stores), world.draw_number(0..FAULT_PHASE_MS - 2_000));
+        let end_ms = start_ms + world.draw_number(100..1_500);
+        faults.push(PlannedFault { fault: Fault::Isolation(stale_store), start_ms, end_ms });
+        for &store in stores.iter().filter(|&&store| store != stale_store) {
+            let fault = if store == lossy_store { Fault::DiskWipe(store) } else { Fault::BitFlips(store) };
+            faults.push(PlannedFault { fault, start_ms: end_ms, end_ms: end_ms + world.draw_number(1..500) });
         }
     }
     faults.retain(|planned| planned.start_ms < FAULT_PHASE_MS);

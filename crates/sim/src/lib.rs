@@ -1,6 +1,7 @@
 //! Runs the production store nodes, store client and page layer on one thread, under faults that a seed determines,
 //! and checks the promises. docs/simulator.md is the manual.
 
+mod bit_flips;
 mod checker;
 mod cluster;
 mod environment;

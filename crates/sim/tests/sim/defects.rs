@@ -43,3 +43,8 @@ fn vote_from_old_disk_is_caught() {
 fn cleanup_that_ignores_pins_is_caught() {
     assert_defect_caught(Defect::CleanupIgnoresPins, Check::ConsistentReads);
 }
+
+#[test]
+fn uncorrected_bit_in_the_only_current_copy_is_caught() {
+    assert_defect_caught(Defect::NoErrorCorrection, Check::Progress);
+}

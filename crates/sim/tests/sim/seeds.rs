@@ -14,6 +14,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "edits.staged_commits",
     "errors.bulk_unavailable",
     "errors.hot_tier_full",
+    "fault.bit_flips",
     "fault.clock_jumps",
     "fault.disk_damages",
     "fault.disk_rollbacks",

@@ -9,6 +9,8 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 
+use quirelog_faults::{Defect, has_defect};
+
 pub const SECTOR_BYTES: usize = 512;
 const CRC_BYTES: usize = 4;
 pub const PAYLOAD_BYTES: usize = SECTOR_BYTES - CRC_BYTES;
@@ -122,9 +124,9 @@ pub fn read_payload(
     let (first_index, skipped_bytes) = (offset / PAYLOAD_BYTES, offset % PAYLOAD_BYTES);
     let mut sectors = vec![[0; SECTOR_BYTES]; (skipped_bytes + size_bytes).div_ceil(PAYLOAD_BYTES)];
     let read_bytes = file.read_range(sectors.as_flattened_mut(), (first_index * SECTOR_BYTES) as u64)?;
-    let mut payload_bytes = 0;
+    let (mut payload_bytes, is_correcting) = (0, !has_defect(Defect::NoErrorCorrection));
     for index in 0..read_bytes.div_ceil(SECTOR_BYTES) {
-        if compute_syndrome(&sectors[index]) != 0 {
+        if compute_syndrome(&sectors[index]) != 0 && is_correcting {
             correct_sector(first_index + index, &mut sectors[index])?;
         }
         let start = index * SECTOR_BYTES + CRC_BYTES + if index == 0 { skipped_bytes } else { 0 };
