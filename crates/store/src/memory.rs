@@ -22,6 +22,7 @@ pub struct DiskImage {
     pub entries: BTreeMap<GroupId, BTreeMap<u64, Entry>>,
     pub maps: BTreeMap<GroupId, Arc<MemoryMap>>,
     staged_maps: BTreeMap<GroupId, MemoryMap>,
+    scrubbed_value_count: usize,
     /// While set, every write fails.
     pub is_failing: bool,
 }
@@ -168,6 +169,15 @@ impl AppliedStorage for MemoryDisk {
             let staged_map = image.staged_maps.remove(&group).unwrap_or_default();
             image.maps.insert(group, Arc::new(staged_map));
         })
+    }
+
+    fn scrub_next_range(&self) -> Option<(GroupId, DiskError)> {
+        let mut image = self.image.lock();
+        image.scrubbed_value_count += 1;
+        let values = image.maps.iter().flat_map(|(group, map)| map.values.iter().map(move |pair| (*group, map, pair)));
+        let index = image.scrubbed_value_count.checked_rem(values.clone().count())?;
+        let (group, map, (key, value)) = values.clone().nth(index)?;
+        Some((group, map.check_value(key, value).err()?))
     }
 }
 

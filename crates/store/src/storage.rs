@@ -118,6 +118,10 @@ pub trait AppliedStorage: Send + Sync {
 
     /// Atomically and durably replaces the group's map with the staged one, which may be empty.
     fn install_staged(&self, group: GroupId) -> DiskResult<()>;
+
+    /// Checks a bounded part of one map, and returns the damage in it. Successive calls cover all maps, repeatedly. A
+    /// later `write` to the group removes damage that the storage can correct.
+    fn scrub_next_range(&self) -> Option<(GroupId, DiskError)>;
 }
 
 /// Takes a key and its value.
@@ -131,7 +135,7 @@ pub trait AppliedView: Send + Sync {
     fn scan(&self, prefix: &[u8], after: Option<&[u8]>, max_bytes: usize) -> DiskResult<Vec<(Bytes, Bytes)>>;
 
     /// Reads every value, and returns the keys of those that are damaged or fail `is_intact`. A storage on disk
-    /// keeps a copy of their bytes.
+    /// keeps a copy of their files.
     fn find_damaged_keys(&self, is_intact: &ValueCheck<'_>) -> DiskResult<Vec<Bytes>>;
 
     /// The same view, except that it returns the bytes of a value that fails its checksum.

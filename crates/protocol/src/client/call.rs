@@ -1,5 +1,7 @@
 //! A call on its way to the driver. Encoding and classification happen here, on the caller's thread.
 
+use std::time::Duration;
+
 use quirelog_format::ShardId;
 use tokio::sync::{mpsc, oneshot};
 
@@ -17,6 +19,8 @@ const ESTIMATED_REPLY_BYTES: usize = 64 << 10;
 /// Memory that a queued call takes besides its encoded command.
 const CALL_OVERHEAD_BYTES: usize = 256;
 const MAX_COMMAND_BYTES: usize = MAX_FRAME_BYTES / 4;
+/// The waits of a call whose reply needs a damaged value, while the leader fetches a copy.
+const REPAIR_DELAYS_MS: [u64; 10] = [25, 50, 100, 200, 400, 800, 1_000, 1_000, 1_000, 1_000];
 
 type ReplySender<T> = oneshot::Sender<Result<T, StoreError>>;
 
@@ -51,12 +55,8 @@ impl Call {
     }
 
     pub fn complete_shard_call(self, result: Result<Reply, Rejection>) {
-        let result = result.map_err(|rejection| match rejection {
-            Rejection::ValueMissing => StoreError::Unavailable(rejection.to_string()),
-            _ => rejection.into(),
-        });
         match self {
-            Self::Command { sender, .. } | Self::Query { sender, .. } => drop(sender.send(result)),
+            Self::Command { sender, .. } | Self::Query { sender, .. } => drop(sender.send(result.map_err(Into::into))),
             Self::Control { .. } => self.fail(create_mismatch_error()),
         }
     }
@@ -84,13 +84,48 @@ impl Caller {
     }
 
     pub fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
-        let (kind, reply_bytes) = match &command {
+        match command {
+            Command::Open(_) | Command::Pin { .. } => {
+                self.retry_until_repaired(move |caller| caller.send_command(shard, &command))
+            }
+            _ => self.send_command(shard, &command),
+        }
+    }
+
+    pub fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
+        match query {
+            Query::ReadBlob { .. } | Query::LoadSession { .. } | Query::LoadPin { .. } => {
+                self.retry_until_repaired(move |caller| caller.send_query(shard, query.clone()))
+            }
+            _ => self.send_query(shard, query),
+        }
+    }
+
+    /// The retries are new calls, so the other calls of the lane do not wait for them, and they end with the future.
+    fn retry_until_repaired(
+        &self,
+        send_call: impl Fn(&Self) -> StoreFuture<Reply> + Send + 'static,
+    ) -> StoreFuture<Reply> {
+        let (caller, mut reply, mut delays_ms) = (self.clone(), send_call(self), REPAIR_DELAYS_MS.into_iter());
+        Box::pin(async move {
+            loop {
+                let result = reply.await;
+                let Err(StoreError::Rejected(rejection @ Rejection::ValueMissing)) = result else { return result };
+                let delay_ms = delays_ms.next().ok_or_else(|| StoreError::Unavailable(rejection.to_string()))?;
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                reply = send_call(&caller);
+            }
+        })
+    }
+
+    fn send_command(&self, shard: ShardId, command: &Command) -> StoreFuture<Reply> {
+        let (kind, reply_bytes) = match command {
             Command::Open(request) => (LaneKind::Open, ESTIMATED_REPLY_BYTES + request.preload_bytes as usize),
             Command::Stage { .. } => (LaneKind::Stage, 0),
             Command::Pin { .. } => (LaneKind::Commit, ESTIMATED_REPLY_BYTES),
             _ => (LaneKind::Commit, 0),
         };
-        let encoded = encode_message(&command);
+        let encoded = encode_message(command);
         if encoded.len() > MAX_COMMAND_BYTES {
             let message = format!("command of {} bytes exceeds the limit of {MAX_COMMAND_BYTES} bytes", encoded.len());
             return Box::pin(std::future::ready(Err(Rejection::Invalid(message).into())));
@@ -98,7 +133,7 @@ impl Caller {
         self.enqueue_call(GroupId::Shard(shard), kind, |sender| Call::Command { encoded, reply_bytes, sender })
     }
 
-    pub fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
+    fn send_query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
         let (kind, reply_bytes) = match query {
             Query::CheckEpoch(_) => (LaneKind::EpochCheck, 0),
             Query::ReadBlob { size_bytes, .. } => (LaneKind::Read, size_bytes as usize),

@@ -48,7 +48,7 @@ pub enum Rejection {
     /// The request breaks a protocol rule, such as a checksum that does not match.
     #[error("invalid request: {0}")]
     Invalid(String),
-    /// Like `ValueLost`, it replaces only the reply: an open or a pin has taken effect.
+    /// Like `ValueLost`, it replaces only the reply: an open has taken effect. The leader removes a new pin.
     #[error("the leader's copy of the session's data is damaged, and no other replica has supplied one yet")]
     ValueMissing,
     #[error("data of the session is damaged on every store node that holds it")]

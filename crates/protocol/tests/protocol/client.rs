@@ -74,6 +74,16 @@ async fn a_real_rejection_reaches_only_its_caller() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_of_a_missing_value_is_retried_until_it_is_repaired_or_unavailable() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    let load_session = || client.query(SHARD, Query::LoadSession { ownership: OWNERSHIP, preload_bytes: 0 });
+    cluster.lock().missing_value_count = 5;
+    assert_eq!(load_session().await, Ok(Reply::Done));
+    cluster.lock().missing_value_count = usize::MAX;
+    assert_eq!(load_session().await, Err(StoreError::Unavailable(Rejection::ValueMissing.to_string())));
+}
+
+#[tokio::test(start_paused = true)]
 async fn order_survives_leader_changes_and_closed_connections() {
     let (cluster, client) = start_cluster(StoreClientConfig { max_batch_bytes: 1100, ..create_config() }).await;
     cluster.lock().response_delay = Duration::from_millis(3);

@@ -38,6 +38,8 @@ pub struct ClusterState {
     pub connect_count: usize,
     /// The leader answers this many batches with `NotLeader`, after the batches that follow them.
     pub dropped_batch_count: usize,
+    /// The leader rejects this many batches of queries with `ValueMissing`.
+    pub missing_value_count: usize,
     /// Commands are accepted only in sequence, like commit records.
     pub accepted_count: u64,
     pub batch_sizes: Vec<usize>,
@@ -166,6 +168,10 @@ impl ClusterState {
                 let commands = batch.decode().unwrap();
                 self.batch_sizes.push(commands.len());
                 ResponseBody::Replies(commands.into_iter().map(|command| self.apply_command(command)).collect())
+            }
+            RequestBody::Queries { queries, .. } if self.missing_value_count > 0 => {
+                self.missing_value_count -= 1;
+                ResponseBody::Replies(vec![Err(Rejection::ValueMissing); queries.len()])
             }
             RequestBody::Queries { queries, .. } => ResponseBody::Replies(vec![Ok(Reply::Done); queries.len()]),
             RequestBody::Control(ControlRequest::WatchMap { known_version }) => {

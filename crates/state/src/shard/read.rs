@@ -62,6 +62,13 @@ impl PendingRead {
 }
 
 impl Answer {
+    /// The pin that the command has created, if its reply reads storage.
+    pub fn get_new_pin(&self) -> Option<PinId> {
+        let Self::Pending(read) = self else { return None };
+        let Read::Image(ImageRead { reply: ImageReply::Pinned(pin), .. }) = &read.0 else { return None };
+        Some(*pin)
+    }
+
     /// Returns the reply, reading `storage` as `PendingRead::resolve` does if it must.
     pub fn resolve(self, storage: &dyn StateStorage) -> Result<Reply, StorageError> {
         match self {

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::directory::{DataDirectory, create_directory, describe_io_error, quarantine_directory, replace_file};
+use super::scrub::ScrubCursor;
 use super::value_file::WritePacer;
 use super::value_map::ValueMap;
 use crate::storage::{AppliedStorage, AppliedView, DiskError, DiskResult, GroupId, ValueCheck};
@@ -28,6 +29,7 @@ pub(super) struct FileStorage {
     current: Maps,
     staged: Maps,
     next_generation: AtomicU64,
+    scrub_cursor: Mutex<ScrubCursor>,
     _directory: Arc<DataDirectory>,
 }
 
@@ -61,6 +63,7 @@ impl FileStorage {
             current: current.into(),
             staged: Maps::default(),
             next_generation,
+            scrub_cursor: Mutex::default(),
             _directory: directory,
         })
     }
@@ -116,6 +119,11 @@ impl AppliedStorage for FileStorage {
     fn install_staged(&self, group: GroupId) -> DiskResult<()> {
         let map = self.staged.lock().remove(&group).ok_or_else(|| describe_missing_stage(group))?;
         self.install_map(group, map)
+    }
+
+    fn scrub_next_range(&self) -> Option<(GroupId, DiskError)> {
+        let maps = self.current.lock().clone();
+        self.scrub_cursor.lock().scrub_next_range(&maps)
     }
 }
 

@@ -17,7 +17,7 @@ impl DamageFlag {
             metrics::counter!("quirelog_store_corrected_sectors_total").increment(1);
         }
         if !self.0.swap(true, Ordering::Relaxed) {
-            tracing::error!(path = %path.display(), sector_index, is_corrected, "a sector fails its CRC; check the disk");
+            tracing::error!(path = %path.display(), sector_index, "a sector fails its CRC; check the disk");
         }
     }
 }

@@ -7,28 +7,23 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::damage::DamageFlag;
+use super::direct_io::{AlignedBuffer, BLOCK_BYTES, open_direct};
 use super::sector::{
     PAYLOAD_BYTES, SECTOR_BYTES, SectorFile, correct_bit, encode_sectors, read_payload, to_file_bytes, to_payload_bytes,
 };
 
-/// The alignment of direct I/O, for memory, offsets and sizes.
-const BLOCK_BYTES: usize = 4096;
 const BLOCK_PAYLOAD_BYTES: usize = BLOCK_BYTES / SECTOR_BYTES * PAYLOAD_BYTES;
 /// A larger extension changes the metadata less often, but delays the commit that writes it.
 const EXTENSION_BYTES: usize = 256 << 10;
 /// Bounds the buffer of a writer.
 const MAX_WRITE_BYTES: usize = 2 << 20;
-#[cfg(target_os = "linux")]
-const DIRECT_FLAG: i32 = rustix::fs::OFlags::DIRECT.bits() as i32;
-#[cfg(not(target_os = "linux"))]
-const DIRECT_FLAG: i32 = 0;
 
 pub(super) struct DirectFileSystem;
 
@@ -90,19 +85,13 @@ impl FileSystem for DirectFileSystem {
     }
 
     fn new_writer(&self, handle: Arc<LogFile>) -> io::Result<LogFileWriter> {
-        let direct_file = match File::options().write(true).custom_flags(DIRECT_FLAG).open(&handle.path) {
-            // The file system has no direct I/O.
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => handle.file.try_clone(),
-            result => result,
-        }?;
+        let direct_file = open_direct(File::options().write(true), &handle.path)?;
         let size_bytes = handle.file_size()?;
-        let mut buffer = vec![0; to_file_bytes(MAX_WRITE_BYTES + EXTENSION_BYTES) + 3 * BLOCK_BYTES];
-        let buffer_start = buffer.as_mut_ptr().align_offset(BLOCK_BYTES);
+        let buffer = AlignedBuffer::new(to_file_bytes(MAX_WRITE_BYTES + EXTENSION_BYTES) + 2 * BLOCK_BYTES);
         Ok(LogFileWriter {
             handle,
             direct_file,
             buffer,
-            buffer_start,
             partial_block: Vec::new(),
             offset: 0,
             size_bytes,
@@ -152,9 +141,7 @@ impl Seek for LogFileReader {
 pub(super) struct LogFileWriter {
     handle: Arc<LogFile>,
     direct_file: File,
-    /// It is aligned from `buffer_start` on.
-    buffer: Vec<u8>,
-    buffer_start: usize,
+    buffer: AlignedBuffer,
     /// The payload between the start of the current block and `offset`.
     partial_block: Vec<u8>,
     offset: usize,
@@ -171,7 +158,7 @@ impl Write for LogFileWriter {
         let extension_bytes = if data_end > self.size_bytes { EXTENSION_BYTES } else { 0 };
         let end = (data_end + extension_bytes).min(self.capacity_bytes).max(data_end);
         let end = end.next_multiple_of(BLOCK_PAYLOAD_BYTES);
-        let blocks = &mut self.buffer[self.buffer_start..][..to_file_bytes(end - start)];
+        let blocks = self.buffer.get_prefix(to_file_bytes(end - start));
         let sectors = encode_sectors([&self.partial_block[..], data].into_iter());
         let sectors = sectors.chain(std::iter::repeat([0; SECTOR_BYTES]));
         blocks.as_chunks_mut().0.iter_mut().zip(sectors).for_each(|(target, sector)| *target = sector);

@@ -5,10 +5,12 @@
 
 mod applied;
 mod damage;
+mod direct_io;
 mod directory;
 mod log;
 mod log_file;
 pub mod parity;
+mod scrub;
 pub mod sector;
 mod value_file;
 mod value_map;

@@ -122,6 +122,11 @@ impl ValueMap {
         self.get_version()
     }
 
+    /// The file with the highest id up to `max_id`, and its size.
+    pub fn find_file(&self, max_id: u64) -> Option<(Arc<ValueFile>, u64)> {
+        self.get_version().files.range(..=max_id).next_back().map(|(_, usage)| (usage.file.clone(), usage.size_bytes))
+    }
+
     fn get_version(&self) -> Arc<Version> {
         self.current.lock().clone()
     }

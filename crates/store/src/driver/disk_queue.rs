@@ -17,6 +17,7 @@ use crate::node::{Input, Job, JobKind, LogWriter, NodeConfig};
 use crate::storage::{DiskError, DiskResult, Disks, GroupId, LogWrite};
 
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
+const SCRUB_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DiskQueue {
@@ -123,24 +124,40 @@ impl DiskQueues {
         });
     }
 
+    /// `None` if the task failed, which stops the node.
+    async fn run_read_task<T: Send + 'static>(
+        self: &Arc<Self>,
+        task: impl FnOnce(&Disks) -> DiskResult<T> + Send + 'static,
+    ) -> Option<T> {
+        let (sender, receiver) = oneshot::channel();
+        self.schedule_task(DiskQueue::Read, move |queues| task(&queues.disks).map(|output| drop(sender.send(output))));
+        receiver.await.ok()
+    }
+
     pub async fn reclaim_log_space(self: &Arc<Self>, config: &NodeConfig) -> Infallible {
         loop {
             tokio::time::sleep(RECLAIM_INTERVAL).await;
-            let (sender, receiver) = oneshot::channel();
-            self.schedule_task(DiskQueue::Read, move |queues| {
-                let groups = match queues.disks.log.reclaim_space() {
-                    // An entry that cannot be moved to a newer file stops mattering once it is truncated.
-                    Err(DiskError::Corrupt(error)) => {
-                        tracing::error!(error, "truncating every group's log to drop a corrupt entry");
-                        queues.disks.log.read_records()?.into_iter().map(|(group, _)| group).collect()
-                    }
-                    result => result?,
-                };
-                let _ = sender.send(groups);
-                Ok(())
+            let groups = self.run_read_task(|disks| match disks.log.reclaim_space() {
+                // An entry that cannot be moved to a newer file stops mattering once it is truncated.
+                Err(DiskError::Corrupt(error)) => {
+                    tracing::error!(error, "truncating every group's log to drop a corrupt entry");
+                    Ok(disks.log.read_records()?.into_iter().map(|(group, _)| group).collect())
+                }
+                result => result,
             });
-            for group in receiver.await.unwrap_or_default() {
+            for group in groups.await.unwrap_or_default() {
                 self.send_event(config.get_partition(group), Ok(Input::Truncate(group)));
+            }
+        }
+    }
+
+    pub async fn scrub_applied_state(self: &Arc<Self>, config: &NodeConfig) -> Infallible {
+        loop {
+            tokio::time::sleep(SCRUB_INTERVAL).await;
+            if let Some((group, error)) =
+                self.run_read_task(|disks| Ok(disks.applied.scrub_next_range())).await.flatten()
+            {
+                self.send_event(config.get_partition(group), Ok(Input::Damaged(group, error)));
             }
         }
     }

@@ -91,6 +91,7 @@ impl Driver {
                 },
                 never = links::maintain_links(&driver, seeds) => match never {},
                 never = driver.disk_queues.reclaim_log_space(&driver.config) => match never {},
+                never = driver.disk_queues.scrub_applied_state(&driver.config) => match never {},
             }
         };
         Ok((driver, Box::pin(run)))

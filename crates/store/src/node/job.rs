@@ -1,6 +1,7 @@
 //! Disk work that the core hands to its driver.
 
 use bytes::Bytes;
+use quirelog_format::PinId;
 use raft::GetEntriesContext;
 
 use super::machine::LoadedState;
@@ -36,7 +37,11 @@ pub struct Completion {
 /// A result inside a variant is that of a read which may meet a damaged value.
 pub(super) enum Outcome {
     Done,
-    Responded(DiskResult<()>),
+    Responded {
+        /// The new pins whose reply could not be read.
+        unsent_pins: Vec<PinId>,
+        result: DiskResult<()>,
+    },
     Flushed(AppliedRecord, DiskResult<()>),
     /// The read may fail because the log was truncated meanwhile, which only the replica can tell.
     EntriesRead {

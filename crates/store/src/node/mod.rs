@@ -34,7 +34,7 @@ pub use self::recovery::{RecoveryOutcome, force_recovery};
 use self::replica::Replica;
 pub use self::replica::ReplicaStatus;
 pub use self::writer::LogWriter;
-use crate::storage::{DiskResult, Disks, GroupId};
+use crate::storage::{DiskError, DiskResult, Disks, GroupId};
 
 /// Answers one request. Dropping it must tell the client to resend.
 pub type Responder = Box<dyn FnOnce(ResponseBody) + Send>;
@@ -64,6 +64,8 @@ pub enum Input {
     Map(Arc<ClusterMap>),
     /// A result of [`LogStorage::reclaim_space`](crate::storage::LogStorage::reclaim_space).
     Truncate(GroupId),
+    /// A result of [`AppliedStorage::scrub_next_range`](crate::storage::AppliedStorage::scrub_next_range).
+    Damaged(GroupId, DiskError),
 }
 
 /// The group that `request` is for.
@@ -141,6 +143,9 @@ impl Node {
             }
             Input::Map(map) => context.update_map(map),
             Input::Truncate(group) => drop(self.update_replica(group, |replica, _| replica.request_truncation())),
+            Input::Damaged(group, error) => {
+                self.update_replica(group, |replica, _| replica.schedule_scrub(&error));
+            }
         }
         Ok(())
     }

@@ -89,3 +89,32 @@ fn a_flipped_bit_in_every_sector_of_the_log_is_corrected() {
         assert!(log.read_entries(GROUP, 1..41, usize::MAX).unwrap() == expected);
     }
 }
+
+#[test]
+fn background_scrub_finds_damage_in_any_file_despite_writes_and_a_write_removes_it() {
+    let (root, mut random) = (tempdir().unwrap(), ChaCha8Rng::seed_from_u64(5));
+    let disks = open_node(root.path()).unwrap();
+    let write_value =
+        |group, key: u8| disks.applied.write(group, &[(vec![key].into(), Some(vec![key; 600_000].into()))]);
+    let groups = [0, 1, 5].map(GroupId);
+    groups.iter().for_each(|&group| (0..2).try_for_each(|key| write_value(group, key)).unwrap());
+    // A pass over the six files takes 18 calls.
+    assert_eq!((0..40).find_map(|_| disks.applied.scrub_next_range()), None);
+    for (index, path) in list_value_files(&root).iter().enumerate().rev() {
+        // Both data and parity are checked.
+        let size_bytes = path.metadata().unwrap().len() as usize;
+        flip_bit(path, if index % 2 == 0 { size_bytes - 1 } else { random.random_range(0..size_bytes) });
+        let scrub_beside_write = |_| {
+            let damage = disks.applied.scrub_next_range();
+            disks.applied.write(GroupId(3), &[]).unwrap();
+            damage
+        };
+        let (group, error) = (0..100).find_map(scrub_beside_write).unwrap();
+        assert!(group == groups[index / 2] && matches!(error, DiskError::Corrupt(_)), "{group}: {error}");
+        // The second write frees the file that the first has replaced.
+        (0..2).for_each(|_| disks.applied.write(group, &[]).unwrap());
+        assert!(!path.exists());
+        assert_eq!(read_all_pairs(&*disks.applied.open_view(group), &[]).unwrap().len(), 2);
+    }
+    assert_eq!((0..100).find_map(|_| disks.applied.scrub_next_range()), None);
+}

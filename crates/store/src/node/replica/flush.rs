@@ -70,6 +70,10 @@ impl FlushState {
         self.completed_count + u64::from(self.is_running) + 1
     }
 
+    pub fn get_running_index(&self) -> Option<u64> {
+        self.segments.back().filter(|_| self.is_running).map(|segment| segment.last_index)
+    }
+
     pub fn is_running_or_requested(&self) -> bool {
         self.is_running || self.is_requested
     }

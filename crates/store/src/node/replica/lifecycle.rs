@@ -119,7 +119,7 @@ impl Replica {
             election_timeout_ticks: context.config.election_ticks,
             leaderless_ticks: 0,
             flush: FlushState::new(context, applied.index),
-            repair: Repair::new(context, applied.index),
+            repair: Repair::new(applied.index),
             download: None,
             leadership: None,
         };

@@ -189,8 +189,9 @@ impl Replica {
     fn handle_outcome(&mut self, context: &mut Context, outcome: Outcome) -> DiskResult<()> {
         match outcome {
             Outcome::Done => {}
-            Outcome::Responded(result) => {
+            Outcome::Responded { unsent_pins, result } => {
                 self.reply_read_count -= 1;
+                self.release_pins(unsent_pins);
                 self.check_read(result)?;
             }
             Outcome::Flushed(applied, result) => {
@@ -206,7 +207,7 @@ impl Replica {
             },
             Outcome::ChunkStaged => self.request_next_chunk(context),
             Outcome::Installed { state, retained_entries } => self.finish_install(context, *state, retained_entries),
-            Outcome::Scrubbed(keys) => self.finish_scrub(context, keys),
+            Outcome::Scrubbed(keys) => self.finish_scrub(keys),
             Outcome::CopiesRead { to, copies, result } => {
                 self.check_read(result)?;
                 context.send(to, self.group, GroupMessage::Copies(copies));

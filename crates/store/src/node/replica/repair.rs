@@ -1,6 +1,6 @@
 //! Repairs the damaged values of a loaded replica, which keeps its role in Raft meanwhile.
 //!
-//! A failed read starts a scrub, which lists every damaged key. The state machine rewrites what memory holds, and the
+//! A failed read, also of the background scrub, starts a scrub, which lists every damaged key. The state machine rewrites what memory holds, and the
 //! replica asks the other members for the rest. Only replies that need a missing value fail. A value is lost once every
 //! other member has answered without it. Until then a leader sends no snapshot, which could overwrite the last copy.
 
@@ -16,7 +16,6 @@ use raft::ProgressState;
 use serde::Serialize;
 
 use super::Replica;
-use crate::node::config::to_ticks;
 use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
 use crate::node::machine::Machine;
@@ -25,8 +24,6 @@ use crate::node::record::APPLIED_RECORD_KEY;
 use crate::node::state_view::StateView;
 use crate::storage::{DiskError, DiskResult};
 
-/// For this long after a value goes missing, a client resends the batch that needs it. Later only that call fails.
-const RESEND_TICKS: u64 = to_ticks(2_000);
 const MAX_REQUESTED_VALUE_COUNT: usize = 64;
 const MAX_LISTED_SESSION_COUNT: usize = 100;
 
@@ -34,7 +31,6 @@ pub struct Repair {
     scrub: Scrub,
     /// A state at this index holds every missing value, unless the value is damaged there too.
     min_index: u64,
-    resend_until_tick: u64,
     /// For each missing key, the members that have no copy and will not get one from the log.
     absences: BTreeMap<Vec<u8>, BTreeSet<NodeId>>,
     last_requested_key: Vec<u8>,
@@ -60,11 +56,10 @@ pub struct RepairStatus {
 }
 
 impl Repair {
-    pub fn new(context: &Context, applied_index: u64) -> Self {
+    pub fn new(applied_index: u64) -> Self {
         Self {
             scrub: Scrub::Idle,
             min_index: applied_index,
-            resend_until_tick: context.tick + RESEND_TICKS,
             absences: BTreeMap::new(),
             last_requested_key: Vec::new(),
             restoring_flush_count: 0,
@@ -114,7 +109,7 @@ impl Replica {
         Ok(None)
     }
 
-    pub(super) fn schedule_scrub(&mut self, error: &DiskError) {
+    pub fn schedule_scrub(&mut self, error: &DiskError) {
         if self.repair.scrub == Scrub::Idle && self.state.is_some() {
             tracing::error!(group = %self.group, %error, "checking every stored value of the replica");
             self.repair.scrub = Scrub::Due;
@@ -134,13 +129,14 @@ impl Replica {
         });
     }
 
-    pub(super) fn finish_scrub(&mut self, context: &Context, keys: Vec<Bytes>) {
-        self.repair = Repair::new(context, self.applied.index);
+    pub(super) fn finish_scrub(&mut self, keys: Vec<Bytes>) {
+        self.repair = Repair::new(self.applied.index);
+        // Even without keys: the write replaces the files whose damage the storage has corrected.
+        self.flush.request_flush();
         let Some((machine, _)) = self.state.as_mut().filter(|_| !keys.is_empty()) else { return };
         tracing::error!(group = %self.group, value_count = keys.len(), "replacing damaged values");
         counter!("quirelog_store_corrupt_values_total").increment(keys.len() as u64);
         keys.iter().for_each(|key| machine.discard_value(key));
-        self.flush.request_flush();
     }
 
     /// Asks one member per call, so that a link carries at most one message of copies per heartbeat.
@@ -164,9 +160,13 @@ impl Replica {
     /// Reads only storage, so a replica that cannot be loaded supplies copies too.
     pub(super) fn read_copies(&mut self, context: &mut Context, to: NodeId, min_index: u64, values: Vec<MissingValue>) {
         let flushed_index = self.raft.store().flushed.position.index;
-        if flushed_index < min_index.min(self.applied.index) {
+        if self.is_installing() {
+            return;
+        } else if flushed_index < min_index.min(self.applied.index) {
             return self.flush.request_flush();
         }
+        // A running flush may already be in the view.
+        let state_index = (flushed_index >= min_index).then(|| self.flush.get_running_index().unwrap_or(flushed_index));
         let (max_bytes, is_loaded) = (context.config.max_message_bytes, self.state.is_some());
         // Without a scrub, a damaged value would hide the session's intact ones. Each also has a checksum of its own.
         let view = context.applied.open_view(self.group);
@@ -186,11 +186,7 @@ impl Replica {
                     break;
                 }
             }
-            Ok(Outcome::CopiesRead {
-                to,
-                copies: Copies { state_index: (flushed_index >= min_index).then_some(flushed_index), values: copies },
-                result,
-            })
+            Ok(Outcome::CopiesRead { to, copies: Copies { state_index, values: copies }, result })
         });
     }
 
@@ -218,17 +214,9 @@ impl Replica {
         }
     }
 
-    /// Rejects the answers that need a missing value. Returns `false` if the client is to resend them all instead.
-    pub(super) fn reject_missing_reads(&self, context: &Context, answers: &mut [Result<Answer, Rejection>]) -> bool {
-        let Some(machine) = self.get_shard() else { return true };
-        for answer in answers {
-            let Some(key) = answer.as_ref().ok().and_then(|answer| machine.find_missing_key(answer)) else { continue };
-            let is_lost = self.is_lost(&key);
-            if !is_lost && context.tick < self.repair.resend_until_tick {
-                return false;
-            }
-            *answer = Err(if is_lost { Rejection::ValueLost } else { Rejection::ValueMissing });
-        }
-        true
+    /// The rejection of an `answer` that needs a missing value.
+    pub(super) fn find_missing_read(&self, answer: &Answer) -> Option<Rejection> {
+        let key = self.get_shard()?.find_missing_key(answer)?;
+        Some(if self.is_lost(&key) { Rejection::ValueLost } else { Rejection::ValueMissing })
     }
 }

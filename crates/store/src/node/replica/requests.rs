@@ -5,10 +5,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use quirelog_format::PinId;
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::envelope::{CommandBatch, ResponseBody};
-use quirelog_protocol::shard::{Query, Rejection, ShardUsage};
-use quirelog_state::{Answer, ShardSupervisor};
+use quirelog_protocol::shard::{Command, Query, Rejection, ShardUsage};
+use quirelog_state::{Answer, ShardSupervisor, StorageError};
 use raft::ReadState;
 use raft::eraftpb::{Message, MessageType};
 
@@ -229,17 +230,30 @@ impl Replica {
         mut answers: Vec<Result<Answer, Rejection>>,
         responder: Responder,
     ) {
-        let Some((_, view)) = self.state.as_ref().filter(|_| self.reject_missing_reads(context, &mut answers)) else {
-            return;
-        };
+        for result in &mut answers {
+            if let Ok(answer) = result
+                && let Some(rejection) = self.find_missing_read(answer)
+            {
+                self.release_pins(answer.get_new_pin());
+                *result = Err(rejection);
+            }
+        }
+        let Some((_, view)) = &self.state else { return };
         if !answers.iter().any(|answer| matches!(answer, Ok(Answer::Pending(_)))) {
-            return resolve_answers(answers, view, responder).expect("ready answers read nothing");
+            resolve_answers(answers, view, responder).expect("ready answers read nothing");
+            return;
         }
         let view = view.clone();
         self.reply_read_count += 1;
-        self.spawn_job(context, JobKind::Read, move |_| {
-            Ok(Outcome::Responded(resolve_answers(answers, &view, responder)))
-        });
+        self.spawn_job(context, JobKind::Read, move |_| resolve_answers(answers, &view, responder));
+    }
+
+    /// No client has learned the ids of `pins`, and each retry would add another until their timeout.
+    pub(super) fn release_pins(&mut self, pins: impl IntoIterator<Item = PinId>) {
+        let commands: Vec<_> = pins.into_iter().map(Command::Unpin).collect();
+        if let Some(leadership) = self.leadership.as_mut().filter(|_| !commands.is_empty()) {
+            leadership.queue_entry(CommandBatch::encode(&commands).0, None);
+        }
     }
 
     pub(super) fn supervise_shard(&mut self, context: &Context) {
@@ -261,15 +275,26 @@ impl Replica {
     }
 }
 
-/// After a failed read nothing is sent, so the client resends.
-fn resolve_answers(answers: Vec<Result<Answer, Rejection>>, view: &StateView, responder: Responder) -> DiskResult<()> {
-    let mut replies = Vec::with_capacity(answers.len());
+/// A damaged value fails only the replies that need it.
+fn resolve_answers(
+    answers: Vec<Result<Answer, Rejection>>,
+    view: &StateView,
+    responder: Responder,
+) -> DiskResult<Outcome> {
+    let (mut replies, mut unsent_pins, mut result) = (Vec::with_capacity(answers.len()), Vec::new(), Ok(()));
     for answer in answers {
-        replies.push(match answer {
-            Ok(answer) => Ok(answer.resolve(view)?),
+        let new_pin = answer.as_ref().ok().and_then(Answer::get_new_pin);
+        replies.push(match answer.map(|answer| answer.resolve(view)) {
+            Ok(Ok(reply)) => Ok(reply),
+            Ok(Err(error @ StorageError::Corrupt(_))) => {
+                unsent_pins.extend(new_pin);
+                result = Err(error.into());
+                Err(Rejection::ValueMissing)
+            }
+            Ok(Err(error)) => return Err(error.into()),
             Err(rejection) => Err(rejection),
         });
     }
     responder(ResponseBody::Replies(replies));
-    Ok(())
+    Ok(Outcome::Responded { unsent_pins, result })
 }

@@ -20,7 +20,7 @@ use tokio::process::{Child, Command};
 
 pub const SHARD_COUNT: u16 = 4;
 const ARGUMENTS_VARIABLE: &str = "STORE_TEST_CHILD_ARGUMENTS";
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Until its exec, a child shares every descriptor of this process, and would keep the lock of a log being formatted.
 static SPAWN_LOCK: RwLock<()> = RwLock::new(());

@@ -1,15 +1,16 @@
-//! Flipped bits in the files of a store node that holds the only current copy.
+//! Flipped bits in the files of a store node.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::Load;
-use super::cluster::ProcessCluster;
+use super::cluster::{ProcessCluster, TIMEOUT};
 
 fn list_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
@@ -52,4 +53,19 @@ async fn only_current_copy_restarts_with_flipped_bits_and_loses_nothing() {
     cluster.wait_for_page(2, "/metrics", "quirelog_store_corrected_sectors_total").await;
     cluster.kill_node(2).await;
     load.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn idle_node_finds_and_rewrites_a_damaged_file() {
+    let cluster = ProcessCluster::start(1).await;
+    // A parity sector, which no other read needs.
+    let path = list_files(&cluster.get_data_directory(1), "values").remove(0);
+    flip_bit(&path, 8 * path.metadata().unwrap().len() - 1);
+    let wait_until_removed = async {
+        while path.exists() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait_until_removed).await.unwrap();
+    Load::start(&cluster).await.assert_nothing_lost().await;
 }

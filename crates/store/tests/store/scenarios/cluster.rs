@@ -10,7 +10,7 @@ use quirelog_protocol::codec::encode_message;
 use quirelog_protocol::control::{ClusterMap, ClusterSettings, ControlCommand, ControlRequest, NodeId, StoreInfo};
 use quirelog_protocol::envelope::{CommandBatch, RequestBody, ResponseBody};
 use quirelog_protocol::net::ConnectionId;
-use quirelog_protocol::shard::{Command, Reply};
+use quirelog_protocol::shard::{Command, Rejection, Reply};
 use quirelog_store::memory::{DiskImage, MemoryDisk};
 use quirelog_store::node::{
     GroupMessage, Input, Job, LogWriter, Node, NodeConfig, PeerMessage, ReplicaStatus, format_disks, get_request_group,
@@ -284,6 +284,9 @@ impl Cluster {
                 None | Some(Some(ResponseBody::NotLeader { .. })) => {
                     let leader = cluster.find_leader(get_request_group(&body));
                     pending = leader.map(|leader| cluster.send_request(leader, body.clone()));
+                }
+                Some(Some(ResponseBody::Replies(replies))) if replies == [Err(Rejection::ValueMissing)] => {
+                    pending = None
                 }
                 Some(response) => answer = response,
             }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quirelog_format::{PackId, SessionId, ShardId};
 use quirelog_protocol::control::NodeId;
-use quirelog_protocol::envelope::{RequestBody, ResponseBody};
+use quirelog_protocol::envelope::{CommandBatch, RequestBody, ResponseBody};
 use quirelog_protocol::shard::{Command, OpenRequest, Query, Rejection, Reply};
 use quirelog_store::memory::DiskImage;
-use quirelog_store::node::{RecoveryOutcome, ReplicaStatus, force_recovery};
+use quirelog_store::node::{Input, RecoveryOutcome, ReplicaStatus, force_recovery};
 use quirelog_store::storage::{AppliedStorage, AppliedView, DiskError, DiskResult, GroupId};
 
 use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD, unwrap_reply, wrap_command};
@@ -125,6 +125,43 @@ fn damaged_value_is_not_served_and_is_restored_from_a_peer() {
     cluster.start_node(leader);
     cluster.assert_replica_complete(leader);
     assert_eq!(cluster.snapshot_chunk_count, 0);
+}
+
+#[test]
+fn damaged_value_delays_no_other_command_and_leaves_no_pin() {
+    let mut cluster = Cluster::create(3);
+    let [leader, ..] = cluster.get_roles();
+    cluster.commit_records(30);
+    damage_record(&mut cluster, leader, 3);
+    let pin = Command::Pin { session: SessionId::new("ledger-0").unwrap(), ttl_ms: u64::MAX };
+    // The first read finds the damage, and the second finds the value missing.
+    for _ in 0..2 {
+        let ledger = cluster.ledger.as_mut().unwrap();
+        let batch = CommandBatch::encode([&pin, &ledger.create_next_commit()]);
+        ledger.acknowledged_count += 1;
+        let response = cluster.send_request(leader, RequestBody::Commands { shard: ShardId(0), batch });
+        while cluster.run_round() {}
+        let expected = ResponseBody::Replies(vec![Err(Rejection::ValueMissing), Ok(Reply::Done)]);
+        assert_eq!(response.poll_response(), Some(expected));
+    }
+    cluster.assert_nothing_lost();
+    let delete = Command::Delete(cluster.ledger.as_ref().unwrap().ownership);
+    unwrap_reply(cluster.call_leader(wrap_command(&delete)));
+    assert_eq!(get_status(&cluster, leader).usage.unwrap().hot_bytes, 0);
+}
+
+#[test]
+fn background_scrub_repairs_a_value_that_nothing_reads_before_its_other_copies_are_lost() {
+    let mut cluster = Cluster::create(3);
+    let [leader, follower, other_follower] = cluster.get_roles();
+    cluster.commit_records(30);
+    damage_record(&mut cluster, follower, 3);
+    let disk = cluster.get_disk(follower);
+    let (group, error) = (0..100).find_map(|_| disk.scrub_next_range()).unwrap();
+    cluster.send_input(follower, Input::Damaged(group, error));
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    [leader, other_follower].into_iter().for_each(|node| damage_record(&mut cluster, node, 3));
+    cluster.assert_nothing_lost();
 }
 
 #[test]
@@ -313,6 +350,10 @@ impl AppliedStorage for StorageWithDamagedValue {
 
     fn install_staged(&self, group: GroupId) -> DiskResult<()> {
         self.0.install_staged(group)
+    }
+
+    fn scrub_next_range(&self) -> Option<(GroupId, DiskError)> {
+        self.0.scrub_next_range()
     }
 }
 
