@@ -1,4 +1,4 @@
-"""The command line: `python3 -m audit record` and `python3 -m audit check`."""
+"""The command line: `python3 -m audit record`, `mark-healthy` and `check`."""
 
 import argparse
 import gc
@@ -11,6 +11,7 @@ from pathlib import Path
 from audit.bank import BankServer
 from audit.checker import check_record
 from audit.client import Cluster
+from audit.healthy_period import record_healthy_period
 from audit.record import RecordWriter, read_record
 from audit.recorder import RunOptions, record_run
 
@@ -19,7 +20,7 @@ PRINTED_VIOLATIONS_PER_RULE = 5
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m audit")
-    commands = parser.add_subparsers(dest="command", required=True)
+    commands = parser.add_subparsers(required=True)
     record = commands.add_parser("record", help="put load on `audit_server` processes and record every request")
     record.add_argument("record_file", type=Path, help="file to create")
     record.add_argument("--urls", required=True, help="serving processes, separated by commas")
@@ -33,8 +34,15 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--settle", type=float, default=60, help="seconds for workflows to finish after the load")
     record.add_argument("--processes", type=int, default=3, help="client processes")
     record.add_argument("--large-rows", type=int, default=6000, help="rows, of one page each, in the largest ledgers")
+    record.set_defaults(run_command=run_recorder)
+    mark = commands.add_parser("mark-healthy", help="declare that no fault is in force until this command returns")
+    mark.add_argument("record_file", type=Path, help="file that `record` is writing on this host")
+    mark.add_argument("--duration", type=float, default=40, help="seconds without faults; end them within the load")
+    mark.add_argument("--timeout", type=float, default=20, help="seconds for recovery, and for any request or workflow")
+    mark.set_defaults(run_command=run_marker)
     check = commands.add_parser("check", help="check a record; the exit code is 1 if a promise is violated")
     check.add_argument("record_file", type=Path)
+    check.set_defaults(run_command=run_checker)
     return parser.parse_args()
 
 
@@ -53,6 +61,11 @@ def run_recorder(arguments: argparse.Namespace) -> int:
         bank=BankServer(arguments.bank_address, cluster.writer),
     )
     record_run(cluster, options)
+    return 0
+
+
+def run_marker(arguments: argparse.Namespace) -> int:
+    record_healthy_period(RecordWriter(arguments.record_file), arguments.duration, arguments.timeout)
     return 0
 
 
@@ -78,4 +91,4 @@ def run_checker(arguments: argparse.Namespace) -> int:
 
 if __name__ == "__main__":
     parsed_arguments = parse_arguments()
-    sys.exit(run_recorder(parsed_arguments) if parsed_arguments.command == "record" else run_checker(parsed_arguments))
+    sys.exit(parsed_arguments.run_command(parsed_arguments))

@@ -3,15 +3,17 @@
 from audit.checks.copies import check_copies, list_clone_observations
 from audit.checks.hot_budget import check_hot_budget
 from audit.checks.ledgers import check_ledger
+from audit.checks.liveness import check_liveness
 from audit.checks.payments import check_payments
 from audit.checks.replies import check_reply
+from audit.checks.schedules import check_schedules
 from audit.checks.small_sessions import check_small_sessions
 from audit.checks.violation import Violations, group_attempts
 from audit.checks.workflows import check_workflows
 from audit.record import Attempt
 
 REQUIRED_OPERATIONS = ["step", "query", "snapshot_query", "export", "copy_export", "start_workflow", "cluster"]
-REQUIRED_OPERATIONS += ["bank_call", "small_status"]
+REQUIRED_OPERATIONS += ["bank_call", "small_status", "start_schedule"]
 
 
 def check_record(attempts: list[Attempt]) -> Violations:
@@ -31,3 +33,5 @@ def check_record(attempts: list[Attempt]) -> Violations:
             yield from check_ledger(session_attempts)
     yield from check_workflows(attempts)
     yield from check_payments(attempts)
+    yield from check_schedules(attempts)
+    yield from check_liveness(attempts)

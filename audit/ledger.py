@@ -27,6 +27,17 @@ SCHEMA = [
     "CREATE INDEX blobs_by_sequence ON blobs(sequence)",
     "INSERT INTO head VALUES (0, 0)",
 ]
+# Each must fail its step after the step's writes: by a constraint, by a rollback or by the SQL sandbox.
+FAILING_STATEMENTS = [
+    "UPDATE head SET digest = -1",
+    "UPDATE OR ROLLBACK head SET digest = -1",
+    "UPDATE OR FAIL head SET digest = -1",
+    "COMMIT",
+    "ATTACH ':memory:' AS other",
+    "PRAGMA journal_mode = OFF",
+    "DROP VIEW _quirelog_version",
+    "CREATE TABLE _Quirelog_other(value)",
+]
 WRITE_ROWS = f"""WITH RECURSIVE ids(id) AS (SELECT ?1 UNION ALL SELECT id + 1 FROM ids WHERE id < ?2)
     REPLACE INTO blobs SELECT id, sequence, substr(?3, 1 + id % {OFFSET_COUNT}, {ROW_SIZE_BYTES}) FROM ids, head"""
 
@@ -51,7 +62,7 @@ def build_step(step: dict[str, Json]) -> Json:
         else {"sql": WRITE_ROWS, "params": [*row_range, {"$base64": base64.b64encode(derive_bytes(key)).decode()}]},
     ]
     if step["kind"] == "fail":
-        statements.append({"sql": "UPDATE head SET digest = -1"})
+        statements.append({"sql": FAILING_STATEMENTS[zlib.crc32(key.encode()) % len(FAILING_STATEMENTS)]})
     return {"statements": statements}
 
 

@@ -10,7 +10,7 @@ from functools import partial
 
 from audit.bank import BankServer
 from audit.client import Client, Cluster, Request
-from audit.workloads import copies, ledgers, payments, small_sessions, workflows
+from audit.workloads import copies, ledgers, payments, schedules, small_sessions, workflows
 from audit.workloads.ledgers import Ledger
 
 Workload = Callable[[Client], None]
@@ -91,6 +91,7 @@ def record_run(cluster: Cluster, options: RunOptions) -> None:
     for company in list_companies(options):
         workflows.create_company(client, company)
         payments.create_tables(client, company)
+    schedule_sessions = schedules.start_schedules(client, options.prefix, options.duration_s)
     print(f"load runs for {options.duration_s} s", flush=True)
     context = multiprocessing.get_context("fork")
     # A daemon process ends with the recorder, so the bank also answers while workflows settle.
@@ -106,6 +107,8 @@ def record_run(cluster: Cluster, options: RunOptions) -> None:
     for company in list_companies(options):
         workflows.read_final_state(client, company)
         payments.read_final_state(client, company)
+    for session in schedule_sessions:
+        schedules.read_final_state(client, session)
     for ledger in list_ledgers(options):
         ledgers.read_final_state(client, ledger)
     if options.bulk_url:

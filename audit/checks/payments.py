@@ -32,7 +32,8 @@ def check_payments(attempts: list[Attempt]) -> Violations:
         rows = payments.get((start.session, workflow_id), [])
         if (rows or start.is_success) and [row[1] for row in rows] != list(range(PAYMENT_COUNT)):
             yield "payment_steps", f"expected {PAYMENT_COUNT} payments in order, but they are {rows}: {start}"
-        yield from check_notices(rows, notices.pop((start.arguments["target_ledger"], workflow_id), []))
+        notice_rows = notices.pop((start.arguments["target_ledger"], workflow_id), [])
+        yield from check_notices(rows, [row[:4] for row in notice_rows])
     for (session, _), rows in notices.items():
         yield "message_delivery", f"session {session} has messages that were not sent to it: {rows}"
 

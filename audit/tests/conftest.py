@@ -25,7 +25,13 @@ def record_path(tmp_path_factory: pytest.TempPathFactory) -> Path:
             bulk_url = next(node["url"] for node in nodes if node["role"] == "s3")
             command = [sys.executable, "-m", "audit", "record", str(path), "--urls", urls, "--bulk-url", bulk_url]
             command += ["--duration", "12", "--settle", "5", "--processes", "2", "--large-rows", "200"]
-            subprocess.run(command, cwd=REPOSITORY, check=True, timeout=300)
+            with subprocess.Popen(command, cwd=REPOSITORY, stdout=subprocess.PIPE, text=True) as recorder:
+                assert recorder.stdout is not None
+                assert "load runs" in recorder.stdout.readline()
+                # The timeout exceeds the period, so that a slow machine cannot fail a test.
+                command = [sys.executable, "-m", "audit", "mark-healthy", str(path), "--duration", "12"]
+                subprocess.run([*command, "--timeout", "60"], cwd=REPOSITORY, check=True)
+                assert recorder.wait() == 0
         finally:
             process.terminate()
     return path

@@ -83,6 +83,32 @@ def add_call_from_lost_step(record: Record) -> None:
     record.append(call)
 
 
+def add_to_column(operation: str, result_index: int, column_index: int, offset: float) -> Corruption:
+    def add_offset(rows: list[Json]) -> None:
+        for row in rows:
+            row[column_index] += offset
+
+    return edit_rows(operation, result_index, add_offset)
+
+
+def extend_healthy_period(offset_s: float, *corruptions: Corruption) -> Corruption:
+    """Moves the period's end later, or its start earlier, and also applies `corruptions`."""
+
+    def extend(record: Record) -> None:
+        period = select_successes(record, "healthy_period")[0]
+        period.start_time += min(offset_s, 0)
+        period.end_time += max(offset_s, 0)
+        record.sort(key=lambda attempt: attempt.start_time)
+        for corrupt_record in corruptions:
+            corrupt_record(record)
+
+    return extend
+
+
+def delay_reply(attempt: Attempt) -> None:
+    attempt.end_time += 100
+
+
 CORRUPTIONS: list[tuple[str, Corruption]] = [
     ("durability", edit_attempts("final_export", lambda a: a.reply["keys"].pop())),
     ("exactly_once", edit_attempts("final_export", lambda a: a.reply["keys"].extend(a.reply["keys"][:1]))),
@@ -147,6 +173,18 @@ CORRUPTIONS: list[tuple[str, Corruption]] = [
     ("small_session_tier", set_fields("small_status", bulk_bytes=1)),
     ("small_session_tier", replace_reply("small_step", 503, {**REFUSAL, "code": "bulk_unavailable"})),
     ("coverage", set_fields("small_status", size_bytes=2**21)),
+    ("availability", replace_reply("final_schedule", 503, REFUSAL)),
+    ("schedule_occurrences", edit_rows("final_schedule", 0, lambda rows: rows.insert(0, rows[0]))),
+    ("schedule_occurrences", edit_rows("final_schedule", 0, list.pop)),
+    ("schedule_occurrences", edit_rows("final_schedule", 0, list.reverse)),
+    *[("early_timer", add_to_column("final_schedule", 0, column_index, -100)) for column_index in (1, 2)],
+    ("early_timer", extend_healthy_period(-100, add_to_column("final_schedule", 0, 3, -100))),
+    ("session_progress", extend_healthy_period(100)),
+    ("request_progress", extend_healthy_period(100, edit_attempts("query", delay_reply))),
+    ("healthy_availability", extend_healthy_period(-100, replace_reply("query", 503, REFUSAL))),
+    ("workflow_progress", extend_healthy_period(100, add_to_column("final_company", 0, 2, 100))),
+    ("workflow_progress", extend_healthy_period(100, add_to_column("final_payments", 1, 4, 100))),
+    ("workflow_progress", extend_healthy_period(100, add_to_column("final_schedule", 0, 2, 100))),
 ]
 
 
@@ -159,3 +197,11 @@ def test_a_corrupted_record_is_reported(record_path: Path, expected_rule: str, c
     record = read_record(record_path)
     corrupt_record(record)
     assert any(rule == expected_rule for rule, _ in check_record(record))
+
+
+def test_delays_and_a_wrong_system_clock_are_allowed_outside_a_healthy_period(record_path: Path) -> None:
+    record = read_record(record_path)
+    edit_attempts("query", delay_reply)(record)
+    add_to_column("final_company", 0, 2, 100)(record)
+    add_to_column("final_schedule", 0, 3, -100)(record)
+    assert list(check_record(record)) == []

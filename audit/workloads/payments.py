@@ -12,7 +12,7 @@ NOTICES_PER_PAYMENT = 4
 SCHEMA = [
     "CREATE TABLE payments(workflow_id, payment_index, recorded_value, nonce, receipt)",
     "CREATE INDEX payments_by_nonce ON payments(nonce)",
-    "CREATE TABLE notices(workflow_id, payment_index, notice_index, receipt)",
+    "CREATE TABLE notices(workflow_id, payment_index, notice_index, receipt, executed_at)",
 ]
 
 

@@ -1,6 +1,5 @@
 """SQL scripts with timers and signals, and the transfers of `examples/ledger`."""
 
-import datetime
 import random
 import time
 import uuid
@@ -8,6 +7,7 @@ import uuid
 from audit.client import Client, Request
 from audit.record import Json
 from audit.workloads.ledgers import read_all_pages
+from audit.workloads.schedules import format_time
 
 CAPITAL_CENTS = 10**13
 APPROVAL_THRESHOLD_CENTS = 1_000_000
@@ -48,7 +48,7 @@ def run_script(client: Client, companies: list[str], max_delay_s: float) -> None
     """Starts four steps: at once, after a timer, and after each of two signals. Some are cancelled before the last."""
     session, workflow_id = random.choice(companies), uuid.uuid4().hex[:16]
     wake_time = round(time.time() + random.uniform(0, 3 * max_delay_s), 3)
-    wake_at = datetime.datetime.fromtimestamp(wake_time, datetime.UTC).isoformat()
+    wake_at = format_time(wake_time)
     insert = "INSERT INTO script_steps VALUES (?, ?, unixepoch('subsec'))"
     steps = [
         {**wait, "statements": [{"sql": insert, "params": [workflow_id, index]}]}

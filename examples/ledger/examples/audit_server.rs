@@ -1,12 +1,13 @@
-//! The serving process for the black-box audit in `audit/`: the ledger application, plus a workflow whose external
-//! calls and messages the audit can observe. It connects to any address in that workflow's input: use it only in tests.
+//! The serving process for the black-box audit in `audit/`: the ledger application, plus workflows whose external
+//! calls, messages and timers the audit can observe. It connects to any address in their input: use it only in tests.
 
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledger::services::{FlakyBank, LogMailer};
-use quirelog::workflow::RetryPolicy;
+use quirelog::jiff::Timestamp;
+use quirelog::workflow::{RetryPolicy, Schedule};
 use quirelog::{Context, Error, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -75,14 +76,38 @@ async fn request_receipt(bank_address: &str, request: &Value) -> anyhow::Result<
 }
 
 async fn record_notice(context: Context, notice: (String, u32, u32, String)) -> Result<usize> {
+    let insert = "INSERT INTO notices VALUES (?1, ?2, ?3, ?4, unixepoch('subsec'))";
+    context.transact("record", |db| Ok(db.execute(insert, notice.clone())?)).await
+}
+
+#[derive(Serialize, Deserialize)]
+struct Occurrences {
+    cron_expression: String,
+    previous_time: Timestamp,
+    end_time: Timestamp,
+}
+
+/// Records one occurrence of a schedule with the three clocks that the step can read, then continues as new.
+async fn record_occurrences(context: Context, occurrences: Occurrences) -> Result<()> {
+    let schedule = Schedule::new(&occurrences.cron_expression, "UTC")?;
+    let occurrence = context.sleep_until_next("occurrence", &schedule, occurrences.previous_time).await?;
+    let workflow_time = context.now().await;
     context
-        .transact("record", |db| Ok(db.execute("INSERT INTO notices VALUES (?1, ?2, ?3, ?4)", notice.clone())?))
-        .await
+        .transact("record", |db| {
+            let insert = "INSERT INTO occurrences VALUES (?1 / 1e3, ?2 / 1e3, unixepoch('subsec'), ?3 / 1e3)";
+            Ok(db.execute(insert, [occurrence, workflow_time, Timestamp::now()].map(Timestamp::as_millisecond))?)
+        })
+        .await?;
+    if occurrence >= occurrences.end_time {
+        return Ok(());
+    }
+    context.continue_as_new(&Occurrences { previous_time: occurrence, ..occurrences }).await
 }
 
 fn main() -> ExitCode {
     ledger::create_app(Arc::new(FlakyBank::default()), Arc::new(LogMailer))
         .workflow("make_payments", make_payments)
         .workflow("record_notice", record_notice)
+        .workflow("record_occurrences", record_occurrences)
         .serve()
 }
