@@ -85,6 +85,12 @@ impl Budget {
         self.get_share_bytes().max(self.draining_limit_bytes)
     }
 
+    /// Credit beyond the spare share, granted under a larger budget or for one large record. Unless it is spent, it is
+    /// returned or expires within seconds, so it is no reason to promote a small database.
+    pub fn get_excess_credit_bytes(&self) -> u64 {
+        self.credit_bytes.saturating_sub(take_percent(self.get_share_bytes(), SPARE_CREDIT_PERCENT))
+    }
+
     pub fn resize(&mut self, hot_budget_bytes: u64, map_version: u64) {
         if map_version <= self.map_version {
             return;

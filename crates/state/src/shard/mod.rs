@@ -138,6 +138,7 @@ impl ShardMachine {
                 LeaderCommand::ExpirePin { pin, sequence } => self.expire_pin(pin, sequence),
                 LeaderCommand::ExpireCredit { server, class, sequence } => {
                     self.header.budget.expire_credit((server, class), sequence);
+                    self.header.budget.observe_usage(self.index.hot_bytes);
                 }
                 LeaderCommand::ExpireEpoch { ownership, sequence } => self.expire_epoch(ownership, sequence),
                 LeaderCommand::SetHotBudget { hot_budget_bytes, map_version } => {

@@ -56,7 +56,8 @@ impl ShardMachine {
             let promotable_bytes: u64 = (backlog.filter(|session| session.state.size_bytes() > configured_bytes))
                 .map(|session| session.get_unpromoted_bytes() - session.get_reclaimable_bytes())
                 .sum();
-            used_bytes -= self.index.reclaimable_bytes + promotable_bytes;
+            used_bytes -=
+                self.index.reclaimable_bytes + promotable_bytes + self.header.budget.get_excess_credit_bytes();
         }
         Thresholds { promotion_bytes, hot_database_bytes: interpolate(used_bytes, HOT_DATABASE_PERCENTS, floor_bytes) }
     }

@@ -236,3 +236,21 @@ fn small_databases_are_promoted_only_if_nothing_else_can_free_room() {
     }
     assert_eq!(shard.machine.get_usage().max_hot_database_bytes, BUDGET_BYTES / 32);
 }
+
+#[test]
+fn credit_from_a_larger_budget_promotes_no_small_database() {
+    let mut shard = Shard::with_settings(TIGHT_SETTINGS);
+    let mut owner = shard.create_session("small", SMALL_PAGE_COUNT);
+    shard.checkpoint_session(&mut owner, 970_000).unwrap();
+    request_credit(&mut shard, 1, CreditClass::Small, 1_000_000);
+    shard.apply(Command::Leader(LeaderCommand::SetHotBudget { hot_budget_bytes: 1_500_000, map_version: 9 })).unwrap();
+    assert_eq!(shard.machine.get_usage().max_hot_database_bytes, SETTINGS.promotion_threshold_bytes);
+
+    let mut supervisor = ShardSupervisor::default();
+    for now_ms in (0..=3 * CREDIT_VALIDITY_MS).step_by(100) {
+        for command in supervisor.tick(now_ms, &shard.machine, None) {
+            shard.apply(command).unwrap();
+        }
+    }
+    assert_eq!(shard.machine.get_usage().hot_budget_bytes, 1_500_000, "expired credit still raises the enforced limit");
+}
