@@ -41,6 +41,8 @@ async fn outage_affects_only_cold_pages_and_an_owner_kill_during_it_loses_nothin
 
     restart_without_cache(&mut cluster, &owner_name);
     cluster.wait_until_ready().await.unwrap();
+    // Rebalancing gives the restarted process slots, and a forwarded request whose slot moves has an unknown outcome.
+    pin_session(&cluster, archive.id(), &owner_name).await;
     let cold_step = [Statement::new(COLD_STEP)];
     let single_attempt_archive = build_single_attempt_client(&cluster).session("archive");
     let error = single_attempt_archive.transact_with_key("cold", &cold_step).await.unwrap_err();

@@ -45,6 +45,19 @@ pub async fn get_owner_name(session: &Session) -> String {
     wait_until("the session has an owner", async || session.get_status().await.ok()?.owner).await
 }
 
+/// Moves the session to `owner_name`, where rebalancing leaves it, and waits until every serving process knows that.
+pub async fn pin_session(cluster: &TestCluster, session_id: &str, owner_name: &str) {
+    // The process that serves the move has the resulting map, so both requests go to the same one.
+    let owner_client = Client::new([&cluster.find_node(owner_name).unwrap().url]).unwrap();
+    owner_client.session(session_id).move_to(owner_name).await.unwrap();
+    let map_version = owner_client.get_cluster().await.unwrap()["map_version"].as_u64();
+    for node in cluster.list_nodes(Role::Server) {
+        let client = Client::new([&node.url]).unwrap();
+        let has_map = async || (client.get_cluster().await.ok()?["map_version"].as_u64() >= map_version).then_some(());
+        wait_until("the serving process has the new map", has_map).await;
+    }
+}
+
 pub async fn wait_for_bulk_packs(session: &Session) -> SessionStatus {
     let get_promoted_status = async || session.get_status().await.ok().filter(|status| status.bulk_bytes > 0);
     wait_until("the session has packs in bulk storage", get_promoted_status).await
