@@ -7,19 +7,20 @@ use crate::fixture::*;
 
 const DEMAND_READS: &str = r#"quirelog_bulk_requests_in_flight{priority="demand"}"#;
 
-#[tokio::test]
-async fn cold_pages_of_different_statements_are_fetched_at_the_same_time() {
+async fn assert_cold_pages_are_fetched_at_the_same_time(first_sql: &str) {
     let cluster = TestCluster::start(|options| options.promotion_threshold = Some(PROMOTION_THRESHOLD_BYTES));
     let mut cluster = cluster.await.unwrap();
     let session = cluster.client.session("archive");
     session.transact(&build_document_insert(1000)).await.unwrap();
     session.run_maintenance("promote").await.unwrap();
     drop_all_caches(&mut cluster).await;
+    // This loads the journal's pages, so the first miss of the next step is in one of its statements.
+    execute_sql(&session, "SELECT 1").await;
     let settings = FaultSettings { latency_ms: 1000.0, ..FaultSettings::default() };
     cluster.get_bulk_probe().unwrap().set_faults(settings).await.unwrap();
 
     let update = |index| Statement::new("UPDATE document SET body = ?1 WHERE rowid = ?1 * 100").bind(index);
-    let statements: Vec<_> = (1..=8).map(update).collect();
+    let statements: Vec<_> = [Statement::new(first_sql)].into_iter().chain((1..=8).map(update)).collect();
     // One read and its hedge would be two requests.
     let wait_for_reads = wait_until("three reads are in flight", async || {
         let owner = cluster.find_node(&get_owner_name(&session).await).ok()?;
@@ -28,4 +29,17 @@ async fn cold_pages_of_different_statements_are_fetched_at_the_same_time() {
     let (reply, ()) = tokio::join!(session.transact(&statements), wait_for_reads);
     reply.unwrap();
     assert_eq!(query_value(&session, "SELECT sum(body) FROM document WHERE typeof(body) = 'integer'").await, 36);
+}
+
+#[tokio::test]
+async fn cold_pages_of_different_statements_are_fetched_at_the_same_time() {
+    assert_cold_pages_are_fetched_at_the_same_time("SELECT 1").await;
+}
+
+/// On a busy machine any step can exceed the inline budget before its first miss.
+#[tokio::test]
+async fn step_on_a_blocking_thread_also_fetches_its_cold_pages_at_the_same_time() {
+    let slow_query =
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 300000) SELECT max(i) FROM n";
+    assert_cold_pages_are_fetched_at_the_same_time(slow_query).await;
 }

@@ -55,8 +55,8 @@ impl Pack {
         Ok(index)
     }
 
-    /// Concurrent callers wait for one load, so it runs in a task of its own. The caller's task may stop polling it: a
-    /// transaction that blocks suspends its request's prefetch, and then waits for the same index.
+    /// Concurrent callers wait for one load, so it runs in a task of its own. A caller that is no longer polled would
+    /// otherwise block the others.
     pub async fn load_index(self: &Arc<Self>) -> Result<Arc<PackIndex>, PackError> {
         if let Some(index) = self.index.get() {
             return Ok(index.clone());

@@ -12,7 +12,6 @@ use rand::{RngExt, SeedableRng};
 
 use crate::fixture::*;
 
-/// A request's prefetch is suspended like this while its transaction blocks the task that they share.
 #[tokio::test(start_paused = true)]
 async fn suspended_fetch_does_not_block_another_fetch_from_the_same_pack() {
     let set = Fixture::new(build_config()).open_bulk_pack(100).await;

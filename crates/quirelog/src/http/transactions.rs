@@ -3,18 +3,20 @@
 use std::io::Write;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use quirelog_format::Lsn;
 use serde::Deserialize;
 use serde_json::json;
-use tokio::sync::Notify;
+use tokio_util::task::AbortOnDropHandle;
 
+use super::request::parse_body;
 use super::{Response, SessionRequest, build_json_response, build_raw_json_response};
 use crate::engine::Engine;
 use crate::error::{Error, Result};
 use crate::journal;
 use crate::session::{Session, Step};
-use crate::sql::{Statement, StatementList, restore_results, shorten_results};
+use crate::sql::{StatementList, restore_results, shorten_results};
 
 const DEFAULT_PAGE_SIZE: u32 = 1_000;
 const MAX_PAGE_SIZE: u32 = 10_000;
@@ -25,29 +27,29 @@ pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> 
     let (key, request_hash) = (&request.idempotency_key, list.compute_hash());
     let session = engine.open_session(&request.session, true).await?;
     session.pages().wait_for_backlog_room().await?;
-    let run_failed = Notify::new();
-    let write = session.write(|step| {
-        if let Some(recorded) = step.find_keyed_step(key, request_hash).inspect_err(|_| run_failed.notify_one())? {
+    let run_statements = |step: &mut Step<'_>| {
+        if let Some(recorded) = step.find_keyed_step(key, request_hash)? {
             let mut reply = start_reply(recorded.lsn);
             reply.extend(restore_results(&recorded.reply));
             return Ok::<_, Error>(reply);
         }
         let mut reply = start_reply(step.lsn());
         let results_offset = reply.len();
-        step.execute_statements(&list.statements, &mut reply).inspect_err(|_| run_failed.notify_one())?;
+        step.execute_statements(&list.statements, &mut reply)?;
         step.append_keyed_journal("transaction", key, request_hash, &shorten_results(&reply[results_offset..]))?;
         Ok(reply)
-    });
-    let prefetch = async {
-        run_failed.notified().await;
-        Box::pin(prefetch_statements(&session, &list.statements)).await;
-        std::future::pending().await
     };
-    let gated = tokio::select! {
-        biased;
-        gated = write => gated?,
-        never = prefetch => never,
+    // A transaction on a blocking thread suspends this task. A prefetch in the same task would stop too, and keep locks
+    // and bulk permits that the transaction may wait for.
+    let mut prefetch = None;
+    let start_prefetch = || {
+        if prefetch.is_none() && session.pages().has_bulk_packs() {
+            let task = tokio::spawn(prefetch_statements(session.clone(), request.body.clone()));
+            prefetch = Some(AbortOnDropHandle::new(task));
+        }
     };
+    let gated = session.write_with_rerun_listener(run_statements, start_prefetch).await?;
+    drop(prefetch);
     // The next request reuses this memory while it is still in the CPU's cache.
     drop(list);
     Ok(finish_reply(gated.wait().await??))
@@ -55,10 +57,8 @@ pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> 
 
 /// A run of the transaction finds one cold page at a time. Running each statement by itself finds the cold pages of
 /// all of them at once, so the transaction waits for its longest chain of bulk reads instead of their sum.
-async fn prefetch_statements(session: &Session, statements: &[Statement<'_>]) {
-    if !session.pages().has_bulk_packs() {
-        return;
-    }
+async fn prefetch_statements(session: Arc<Session>, body: Bytes) {
+    let Ok(StatementList { statements }) = parse_body(&body) else { return };
     let group_size = statements.len().div_ceil(MAX_CONCURRENT_PREFETCHES).max(1);
     let prefetches = statements
         .chunks(group_size)

@@ -90,9 +90,18 @@ impl Session {
     /// Runs `body` as one transaction under the session lock, again after each page miss, and does not wait for
     /// durability. The inner error is the step's own (`body`'s, a timeout, a limit, a deferred constraint) and
     /// rolled it back. The outer error is the infrastructure's: never record it as the step's result.
-    pub async fn write<T: Send, E: From<Error> + Send>(
+    pub fn write<T: Send, E: From<Error> + Send>(
+        &self,
+        body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
+    ) -> impl Future<Output = Result<Gated<Result<T, E>>>> {
+        self.write_with_rerun_listener(body, || {})
+    }
+
+    /// As `write`, and calls `on_rerun` after each run that missed a page or exceeded the inline budget.
+    pub async fn write_with_rerun_listener<T: Send, E: From<Error> + Send>(
         &self,
         mut body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
+        mut on_rerun: impl FnMut() + Send,
     ) -> Result<Gated<Result<T, E>>> {
         let _queue_permit = self
             .write_queue
@@ -113,6 +122,7 @@ impl Session {
                 Ok(result) => return Ok(self.gate_on_view(result.map(|(value, ..)| value), &view)),
                 Err(rerun) => {
                     drop(lock);
+                    on_rerun();
                     execution.prepare_rerun(rerun, view).await.map_err(|error| self.convert_error(error))?;
                 }
             }

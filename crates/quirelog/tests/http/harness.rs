@@ -12,6 +12,7 @@ use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use quirelog::App;
 use quirelog::security::Security;
 use quirelog::server::{Clock, EngineConfig, Server, SystemClock};
@@ -97,7 +98,7 @@ pub struct Node {
 pub struct Cluster {
     pub nodes: Vec<Node>,
     pub store: Arc<MemoryStore>,
-    pub bulk: Arc<InMemory>,
+    pub bulk: Arc<ThrottledStore<InMemory>>,
     pub clock: Arc<OffsetClock>,
 }
 
@@ -115,8 +116,8 @@ impl Cluster {
         create_app: fn() -> App,
         configure: impl Fn(&mut EngineConfig),
     ) -> Self {
-        let mut cluster =
-            Self { nodes: Vec::new(), store: Arc::default(), bulk: Arc::default(), clock: Arc::default() };
+        let bulk = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+        let mut cluster = Self { nodes: Vec::new(), store: Arc::default(), bulk, clock: Arc::default() };
         for index in 0..server_count {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let (name, url) = (format!("server-{index}"), format!("http://{}", listener.local_addr().unwrap()));

@@ -1,9 +1,11 @@
 //! The output gate, and what one request may cost the others.
 
+use std::time::Duration;
+
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use crate::harness::{Cluster, build_statements, wait_until};
+use crate::harness::{Cluster, build_bulk_insert, build_statements, wait_until};
 
 const INSERT: &str = "INSERT INTO items VALUES (1)";
 const COUNT: &str = "SELECT count(*) FROM items";
@@ -118,4 +120,24 @@ async fn endless_queries_block_neither_their_own_ledger_nor_the_only_worker() {
     for report in reports {
         report.await.unwrap().expect_error(422, "step_timeout");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn step_on_a_blocking_thread_does_not_wait_for_a_bulk_permit_of_its_own_prefetch() {
+    let cluster = Cluster::start_with(2, |config| {
+        (config.pages.read.bulk.max_requests, config.pages.warm_set_bytes) = (1, 0);
+    });
+    let cluster = cluster.await;
+    cluster.create_ledger("a", 0).await;
+    cluster.api(0).transact("a", &[&build_bulk_insert(2_000)]).await.expect_ok();
+    cluster.api(0).run_maintenance("a", "promote").await;
+    cluster.move_session("a", 1).await;
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_millis(2));
+
+    // After its cold pages, the first statement exceeds the inline budget. The scans' prefetches are still reading.
+    let slow_query = "WITH RECURSIVE n(i) AS (SELECT length(value) FROM items WHERE rowid = 1000 \
+                      UNION ALL SELECT i + 1 FROM n WHERE i < 300000) SELECT max(i) FROM n";
+    let scans = ["< 501", "> 1500"].map(|range| format!("SELECT sum(length(value)) FROM items WHERE rowid {range}"));
+    let reply = cluster.api(1).transact("a", &[slow_query, &scans[0], &scans[1]]).await.expect_ok();
+    assert_eq!([0, 1, 2].map(|index| &reply["results"][index]["rows"][0][0]), [300_000, 500_000, 500_000]);
 }
