@@ -363,6 +363,19 @@ fn an_uncorrected_bit_in_applied_state_is_never_served() {
 }
 
 #[test]
+fn damage_to_any_byte_of_a_footer_is_noticed() {
+    // The footer of one value has 15 bytes, and its size and checksum 16.
+    for distance_bytes in 1..=31 {
+        let root = tempdir().unwrap();
+        open_node(root.path()).unwrap().applied.write(GROUP, &[("key".into(), Some("value".into()))]).unwrap();
+        let path = list_value_files(&root).remove(0);
+        damage_payload(&path, get_payload_bytes(&path) - distance_bytes);
+        open_node(root.path()).unwrap();
+        assert!(root.path().join("data/applied/1.corrupt").exists(), "{distance_bytes} bytes from the end");
+    }
+}
+
+#[test]
 fn compaction_resumes_once_the_damaged_value_that_a_scrub_names_is_deleted() {
     let root = tempdir().unwrap();
     let disks = open_node(root.path()).unwrap();
