@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quirelog_store::disk::parity::{correct_sector, encode_file};
-use quirelog_store::disk::sector::{SECTOR_BYTES, correct_bit, encode_sectors, flip_bit, read_payload};
+use quirelog_store::disk::sector::{PAYLOAD_BYTES, SECTOR_BYTES, correct_bit, create_encoder, flip_bit, read_payload};
 use quirelog_store::memory::DiskImage;
 
 use crate::environment::World;
@@ -32,7 +32,11 @@ pub fn flip_disk_bits(world: &World, image: &mut DiskImage) {
     }
     for entries in image.entries.values_mut() {
         let pairs: Vec<_> = entries.iter().map(|(&index, entry)| (index, entry.data.clone())).collect();
-        let mut file: Vec<_> = encode_sectors(pairs.iter().map(|(_, data)| &data[..])).flatten().collect();
+        let parts = pairs.iter().map(|(_, data)| &data[..]);
+        let mut sectors =
+            vec![[0; SECTOR_BYTES]; parts.clone().map(<[u8]>::len).sum::<usize>().div_ceil(PAYLOAD_BYTES)];
+        sectors.iter_mut().for_each(create_encoder(parts));
+        let mut file = sectors.into_flattened();
         flip_random_bit(world, &mut file);
         let payload = read_payload(&&file[..], 0, file.len(), |_, sector| {
             correct_bit(sector);

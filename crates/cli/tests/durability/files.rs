@@ -40,7 +40,8 @@ pub fn reseal_sector(path: &Path, offset: u64) {
     let file = File::options().read(true).write(true).open(path).unwrap();
     let (mut sector, start) = ([0; SECTOR_BYTES], offset - offset % SECTOR_BYTES as u64);
     let size_bytes = file.read_at(&mut sector, start).unwrap();
-    file.write_all_at(&seal_sector(sector)[..size_bytes], start).unwrap();
+    seal_sector(&mut sector);
+    file.write_all_at(&sector[..size_bytes], start).unwrap();
 }
 
 /// The file and offset of each occurrence of `text` in the sectors below a store node's `directory`.

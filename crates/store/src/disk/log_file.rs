@@ -16,7 +16,7 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use super::damage::DamageFlag;
 use super::direct_io::{AlignedBuffer, BLOCK_BYTES, open_direct};
 use super::sector::{
-    PAYLOAD_BYTES, SECTOR_BYTES, SectorFile, correct_bit, encode_sectors, read_payload, to_file_bytes, to_payload_bytes,
+    PAYLOAD_BYTES, SECTOR_BYTES, SectorFile, correct_bit, create_encoder, read_payload, to_file_bytes, to_payload_bytes,
 };
 
 const BLOCK_PAYLOAD_BYTES: usize = BLOCK_BYTES / SECTOR_BYTES * PAYLOAD_BYTES;
@@ -103,7 +103,9 @@ impl FileSystem for DirectFileSystem {
 impl Handle for LogFile {
     fn truncate(&self, size_bytes: usize) -> io::Result<()> {
         let payload = self.read_preceding_payload(size_bytes, PAYLOAD_BYTES)?;
-        if let Some(sector) = encode_sectors([&payload[..]].into_iter()).next() {
+        if !payload.is_empty() {
+            let mut sector = [0; SECTOR_BYTES];
+            create_encoder([&payload[..]])(&mut sector);
             self.file.write_all_at(&sector, to_file_bytes(size_bytes - payload.len()) as u64)?;
         }
         self.set_size(size_bytes)
@@ -159,9 +161,7 @@ impl Write for LogFileWriter {
         let end = (data_end + extension_bytes).min(self.capacity_bytes).max(data_end);
         let end = end.next_multiple_of(BLOCK_PAYLOAD_BYTES);
         let blocks = self.buffer.get_prefix(to_file_bytes(end - start));
-        let sectors = encode_sectors([&self.partial_block[..], data].into_iter());
-        let sectors = sectors.chain(std::iter::repeat([0; SECTOR_BYTES]));
-        blocks.as_chunks_mut().0.iter_mut().zip(sectors).for_each(|(target, sector)| *target = sector);
+        blocks.as_chunks_mut().0.iter_mut().for_each(create_encoder([&self.partial_block[..], data]));
         self.direct_file.write_all_at(blocks, to_file_bytes(start) as u64)?;
         let partial_bytes = data_end % BLOCK_PAYLOAD_BYTES;
         if partial_bytes <= data.len() {

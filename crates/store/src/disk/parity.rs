@@ -6,8 +6,8 @@
 use std::io;
 
 use super::sector::{
-    BIT_SYNDROMES, PAYLOAD_BYTES, SECTOR_BYTES, Sector, SectorFile, compute_syndrome, correct_bit, encode_sectors,
-    flip_bit, seal_sector,
+    BIT_SYNDROMES, PAYLOAD_BYTES, SECTOR_BYTES, Sector, SectorFile, compute_syndrome, correct_bit, create_empty_sector,
+    create_encoder, flip_bit, seal_sector,
 };
 
 /// Sectors per group in a large file, with the parity sector.
@@ -29,10 +29,17 @@ pub fn count_payload_bytes(file_bytes: usize) -> usize {
 pub fn encode_file<'a>(parts: impl Iterator<Item = &'a [u8]>, payload_bytes: usize) -> impl Iterator<Item = Sector> {
     let data_sector_count = payload_bytes.div_ceil(PAYLOAD_BYTES);
     let group_count = MIN_GROUP_COUNT.max(data_sector_count / (GROUP_SECTOR_COUNT - 1));
-    let (mut data_sectors, mut parities) = (encode_sectors(parts).fuse(), vec![[0; SECTOR_BYTES]; group_count]);
+    let (mut encode_sector, mut parities) = (create_encoder(parts), vec![[0; SECTOR_BYTES]; group_count]);
     (0..data_sector_count + group_count).map(move |index| {
-        let parity = &mut parities[index % group_count];
-        data_sectors.next().inspect(|sector| xor_sector(parity, sector)).unwrap_or_else(|| seal_sector(*parity))
+        let (mut sector, parity) = ([0; SECTOR_BYTES], &mut parities[index % group_count]);
+        if index < data_sector_count {
+            encode_sector(&mut sector);
+            xor_sector(parity, &sector);
+        } else {
+            sector = *parity;
+            seal_sector(&mut sector);
+        }
+        sector
     })
 }
 
@@ -56,7 +63,7 @@ fn find_group_errors(file: &impl SectorFile, index: usize) -> io::Result<Sector>
     let file_bytes = file.get_size_bytes()? as usize;
     let group_count = count_groups(file_bytes);
     // A CRC is linear apart from a constant, which is the CRC of zeros.
-    let (empty_sector, mut errors) = (seal_sector([0; SECTOR_BYTES]), [0; SECTOR_BYTES]);
+    let (empty_sector, mut errors) = (create_empty_sector(), [0; SECTOR_BYTES]);
     for member_index in (index % group_count..file_bytes / SECTOR_BYTES).step_by(group_count) {
         let mut member = [0; SECTOR_BYTES];
         file.read_range(&mut member, (member_index * SECTOR_BYTES) as u64)?;

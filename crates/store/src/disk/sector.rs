@@ -20,7 +20,7 @@ pub type Sector = [u8; SECTOR_BYTES];
 /// The syndrome of each flipped bit. They are distinct, and that of several bits is the XOR of theirs.
 pub(super) static BIT_SYNDROMES: LazyLock<Vec<u32>> = LazyLock::new(|| {
     let compute_bit_syndrome = |bit_index| {
-        let mut sector = seal_sector([0; SECTOR_BYTES]);
+        let mut sector = create_empty_sector();
         flip_bit(&mut sector, bit_index);
         compute_syndrome(&sector)
     };
@@ -76,9 +76,15 @@ pub fn flip_bit(bytes: &mut [u8], bit_index: usize) {
 }
 
 /// Sets the CRC.
-pub fn seal_sector(mut sector: Sector) -> Sector {
+pub fn seal_sector(sector: &mut Sector) {
     let (crc, payload) = sector.split_at_mut(CRC_BYTES);
     crc.copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+}
+
+/// An intact sector whose payload is zeros.
+pub(super) fn create_empty_sector() -> Sector {
+    let mut sector = [0; SECTOR_BYTES];
+    seal_sector(&mut sector);
     sector
 }
 
@@ -95,11 +101,12 @@ pub fn correct_bit(sector: &mut Sector) -> bool {
     bit_index.inspect(|&bit_index| flip_bit(sector, bit_index)).is_some()
 }
 
-/// The sectors whose payload is the concatenation of `parts`, padded with zeros.
-pub fn encode_sectors<'a>(mut parts: impl Iterator<Item = &'a [u8]>) -> impl Iterator<Item = Sector> {
-    let mut part: &[u8] = &[];
-    std::iter::from_fn(move || {
-        let (mut sector, mut end) = ([0; SECTOR_BYTES], CRC_BYTES);
+/// Returns a function that fills a sector with the next bytes of `parts`, padded with zeros. After the last byte it
+/// clears the whole sector, with its CRC.
+pub fn create_encoder<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> impl FnMut(&mut Sector) {
+    let (mut parts, mut part) = (parts.into_iter().fuse(), &[][..]);
+    move |sector| {
+        let mut end = CRC_BYTES;
         while end < SECTOR_BYTES {
             if part.is_empty() {
                 let Some(next_part) = parts.next() else { break };
@@ -109,8 +116,12 @@ pub fn encode_sectors<'a>(mut parts: impl Iterator<Item = &'a [u8]>) -> impl Ite
             sector[end..][..fitting_part.len()].copy_from_slice(fitting_part);
             (part, end) = (remainder, end + fitting_part.len());
         }
-        (end > CRC_BYTES).then(|| seal_sector(sector))
-    })
+        if end == CRC_BYTES {
+            return sector.fill(0);
+        }
+        sector[end..].fill(0);
+        seal_sector(sector);
+    }
 }
 
 /// Reads `size_bytes` of payload, or up to the end of the file. Passes each sector that fails its CRC, with its index,

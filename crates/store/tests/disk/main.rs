@@ -61,8 +61,7 @@ fn damage_payload(path: &Path, offset: usize) {
     let file_offset = to_file_bytes(offset + 1) - 1;
     flip_bit(path, file_offset);
     let mut contents = fs::read(path).unwrap();
-    let sector = &mut contents.as_chunks_mut().0[file_offset / SECTOR_BYTES];
-    *sector = seal_sector(*sector);
+    seal_sector(&mut contents.as_chunks_mut().0[file_offset / SECTOR_BYTES]);
     fs::write(path, contents).unwrap();
 }
 

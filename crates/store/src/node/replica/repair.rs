@@ -130,7 +130,8 @@ impl Replica {
     }
 
     pub(super) fn finish_scrub(&mut self, keys: Vec<Bytes>) {
-        self.repair = Repair::new(self.applied.index);
+        let restoring_flush_count = self.repair.restoring_flush_count;
+        self.repair = Repair { restoring_flush_count, ..Repair::new(self.applied.index) };
         // Even without keys: the write replaces the files whose damage the storage has corrected.
         self.flush.request_flush();
         let Some((machine, _)) = self.state.as_mut().filter(|_| !keys.is_empty()) else { return };
