@@ -78,12 +78,22 @@ and that an unloadable replica denied records that it held. The audit saw a rest
 with both peers healthy: they had already freed the value. An absence now counts only from a state that is not ahead of the
 replica's own. `scenarios/damage.rs` reproduces the last two.
 
+## One damaged value delayed the whole shard
+
+A failed read dropped the responder of its batch. The client takes that for a lost leader and resends every call to the shard,
+so commits waited for the scrub and the repair, and each resent `Pin` left another pin.
+
+The leader now answers the batch, with `ValueMissing` for the one call, and proposes an `Unpin` for a pin whose id no client has
+learned. The client retries that call for 5.6 s. A retry queue in the lane was rejected: it would resend an `Open` whose caller
+had given up, and could fence the same process's later one. The retry lives in the caller's future, and ends with it.
+
+A review found two more defects. A replica reported its last completed flush as the index of a copy, although a running flush
+could already be in the view, so a freed value could count as lost. And keeping each damaged value in a file of its own cost
+three fsyncs a value; the whole file is now copied once.
+
 ## Not done
 
-- Nothing reads cold values in the background, so damage stays unnoticed until a read, a compaction or a start.
 - A sole voter that cannot load one shard stops with all its shards.
-- A replica that cannot load is not repaired value by value, so three of them need a backup. The audit met this limit: it
-  repeated its sequence with a restart of the damaged node, and a flip had hit a segment's headers. The files were kept and the
-  cause was logged, but the shard stayed without a leader, and a forced recovery on the stale node would drop 2,271 entries.
-  That node probably held the segment's records. The next step is to fetch them before the load, by session and LSN range, and
-  to check them against the checksum chain of the neighbouring records.
+- A replica that cannot load is not repaired value by value, so three of them need a backup. The audit met this limit with one
+  flipped bit in a segment's headers. The planned step was to fetch the records before the load, but most of what a load needs
+  has no copy on a stale peer. [Error correction](error-correction.md) now covers flipped bits and lost blocks instead.
