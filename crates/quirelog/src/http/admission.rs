@@ -1,137 +1,188 @@
-//! Refuses requests while the process's CPU is saturated, so that those it accepts finish promptly.
+//! Queues requests while the process's CPU is saturated, and refuses them once the queue shows lasting overload.
 //!
-//! Steps run on the async workers, so excess requests wait in the runtime's queues, where no handler can count them. A
-//! probe task measures that wait: a *round* lasts from sending a probe until it has passed through the queues. Under
-//! congestion, each round admits requests for a fixed time and refuses the rest, which costs far less than running them.
-//! A slot that has had its share is refused much earlier in the round, so a flood on one session spares the others.
+//! Steps run on the async workers. Excess requests would wait in the runtime's queues, where nothing can count or order
+//! them, and where they delay the replies of steps that have already run. So only a fixed number of requests may start in
+//! each *round*, which ends when a dispatcher task has passed through those queues. The others wait here, and slots take
+//! turns, so a flood on one session delays only that session.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quirelog_format::{SLOT_COUNT, SlotId};
+use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use tokio::task::{spawn_blocking, yield_now};
 
 use super::refusal::Refusal;
 
-/// Bounds the cost of probing.
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(2);
-/// A longer round is slow. Under congestion, a round admits requests for this long.
-const TARGET_ROUND_DURATION: Duration = Duration::from_millis(20);
-const BUSY_SLOT_ROUND_DURATION: Duration = Duration::from_millis(2);
-/// Replaces `TARGET_ROUND_DURATION` in a round that is mostly a flood, whose start makes a few rounds very long.
-const FLOOD_ADMISSION_DURATION: Duration = Duration::from_millis(100);
-/// Congestion starts once rounds have been slow for this long, so that a burst is queued, and lasts this long after
-/// the last refusal.
-const CONGESTION_INTERVAL: Duration = Duration::from_millis(250);
-/// The rounds after a stall of 100 ms are shorter than this, less one part in `DRAIN_DIVISOR` of the time since, at up
-/// to 90% of the capacity. Unless they are mostly a flood, such rounds do not start congestion.
-const MAX_STALL_ROUND_DURATION: Duration = Duration::from_millis(200);
-const DRAIN_DIVISOR: u32 = 8;
-/// Every round admits this many requests, so a process that is slow without a backlog refuses nothing.
-const MIN_ROUND_REQUEST_COUNT: u32 = 64;
-/// A slot's share of a round is this many requests, plus one for every `SLOT_SHARE_DIVISOR` within all slots' shares.
-const MIN_SLOT_REQUEST_COUNT: u32 = 16;
-const SLOT_SHARE_DIVISOR: u32 = 16;
+const ROUND_SIZE_PER_WORKER: usize = 64;
+/// A request starts the next round after this long, in case a task blocks the dispatcher's worker.
+const MAX_ROUND_DURATION: Duration = Duration::from_millis(500);
+/// The most requests of one slot that start in its turn.
+const TURN_SIZE: usize = 16;
+/// A queue absorbs a stall or a burst up to this wait. A longer one starts congestion.
+const MAX_WAIT: Duration = Duration::from_millis(200);
+/// Replaces `MAX_WAIT` under congestion.
+const CONGESTED_MAX_WAIT: Duration = Duration::from_millis(20);
+/// Congestion lasts this long after the last refusal.
+const CONGESTION_DURATION: Duration = Duration::from_millis(250);
+/// A request that has waited this long is refused unless it starts in its slot's next turn.
+const WAIT_TIMEOUT: Duration = Duration::from_millis(400);
+const MAX_WAITER_COUNT: usize = 8_192;
+const MAX_SLOT_WAITER_COUNT: usize = 2_048;
 
-#[derive(Clone)]
+type Decision = Result<(), Refusal>;
+
 pub struct AdmissionControl(Arc<Mutex<State>>);
 
 struct State {
-    round: u64,
-    round_started_at: Instant,
-    is_probe_queued: bool,
-    /// The round's admitted requests that were within their slot's share.
-    request_count: u32,
-    /// Its requests beyond their slot's share, admitted or not.
-    excess_count: u32,
-    /// By slot: the last round in which it had requests, and how many were admitted.
-    slot_request_counts: Box<[(u64, u32)]>,
-    /// The start of the present series of slow rounds, or else of the present round.
-    slow_since: Instant,
-    /// If the last round was slow, when it ended.
-    slow_round_ended_at: Option<Instant>,
-    congested_until: Instant,
+    round_size: usize,
+    /// How many more requests may start in this round. It is 0 while any request waits.
+    remaining_count: usize,
+    /// `Some` while the dispatcher runs.
+    round_started_at: Option<Instant>,
+    /// By slot, oldest first. No queue is empty.
+    waiters: FxHashMap<SlotId, VecDeque<Waiter>>,
+    waiter_count: usize,
+    /// The slots in `waiters` in the order of their turns, each with the time since which it has waited for its turn.
+    turns: VecDeque<(SlotId, Instant)>,
+    congestion: Congestion,
+    slot_congestions: Box<[Congestion]>,
+}
+
+struct Waiter {
+    arrived_at: Instant,
+    sender: oneshot::Sender<Decision>,
+}
+
+#[derive(Clone, Copy)]
+struct Congestion {
+    ends_at: Instant,
+}
+
+impl Congestion {
+    /// Decides about a request for a queue whose first entry has waited since `waiting_since`.
+    fn should_refuse(&mut self, waiting_since: Instant, is_full: bool, now: Instant) -> bool {
+        let max_wait = if now < self.ends_at { CONGESTED_MAX_WAIT } else { MAX_WAIT };
+        let should_refuse = is_full || now - waiting_since > max_wait;
+        if should_refuse {
+            self.ends_at = now + CONGESTION_DURATION;
+        }
+        should_refuse
+    }
 }
 
 impl AdmissionControl {
     pub fn new() -> Self {
-        let now = Instant::now();
+        let round_size = ROUND_SIZE_PER_WORKER * Handle::current().metrics().num_workers();
+        let congestion = Congestion { ends_at: Instant::now() };
         Self(Arc::new(Mutex::new(State {
-            round: 0,
-            round_started_at: now,
-            is_probe_queued: false,
-            request_count: 0,
-            excess_count: 0,
-            slot_request_counts: vec![(0, 0); usize::from(SLOT_COUNT)].into(),
-            slow_since: now,
-            slow_round_ended_at: None,
-            congested_until: now,
+            round_size,
+            remaining_count: round_size,
+            round_started_at: None,
+            waiters: FxHashMap::default(),
+            waiter_count: 0,
+            turns: VecDeque::new(),
+            congestion,
+            slot_congestions: vec![congestion; usize::from(SLOT_COUNT)].into(),
         })))
     }
 
-    pub fn admit_request(&self, slot: SlotId, now: Instant) -> Result<(), Refusal> {
-        let mut state = self.0.lock();
-        let is_new_round = !state.is_probe_queued && now >= state.round_started_at + MIN_PROBE_INTERVAL;
-        if is_new_round {
-            state.start_round(now);
-        }
-        let result = state.count_request(slot, now);
-        drop(state);
-        if is_new_round {
-            self.send_probe();
-        }
-        result
+    pub async fn admit_request(&self, slot: SlotId) -> Decision {
+        let Some(receiver) = self.start_or_enqueue(slot)? else { return Ok(()) };
+        receiver.await.unwrap_or(Err(Refusal::ProcessBusy))
     }
 
-    /// A task that another thread spawns joins the runtime's shared queue, and one that yields joins its worker's.
-    fn send_probe(&self) {
-        let state = self.0.clone();
-        tokio::task::spawn_blocking(move || {
-            tokio::spawn(async move {
-                tokio::task::yield_now().await;
-                state.lock().finish_round(Instant::now());
-            })
-        });
+    fn start_or_enqueue(&self, slot: SlotId) -> Result<Option<oneshot::Receiver<Decision>>, Refusal> {
+        let mut state = self.0.lock();
+        if state.remaining_count == 0 {
+            let now = Instant::now();
+            let result = state.enqueue(slot, now).map(Some);
+            if state.round_started_at.is_some_and(|started_at| now - started_at > MAX_ROUND_DURATION) {
+                state.start_round(now);
+            }
+            return result;
+        }
+        state.remaining_count -= 1;
+        if state.needs_dispatcher() && state.round_started_at.is_none() {
+            state.round_started_at = Some(Instant::now());
+            drop(state);
+            tokio::spawn(dispatch_rounds(self.0.clone()));
+        }
+        Ok(None)
+    }
+}
+
+async fn dispatch_rounds(state: Arc<Mutex<State>>) {
+    let metrics = Handle::current().metrics();
+    loop {
+        // A task that yields joins its worker's queue, and one that another thread wakes joins the shared queue.
+        yield_now().await;
+        if metrics.global_queue_depth() > 0 {
+            _ = spawn_blocking(|| ()).await;
+        }
+        let mut state = state.lock();
+        state.start_round(Instant::now());
+        if !state.needs_dispatcher() {
+            state.round_started_at = None;
+            return;
+        }
     }
 }
 
 impl State {
+    /// The dispatcher starts in mid-round, so no request waits unless the workers are behind.
+    fn needs_dispatcher(&self) -> bool {
+        self.remaining_count <= self.round_size / 2
+    }
+
+    /// Nothing is refused for its wait while one round can start all that wait: the process is slow, not overloaded.
+    fn enqueue(&mut self, slot: SlotId, now: Instant) -> Result<oneshot::Receiver<Decision>, Refusal> {
+        let is_full = self.waiter_count >= MAX_WAITER_COUNT;
+        if (is_full || self.turns.len() > self.round_size)
+            && self.congestion.should_refuse(self.turns[0].1, is_full, now)
+        {
+            return Err(Refusal::ProcessBusy);
+        }
+        let waiters = self.waiters.entry(slot).or_default();
+        let (congestion, is_full) =
+            (&mut self.slot_congestions[usize::from(slot.0)], waiters.len() >= MAX_SLOT_WAITER_COUNT);
+        if waiters.len() >= TURN_SIZE
+            && self.waiter_count > self.round_size
+            && congestion.should_refuse(waiters[0].arrived_at, is_full, now)
+        {
+            return Err(Refusal::SlotBusy);
+        }
+        if waiters.is_empty() {
+            self.turns.push_back((slot, now));
+        }
+        let (sender, receiver) = oneshot::channel();
+        waiters.push_back(Waiter { arrived_at: now, sender });
+        self.waiter_count += 1;
+        Ok(receiver)
+    }
+
     fn start_round(&mut self, now: Instant) {
-        if self.slow_round_ended_at.is_none_or(|ended_at| now - ended_at > TARGET_ROUND_DURATION) {
-            self.slow_since = now;
+        (self.remaining_count, self.round_started_at) = (self.round_size, Some(now));
+        while self.remaining_count > 0
+            && let Some((slot, _)) = self.turns.pop_front()
+            && let Some(mut waiters) = self.waiters.remove(&slot)
+        {
+            self.waiter_count -= waiters.len();
+            for waiter in waiters.drain(..waiters.len().min(TURN_SIZE).min(self.remaining_count)) {
+                self.remaining_count -= usize::from(waiter.sender.send(Ok(())).is_ok());
+            }
+            while let Some(waiter) = waiters.pop_front_if(|waiter| now - waiter.arrived_at > WAIT_TIMEOUT) {
+                _ = waiter.sender.send(Err(Refusal::SlotBusy));
+            }
+            if !waiters.is_empty() {
+                self.waiter_count += waiters.len();
+                self.waiters.insert(slot, waiters);
+                self.turns.push_back((slot, now));
+            }
         }
-        (self.round, self.round_started_at, self.is_probe_queued) = (self.round + 1, now, true);
-        (self.request_count, self.excess_count) = (0, 0);
-    }
-
-    fn finish_round(&mut self, now: Instant) {
-        self.is_probe_queued = false;
-        self.slow_round_ended_at = Some(now).filter(|_| now - self.round_started_at > TARGET_ROUND_DURATION);
-    }
-
-    fn count_request(&mut self, slot: SlotId, now: Instant) -> Result<(), Refusal> {
-        let (slot_round, slot_request_count) = &mut self.slot_request_counts[usize::from(slot.0)];
-        if *slot_round != self.round {
-            (*slot_round, *slot_request_count) = (self.round, 0);
-        }
-        let round_duration = now - self.round_started_at;
-        let is_flood = self.excess_count > self.request_count;
-        let slow_duration = now - self.slow_since;
-        let is_draining = !is_flood && round_duration + slow_duration / DRAIN_DIVISOR <= MAX_STALL_ROUND_DURATION;
-        let is_congested = now < self.congested_until || (slow_duration > CONGESTION_INTERVAL && !is_draining);
-        let is_excess = *slot_request_count >= MIN_SLOT_REQUEST_COUNT + self.request_count / SLOT_SHARE_DIVISOR;
-        self.excess_count += u32::from(is_excess);
-        let is_slot_busy = is_excess && round_duration > BUSY_SLOT_ROUND_DURATION;
-        // Even refusing a flood takes time, which is not charged to the other slots.
-        let admission_duration = if is_flood { FLOOD_ADMISSION_DURATION } else { TARGET_ROUND_DURATION };
-        let is_round_full = self.request_count >= MIN_ROUND_REQUEST_COUNT
-            && round_duration * self.request_count > admission_duration * (self.request_count + self.excess_count);
-        if is_congested && (is_slot_busy || is_round_full) {
-            self.congested_until = now + CONGESTION_INTERVAL;
-            return Err(if is_slot_busy { Refusal::SlotBusy } else { Refusal::RoundFull });
-        }
-        self.request_count += u32::from(!is_excess);
-        *slot_request_count += 1;
-        Ok(())
     }
 }

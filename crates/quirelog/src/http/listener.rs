@@ -26,6 +26,9 @@ const MAX_ACCEPTS_PER_POLL: u64 = 4_096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STREAMS_PER_CONNECTION: u32 = 4_096;
+/// Holds an unread body of 4 KiB for each stream. When the window runs out, clients split their bodies into small frames,
+/// which `h2` takes for an attack, and it closes the connection.
+const CONNECTION_WINDOW_BYTES: u32 = MAX_STREAMS_PER_CONNECTION << 12;
 const MAX_HEADER_BYTES: u32 = 64 << 10;
 
 /// Serves until `shutdown` resolves, then lets the requests in progress finish.
@@ -99,6 +102,7 @@ async fn serve_requests(
         .http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(header_timeout)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
     let has_request = AtomicBool::new(false);

@@ -1,15 +1,19 @@
 //! The replies of admission control. They are built once, because refusals compete with steps for the saturated CPU.
 
 use bytes::Bytes;
+use http::{HeaderName, HeaderValue};
 use metrics::Counter;
 
 use super::Response;
 use super::response::{build_encoded_problem_response, encode_problem, get_error_counter};
 use crate::error::{Error, ErrorCode};
 
+/// Tells a client to hold back its requests for all sessions of this process.
+const OVERLOAD_SCOPE: HeaderName = HeaderName::from_static("quirelog-overload-scope");
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refusal {
-    RoundFull,
+    ProcessBusy,
     SlotBusy,
 }
 
@@ -34,6 +38,10 @@ impl RefusalReplies {
     pub fn build_response(&self, refusal: Refusal, is_write: bool) -> Response {
         self.counter.increment(1);
         let (error, bodies) = &self.problems[refusal as usize];
-        build_encoded_problem_response(error, bodies[usize::from(is_write)].clone())
+        let mut response = build_encoded_problem_response(error, bodies[usize::from(is_write)].clone());
+        if refusal == Refusal::ProcessBusy {
+            response.headers_mut().insert(OVERLOAD_SCOPE, HeaderValue::from_static("process"));
+        }
+        response
     }
 }

@@ -92,7 +92,7 @@ impl Service {
             Err(error) => return build_error_response(error),
         };
         let slot = session.slot();
-        let mut response = if let Err(refusal) = self.admission.admit_request(slot, Instant::now()) {
+        let mut response = if let Err(refusal) = self.admission.admit_request(slot).await {
             skip_body(body).await;
             self.refusal_replies.build_response(refusal, is_write)
         } else {

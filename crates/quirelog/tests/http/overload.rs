@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 
-use crate::harness::{Cluster, HttpReply, wait_until};
+use crate::harness::{Cluster, HttpReply, build_statements, wait_until};
+use crate::security::send_request;
 
 const CLIENT_COUNT: usize = 400;
 const COUNT: &str = "SELECT count(*) FROM items";
@@ -54,17 +55,16 @@ async fn saturated_process_refuses_steps_without_running_them_and_recovers_at_on
     for ledger in &ledgers {
         api.transact(ledger, &["CREATE TABLE items(value)"]).await.expect_ok();
     }
-    let stop_flood = async {
-        flood.wait_for_refusal().await;
-        flood.is_stopping.store(true, Ordering::Relaxed);
-    };
     let insert = format!("INSERT INTO items {EXPENSIVE_QUERY}");
     let steps = flood.send_requests(async |client_index| {
         let reply = api.transact(&ledgers[client_index], &[&insert]).await;
         assert!(reply.status == 200 || reply.json()["outcome"] == "not_committed");
+        if reply.headers.get("quirelog-overload-scope").is_some_and(|scope| scope == "process") {
+            flood.is_stopping.store(true, Ordering::Relaxed);
+        }
         reply
     });
-    let (step_count, ()) = tokio::join!(steps, stop_flood);
+    let (step_count, ()) = tokio::join!(steps, wait_until(async || flood.is_stopping.load(Ordering::Relaxed)));
     let mut row_count = 0;
     for ledger in &ledgers {
         row_count += api.query_value(ledger, COUNT).await.as_u64().unwrap();
@@ -88,10 +88,31 @@ async fn only_the_session_that_saturates_the_process_is_refused() {
     let queries = flood.send_requests(async |_| {
         let reply = api.query("flooded", EXPENSIVE_QUERY).await;
         assert_eq!(reply.json().get("outcome"), None);
+        assert!(!reply.headers.contains_key("quirelog-overload-scope"));
         reply
     });
     tokio::join!(queries, send_quiet_steps);
     assert_eq!(api.query_value("flooded", EXPENSIVE_QUERY).await, 8000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn burst_on_one_http2_connection_gets_a_reply_for_every_stream() {
+    let cluster = start_inline_cluster().await;
+    cluster.create_ledger("a", 0).await;
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).http2_prior_knowledge().build().unwrap();
+    let url = format!("{}/v1/sessions/a/transactions", cluster.api(0).url);
+    let body = build_statements(&[&format!("INSERT INTO items VALUES ('{}')", "x".repeat(500))]).to_string();
+    let send_step = async || send_request(client.post(&url).body(body.clone())).await;
+    send_step().await.expect_ok();
+    let mut row_count = 1;
+    for reply in join_all((0..12_000).map(|_| send_step())).await {
+        if reply.status == 200 {
+            row_count += 1;
+        } else {
+            assert_eq!(reply.expect_error(429, "overloaded")["outcome"], "not_committed");
+        }
+    }
+    assert_eq!(cluster.api(0).query_value("a", COUNT).await, row_count);
 }
 
 #[tokio::test(flavor = "multi_thread")]
