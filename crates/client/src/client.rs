@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 
 use quick_cache::sync::Cache;
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
-use reqwest::{Body, Certificate, Method, RequestBuilder, Response, Url};
+use reqwest::{Body, Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
+use crate::throttle::Throttle;
 use crate::{Error, Outcome, Problem, Session};
 
 const OWNER_CACHE_CAPACITY: usize = 100_000;
@@ -18,7 +19,12 @@ const FAILED_URL_CAPACITY: usize = 1_000;
 /// How long all requests avoid a process that did not reply, unless another process names it as an owner.
 const FAILED_URL_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A timeout does not close an HTTP/2 connection, so only pings detect a broken one.
+const PING_INTERVAL: Duration = Duration::from_secs(2);
+const PING_TIMEOUT: Duration = Duration::from_secs(8);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+/// As the server's `Retry-After`.
+const THROTTLED_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
@@ -90,12 +96,17 @@ impl Request {
 pub struct Client(Arc<ClientState>);
 
 struct ClientState {
+    /// Uses HTTP/2 with TLS, so that a stall does not cost a handshake for each delayed request.
     http: reqwest::Client,
+    /// Uses a connection for each request, so that a transfer cannot exhaust the flow control window of others.
+    long_running_http: reqwest::Client,
     options: ClientOptions,
     urls: Vec<Arc<str>>,
     next_url_index: AtomicUsize,
     owner_urls: Cache<String, Arc<str>>,
     failure_times: Cache<Arc<str>, Instant>,
+    url_throttle: Throttle,
+    session_throttle: Throttle,
 }
 
 impl Client {
@@ -115,20 +126,28 @@ impl Client {
         if let Some(url) = urls.iter().find(|url| options.token.is_some() && !is_confidential(url)) {
             return Err(Error::InvalidArgument(format!("URL `{url}` would send the token unencrypted; use https://")));
         }
-        let mut builder = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).no_proxy();
-        if let Some(certificates) = &options.ca_certificates {
-            builder = builder.tls_certs_only(Certificate::from_pem_bundle(certificates)?);
-        } else if !urls.iter().any(|url| url.starts_with("https://")) {
-            // Plain HTTP must work on a machine without a certificate store.
-            builder = builder.tls_certs_only([]);
-        }
+        let create_builder = || {
+            let builder = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).no_proxy();
+            reqwest::Result::Ok(match &options.ca_certificates {
+                Some(certificates) => builder.tls_certs_only(Certificate::from_pem_bundle(certificates)?),
+                None if urls.iter().any(|url| url.starts_with("https://")) => builder,
+                // Plain HTTP must work on a machine without a certificate store.
+                None => builder.tls_certs_only([]),
+            })
+        };
         Ok(Self(Arc::new(ClientState {
-            http: builder.build()?,
+            http: create_builder()?
+                .http2_keep_alive_interval(PING_INTERVAL)
+                .http2_keep_alive_timeout(PING_TIMEOUT)
+                .build()?,
+            long_running_http: create_builder()?.http1_only().build()?,
             options,
             urls,
             next_url_index: 0.into(),
             owner_urls: Cache::new(OWNER_CACHE_CAPACITY),
             failure_times: Cache::new(FAILED_URL_CAPACITY),
+            url_throttle: Throttle::new(),
+            session_throttle: Throttle::new(),
         })))
     }
 
@@ -152,9 +171,8 @@ impl Client {
 
     /// Sends a streamed body, once: a stream cannot be read again.
     pub(crate) async fn upload(&self, request: Request, content_type: &str, body: Body) -> Result<Response, Error> {
-        let builder =
-            self.build_attempt(&request, &self.choose_url(&request)).header(CONTENT_TYPE, content_type).body(body);
-        self.send_attempt(&request, builder).await.map_err(|(error, _)| error)
+        let attach_body = |builder: RequestBuilder| builder.header(CONTENT_TYPE, content_type).body(body);
+        self.send_attempt(&request, &self.choose_url(&request), attach_body).await.map_err(|(error, _)| error)
     }
 
     async fn send_with_retries<T, F: Future<Output = reqwest::Result<T>>>(
@@ -168,11 +186,10 @@ impl Client {
         let mut may_have_committed = false;
         loop {
             let url = self.choose_url(&request);
-            let mut builder = self.build_attempt(&request, &url);
-            if !request.is_long_running {
-                builder = builder.timeout(attempt_timeout);
-            }
-            let (error, retry_after) = match self.send_attempt(&request, builder).await {
+            let set_timeout = |builder: RequestBuilder| {
+                if request.is_long_running { builder } else { builder.timeout(attempt_timeout) }
+            };
+            let (error, retry_after) = match self.send_attempt(&request, &url, set_timeout).await {
                 Ok(response) => match read_response(response).await {
                     Ok(value) => return Ok(value),
                     Err(error) => (error.into(), None),
@@ -185,7 +202,8 @@ impl Client {
                 request.session.as_ref().and_then(|session| self.0.owner_urls.remove(session));
                 self.0.failure_times.insert(url, Instant::now());
             }
-            let delay = retry_after.unwrap_or_default().max(backoff);
+            // Without jitter, requests that were refused together would return together.
+            let delay = retry_after.unwrap_or_default().max(backoff).mul_f64(rand::random_range(1.0..2.0));
             let is_retry_safe = request.is_idempotent || !may_have_committed;
             if !error.is_retryable() || !is_retry_safe || started_at.elapsed() + delay > self.0.options.retry_timeout {
                 return Err(if may_have_committed { error.with_unknown_outcome() } else { error });
@@ -210,7 +228,8 @@ impl Client {
 
     fn build_attempt(&self, request: &Request, url: &str) -> RequestBuilder {
         let state = &self.0;
-        let mut builder = state.http.request(request.method.clone(), format!("{url}{}", request.path));
+        let http = if request.is_long_running { &state.long_running_http } else { &state.http };
+        let mut builder = http.request(request.method.clone(), format!("{url}{}", request.path));
         if let Some(token) = &state.options.token {
             builder = builder.bearer_auth(token);
         }
@@ -227,10 +246,24 @@ impl Client {
     async fn send_attempt(
         &self,
         request: &Request,
-        builder: RequestBuilder,
+        url: &str,
+        configure: impl FnOnce(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response, (Error, Option<Duration>)> {
-        let response = builder.send().await.map_err(|error| (error.into(), None))?;
+        let acquire_permits = |session| {
+            let permits = self.0.session_throttle.acquire_permit(session).zip(self.0.url_throttle.acquire_permit(url));
+            permits.ok_or_else(|| (Error::create_throttled(url), Some(THROTTLED_RETRY_DELAY)))
+        };
+        // A long poll or a transfer would occupy the window without loading the server.
+        let permits =
+            request.session.as_deref().filter(|_| !request.is_long_running).map(acquire_permits).transpose()?;
+        let response =
+            configure(self.build_attempt(request, url)).send().await.map_err(|error| (error.into(), None))?;
         let get_header = |name: &str| response.headers().get(name).and_then(|value| value.to_str().ok());
+        if let Some((session_permit, url_permit)) = permits {
+            let is_process_refusal = get_header("quirelog-overload-scope") == Some("process");
+            url_permit.record_reply(is_process_refusal);
+            session_permit.record_reply(response.status() == StatusCode::TOO_MANY_REQUESTS && !is_process_refusal);
+        }
         // Following an owner from HTTPS to HTTP would expose the token.
         let has_same_scheme = |url: &&str| url.split_once("://").is_some_and(|(s, _)| s == response.url().scheme());
         if let (Some(session), Some(owner_url)) =

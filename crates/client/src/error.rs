@@ -59,6 +59,17 @@ impl Error {
         }
     }
 
+    /// The refusal that `url` would probably have sent.
+    pub(crate) fn create_throttled(url: &str) -> Self {
+        Self::Problem(Problem {
+            status: 429,
+            code: "overloaded".into(),
+            detail: format!("the client did not send the request, because {url} is refusing similar ones"),
+            retryable: true,
+            outcome: Some(Outcome::NotCommitted),
+        })
+    }
+
     /// Records that an earlier attempt may have committed.
     pub(crate) fn with_unknown_outcome(mut self) -> Self {
         match &mut self {

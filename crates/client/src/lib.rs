@@ -20,6 +20,7 @@
 mod client;
 mod error;
 mod session;
+mod throttle;
 mod types;
 
 pub use client::{Client, ClientOptions, Request};

@@ -107,7 +107,7 @@ impl Session {
 
     /// Creates the session from a SQLite file and returns its LSN. Not retried.
     pub async fn import(&self, database: impl Into<Body>) -> Result<u64, Error> {
-        let request = self.build_request(Method::PUT, "/database")?;
+        let request = self.build_request(Method::PUT, "/database")?.without_timeout();
         let response = self.client.upload(request, "application/vnd.sqlite3", database.into()).await?;
         Ok(response.json::<LsnReply>().await?.lsn)
     }
