@@ -1,6 +1,6 @@
 //! `quirelog-bench overload`: goodput at twice the capacity, and the latency of ordinary ledgers beside an abusive one.
 //!
-//! The steps are those of `post-invoice`, sent once. A step that got `overloaded` must be absent from its ledger.
+//! The steps are those of `post-invoice`. A step that got `overloaded` must be absent from its ledger.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use quirelog_client::{Client, ClientOptions, Outcome};
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
 use serde_json::{Value, json};
@@ -17,7 +19,7 @@ use serde_json::{Value, json};
 use crate::cluster::{BenchCluster, ClusterOptions};
 use crate::http::{HttpPool, StatusError};
 use crate::load::{Completion, LatencyStats, LoadPlan, run_open_loop};
-use crate::post_invoice::{Backend, ExpectedTotals, Invoice, QuirelogBackend, create_invoice_generator};
+use crate::post_invoice::{Backend, ExpectedTotals, Invoice, QuirelogBackend, Transport, create_invoice_generator};
 
 /// Closed-loop clients that measure the capacity.
 const CAPACITY_CLIENT_COUNT: usize = 256;
@@ -45,8 +47,21 @@ pub struct OverloadOptions {
     /// What the abusive ledger gets in each later phase
     #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "steps,slow-queries,large-requests")]
     pub abuses: Vec<Abuse>,
+    /// What sends the load
+    #[arg(long, default_value = "plain")]
+    pub client: ClientKind,
     #[command(flatten)]
     pub cluster: ClusterOptions,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum ClientKind {
+    /// HTTP/1.1 requests that are each sent once, whatever the server answers
+    Plain,
+    /// The Rust client without retries
+    Rust,
+    /// The Rust client with its defaults
+    RustRetrying,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -58,7 +73,7 @@ pub enum Abuse {
 
 struct Run {
     options: OverloadOptions,
-    /// Retries. The other two send each request once, on connections of their own.
+    /// Retries. The other two are of the kind `options.client`, with connections of their own.
     backend: QuirelogBackend,
     ordinary_client: QuirelogBackend,
     abusive_client: QuirelogBackend,
@@ -69,6 +84,8 @@ struct Run {
     /// Their errors by message, with the digits removed.
     error_counts: Mutex<BTreeMap<String, u64>>,
     overloaded_count: AtomicU64,
+    /// Ordinary steps acknowledged before the end of their phase.
+    acknowledged_count: AtomicU64,
     wrong_answer_count: AtomicU64,
 }
 
@@ -78,19 +95,27 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
     let ledger_count = options.ledgers as usize + 1;
     let backend = QuirelogBackend::create_ledgers(&cluster, ledger_count).await?;
     let create_client = || {
-        let pool = HttpPool::new(&cluster.urls, &cluster.client_options)?;
-        anyhow::Ok(backend.with_pool(pool.without_retries(MAX_CONNECTION_COUNT)))
+        let (urls, defaults) = (&cluster.urls, cluster.client_options.clone());
+        anyhow::Ok(backend.with_transport(match options.client {
+            ClientKind::Plain => Transport::Pool(HttpPool::new(urls, &defaults)?.without_retries(MAX_CONNECTION_COUNT)),
+            ClientKind::Rust => Transport::Client(Client::with_options(
+                urls,
+                ClientOptions { retry_timeout: Duration::ZERO, ..defaults },
+            )?),
+            ClientKind::RustRetrying => Transport::Client(Client::with_options(urls, defaults)?),
+        }))
     };
     let run = Arc::new(Run {
-        options,
         ordinary_client: create_client()?,
         abusive_client: create_client()?,
+        options,
         backend,
         expected_totals: ExpectedTotals::new(ledger_count),
         next_invoice_id: AtomicI64::new(1),
         unresolved_invoices: Mutex::default(),
         error_counts: Mutex::default(),
         overloaded_count: AtomicU64::new(0),
+        acknowledged_count: AtomicU64::new(0),
         wrong_answer_count: AtomicU64::new(0),
     });
 
@@ -135,25 +160,28 @@ impl Run {
     async fn offer_steps(self: &Arc<Self>, rate_per_s: f64) -> anyhow::Result<String> {
         let OverloadOptions { ledgers, duration, deadline, .. } = self.options;
         let (run, create_invoice) = (self.clone(), create_invoice_generator(ledgers as usize)?);
+        let start = Instant::now();
         let create_request = move |rng: &mut SmallRng, _| {
             let (run, invoice) = (run.clone(), create_invoice(rng, run.next_invoice_id.fetch_add(1, Relaxed)));
             (0, async move {
                 let result = run.post_invoice_once(&run.ordinary_client, invoice).await;
                 run.overloaded_count.fetch_add(u64::from(result.as_ref().is_err_and(is_overloaded)), Relaxed);
+                run.acknowledged_count.fetch_add(u64::from(result.is_ok() && start.elapsed() < duration), Relaxed);
                 Completion { is_success: result.is_ok(), retry_count: 0 }
             })
         };
-        let start = Instant::now();
         let [mut stats] =
             run_open_loop(LoadPlan { rate_per_s, duration, max_in_flight_count: 1 << 20 }, create_request).await?;
         let drain_ms = start.elapsed().saturating_sub(duration).as_millis();
         let goodput = stats.count_successes_within(deadline) as f64 / duration.as_secs_f64();
+        let throughput = self.acknowledged_count.swap(0, Relaxed) as f64 / duration.as_secs_f64();
         let overloaded_count = self.overloaded_count.swap(0, Relaxed);
         let other_error_count = std::mem::take(&mut stats.error_count) - overloaded_count;
         let [p50, p99] = [0.5, 0.99].map(|quantile| stats.get_quantile_ms(quantile));
         Ok(format!(
-            "offered {rate_per_s:.0}/s, goodput {goodput:.0}/s, acknowledged p50 {p50:.1} p99 {p99:.1} ms, \
-             {overloaded_count} overloaded, {other_error_count} other errors, drained in {drain_ms} ms"
+            "offered {rate_per_s:.0}/s, throughput {throughput:.0}/s, goodput {goodput:.0}/s, \
+             acknowledged p50 {p50:.1} p99 {p99:.1} ms, {overloaded_count} overloaded, \
+             {other_error_count} other errors, drained in {drain_ms} ms"
         ))
     }
 
@@ -212,16 +240,23 @@ impl Run {
         let wrong_answer_count = self.wrong_answer_count.load(Relaxed);
         ensure!(wrong_answer_count == 0, "{wrong_answer_count} queries had a wrong answer");
         let unresolved_invoices = std::mem::take(&mut *self.unresolved_invoices.lock());
-        for invoice in unresolved_invoices {
+        let resend_invoice = async |invoice| {
             self.backend.post_invoice(&invoice).await.0.context("cannot resend a failed step")?;
             self.expected_totals.add_invoice(&invoice);
-        }
+            anyhow::Ok(())
+        };
+        stream::iter(unresolved_invoices)
+            .map(Ok)
+            .try_for_each_concurrent(CAPACITY_CLIENT_COUNT, resend_invoice)
+            .await?;
         self.expected_totals.check(&self.backend.read_totals().await?).map(drop)
     }
 }
 
 fn is_overloaded(error: &anyhow::Error) -> bool {
     error.downcast_ref::<StatusError>().is_some_and(|error| error.status == 429)
+        || (error.downcast_ref::<quirelog_client::Error>())
+            .is_some_and(|error| error.code() == Some("overloaded") && error.outcome() == Outcome::NotCommitted)
 }
 
 fn create_large_body() -> String {

@@ -17,7 +17,7 @@ use measure::{P99_LIMIT_MS, RateResult};
 pub use measure::{WorkloadOptions, measure_checked_rate};
 use postgres::PostgresBackend;
 use postgres_cluster::{PostgresCluster, PostgresOptions};
-pub(crate) use quirelog::QuirelogBackend;
+pub(crate) use quirelog::{QuirelogBackend, Transport};
 pub(crate) use workload::create_invoice_generator;
 pub use workload::{Backend, ExpectedTotals, Invoice, LedgerTotals};
 

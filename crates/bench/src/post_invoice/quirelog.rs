@@ -2,6 +2,7 @@
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
+use quirelog_client::{Client, Method};
 use serde_json::{Value, json};
 use uuid::Uuid;
 
@@ -23,8 +24,14 @@ const TOTALS_QUERY: &str = "SELECT count(*), coalesce(sum(amount), 0), (SELECT c
     (SELECT balance FROM account WHERE account_id = 1), (SELECT balance FROM account WHERE account_id = 2),
     (SELECT balance FROM account WHERE account_id = 3) FROM invoice";
 
+pub enum Transport {
+    Pool(HttpPool),
+    /// The product's Rust client. It does not report its retries.
+    Client(Client),
+}
+
 pub struct QuirelogBackend {
-    pool: HttpPool,
+    transport: Transport,
     /// Random, so that runs on the same cluster use different sessions.
     run_id: u32,
     owners: Vec<OwnerHint>,
@@ -34,7 +41,7 @@ pub struct QuirelogBackend {
 impl QuirelogBackend {
     pub async fn create_ledgers(cluster: &BenchCluster, ledger_count: usize) -> anyhow::Result<Self> {
         let backend = Self {
-            pool: HttpPool::new(&cluster.urls, &cluster.client_options)?,
+            transport: Transport::Pool(HttpPool::new(&cluster.urls, &cluster.client_options)?),
             run_id: rand::random(),
             owners: (0..ledger_count).map(OwnerHint::new).collect(),
             processes: cluster.list_processes(),
@@ -52,16 +59,37 @@ impl QuirelogBackend {
         Ok(backend)
     }
 
-    /// The same ledgers through `pool`.
-    pub fn with_pool(&self, pool: HttpPool) -> Self {
+    /// The same ledgers through `transport`.
+    pub fn with_transport(&self, transport: Transport) -> Self {
         let owners = (0..self.owners.len()).map(OwnerHint::new).collect();
-        Self { pool, run_id: self.run_id, owners, processes: self.processes.clone() }
+        Self { transport, run_id: self.run_id, owners, processes: self.processes.clone() }
     }
 
     pub async fn send(&self, ledger_index: usize, route: &str, idempotency_key: Option<Uuid>, body: &str) -> Reply {
-        let path = format!("/v1/sessions/bench-{:08x}-{ledger_index}/{route}", self.run_id);
-        self.pool.send(&self.owners[ledger_index], &encode_request("POST", &path, idempotency_key, body)).await
+        let session = format!("bench-{:08x}-{ledger_index}", self.run_id);
+        match &self.transport {
+            Transport::Pool(pool) => {
+                let request = encode_request("POST", &format!("/v1/sessions/{session}/{route}"), idempotency_key, body);
+                pool.send(&self.owners[ledger_index], &request).await
+            }
+            Transport::Client(client) => {
+                let body = Box::pin(send_with_client(client, session, route, idempotency_key, body)).await;
+                Reply { body, retry_count: 0 }
+            }
+        }
     }
+}
+
+async fn send_with_client(
+    client: &Client,
+    session: String,
+    route: &str,
+    idempotency_key: Option<Uuid>,
+    body: &str,
+) -> anyhow::Result<Vec<u8>> {
+    let mut request = client.session(session).build_request(Method::POST, &format!("/{route}"))?;
+    (request.idempotency_key, request.body) = (idempotency_key.map(String::from), Some(serde_json::from_str(body)?));
+    Ok(client.send(request).await?.bytes().await?.into())
 }
 
 impl Backend for QuirelogBackend {
