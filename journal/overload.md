@@ -212,11 +212,64 @@ lower in five later pairs (three lower, two higher), and the pairs of the goodpu
 them also changed the allocator and the batching of commits, and no build separated those. Admission control added two
 clock readings to a commit.
 
+## A queue in front of the workers
+
+The probe design could only run a request or refuse it. A backlog therefore stayed in tokio's queues, where each of a step's
+hand-offs waited behind it and no slot could go first. Ten constants tried to tell a stall from an overload. Now a round starts 64
+requests per worker, and the others wait in a queue for each slot. A dispatcher task starts the next round once it has
+passed through the runtime's queues. It is spawned in mid-round, so at light load nothing waits, no clock is read and no other thread
+is woken. Refusing is a separate decision, from the time that the queue's head has waited.
+
+The machines and the command are those above, in phases of 5 to 8 s. These builds had no LTO, and the hosts were noisy: capacities
+were 9,000 to 23,000 steps/s. Each cell lists runs on different machines.
+
+| | Probe (c9b9fd3) | Queue |
+| --- | --- | --- |
+| Stopped for 100 and 50 ms at 70% load: p99; refusals | 328, 232, 192 ms; none | 138, 165, 150 ms; none |
+| The same at 90%: refusals | 3,248, 7,049, 5,931 | 287, 736, 655 |
+| Beside a flood of steps: others' goodput; p99 | 75, 84%; 1.7, 0.9 s | Over 99% thrice; 107, 118, 304 ms |
+| Plain requests at twice the capacity: goodput | 55, 57, 74, 82, 82, 71, 50, 46% | 58, 48, 59% |
+
+| Variant | Result |
+| --- | --- |
+| Waiting up to 400 ms before the first refusal | p99 of 0.9-1.7 s at twice the capacity, and 83-88% beside a flood. The backlog took every connection that the client had |
+| 150 ms | p99 of 0.3-0.5 s. 200 ms was kept, untested against it, to leave room for a stall of 100 ms |
+| Rounds of 160 per worker | Goodput 62, 52, 67%, but 5,288-11,813 refusals after the stalls at 90% |
+| Ending a round after 20 ms at the latest | **A bug.** It admits a round every 20 ms whatever a step costs. With rounds of 256 goodput was 4-12%, and a slow host showed the same at 64. The dispatcher now passes through the shared queue instead, and the timeout is 500 ms |
+| Pacing TLS handshakes, one for each pass through a worker's queue | Goodput 1% against 71%. Clients got no refusals, so they opened more connections, until they had no file descriptors |
+
+The queue does not help the goodput of plain requests, and may cost a few points of it, since a waiting request is polled twice.
+No order of service can help: with every refusal answered, goodput is (1 - 2r) / (1 - r).
+
+## The client's share
+
+The benchmark had never sent its overload through the Rust client. With `--client rust-retrying` and the throttle below turned
+off, 8 s at twice the capacity was a metastable failure: each refused request came back every second. Six of the first 18 seconds
+acknowledged 40 steps or fewer, and the backlog took over 40 s to drain. So the excess has to stay in the client, where it costs the
+server nothing.
+
+| Client, at twice the capacity | Goodput without retries | Throughput with them |
+| --- | --- | --- |
+| A share of requests is sent, adjusted every 100 ms to 1.1 times those accepted | 90, 71, 95, 65% | 56%, with 16,000 connections open |
+| A limit on requests in flight: -1 for a refusal, +0.03 for an acceptance | 71, 81% | About 13,000 steps/s, falling to 2,000-8,000 while it drained in waves |
+| **+0.1, and jitter on the retry delay** | 103, 77, 90, 90% | 93, 84, 102% |
+| +0.2 | 73, 86, 78% | |
+| +0.1 with TLS and HTTP/1.1 | 81, 58, 82% | |
+| **+0.1 with TLS and HTTP/2** | 82, 104, 112% | |
+
+Shares are of the capacity before the phase; after it the capacity was typically 10-15% lower. A sent share lets bursts through,
+and each burst opens connections. A limit in flight is paced by the replies. The server says whether the process or only the session
+is overloaded, so that a flood on one ledger does not throttle the client's others. The Python client has no limit: it is
+synchronous, so a refused thread already sends nothing for a second.
+
+The first HTTP/2 run found a bug in the server. 4,096 streams shared hyper's default connection window of 1 MiB. When it ran out,
+clients split bodies into small frames, and `h2` closed the connection as an attack: 74,000 of 130,000 steps had an unknown outcome.
+The window is now 16 MiB, and a test sends 12,000 steps at once.
+
 ## Not solved
 
-- A refusal needs a cheaper transport than one HTTP/1.1 request on each of thousands of connections.
-- A stall of 100 ms can still start congestion, and near the capacity the cost of refusing prolongs it. A queue in front of the
-  workers, like the shard's, would separate delaying from refusing, and would keep the runtime's own queues short.
-- The start of a flood can delay other sessions for seconds.
+- Clients that ignore refusals, or many that each have fewer than 16 requests in flight, still cost a third of a step for each.
+- Without TLS, the 200 ms before the first refusal open up to 8,000 connections.
+- Bodies above 4 KiB on all streams of an HTTP/2 connection can still exhaust its window.
 - A shard's limit and its refusals end only on acknowledgements. After an overload and complete silence, the first burst of
   more than the limit is refused for a second or two.
