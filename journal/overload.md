@@ -227,12 +227,12 @@ were 9,000 to 23,000 steps/s. Each cell lists runs on different machines.
 | --- | --- | --- |
 | Stopped for 100 and 50 ms at 70% load: p99; refusals | 328, 232, 192 ms; none | 138, 165, 150 ms; none |
 | The same at 90%: refusals | 3,248, 7,049, 5,931 | 287, 736, 655 |
-| Beside a flood of steps: others' goodput; p99 | 75, 84%; 1.7, 0.9 s | Over 99% thrice; 107, 118, 304 ms |
+| Beside a flood of steps: others' goodput; p99 | 75, 84%; 1.7, 0.9 s | 100, 99.5, 99%; 107, 118, 304 ms |
 | Plain requests at twice the capacity: goodput | 55, 57, 74, 82, 82, 71, 50, 46% | 58, 48, 59% |
 
 | Variant | Result |
 | --- | --- |
-| Waiting up to 400 ms before the first refusal | p99 of 0.9-1.7 s at twice the capacity, and 83-88% beside a flood. The backlog took every connection that the client had |
+| Waiting up to 400 ms before the first refusal | p99 of 0.9-1.7 s at twice the capacity, and 85, 88, 100% beside a flood. The backlog took every connection that the client had |
 | 150 ms | p99 of 0.3-0.5 s. 200 ms was kept, untested against it, to leave room for a stall of 100 ms |
 | Rounds of 160 per worker | Goodput 62, 52, 67%, but 5,288-11,813 refusals after the stalls at 90% |
 | Ending a round after 20 ms at the latest | **A bug.** It admits a round every 20 ms whatever a step costs. With rounds of 256 goodput was 4-12%, and a slow host showed the same at 64. The dispatcher now passes through the shared queue instead, and the timeout is 500 ms |
@@ -244,8 +244,8 @@ No order of service can help: with every refusal answered, goodput is (1 - 2r) /
 ## The client's share
 
 The benchmark had never sent its overload through the Rust client. With `--client rust-retrying` and the throttle below turned
-off, 8 s at twice the capacity was a metastable failure: each refused request came back every second. Six of the first 18 seconds
-acknowledged 40 steps or fewer, and the backlog took over 40 s to drain. So the excess has to stay in the client, where it costs the
+off, 8 s at twice the capacity was a metastable failure: each refused request came back every second. Five of the first 18 seconds
+acknowledged 40 steps or fewer, and the backlog had not drained 39 s later. So the excess has to stay in the client, where it costs the
 server nothing.
 
 | Client, at twice the capacity | Goodput without retries | Throughput with them |
