@@ -7,7 +7,7 @@ give a wrong result, lose data or leak data under the default configuration.
 
 ## Method
 
-One short reading pass by a reviewer who had not written the code. It compared the source with `guarantees.md`,
+One short reading pass by a model that had not written the code. It compared the source with `guarantees.md`,
 `http-api.md`, `sql.md`, `security.md`, `operations.md`, `clients.md`, `local-cluster.md` and the second half of
 `workflows.md`, and `crates/pages/src/bulk` with the source
 of `object_store` 0.14.3. Each fixed bug first had a failing test. "Sound" below means that reading found no fault; it

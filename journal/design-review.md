@@ -136,3 +136,69 @@ sessions, and the rolled-back disk beside an unloadable one, remain as limits in
 | `f3` benchmark | Looser: every small ledger that outgrows the threshold leaves the class, not only the first 16. They are reported separately |
 | `post-invoice` benchmark | The same checks on an easier workload: each rate starts with empty ledgers, for PostgreSQL too. Earlier figures are not comparable |
 | S3 stand-in | Waiting transfers follow new settings, so a slowdown ends on time. That shortens the recovery in `f3` without any change to the engine |
+
+## Third review: defaults, and the changes since c9b9fd3
+
+### Method
+
+A model that had written none of the code read every page of `docs/`, the options of each command, both clients and the
+listeners, and asked of each caveat what a user gets who sets nothing. It also read b848d8f, a2df27e and d173246, which had had
+no review, and each later product commit. A script checked the links, anchors, flags, metric names and file names in the
+docs. The README's commands, and the examples of `docs/cli.md`, ran from a clean clone. It did not repeat the
+[comparison with the libraries' sources](assumptions-review.md).
+
+### Defaults
+
+Each fix has a test. Only the simulator and the existing tests checked these fixes independently of their author.
+
+| Default | Effect | Now |
+| --- | --- | --- |
+| Two of three voters that start on empty disks elect the third | It may lag. Acknowledged steps vanish without a message, and pack ids are used again, so a serving process can answer from cached pages of the lost history. Ephemeral disks and `Restart=always` suffice | The group waits for `recover-store`, and `no_leader_cause` says so |
+| `--bulk-bucket quirelog`, with Amazon S3 as the endpoint | A process without the option uploads pages to a global name that anyone can own | Required, except for the stand-in |
+| Files follow the umask | Any local user reads the log, the applied state and the disk cache | Directories 0700, the cache file 0600 |
+| `/status` of a store needs no credential | It lists the ids of damaged sessions, also to a web page through DNS rebinding | Listed only to a node certificate or a loopback `Host` |
+| The Rust and Python clients send a token to any URL | `http://` for `https://` exposes it. Only the command line checked | Refused beyond loopback |
+
+Two other fixes for the empty disks were considered and not built. A cache key with the pack's index hash stops the wrong pages
+but not the silent loss, and a promotion caches pages before that hash exists. Counting an empty voter only until it has a
+vote floor would let it lower that floor once the second disk is gone. The cost of the chosen rule is that a survivor which
+happens to be current also needs the command: it cannot prove that it is.
+
+Left as they are, and documented:
+
+- Nothing checks that all serving processes name the same bucket and prefix. A mismatch gives errors and misplaces objects,
+  but deletes nothing.
+- A rolled-back disk or a lost log beside a second faulty disk still loses steps without an operator's command. Without a witness it
+  looks like a reboot.
+- A store's metrics and Raft status need no token.
+
+### Commits
+
+| Commit | Finding | Resolution |
+| --- | --- | --- |
+| b848d8f, the fault point's pause | The wait of 200 ms only estimated the signal's delivery | `raise` stops the calling thread before it returns. A test fails with `kill` |
+| a2df27e, damaged bytes | Three fsyncs for each damaged value, inside the scrub | One copy of the file |
+| d173246, lost values | The view could be newer than the index that it was reported with | The index covers a running flush |
+| adec211, a workflow's time | None. Replay restores the bound from the recorded deadlines | |
+| 589025a, 7911c20, error correction | Parity does not cover a block that fails with an I/O error. A miscorrection is caught by the payload's own hash | Documented |
+| 3349d62, background scrub | A scrub forgot that a restored value awaited its flush, so a snapshot could leave without it | Fixed |
+| 4ab61ab, expiring credit | None | |
+| 3f56865, prefetch task | The task parses the body again, and `--request-memory` does not count that copy | Open. It at most doubles a request's parsed form |
+
+### Changed tests
+
+Each was run against a deliberate defect.
+
+| Test | Defect | Result |
+| --- | --- | --- |
+| store `an_uncorrected_bit_in_applied_state_is_never_served`, `compaction_resumes_*` | No check of a value's hash | Both fail |
+| The same | No check of the footer's hash | Both pass, and so did the old ones. The new `damage_to_any_byte_of_a_footer_is_noticed` fails |
+| cli `uncorrectable_bit_in_applied_state_*`, `uncorrectable_bit_in_the_only_tail_*` | No value is restored; no damaged file is kept | Both fail |
+| cli `outage_affects_only_cold_pages_*`, which now pins its session | Every error's outcome is `unknown` | Fails |
+| cli `cold_pages_of_different_statements_*`, which now warms the journal | No prefetch | Fails |
+| store `one_intact_disk_restores_two_empty_ones`, which now forces a recovery first | An empty majority is verified | Fails, as does the new test with a lagging survivor |
+
+### Design
+
+The delay after a refused connection and the registration of SQL functions are each written once now. A search for repeated
+runs of six lines left only constants, route tables, parameter lists and the setup of tests.
