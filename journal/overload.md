@@ -264,7 +264,8 @@ synchronous, so a refused thread already sends nothing for a second.
 
 The first HTTP/2 run found a bug in the server. 4,096 streams shared hyper's default connection window of 1 MiB. When it ran out,
 clients split bodies into small frames, and `h2` closed the connection as an attack: 74,000 of 130,000 steps had an unknown outcome.
-The window is now 16 MiB, and a test sends 12,000 steps at once.
+The window now holds 4 KiB for each stream, and a test sends 12,000 steps at once. After the runs above the limit was raised to
+16,384 streams, because two ledgers that wait for bulk storage could have taken all 4,096 of a client.
 
 ## Not solved
 

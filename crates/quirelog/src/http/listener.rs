@@ -25,7 +25,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_ACCEPTS_PER_POLL: u64 = 4_096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_STREAMS_PER_CONNECTION: u32 = 4_096;
+/// Well above the queues of a few sessions, whose requests can wait for seconds while bulk storage is down.
+const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
 /// Holds an unread body of 4 KiB for each stream. When the window runs out, clients split their bodies into small frames,
 /// which `h2` takes for an attack, and it closes the connection.
 const CONNECTION_WINDOW_BYTES: u32 = MAX_STREAMS_PER_CONNECTION << 12;
