@@ -149,7 +149,7 @@ docs. The README's commands, and the examples of `docs/cli.md`, ran from a clean
 
 ### Defaults
 
-Each fix has a test. Only the simulator and the existing tests checked these fixes independently of their author.
+Each fix has a test.
 
 | Default | Effect | Now |
 | --- | --- | --- |
@@ -184,6 +184,8 @@ Left as they are, and documented:
 | 3349d62, background scrub | A scrub forgot that a restored value awaited its flush, so a snapshot could leave without it | Fixed |
 | 4ab61ab, expiring credit | None | |
 | 3f56865, prefetch task | The task parses the body again, and `--request-memory` does not count that copy | Open. It at most doubles a request's parsed form |
+| 0bbb3a7, 568e8cb, admission queue | No waiter is left without a dispatcher, and both queues are bounded. An HTTP/2 connection may now hold 64 MiB of unread bodies instead of 1 MiB | Documented |
+| 9364b09, the client's limit | A withheld attempt keeps an earlier `unknown`. A forwarded refusal loses its scope, so the client limits only that session | Left |
 
 ### Changed tests
 
@@ -196,6 +198,7 @@ Each was run against a deliberate defect.
 | cli `uncorrectable_bit_in_applied_state_*`, `uncorrectable_bit_in_the_only_tail_*` | No value is restored; no damaged file is kept | Both fail |
 | cli `outage_affects_only_cold_pages_*`, which now pins its session | Every error's outcome is `unknown` | Fails |
 | cli `cold_pages_of_different_statements_*`, which now warms the journal | No prefetch | Fails |
+| quirelog `saturated_process_refuses_*`, which now waits for a refusal of process scope | Nothing is refused on arrival | Fails |
 | store `one_intact_disk_restores_two_empty_ones`, which now forces a recovery first | An empty majority is verified | Fails, as does the new test with a lagging survivor |
 
 ### Design

@@ -1,8 +1,9 @@
 //! Repairs the damaged values of a loaded replica, which keeps its role in Raft meanwhile.
 //!
-//! A failed read, also of the background scrub, starts a scrub, which lists every damaged key. The state machine rewrites what memory holds, and the
-//! replica asks the other members for the rest. Only replies that need a missing value fail. A value is lost once every
-//! other member has answered without it. Until then a leader sends no snapshot, which could overwrite the last copy.
+//! A failed read, also of the background scrub, starts a scrub, which lists every damaged key. The state machine
+//! rewrites what memory holds, and the replica asks the other members for the rest. Only replies that need a missing value
+//! fail. A value is lost once every other member has answered without it. Until then a leader sends no snapshot, which
+//! could overwrite the last copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 
