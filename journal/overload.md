@@ -267,8 +267,16 @@ clients split bodies into small frames, and `h2` closed the connection as an att
 The window now holds 4 KiB for each stream, and a test sends 12,000 steps at once. After the runs above the limit was raised to
 16,384 streams, because two ledgers that wait for bulk storage could have taken all 4,096 of a client.
 
+## The final runs
+
+[docs/benchmarks.md](../docs/benchmarks.md#overload) has them: phases of 10 s, built with LTO, on three other machines. They are worse than
+the runs above in two places. Beside a flood the others had 90-93%, with 2,100-3,300 refusals; the probe design had 63, 86 and 100%.
+And the stalls at 90% cost up to 26% of the steps, on a machine whose capacity fell by 22% during the run, so that the load exceeded it.
+
 ## Not solved
 
+- A round has a fixed size however long the refusals of a flood make it, so other slots can wait 200 ms and be refused. That
+  is the likely cause of the refusals beside a flood. A size that grows with them was not tried.
 - Clients that ignore refusals, or many that each have fewer than 16 requests in flight, still cost a third of a step for each.
 - Without TLS, the 200 ms before the first refusal open up to 8,000 connections.
 - Bodies above 4 KiB on all streams of an HTTP/2 connection can still exhaust its window.
