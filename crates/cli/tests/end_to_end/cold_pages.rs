@@ -16,8 +16,9 @@ async fn assert_cold_pages_are_fetched_at_the_same_time(first_sql: &str) {
     drop_all_caches(&mut cluster).await;
     // This loads the journal's pages, so the first miss of the next step is in one of its statements.
     execute_sql(&session, "SELECT 1").await;
-    let settings = FaultSettings { latency_ms: 1000.0, ..FaultSettings::default() };
-    cluster.get_bulk_probe().unwrap().set_faults(settings).await.unwrap();
+    // No read completes until the test has counted them.
+    let probe = cluster.get_bulk_probe().unwrap();
+    probe.set_faults(FaultSettings { latency_ms: 600_000.0, ..FaultSettings::default() }).await.unwrap();
 
     let update = |index| Statement::new("UPDATE document SET body = ?1 WHERE rowid = ?1 * 100").bind(index);
     let statements: Vec<_> = [Statement::new(first_sql)].into_iter().chain((1..=8).map(update)).collect();
@@ -26,7 +27,11 @@ async fn assert_cold_pages_are_fetched_at_the_same_time(first_sql: &str) {
         let owner = cluster.find_node(&get_owner_name(&session).await).ok()?;
         (read_metric(&owner.url, DEMAND_READS).await.ok()? >= 3.0).then_some(())
     });
-    let (reply, ()) = tokio::join!(session.transact(&statements), wait_for_reads);
+    let release_reads = async {
+        wait_for_reads.await;
+        probe.set_faults(FaultSettings::default()).await.unwrap();
+    };
+    let (reply, ()) = tokio::join!(session.transact(&statements), release_reads);
     reply.unwrap();
     assert_eq!(query_value(&session, "SELECT sum(body) FROM document WHERE typeof(body) = 'integer'").await, 36);
 }
