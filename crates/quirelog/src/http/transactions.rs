@@ -21,6 +21,8 @@ use crate::sql::{StatementList, restore_results, shorten_results};
 const DEFAULT_PAGE_SIZE: u32 = 1_000;
 const MAX_PAGE_SIZE: u32 = 10_000;
 const MAX_CONCURRENT_PREFETCHES: usize = 16;
+/// The prefetch parses the body again, and the request's memory budget does not cover that copy.
+const MAX_PREFETCH_BODY_BYTES: usize = 256 << 10;
 
 pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
     let list = parse_statements(request)?;
@@ -43,7 +45,7 @@ pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> 
     // and bulk permits that the transaction may wait for.
     let mut prefetch = None;
     let start_prefetch = || {
-        if prefetch.is_none() && session.pages().has_bulk_packs() {
+        if prefetch.is_none() && request.body.len() <= MAX_PREFETCH_BODY_BYTES && session.pages().has_bulk_packs() {
             let task = tokio::spawn(prefetch_statements(session.clone(), request.body.clone()));
             prefetch = Some(AbortOnDropHandle::new(task));
         }
