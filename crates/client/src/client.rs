@@ -1,5 +1,6 @@
 //! Sending one request: choosing a serving process, retrying, and tracking what is known about the outcome.
 
+use std::convert::Infallible;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -15,13 +16,14 @@ use crate::throttle::Throttle;
 use crate::{Error, Outcome, Problem, Session};
 
 const OWNER_CACHE_CAPACITY: usize = 100_000;
-const FAILED_URL_CAPACITY: usize = 1_000;
+const URL_CACHE_CAPACITY: usize = 1_000;
 /// How long all requests avoid a process that did not reply, unless another process names it as an owner.
 const FAILED_URL_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A timeout does not close an HTTP/2 connection, so only pings detect a broken one.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 const PING_TIMEOUT: Duration = Duration::from_secs(8);
+const SHARED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 /// As the server's `Retry-After`.
 const THROTTLED_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -105,6 +107,8 @@ struct ClientState {
     next_url_index: AtomicUsize,
     owner_urls: Cache<String, Arc<str>>,
     failure_times: Cache<Arc<str>, Instant>,
+    /// The HTTPS URLs for which `wait_for_shared_connection` has run since their last broken connection.
+    connected_urls: Cache<Arc<str>, ()>,
     url_throttle: Throttle,
     session_throttle: Throttle,
 }
@@ -145,7 +149,8 @@ impl Client {
             urls,
             next_url_index: 0.into(),
             owner_urls: Cache::new(OWNER_CACHE_CAPACITY),
-            failure_times: Cache::new(FAILED_URL_CAPACITY),
+            failure_times: Cache::new(URL_CACHE_CAPACITY),
+            connected_urls: Cache::new(URL_CACHE_CAPACITY),
             url_throttle: Throttle::new(),
             session_throttle: Throttle::new(),
         })))
@@ -186,6 +191,9 @@ impl Client {
         let mut may_have_committed = false;
         loop {
             let url = self.choose_url(&request);
+            if !request.is_long_running {
+                self.wait_for_shared_connection(&url).await;
+            }
             let set_timeout = |builder: RequestBuilder| {
                 if request.is_long_running { builder } else { builder.timeout(attempt_timeout) }
             };
@@ -198,7 +206,11 @@ impl Client {
             };
             may_have_committed |= error.outcome() == Outcome::Unknown;
             if let Error::Transport { source, .. } = &error {
-                attempt_timeout *= if source.is_timeout() { 2 } else { 1 };
+                if source.is_timeout() {
+                    attempt_timeout *= 2;
+                } else {
+                    self.0.connected_urls.remove(&url);
+                }
                 request.session.as_ref().and_then(|session| self.0.owner_urls.remove(session));
                 self.0.failure_times.insert(url, Instant::now());
             }
@@ -224,6 +236,19 @@ impl Client {
             let urls = state.urls[first_index..].iter().chain(&state.urls[..first_index]);
             urls.min_by_key(|url| get_failure_time(url)).unwrap_or(&state.urls[first_index]).clone()
         })
+    }
+
+    /// Until a TLS handshake has negotiated HTTP/2, each concurrent request would open a connection of its own, and all
+    /// but one would be discarded. An error is left for the request itself to report.
+    async fn wait_for_shared_connection(&self, url: &Arc<str>) {
+        if url.starts_with("https://") {
+            let timeout = SHARED_CONNECTION_TIMEOUT.min(self.0.options.attempt_timeout);
+            let connect = async {
+                let _ = self.0.http.get(format!("{url}/healthz")).timeout(timeout).send().await;
+                Ok::<_, Infallible>(())
+            };
+            let Ok(()) = self.0.connected_urls.get_or_insert_async(url, connect).await;
+        }
     }
 
     fn build_attempt(&self, request: &Request, url: &str) -> RequestBuilder {

@@ -3,16 +3,19 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::try_join_all;
 use object_store::memory::InMemory;
 use quirelog::App;
 use quirelog::security::{Scope, Security, create_token};
 use quirelog::server::{EngineConfig, Server, SystemClock};
+use quirelog_client::ClientOptions;
 use quirelog_protocol::net::{TlsOptions, create_certificate_authority, issue_node_certificate};
 use quirelog_state::MemoryStore;
 use reqwest::{Certificate, Identity, RequestBuilder};
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::{HttpReply, wait_until};
 
@@ -300,4 +303,29 @@ fn an_invalid_token_file_is_named_without_quoting_it() {
     assert!(load_error(&tls).contains("line 7: unknown field `prefx`"), "{}", load_error(&tls));
     std::fs::write(&path, &token).unwrap();
     assert!(load_error(&tls).contains("tokens.toml: line 1") && !load_error(&tls).contains(&token[4..]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_first_requests_of_a_client_share_one_handshake() {
+    let cluster = SecureCluster::start().await;
+    let (proxy, server_address) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), &cluster.urls[0]["https://".len()..]);
+    let options = ClientOptions {
+        token: Some(cluster.admin_token.clone()),
+        ca_certificates: Some(std::fs::read(cluster.tls.tls_ca.as_ref().unwrap()).unwrap()),
+        ..ClientOptions::default()
+    };
+    let url = format!("https://{}", proxy.local_addr().unwrap());
+    let client = quirelog_client::Client::with_options([url], options).unwrap();
+    // The proxy accepts one connection. It keeps listening, so that a second one stays in its queue.
+    let (proxy_connection, requests) = (proxy.accept(), try_join_all((0..50).map(|_| client.get_cluster())));
+    let forward_connection = async {
+        let mut server = TcpStream::connect(server_address).await.unwrap();
+        tokio::io::copy_bidirectional(&mut proxy_connection.await.unwrap().0, &mut server).await
+    };
+    tokio::select! {
+        statuses = requests => assert_eq!(statuses.unwrap().len(), 50),
+        result = forward_connection => panic!("the connection ended with {result:?}"),
+    }
+    assert!(proxy.accept().now_or_never().is_none(), "the client opened a second connection");
 }
