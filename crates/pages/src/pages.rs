@@ -7,7 +7,7 @@ use std::time::Duration;
 use quirelog_format::{PinId, SessionId};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
-use quirelog_protocol::shard::{Command, OpenRequest, Reply};
+use quirelog_protocol::shard::{Command, OpenRequest, Query, Reply};
 use tokio::sync::Semaphore;
 
 use crate::bulk::BulkStore;
@@ -82,8 +82,13 @@ impl Pages {
         let Services { store, settings, server, config, credit, open_pacer, .. } = &*self.0;
         let shard = session.slot().shard(settings.shard_count);
         let preload_bytes = config.preload_bytes;
+        // The first step of such a session may also wait for bulk storage, so it is opened before the others.
+        let has_bulk_packs = async {
+            let reply = store.query(shard, Query::GetSession(session.clone())).await;
+            matches!(reply, Ok(Reply::Status(status)) if status.bulk_bytes > 0)
+        };
+        open_pacer.wait_for_turn(has_bulk_packs).await;
         let request = OpenRequest { session, server: *server, assignment_version, create, preload_bytes };
-        open_pacer.wait_for_turn().await;
         let reply = store.submit(shard, Command::Open(request));
         credit.prefetch(shard);
         let reply = reply.await;

@@ -58,7 +58,7 @@ pub struct ServeOptions {
     /// Open sessions above which idle ones are closed early
     #[arg(long, env = "QUIRELOG_MAX_OPEN_SESSIONS", value_name = "COUNT", default_value = "65536")]
     pub max_open_sessions: NonZeroUsize,
-    /// Sessions opened per second, where a tiny one counts less. A higher rate ends a large failover sooner, and delays
+    /// Most sessions opened per second, where a tiny one counts less. A higher rate ends a large failover sooner, and delays
     /// the other sessions more meanwhile
     #[arg(long, env = "QUIRELOG_MAX_OPEN_RATE", value_name = "COUNT", default_value = "600")]
     pub max_open_rate: NonZeroU32,

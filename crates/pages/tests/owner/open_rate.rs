@@ -1,4 +1,4 @@
-//! The limit on the rate of opens, in simulated time.
+//! The rate and the order of opens, in simulated time.
 
 use std::time::Duration;
 
@@ -28,4 +28,32 @@ async fn burst_of_opens_is_paced_unless_the_sessions_are_empty() {
     // The first 16 start at once.
     assert!((1900..2200).contains(&measure_opens("full").await.as_millis()));
     assert!(measure_opens("empty").await < Duration::from_millis(300));
+}
+
+/// Opens the sessions at once on a new server. Returns the milliseconds until each was open.
+async fn measure_open_times(cluster: &Cluster, names: &[String]) -> Vec<u128> {
+    let (server, started_at) = (cluster.start_server(create_manual_config()), Instant::now());
+    let open_session = async |name: &String| {
+        server.open_session(name).await;
+        started_at.elapsed().as_millis()
+    };
+    join_all(names.iter().map(open_session)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn queue_is_spread_over_half_a_second_and_a_session_with_bulk_packs_goes_first() {
+    let cluster = Cluster::new();
+    let server = cluster.start_server(create_manual_config());
+    let names: Vec<_> = (0..500).map(|index| format!("full-{index}")).collect();
+    for (seed, name) in (0..).zip(&names) {
+        Model::new(seed).resize(&server.open_session(name).await, 520).await;
+    }
+    // The minimum rate, the rate that the queue requires, and the maximum rate.
+    for (session_count, expected_ms) in [(46, 190..220), (200, 480..520), (500, 790..830)] {
+        let last_ms = measure_open_times(&cluster, &names[..session_count]).await[session_count - 1];
+        assert!(expected_ms.contains(&last_ms), "{session_count} sessions took {last_ms} ms");
+    }
+    server.open_session(&names[199]).await.promote().await.unwrap();
+    let times_ms = measure_open_times(&cluster, &names[..200]).await;
+    assert!(times_ms[199] < 20 && times_ms[198] > 480, "{times_ms:?}");
 }
