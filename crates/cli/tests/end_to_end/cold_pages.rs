@@ -7,6 +7,22 @@ use crate::fixture::*;
 
 const DEMAND_READS: &str = r#"quirelog_bulk_requests_in_flight{priority="demand"}"#;
 
+#[tokio::test]
+async fn step_that_misses_several_bulk_pages_is_counted_once() {
+    let mut cluster = start_tiering_cluster(|options| options.servers = 1).await;
+    let [archive, small] = ["archive", "small"].map(|id| cluster.client.session(id));
+    for (session, row_count, operation) in [(&archive, 1000, "promote"), (&small, 10, "checkpoint")] {
+        session.transact(&build_document_insert(row_count)).await.unwrap();
+        session.run_maintenance(operation).await.unwrap();
+    }
+    drop_all_caches(&mut cluster).await;
+    for session in [archive, small] {
+        execute_sql(&session, "UPDATE document SET body = 1 WHERE rowid IN (5, 300, 600)").await;
+    }
+    let url = &cluster.find_node("server-0").unwrap().url;
+    assert_eq!(read_metric(url, "quirelog_transactions_with_bulk_miss_total").await.unwrap(), 1.0);
+}
+
 async fn assert_cold_pages_are_fetched_at_the_same_time(first_sql: &str) {
     let cluster = TestCluster::start(|options| options.promotion_threshold = Some(PROMOTION_THRESHOLD_BYTES));
     let mut cluster = cluster.await.unwrap();

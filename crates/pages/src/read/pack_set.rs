@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use quirelog_format::{Manifest, PackId, PackIndex, Page, PageNumber, SessionUid};
+use quirelog_format::{Manifest, PackId, PackIndex, Page, PageNumber, SessionUid, Tier};
 
 use super::pack::Pack;
 use super::{PackError, PackStore};
@@ -80,6 +80,11 @@ impl PackSet {
     pub fn try_read_page(&self, number: PageNumber) -> Option<Page> {
         let pack = self.find_candidates(number).next()?;
         pack.get_cached_page(pack.get_loaded_index()?, number)
+    }
+
+    /// The tier of the first pack that a fetch of the page reads.
+    pub fn find_page_tier(&self, number: PageNumber) -> Option<Tier> {
+        self.find_candidates(number).next().map(|pack| pack.info.tier)
     }
 
     /// Returns the pages in the order of `numbers`, reading in parallel those that are not in memory. They enter the

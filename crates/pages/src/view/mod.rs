@@ -9,7 +9,7 @@ mod tail;
 use std::sync::{Arc, Weak};
 
 pub use blocking::BlockingSource;
-use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, SessionUid};
+use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, SessionUid, Tier};
 use quirelog_protocol::shard::SessionImage;
 pub(crate) use tail::Tail;
 
@@ -118,6 +118,11 @@ impl View {
     pub fn into_page_fetch(self, number: PageNumber) -> impl Future<Output = Result<()>> {
         let view = Self(Arc::new(Snapshot { tail: self.0.tail.retain_page(number), ..Snapshot::clone(&self.0) }));
         async move { view.fetch_pages(&[number]).await }
+    }
+
+    /// Whether a fetch of the page reads bulk storage or the disk cache.
+    pub fn is_in_bulk_pack(&self, number: PageNumber) -> bool {
+        self.0.packs.find_page_tier(number) == Some(Tier::Bulk)
     }
 
     fn record_misses(&self, numbers: &[PageNumber]) {

@@ -46,6 +46,7 @@ pub struct Runner {
     can_block: bool,
     miss_counter: Counter,
     waiting_counter: Counter,
+    bulk_waiting_counter: Counter,
     blocking_counter: Counter,
 }
 
@@ -61,6 +62,7 @@ impl Runner {
             can_block: Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread,
             miss_counter: counter!("quirelog_transaction_page_misses_total"),
             waiting_counter: counter!("quirelog_transactions_with_page_miss_total"),
+            bulk_waiting_counter: counter!("quirelog_transactions_with_bulk_miss_total"),
             blocking_counter: counter!("quirelog_blocking_transactions_total"),
         }
     }
@@ -136,13 +138,15 @@ type Attempt<T, E> = Result<Result<Result<T, E>, Rerun>>;
 pub(super) struct Execution<'a> {
     executor: &'a Executor,
     miss_count: u32,
+    has_bulk_miss: bool,
     inline_budget: Duration,
     pub is_blocking: bool,
 }
 
 impl<'a> Execution<'a> {
     pub fn new(executor: &'a Executor) -> Self {
-        Self { executor, miss_count: 0, inline_budget: executor.runner.limits.inline_budget, is_blocking: false }
+        let inline_budget = executor.runner.limits.inline_budget;
+        Self { executor, miss_count: 0, has_bulk_miss: false, inline_budget, is_blocking: false }
     }
 
     pub async fn acquire_blocking_permit(&self) -> Option<SemaphorePermit<'a>> {
@@ -173,6 +177,10 @@ impl<'a> Execution<'a> {
         };
         runner.miss_counter.increment(1);
         runner.waiting_counter.increment(u64::from(self.miss_count == 0));
+        if !self.has_bulk_miss && view.is_in_bulk_pack(page) {
+            self.has_bulk_miss = true;
+            runner.bulk_waiting_counter.increment(1);
+        }
         self.miss_count += 1;
         if self.miss_count > MAX_MISS_COUNT {
             return Err(Error::unavailable(format!("the transaction missed {MAX_MISS_COUNT} pages")));
