@@ -4,13 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, WeakShared};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use parking_lot::Mutex;
-use quirelog_format::{Block, FormatError, ObjectKey, PackId, PackIndex, SessionUid};
-use rustc_hash::FxHashMap;
+use quirelog_format::{FormatError, ObjectKey, SessionUid};
 
 use super::retry::{AttemptError, Request, RequestRunner};
 use super::{BulkConfig, BulkStore, PackError, Priority};
@@ -18,26 +15,9 @@ use super::{BulkConfig, BulkStore, PackError, Priority};
 /// The most keys that S3 returns for one request.
 const LIST_PAGE_SIZE: usize = 1000;
 
-/// The priority is part of the identity, so that a demand read never waits in the prefetch queue.
-type ReadId = (PackId, Range<u32>, Priority);
-type BlockRead = BoxFuture<'static, Result<Vec<Block>, PackError>>;
-
 pub(crate) struct BulkScheduler {
     pub(super) store: Arc<dyn BulkStore>,
     pub(super) runner: RequestRunner,
-    reads_in_flight: Mutex<FxHashMap<ReadId, WeakShared<BlockRead>>>,
-}
-
-/// Unregisters a read when it finishes or its last waiter is cancelled.
-struct ReadRegistration {
-    scheduler: Arc<BulkScheduler>,
-    id: ReadId,
-}
-
-impl Drop for ReadRegistration {
-    fn drop(&mut self) {
-        self.scheduler.reads_in_flight.lock().remove(&self.id);
-    }
 }
 
 pub(super) fn format_path(key: ObjectKey) -> Path {
@@ -52,7 +32,7 @@ impl Request {
 
 impl BulkScheduler {
     pub fn new(store: Arc<dyn BulkStore>, config: BulkConfig) -> Arc<Self> {
-        Arc::new(Self { store, runner: RequestRunner::new(config), reads_in_flight: Mutex::default() })
+        Arc::new(Self { store, runner: RequestRunner::new(config) })
     }
 
     /// Reads `range` with one ranged GET, repeated if `verify` rejects the bytes.
@@ -68,32 +48,6 @@ impl BulkScheduler {
         let request = Request { operation: "get", uid: key.uid, required_pack: Some(key.pack), priority, size_bytes };
         let send = || async { Ok(verify(self.store.get_range(&path, range.clone()).await?)?) };
         self.runner.run_request(request, send).await
-    }
-
-    /// Reads and verifies `blocks`, sharing the request with any identical read in flight.
-    pub fn read_blocks(
-        self: &Arc<Self>,
-        key: ObjectKey,
-        index: &Arc<PackIndex>,
-        blocks: Range<u32>,
-        priority: Priority,
-    ) -> impl Future<Output = Result<Vec<Block>, PackError>> + use<> {
-        let id = (key.pack, blocks.clone(), priority);
-        let mut reads_in_flight = self.reads_in_flight.lock();
-        if let Some(read) = reads_in_flight.get(&id).and_then(WeakShared::upgrade) {
-            metrics::counter!("quirelog_bulk_merged_reads_total").increment(1);
-            return read;
-        }
-        let registration = ReadRegistration { scheduler: self.clone(), id: id.clone() };
-        let index = index.clone();
-        let read = async move {
-            let registration = registration;
-            let verify = |bytes| index.verify_blocks(blocks.clone(), bytes);
-            registration.scheduler.read_range(key, index.get_byte_range(blocks.clone()), priority, verify).await
-        };
-        let read = read.boxed().shared();
-        reads_in_flight.extend(read.downgrade().map(|weak| (id, weak)));
-        read
     }
 
     /// Copies an object inside bulk storage.

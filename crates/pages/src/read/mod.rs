@@ -4,6 +4,7 @@
 
 mod bulk_pack_writer;
 mod config;
+mod merged_reads;
 mod pack;
 mod pack_set;
 mod pack_store;

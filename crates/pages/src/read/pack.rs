@@ -112,20 +112,24 @@ impl Pack {
         })
     }
 
-    /// Reads `blocks` from the pack's tier with one request.
+    /// Reads `blocks` from the pack's tier with one request, which identical reads share.
     pub async fn read_durable_blocks(
         &self,
         index: &Arc<PackIndex>,
         blocks: Range<u32>,
         priority: Priority,
     ) -> Result<Vec<Block>, PackError> {
-        match self.info.tier {
-            Tier::Bulk => self.store.0.bulk.read_blocks(self.get_object_key(), index, blocks, priority).await,
-            Tier::Hot => {
-                let verify = |bytes| index.verify_blocks(blocks.clone(), bytes);
-                self.store.read_hot_range(self.info.id, index.get_byte_range(blocks.clone()), verify).await
+        let (store, index, key, tier) = (self.store.clone(), index.clone(), self.get_object_key(), self.info.tier);
+        let id = (key.pack, blocks.clone(), priority);
+        let read = async move {
+            let range = index.get_byte_range(blocks.clone());
+            let verify = |bytes| index.verify_blocks(blocks.clone(), bytes);
+            match tier {
+                Tier::Bulk => store.0.bulk.read_range(key, range, priority, verify).await,
+                Tier::Hot => store.read_hot_range(key.pack, range, verify).await,
             }
-        }
+        };
+        self.store.0.merged_reads.join_or_start(id, read).await
     }
 
     /// Returns `blocks` from the caches, with at most one request for those that are missing. Fills no cache.

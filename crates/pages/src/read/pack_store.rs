@@ -12,6 +12,7 @@ use quirelog_protocol::shard::{Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreError};
 use tokio::sync::Semaphore;
 
+use super::merged_reads::MergedReads;
 use super::prefetch::PrefetchBudget;
 use super::{PackError, ReadConfig};
 use crate::bulk::{BulkScheduler, BulkStore};
@@ -27,6 +28,7 @@ pub struct PackStore(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub store: Arc<dyn Store>,
     pub bulk: Arc<BulkScheduler>,
+    pub merged_reads: MergedReads,
     pub cluster: ClusterId,
     pub(super) config: ReadConfig,
     pub memory: MemoryCache,
@@ -47,6 +49,7 @@ impl PackStore {
         Ok(Self(Arc::new(Shared {
             store,
             bulk: BulkScheduler::new(bulk_store, config.bulk.clone()),
+            merged_reads: MergedReads::default(),
             cluster,
             memory: MemoryCache::new(config.memory_cache_bytes),
             disk: config.disk_cache.as_ref().map(DiskCache::create).transpose()?,

@@ -23,6 +23,7 @@ pub const PAGE_SIZE: u32 = 4096;
 #[derive(Default)]
 pub struct MockShard {
     pub blobs: Mutex<BTreeMap<PackId, Bytes>>,
+    pub query_count: Mutex<usize>,
     pub statuses: Mutex<BTreeMap<PackId, PackStatus>>,
     pub garbage: Mutex<Vec<GarbageObject>>,
 }
@@ -35,6 +36,7 @@ impl Store for MockShard {
     }
 
     fn query(&self, _: ShardId, query: Query) -> StoreFuture<Reply> {
+        *self.query_count.lock() += 1;
         let reply = match query {
             Query::ReadBlob { pack, offset, size_bytes } => (self.blobs.lock().get(&pack))
                 .map(|blob| Reply::Blob(blob.slice(offset as usize..(offset + size_bytes) as usize)))

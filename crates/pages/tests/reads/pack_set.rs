@@ -3,6 +3,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use quirelog_format::{Manifest, PackId, Page, PageNumber, SessionUid, Tier};
 use quirelog_pages::bulk::{BulkOptions, Priority};
@@ -19,6 +20,18 @@ async fn suspended_fetch_does_not_block_another_fetch_from_the_same_pack() {
     assert!(futures::poll!(&mut suspended_fetch).is_pending());
     let page = tokio::time::timeout(Duration::from_secs(60), fetch_page(&set, 1)).await;
     assert!(page.expect("the fetch waits for the suspended one").unwrap() == build_page(1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_misses_in_a_hot_pack_share_one_read() {
+    let fixture = Fixture::new(build_config());
+    let set = fixture.open_packs(vec![fixture.write_pack(1, Tier::Hot, 1..=1000).await]);
+    set.load_index(PackId(1)).await.unwrap();
+    *fixture.shard.query_count.lock() = 0;
+    let numbers = [1, 2, 1, 1, 2, 1000, 1000];
+    let pages = try_join_all(numbers.map(|number| fetch_page(&set, number))).await.unwrap();
+    assert!(pages == numbers.map(|number| build_page(1, number)));
+    assert_eq!(*fixture.shard.query_count.lock(), 2);
 }
 
 #[tokio::test(start_paused = true)]
