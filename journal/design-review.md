@@ -99,7 +99,8 @@ None gives a wrong answer, or loses a step with one faulty disk of three.
 
 Three were then fixed, each with a test. A scrub keeps a copy of the damaged bytes, which restores the "deletes nothing" check
 below. A forced recovery continues. An unloadable replica supplies the records of its intact segments. The delay to other
-sessions, and the rolled-back disk beside an unloadable one, remain as limits in [docs/store.md](../docs/store.md).
+sessions was [removed later](damaged-replicas.md). The rolled-back disk beside an unloadable one remains a limit in
+[docs/store.md](../docs/store.md).
 
 ### Checked and found sound
 
@@ -137,7 +138,7 @@ sessions, and the rolled-back disk beside an unloadable one, remain as limits in
 | `post-invoice` benchmark | The same checks on an easier workload: each rate starts with empty ledgers, for PostgreSQL too. Earlier figures are not comparable |
 | S3 stand-in | Waiting transfers follow new settings, so a slowdown ends on time. That shortens the recovery in `f3` without any change to the engine |
 
-## Third review: defaults, and the changes since c9b9fd3
+## Third review: defaults, and the changes from c9b9fd3 to 718628b
 
 ### Method
 
@@ -183,9 +184,11 @@ Left as they are, and documented:
 | 589025a, 7911c20, error correction | Parity does not cover a block that fails with an I/O error. A miscorrection is caught by the payload's own hash | Documented |
 | 3349d62, background scrub | A scrub forgot that a restored value awaited its flush, so a snapshot could leave without it | Fixed |
 | 4ab61ab, expiring credit | None | |
-| 3f56865, prefetch task | The task parses the body again, and `--request-memory` does not count that copy | Open. It at most doubles a request's parsed form |
+| 3f56865, prefetch task | The task parses the body again, and `--request-memory` does not count that copy | Only a body of up to 256 KiB is prefetched (b29da61) |
 | 0bbb3a7, 568e8cb, admission queue | No waiter is left without a dispatcher, and both queues are bounded. An HTTP/2 connection may now hold 64 MiB of unread bodies instead of 1 MiB | Documented |
 | 9364b09, the client's limit | A withheld attempt keeps an earlier `unknown`. A forwarded refusal loses its scope, so the client limits only that session | Left |
+| 85b5fda, the pace of opens | By its formula, a sustained 150 to 600 full opens a second settle at a wait of 250 ms each, where none waited before. Not measured | Left |
+| 84ffb42, f9ac59c, 7daf82a: shared handshake, a counter, merged hot reads | None. Any waiter drives a merged read, so a suspended one blocks no other | |
 
 ### Changed tests
 
@@ -197,11 +200,18 @@ Each was run against a deliberate defect.
 | The same | No check of the footer's hash | Both pass, and so did the old ones. The new `damage_to_any_byte_of_a_footer_is_noticed` fails |
 | cli `uncorrectable_bit_in_applied_state_*`, `uncorrectable_bit_in_the_only_tail_*` | No value is restored; no damaged file is kept | Both fail |
 | cli `outage_affects_only_cold_pages_*`, which now pins its session | Every error's outcome is `unknown` | Fails |
-| cli `cold_pages_of_different_statements_*`, which now warms the journal | No prefetch | Fails |
+| cli `cold_pages_of_different_statements_*`, which now warms the journal and holds the reads | No prefetch | Fails |
 | quirelog `saturated_process_refuses_*`, which now waits for a refusal of process scope | Nothing is refused on arrival | Fails |
-| store `one_intact_disk_restores_two_empty_ones`, which now forces a recovery first | An empty majority is verified | Fails, as does the new test with a lagging survivor |
+| store `one_intact_disk_restores_two_empty_ones`, which now forces a recovery first | An empty majority is verified | Fails, as does the new test with a lagging survivor. A second model found that it no longer committed a record afterwards, which it does again |
 
 ### Design
 
 The delay after a refused connection and the registration of SQL functions are each written once now. A search for repeated
 runs of six lines left only constants, route tables, parameter lists and the setup of tests.
+
+### Two cores
+
+`cargo test --workspace` ran four times under `taskset`, on two cores that other builds and tests shared, in about six minutes each.
+At 65cbd09 `promotion_that_waits_for_bulk_storage_holds_up_no_merge` failed, from the defect that 4ab61ab fixes. At 795a800 and
+718628b every test passed, 667 at the latter. The first run, at c9b9fd3, passed but for two doctest builds whose sources were
+edited during it.

@@ -190,8 +190,11 @@ fn one_intact_disk_restores_two_empty_ones_after_a_forced_recovery() {
     cluster.wait_until_settled();
     cluster.kill_node(survivor);
     let reply = unwrap_reply(cluster.call_leader(wrap_command(&Ledger::create_open_command(ShardId(0), 1))));
-    let Reply::Opened { image, .. } = reply else { panic!("expected Opened, got {reply:?}") };
-    cluster.ledger.unwrap().assert_complete(Reply::Image(image));
+    let Reply::Opened { epoch, image } = reply else { panic!("expected Opened, got {reply:?}") };
+    let ledger = cluster.ledger.as_mut().unwrap();
+    ledger.assert_complete(Reply::Image(image));
+    ledger.ownership.epoch = epoch;
+    cluster.commit_records(1);
 }
 
 #[test]
