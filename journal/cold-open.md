@@ -124,17 +124,83 @@ index's `OnceCell`, and the transaction then waited for it forever, with the ses
 open did not preload and a slow first run, and a failover supplies both. The simulator has no blocking threads, so it
 cannot reach this.
 
-An index now loads in a task of its own, which still makes progress when its caller is suspended. A suspended prefetch can
-also hold permits of the bulk scheduler, but a read that waits for one times out.
+An index now loads in a task of its own, which still makes progress when its caller is suspended. That left the general hazard: a
+suspended prefetch also kept its permits of the bulk scheduler. In a test with one permit, the transaction waited for it and failed
+after 15 s; with the default 192, about twelve such requests would do the same. The whole prefetch now runs in its own task.
 
 Eight failovers of `d173246`, which has the fix, followed on new machines of the same sizes: five SIGKILLs and three SIGSTOPs,
-in an order set beforehand. [docs/large-ledgers.md](../docs/large-ledgers.md#a-serving-process-fails-f2) has all of them. Each of
+in an order set beforehand. The p99 to the next commit was 0.61 to 0.67 s after a SIGKILL, and 1.23 to 1.26 s after a SIGSTOP. Each of
 the 6,783 moved ledgers, 401 of them large, committed within 1.66 s, no request failed and no node logged an error. The hang had
 appeared in one of five runs, and at that rate eight runs pass by chance one time in six, so the test is the stronger evidence.
 
 The other ledgers' p99 was 70 to 109 ms, as before. Its ratio rose to 3.3-5.3 because the baseline was quieter. In three runs the
 load generator lost under 0.1 cores to the hypervisor around the signal, and the ratio was still 3.4 to 4.4, so CPU time stolen
 from the generator does not explain the miss.
+
+## Where the other ledgers' time goes
+
+These runs keep the work of one survivor and shrink the rest: three serving processes with 4 cores, three store nodes with 3, and
+one machine with 4 for the generator and the stand-in. The victim has 217 to 253 aged ledgers, so each survivor gets about 120, as
+with eight processes. Large ledgers have 300 MiB, and the kill comes after 8 s of load. A temporary build traced every request,
+and each machine's CPU time and round trips were sampled every 25 ms. One run each:
+
+| Run | Other small ledgers' p99: before, next 10 s | Kill to next commit, p99 |
+| --- | --- | --- |
+| Unchanged, and the first on new machines | 28, 103 ms | 0.61 s |
+| The probes without a kill | 16, 20 ms | |
+| The kill without probes, so only the load reopens ledgers | 13, 15 ms | |
+| The probes use connections that exist | 20, 40 ms | 0.94 s |
+| The same, and forwarding over one HTTP/2 connection | 15, 28 ms | 0.68 s |
+| The same, with a preload of 256 KiB | 13, 36 ms | 1.38 s |
+| 180 opens a second, in bursts of 4 | 14, 29 ms | 0.95 s |
+| The same, with existing connections and HTTP/2 | 17, 36 ms | 0.98 s |
+
+**The survivors' CPU is the cause, not the generator.** In the first run they were 80 to 100% busy from 0.05 to 0.45 s after the kill. The
+generator sent at most 16 ms late, the median round trip took 2 to 12 ms, and the store nodes were at most 65% busy. The other steps' SQL took 1 to 4 ms
+throughout, and most of the delay was in their waits for a commit's reply. A reopen moves about 0.6 MB and costs about 9 ms of CPU, kernel and
+network tunnel included; no function had more than 4% of it. The worst 0.1 s came first, from TLS handshakes: the client opened a connection for each probe, although
+HTTP/2 then used only one, and a survivor opens one for each request that it forwards.
+
+Tried on other machines, whose p99 before the kill was 22 to 152 ms, and not kept:
+
+| Option | Other small ledgers' p99 in the next 10 s |
+| --- | --- |
+| Unchanged | 93, 74, 45 ms |
+| At most two sessions are decoded at once, large ones on a blocking thread, and workers poll for I/O nine times as often | 95, 84, 88 ms |
+| Forwarding over HTTP/2 | 49, 71, 79 ms |
+| Both | 50, 83 ms |
+
+HTTP/2 may gain something that this noise hides, but it would put all forwarded requests behind one flow control window.
+
+Two changes were kept. A queue of opens is spread over half a second instead of running at the maximum rate, and a session with bulk
+packs, which one query reveals, goes first. The client's first requests share one handshake. On a third set of machines:
+
+| Build | Other small ledgers' p99: before, next 10 s | Kill to next commit: p99, maximum |
+| --- | --- | --- |
+| Before | 17, 185; 19, 139; 22, 69 ms | 1.15, 1.27; 1.09, 1.13; **4.84, 5.83** s |
+| The pacer | 18, 104; 22, 67 ms | 0.83, 0.89; **2.01, 2.04** s |
+| The pacer and the client | 19, 95; 28, 81 ms | **3.52, 4.28; 1.88, 3.32** s |
+| Later, with merged hot reads too | 15, 39; 18, 37; 15, 39; 27, 50 ms | 1.23, 1.25; 0.67, 0.77; 0.79, 0.80; 0.91, 0.94 s |
+
+The first three rows alternated. The last ran 20 minutes later, so part of its gain may be the machines'. The client's gain is not
+visible in this table; without a kill, the probes' burst no longer changed the p99 in three runs. The pacer has a cost: by its formula, a
+sustained rate of 150 to 600 full opens a second settles at a wait of 250 ms each, where it had none.
+
+## Duplicate reads of hot packs
+
+As that fleet aged, its busiest large ledgers stalled for 2 to 6 s after a kill, with or without the new pacer. Their hot packs
+had grown to several MiB, beyond the preload.
+
+The first guess was that steps moved to a blocking thread and fetched their pages in turn, with the session's lock. Letting such a
+run still end at a miss for 50 ms did not help (maximum 5.5, 0.9, 1.1 s). Nor did 64 misses instead of 16 before a step blocks
+(1.7, 3.6, 5.4, 1.1 s), and in the second of those runs no step blocked at all. Neither was kept.
+
+A trace of each miss then showed five reads of hot packs in a row that took 270 to 690 ms each, while the store nodes read nothing from
+disk. Identical reads were merged only for bulk storage. Each queued step and the prefetch of each of its statements asked the store for the same
+128 KiB, and the longer that took, the more steps queued. Reads of both tiers are now merged, which gave the last row above.
+
+The slowest steps that remain wait 200 to 380 ms for each of their first two hot reads, probably behind the replies to opens on the
+same connection. A connection of their own was not tried.
 
 ## The first runs
 
