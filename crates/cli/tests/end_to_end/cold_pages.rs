@@ -8,19 +8,25 @@ use crate::fixture::*;
 const DEMAND_READS: &str = r#"quirelog_bulk_requests_in_flight{priority="demand"}"#;
 
 #[tokio::test]
-async fn step_that_misses_several_bulk_pages_is_counted_once() {
+async fn transaction_that_misses_several_bulk_pages_is_counted_once() {
     let mut cluster = start_tiering_cluster(|options| options.servers = 1).await;
     let [archive, small] = ["archive", "small"].map(|id| cluster.client.session(id));
     for (session, row_count, operation) in [(&archive, 1000, "promote"), (&small, 10, "checkpoint")] {
         session.transact(&build_document_insert(row_count)).await.unwrap();
         session.run_maintenance(operation).await.unwrap();
     }
-    drop_all_caches(&mut cluster).await;
-    for session in [archive, small] {
-        execute_sql(&session, "UPDATE document SET body = 1 WHERE rowid IN (5, 300, 600)").await;
-    }
-    let url = &cluster.find_node("server-0").unwrap().url;
-    assert_eq!(read_metric(url, "quirelog_transactions_with_bulk_miss_total").await.unwrap(), 1.0);
+    // Misses on a blocking thread are not counted, and on a busy machine any query can move to one. A query has no
+    // prefetch, which could load a page before the transaction misses it.
+    let bulk_miss_count = wait_until("both queries run inline", async || {
+        drop_all_caches(&mut cluster).await;
+        for session in [&archive, &small] {
+            query_rows(session, "SELECT hex(body) FROM document WHERE rowid IN (5, 300, 600)").await;
+        }
+        let url = &cluster.find_node("server-0").unwrap().url;
+        let count = read_metric(url, "quirelog_transactions_with_bulk_miss_total").await.unwrap();
+        (read_metric(url, "quirelog_blocking_transactions_total").await.unwrap() == 0.0).then_some(count)
+    });
+    assert_eq!(bulk_miss_count.await, 1.0);
 }
 
 async fn assert_cold_pages_are_fetched_at_the_same_time(first_sql: &str) {
