@@ -48,7 +48,9 @@ Trials in which some data sector stayed wrong, with uniformly random flips in on
 | 16 MiB | 1,000 | 2,000 | 2,000 | 343 | 0 |
 
 The process test now passed 200 of 200 runs. The simulator passes its disks' contents through the same encoding, and with the
-defect `no_error_correction` a shard stays without a leader.
+defect `no_error_correction` a shard stays without a leader. That fault is drawn after the others, so 100,000 seeds have
+exactly the crashes, power losses and damaged disks that they had before. The audit then repeated run 8's sequence on separate
+machines without a violation.
 
 ## Cost
 

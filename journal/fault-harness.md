@@ -79,12 +79,15 @@ one of them with 48 clients on two ledgers (34,466 acknowledged steps and 1,479 
 
 Each run had its own virtual machine: 8 cores for F1 and 4 for the random faults. No violation, and no overwritten object.
 
-| | c5a8836 | d2e088b | d173246 |
-| --- | --- | --- | --- |
-| F1, 1,000 cycles: stale commits and stale edits refused | 188, 139 | 197, 173 | 226, 160 |
-| F1: objects deleted while the old owner was paused | 4,328 | 4,343 | 4,344 |
-| Random faults for 10 minutes: faults | 223 | 215 | 217 |
-| Acknowledged steps, workflows, queries | 105,327, 4,709, 40,434 | 89,942, 3,808, 35,700 | 110,963, 4,819, 42,970 |
+| | c5a8836 | d2e088b | d173246 | 718628b, with exact pauses |
+| --- | --- | --- | --- | --- |
+| F1, 1,000 cycles: stale commits and stale edits refused | 188, 139 | 197, 173 | 226, 160 | 231, 287 |
+| F1: objects deleted while the old owner was paused | 4,328 | 4,343 | 4,344 | 4,673 |
+| Random faults for 10 minutes: faults | 223 | 215 | 217 | 206 |
+| Acknowledged steps, workflows, queries | 105,327, 4,709, 40,434 | 89,942, 3,808, 35,700 | 110,963, 4,819, 42,970 | 85,815, 3,719, 34,297 |
+
+The last run acknowledged the fewest steps. Each run drew its own faults on another machine, so the counts do not compare speeds.
+Its longest time without an acknowledgement was 16.8 s, whose cause was not traced.
 
 ### Deliberate defects
 

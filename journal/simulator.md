@@ -91,6 +91,8 @@ The last three ran on 8-core virtual machines, and the others on a shared machin
 | c5a8836, with damaged values and lost logs | 100,000 to 149,999 | 0 |
 | d2e088b | 0 to 99,999 | 0 |
 | d173246, which keeps the bytes of damaged values | 0 to 99,999 | 0 |
+| 795a800, with [error correction](error-correction.md) and flips in the only current copy | 100,000 to 139,999 | 0 |
+| 718628b | 0 to 99,999 | 0 |
 
 The run at 0470583 took 351 s on 30 threads. It acknowledged 13.2 million steps, refused 577,339 commits and 257,902 edits of
 ended epochs, and included 266,326 crashes, 133,739 power losses and 87,631 disk rollbacks.
