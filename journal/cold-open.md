@@ -202,6 +202,25 @@ disk. Identical reads were merged only for bulk storage. Each queued step and th
 The slowest steps that remain wait 200 to 380 ms for each of their first two hot reads, probably behind the replies to opens on the
 same connection. A connection of their own was not tried.
 
+## At full size, the other ledgers did not gain
+
+[docs/large-ledgers.md](../docs/large-ledgers.md#a-serving-process-fails-f2) has four failovers of `718628b`, with eight serving
+processes. They used other machines than those of `d173246`, six store nodes instead of nine and 60 s of load instead of 90, so they
+are no controlled comparison.
+
+| SIGKILL | Kill to next commit, p99 | Other small ledgers' p99: before, next 10 s | Ratio |
+| --- | --- | --- | --- |
+| `d173246` | 0.61 to 0.67 s | 18 to 25, 72 to 109 ms | 3.4 to 5.3 |
+| `718628b` | 0.78 to 0.89 s | 28 to 33, 95 to 108 ms | 2.9 to 3.9 |
+
+The ratio fell only because the baseline was higher, and the failover is slower, as the pacer intends. The p99 of ten seconds is now
+close to that of the first two (107 to 129 ms), so the delay outlasts the opens. The small cluster had hidden a second cause: with 240
+ledgers, its survivors had memory to spare. Here they were at their limit for tails. In the SIGSTOP run each made 20 to 47 checkpoints in the
+5 s after the signal, against 0 to 2 in the 5 s before. That they cause the remaining delay is likely, but was not isolated. The hypervisor
+also took 0.1 to 0.6 cores from each survivor before the signal.
+
+Next to try: a run with more `--tail-memory`, as a control; then checkpoints spread over a minute while the cache lends its memory.
+
 ## The first runs
 
 These are single runs on a shared machine whose load average moved between 45 and 125.

@@ -11,7 +11,7 @@ Of the 32 runs that ended before the bucket was full, four failed, in three test
 | Test | Failures | Duration of the run | Cause |
 | --- | --- | --- | --- |
 | `promotion_that_waits_for_bulk_storage_holds_up_no_merge` | 2 | 121, 122 s | A defect in the shard |
-| `cold_pages_of_different_statements_are_fetched_at_the_same_time` | 1 | 123 s | Not reproduced. Two possible causes were removed |
+| `cold_pages_of_different_statements_are_fetched_at_the_same_time` | 1 | 123 s | Probably a step that started no prefetch |
 | `outage_affects_only_cold_pages_and_an_owner_kill_during_it_loses_nothing` | 1 | 34 s | A wrong expectation |
 
 The first two match the lost run. Which of them it was cannot be known.
@@ -32,13 +32,17 @@ under the same load, and `credit_from_a_larger_budget_promotes_no_small_database
 
 ## Reads that were in flight for one second
 
-The test polled for three concurrent reads, each of which took one second. It did not fail again in 471 runs under load, so these
-causes come from reading the code:
+The test polled for three concurrent reads, each of which took one second. It did not fail again in 471 runs under load, so both
+possible causes were removed:
 
 - A poll that is delayed for a second misses the reads. They are now held until they have been counted. Without the prefetch the test
   still fails.
 - A step that exceeded its inline budget before its first miss started no prefetch, and read its pages one at a time with the session's
   lock held. A new test forces that, and timed out in the same way. The prefetch now starts after either kind of failed run.
+
+The second is the likelier. A new test of the miss counters, with a similar first step, later failed twice in about 35 runs of the suite. With
+the metrics printed, 1 of 120 such steps had moved to a blocking thread before its first miss. Misses there are not counted, so that test now
+repeats its queries until they run inline.
 
 ## A slot moved during a request
 
