@@ -40,7 +40,7 @@ possible causes were removed:
 - A step that exceeded its inline budget before its first miss started no prefetch, and read its pages one at a time with the session's
   lock held. A new test forces that, and timed out in the same way. The prefetch now starts after either kind of failed run.
 
-The second is the likelier. A new test of the miss counters, with a similar first step, later failed twice in about 35 runs of the suite. With
+The second is the likelier. A new test of the miss counters, with a similar first step, later failed twice in 27 runs of the suite. With
 the metrics printed, 1 of 120 such steps had moved to a blocking thread before its first miss. Misses there are not counted, so that test now
 repeats its queries until they run inline.
 
@@ -55,3 +55,9 @@ slot moves, so the test now pins the slot first. Its assertions are unchanged.
 
 After those 32 runs its 30 volumes were full, since some tests leave their objects behind. Every PUT then failed, and so did the tests that use it.
 Later runs started with an empty directory.
+
+## Result
+
+With the engine of `718628b` and that last test change, 66 of 66 runs of the 22 tests passed against SeaweedFS: three copies at once on
+ten cores, beside the store's process tests. Those ran 203 times, and `single_store_survives_a_kill` passed in each, so its one failure
+remains unexplained.
