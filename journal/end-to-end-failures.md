@@ -40,7 +40,7 @@ possible causes were removed:
 - A step that exceeded its inline budget before its first miss started no prefetch, and read its pages one at a time with the session's
   lock held. A new test forces that, and timed out in the same way. The prefetch now starts after either kind of failed run.
 
-The second is the likelier. A new test of the miss counters, with a similar first step, later failed twice in 27 runs of the suite. With
+The second is the likelier. A new test of the miss counters, with a similar first step, later failed twice in 30 runs of the suite. With
 the metrics printed, 1 of 120 such steps had moved to a blocking thread before its first miss. Misses there are not counted, so that test now
 repeats its queries until they run inline.
 
