@@ -20,14 +20,27 @@ its successor has committed. 32 ledgers of 80 KiB to 24 MiB take steps of one pa
 clients force checkpoints, promotions, compactions, cleanups and vacuums.
 
 The ledger example's bank runs inside the process, and its concurrent transfers have no known order of sending. So the audit
-serves `audit_server`, which adds one workflow through the public API. It inserts a random nonce, passes it to a mock bank in
+serves `audit_server`, which adds two workflows through the public API. One inserts a random nonce, passes it to a mock bank in
 the recorder, stores the receipt, sends four numbered messages and continues as new, three times. A step that was lost after
 its call would run again with another nonce. The bank fails 15% of the calls after recording them.
 
 Other clients write 4.6 MiB, more than the promotion threshold, into sessions that stay at 76 KiB.
 
-`audit/tests` corrupts a real record in 69 ways, and expects the matching rule each time. Every rule has such a case. Run 8
-is a control with a real loss. Checking takes about 60 s for a million attempts.
+From run 11 on, the audit also checks progress and schedules:
+
+- **Healthy periods.** Earlier runs checked availability only after the faults, so a restart hid a session that hung: they did
+  not find the deadlock that eda5e3a fixed. Now about 100 s of faults end with the kill of one server, and 35 s without faults
+  follow. In those, no request, session or due workflow may wait for more than 20 s, and after 20 s no request may get `unavailable`.
+  The manual promises progress but no time, so 20 s is the audit's own limit. It was set before run 11 and never changed.
+  In periods that were really healthy the slowest request took 5.3 s. Workflows measured up to 16.5 s, which is what a step reports
+  that ran just before the period on a clock 20 s ahead. So the limit cannot be lower than the clocks' offset.
+- **Schedules.** The second workflow follows a cron schedule of 1, 3, 10 or 120 s in each of 24 sessions that get no request during
+  the load. It records each deadline, `Context::now`, SQL's clock and the system's clock. Since adec211 the first two clocks are raised to
+  the deadline, so they would hide a timer that really expired early. The third is therefore checked too, in the part of a healthy
+  period after its first 20 s.
+
+`audit/tests` corrupts a real record in 82 ways, and expects the matching rule each time. Every rule has such a case. Runs 8
+and 14 are controls with a real loss and a real hang. Checking takes 60 to 120 s for a million attempts.
 
 | Promise | Rules |
 | --- | --- |
@@ -45,7 +58,10 @@ is a control with a real loss. Checking takes about 60 s for a million attempts.
 | A workflow's transactions commit once and in order, and it resumes with no request | `script_steps`, `workflow_durability`, `workflow_status` |
 | An acknowledged signal is kept, once for each key | `script_steps` |
 | An acknowledged cancellation stops a script | `cancellation` |
-| A timer is never early by the owner's clock | `early_timer` |
+| A timer is never early by the owner's clock, and the workflow's time stays at or after its deadline | `early_timer` |
+| Each occurrence of a schedule runs once and in order, with no request, also after an outage | `schedule_occurrences` |
+| Faults cost only time: once they end, every session and workflow makes progress | `request_progress`, `session_progress`, `workflow_progress`, `healthy_availability` |
+| `COMMIT`, `ATTACH`, a storage pragma, a change to `_quirelog_*` objects and `OR ROLLBACK` fail the whole step (from run 12) | `atomicity`, `error_code` |
 | A message takes effect once, so transfers conserve money | `transfer_postings`, `conservation` |
 | Messages run once and in the order of sending, also across `continue_as_new` | `message_delivery`, `message_order`, `payment_steps` |
 | An external call runs at least once, under one key of its own, after the steps before it are durable; a recorded value is the same on replay | `call_result`, `call_key`, `call_durability` |
@@ -54,9 +70,8 @@ is a control with a real loss. Checking takes about 60 s for a million attempts.
 | No shard exceeds its limit, which is above the budget only while falling to a lowered one | `hot_budget`, `enforced_hot_budget`, from the cluster's own figures, three times a second |
 | No object key is written twice | `object_keys` |
 
-**Not checked:** version markers and schedules; retention; the SQL sandbox, limits and token scopes; a real S3 service; every
-speed and memory figure. Availability is checked only after the faults, so a restart hides a session that hangs: the audit
-did not find the deadlock that eda5e3a fixed. The virtual machines' power loss keeps direct writes and whole 4 KiB blocks, and
+**Not checked:** version markers; retention; the rest of the SQL sandbox, limits and token scopes; a real S3 service; every
+speed and memory figure; a hang that a later fault ends before the next healthy period. The virtual machines' power loss keeps direct writes and whole 4 KiB blocks, and
 any fsync saves all renames. So it cannot show a missing fdatasync on the Raft log, a torn block or a missing directory fsync.
 
 ## Deployment
@@ -66,7 +81,8 @@ machines. The deployment followed `docs/operations.md` with mutual TLS, tokens a
 in the serving binary (`ledger`, and `audit_server` from run 6), and in options that make background work frequent: 4 shards,
 `--flush-size 1MiB`, `--log-retention 8MiB`, a promotion threshold of 1 MiB (4 MiB from run 5), 24 MiB of page cache, 32 MiB of
 tails, 64 MiB of disk cache and a sweep every 20 s. The stand-in answered in 10 ms at the median. A real bucket and systemd were
-not tried.
+not tried. From run 11 on, the stand-in had 1 core, each machine followed a fault timeline that was generated beforehand from a seed,
+and partitions and packet loss were nftables rules.
 
 Every command of the page worked as written, including these:
 
@@ -90,6 +106,10 @@ Every command of the page worked as written, including these:
 | 8 | a949555 | 270 s | The same | That sequence with a restart of the damaged node, then a forced recovery | 48,365 | 23,073 | **Failed**: 3,284 |
 | 9 | d2e088b | 2,160 s | The same | The full set. 119 values were replaced | 1,469,781 | 761,380 | 0 |
 | 10 | d173246 | 1,830 s | The same | The full set. 82 values were replaced | 1,295,512 | 672,477 | **2** of `early_timer`: see below |
+| 11 | adec211 | 790 s | The same | A part of the full set, without power losses and the restart of run 8 | 537,724 | 282,553 | 0 |
+| 12 | c3da5e6 | 815 s | The same | The sequence of run 8, 15 times, and that of run 5, five times, during server and bulk faults | 426,745 | 210,652 | 0 |
+| 13 | 5140288 | 743 s | The same | 22 power losses, and the sequence of run 8 five times | 570,796 | 317,568 | 0 |
+| 14 | 718628b | 2,075 s | The same | The extended set | 1,122,104 | 581,632 | **Failed**: 530 of the progress rules, and no other |
 
 The step counts include the 5% of keys that are sent again. In the rollback scenarios store 1 is cut off, so that stores 2
 and 3 alone hold the newest steps. Store 2 then restarts with an empty or an old disk and meets store 1 while store 3 is
@@ -111,17 +131,57 @@ The full set, with the counts of runs 9 and 10:
 | An empty disk, an old disk, a paused store, a replaced store machine, renewed certificates, server clocks off by 20 s, store clocks off by 2 h, flips in the disk caches, packet loss, slow disks, a full disk under each kind of node | At least 1 each |
 
 A fault that rolls a disk back or flips its bits starts only while all stores are ready. That guard skipped the flips of one
-sequence in run 9, which was repeated later in the run. **The full set leaves out the sequence of run 8, which still fails.**
+sequence in run 9, which was repeated later in the run. The full set leaves out the sequence of run 8.
 
 Run 10 also had 37,148 acknowledged workflow starts, 29,430 bank calls and 74,000 steps of small sessions. 14,772 of those steps
 began and ended within a bulk outage. One outage had none, as had two in run 9; other faults ran meanwhile, and the cause was not
 traced. The longest time without any acknowledged step was 15.8 s.
 
-After runs 1 to 3, 6, 9 and 10 the stand-in held exactly the objects and bytes that the cluster listed as live, so no object had leaked.
+The extended set, with the counts of run 14:
+
+| Fault | Count |
+| --- | --- |
+| The sequence of run 8: 3 to 100 flips in values and up to one in the log, a stale peer, an empty or old disk on the other, and a kill or planned stop of the damaged node, with and without its witness | 13 |
+| The sequence of run 5, with flips; with six overwrites of 128 KiB, which parity cannot correct | 2; 2 |
+| Flips or overwrites beside healthy peers, then a kill or a power loss | 4 |
+| Power losses | 22 |
+| Store kills; server kills, planned stops and pauses | 182; 216 |
+| Nodes cut off from some or all others | 47 |
+| Bulk outages; periods of bulk errors; lowered budgets | 25; 6; 12 |
+| Changes of a server's clock to -20, -3, 0 or +20 s, throughout the other faults; those that set it back | 404; 156 |
+| Healthy periods | 13 |
+| The other faults of the full set | At least 1 each |
+
+The stale peer is always one whose disk has had no flips since it was last empty, and the flips precede its partition. So
+an intact copy of all damaged data exists. Damage to data that no other replica had is a different fault, whose outcome
+[store.md](../docs/store.md#what-is-not-recovered) states; the audit does not inject it.
+
+Outages without a step of a small session did not recur: each of the 46 outages that were counted in runs 12 to 14 before the hang had 16 to
+1,215. One during the hang had 3, because each of the workload's three clients retries one session until it answers. So any fault that
+blocks three sessions stops that workload. That could explain runs 9 and 10, but is not proven for them.
+
+After runs 1 to 3, 6, 9, 10 and 13 the stand-in held exactly the objects and bytes that the cluster listed as live, so no object had leaked.
 
 ## Findings
 
-### Open: a damaged replica that restarts as the only current copy
+### Open: a serving process that cannot write its log keeps its slots and serves none
+
+An error in the audit's fault script exposed this. In run 14 the script filled a serving machine's disk, as planned, and then crashed
+because its own state file was on that disk. So the disk stayed full, and the clock 20 s ahead, for 7 minutes instead of 8 s.
+
+1. After 90 s the process's log, on the same disk, ended in the middle of a line.
+2. About 80 s later, during a partition of the stores, a third of all sessions began to fail with `this process does not hold slot assignment`.
+3. The control group listed the process with 5,462 slots. Its own `/readyz` said that it was not a member, and its map was stale.
+4. Freeing the disk changed nothing for 3 minutes. A restart of the process ended the outage, after 7.5 minutes.
+
+On one machine it takes 25 s: close the pipe of a serving process's standard error, and pause the process for 3 s. A second process with a
+working log recovers from the same pause. Earlier runs missed it because a disk was full for 8 s, and the last block of the log still had room.
+
+The checker reported 530 violations, all in the last three periods, which the crashed script had wrongly declared healthy. Those of
+the first follow from the script's error alone: temporary files failed with `unavailable`, and steps were dated 20 s late. The
+other two contain the hang. The first ten periods had no violation, and no answer of the whole run was wrong or lost.
+
+### Fixed: a damaged replica that restarts as the only current copy
 
 Run 8 added a restart to the sequence below, and failed at the first attempt:
 
@@ -130,12 +190,11 @@ Run 8 added a restart to the sequence below, and failed at the first attempt:
 3. One flip had hit the headers of a tail segment, so store 2 could not load that shard. Its log ends at 110,224, store 3's at 107,953.
 4. The shard stayed without a leader. Store 2 kept its files, and the logs and `/status` named the cause.
 
-[store.md](../docs/store.md#damaged-data) states this limit, and no client got a wrong answer up to there. But its only remedy
-is a forced recovery on store 3. That worked as written and lost 1,444 acknowledged ledger steps, which the checker reported
-under eleven rules. The flip preceded the partition, so store 3 probably held the damaged records and nothing had to be lost.
-It takes two faulty disks and a stale third. [damaged-replicas.md](damaged-replicas.md#not-done) has the next step.
+No client got a wrong answer up to there. But the only remedy was a forced recovery on store 3, which lost 1,444 acknowledged ledger
+steps. The checker reported that under eleven rules. Since 589025a a node [corrects such damage alone](error-correction.md). Runs 12 to 14
+repeated the sequence 33 times without a loss or an operator.
 
-### Open: two timers of run 10 expired while the owner's clock was behind their deadline
+### Fixed: two timers of run 10 expired while the owner's clock was behind their deadline
 
 At 10:53:11.97 two serving machines had their clocks set back by 20 s, during a bulk outage and under a budget of 15 MiB.
 
@@ -146,8 +205,9 @@ At 10:53:11.97 two serving machines had their clocks set back by 20 s, during a 
 
 Both deadlines had passed on every clock before the change, so neither timer was early in true time. The rule reads the clock in
 the step after the timer. Probably the owner found each timer due before the change, and the outage delayed the commit. The record
-cannot show when the owner compared the times, so that is not proven. The rule was not changed and the run was not repeated.
-Either the owner should compare again when it commits, or the promise should say that its clock has *reached* the deadline.
+cannot show when the owner compared the times, so that is not proven. Since adec211 a workflow's time never precedes its expired timers.
+The rule was not changed. In runs 11 to 14, 37 of 38,358 occurrences ran while the system's clock was behind their deadline, and
+the workflow's time was right in each.
 
 ### Fixed: a leader discards the only current copy of a shard
 
