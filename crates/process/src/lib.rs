@@ -30,7 +30,9 @@ const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// Logs to standard error: text on a terminal, otherwise one JSON object per line. `QUIRELOG_LOG` sets the filter.
 pub fn init_logging() {
     let filter = EnvFilter::try_from_env("QUIRELOG_LOG").unwrap_or_else(|_| EnvFilter::new("warn,quirelog=info"));
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // By default a failed write is reported with `eprintln!`, which then panics in whichever task was logging.
+    let builder =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
     // An application that embeds the engine may have installed its own subscriber, which then stays.
     let _ = if std::io::stderr().is_terminal() { builder.try_init() } else { builder.json().try_init() };
 }

@@ -6,12 +6,14 @@ mod load_meter;
 mod membership;
 mod session_table;
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 pub use config::{EngineConfig, Limits};
 use futures::StreamExt;
+use futures::{FutureExt, TryFutureExt};
 use membership::Membership;
 use quirelog_format::{SLOT_COUNT, SessionId, ShardId};
 use quirelog_pages::Pages;
@@ -201,6 +203,8 @@ impl Engine {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        runtime.spawn(self.stopped.clone().run_until_cancelled_owned(create_task(self.clone())));
+        let task = self.stopped.clone().run_until_cancelled_owned(create_task(self.clone()));
+        // Without one of these tasks the process would keep its slots but not serve them. After an exit they move.
+        runtime.spawn(AssertUnwindSafe(task).catch_unwind().map_err(|_| std::process::abort()));
     }
 }
