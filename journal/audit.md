@@ -164,7 +164,7 @@ After runs 1 to 3, 6, 9, 10 and 13 the stand-in held exactly the objects and byt
 
 ## Findings
 
-### Open: a serving process that cannot write its log keeps its slots and serves none
+### Fixed: a serving process that cannot write its log keeps its slots and serves none
 
 An error in the audit's fault script exposed this. In run 14 the script filled a serving machine's disk, as planned, and then crashed
 because its own state file was on that disk. So the disk stayed full, and the clock 20 s ahead, for 7 minutes instead of 8 s.
@@ -180,6 +180,9 @@ working log recovers from the same pause. Earlier runs missed it because a disk 
 The checker reported 530 violations, all in the last three periods, which the crashed script had wrongly declared healthy. Those of
 the first follow from the script's error alone: temporary files failed with `unavailable`, and steps were dated 20 s late. The
 other two contain the hang. The first ten periods had no violation, and no answer of the whole run was wrong or lost.
+
+A failed write to standard error had panicked in the task that watches the cluster map. Since a7b52c9 such a write is ignored, and
+a panic in such a task ends the process. The reproduction above then recovers.
 
 ### Fixed: a damaged replica that restarts as the only current copy
 
