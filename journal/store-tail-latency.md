@@ -246,3 +246,43 @@ The benchmark used to run all rates on one cluster. Its result then depended on 
 limit with three times PostgreSQL's rows. Each rate now starts on empty ledgers, for both systems, and
 [docs/benchmarks.md](../docs/benchmarks.md) reports a long run beside them. That change is not a gain of the engine: by the
 old method, the build before this round had a p99 of 8.7 ms at 60,000/s and 13.3 at 80,000.
+
+## The ratio on two machines
+
+The figures of that round came from a machine whose host other tenants loaded, at `d2e088b` (run 1) to `d173246` (runs 3 and 4).
+Steal time, in cores, is in parentheses.
+
+| System | Steps/s | p50, ms | p99 in ms: run 1 | Run 2 | Run 3 | Run 4 | CPU per step, us |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Quirelog | 20,000 | 1.5 | 3.9 | | | | 328 |
+| | 40,000 | 1.8 | 4.9 | | | | 216 |
+| | 60,000 | 2.0-2.4 | 6.1 | | 5.9 (0.07) | 7.9 (0.28) | 173-176 |
+| | 70,000 | 2.2-3.7 | 6.9 | 11.1 (0.36) | 7.0 (0.12) | 12.5 (0.88) | 162-173 |
+| | 80,000 | 2.6-4.1 | 9.9 | 12.6 (0.25) | 8.5 (0.11) | 13.1 (0.91) | 152-158 |
+| | 90,000 | 2.9-8.0 | 13.1 | 18.5 (0.28) | 9.9 (0.11) | 121 (1.75) | 141-154 |
+| | 100,000 | 4.6 | 16.0 | | | | 139 |
+| | 110,000 | 5.5 | 33.9 | | | | 134 |
+| PostgreSQL | 12,000 | 1.8 | 3.6 | | | | 610 |
+| | 14,000 | 1.8 | 3.5 | | | | 541 |
+| | 15,000 | 2.0-2.1 | | | 59 (0.38) | 6.8 (0.45) | 589-606 |
+| | 16,000 | 1.8-325 | 4.3 | | 7.0 (0.22) | 1,235 (0.88) | 550-639 |
+| | 17,000 | 2.2-2,045 | Saturated | 20.4 (0.19) | 514 (0.50) | | 614-763 |
+| | 18,000 | 42 | | 917 (0.17) | | | |
+| Ratio of the highest rates with p99 <= 10 ms | | | 5.0 | Neither passed | 5.6 | 4.0 | |
+
+The two systems run minutes apart, and in run 3, and probably run 1, the host was busier during PostgreSQL's highest rate.
+PostgreSQL has passed at 17,000 steps/s on a quiet host, and against that those ratios are 4.7 and 5.3. So the ratio is **4 to 5.3**.
+| Run | Steps/s | p50, ms | p99, ms | p99.9, ms | CPU per step, us | Steal, cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| Defaults | 60,000 | 2.0-2.2 | 6.3, 6.4, 5.3 | 8-15 | 172, 164, 173 | 0.04-0.06 |
+| `--tls` | 60,000 | 2.3-2.4 | 6.3, 10.7, 6.4 | 10-52 | 180, 177, 179 | 0.07-0.17 |
+| `--binary` of the baseline, `044e039`, with `--server-arg=--tail-memory=3GiB` | 60,000 | 2.7-3.0 | 35, 39, 26 | 40-56 | 185, 182, 175 | 0.04-0.12 |
+| `--ledgers 1` | 10,000 | 1.3-1.4 | 5.7, 6.1, 5.3 | 9-12 | 336-351 | 0.02-0.04 |
+| `--duration 10m` | 20,000 | 1.7, 1.9 | 6.8, 7.6 | 11.6, 17.3 | 354, 360 | 0.43, 0.69 |
+| `--duration 2m` | 60,000 | 3.3 | 12.8 | 19.3 | 188 | 0.55 |
+
+Three later runs on a quiet machine, now in [docs/benchmarks.md](../docs/benchmarks.md#results), gave 3.9 to 4.7. PostgreSQL
+reached 18,000 steps/s there, so **the ratios of 5 and more owed something to its bad luck**. A step also took about a fifth more
+CPU time on that machine, with the baseline too. The commits in between added sector checksums and the admission queue. Alternating
+twice on the loaded machine at 80,000/s, they cost nothing visible: 166 and 164 us against 169 and 171 before. A last run
+there, of `a7b52c9`, met 5 to 7 cores of steal time: Quirelog had a p99 of 37 ms at 20,000/s and saturated at 53,000, and PostgreSQL at 4,800.
