@@ -281,8 +281,8 @@ PostgreSQL has passed at 17,000 steps/s on a quiet host, and against that those 
 | `--duration 10m` | 20,000 | 1.7, 1.9 | 6.8, 7.6 | 11.6, 17.3 | 354, 360 | 0.43, 0.69 |
 | `--duration 2m` | 60,000 | 3.3 | 12.8 | 19.3 | 188 | 0.55 |
 
-Three later runs on a quiet machine, now in [docs/benchmarks.md](../docs/benchmarks.md#results), gave 3.9 to 4.7. PostgreSQL
-reached 18,000 steps/s there, so **the ratios of 5 and more owed something to its bad luck**. A step also took about a fifth more
-CPU time on that machine, with the baseline too. The commits in between added sector checksums and the admission queue. Alternating
+Six later runs on quiet machines, now in [docs/benchmarks.md](../docs/benchmarks.md#results), had a median of 4.4, and one reached 5.
+PostgreSQL passed at 18,000 steps/s in four of them, so **the ratios above owe something to the load during its runs**. A step also took about a fifth more
+CPU time on the quiet machines, with the baseline too. The commits in between added sector checksums and the admission queue. Alternating
 twice on the loaded machine at 80,000/s, they cost nothing visible: 166 and 164 us against 169 and 171 before. A last run
 there, of `a7b52c9`, met 5 to 7 cores of steal time: Quirelog had a p99 of 37 ms at 20,000/s and saturated at 53,000, and PostgreSQL at 4,800.
