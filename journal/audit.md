@@ -110,6 +110,7 @@ Every command of the page worked as written, including these:
 | 12 | c3da5e6 | 815 s | The same | The sequence of run 8, 15 times, and that of run 5, five times, during server and bulk faults | 426,745 | 210,652 | 0 |
 | 13 | 5140288 | 743 s | The same | 22 power losses, and the sequence of run 8 five times | 570,796 | 317,568 | 0 |
 | 14 | 718628b | 2,075 s | The same | The extended set | 1,122,104 | 581,632 | **Failed**: 530 of the progress rules, and no other |
+| 15 | a7b52c9 | 1,800 s | The same | The extended set, with full disks first: see below | 1,082,058 | 558,933 | **Failed**: 1 of `error_code` |
 
 The step counts include the 5% of keys that are sent again. In the rollback scenarios store 1 is cut off, so that stores 2
 and 3 alone hold the newest steps. Store 2 then restarts with an empty or an old disk and meets store 1 while store 3 is
@@ -152,6 +153,9 @@ The extended set, with the counts of run 14:
 | Healthy periods | 13 |
 | The other faults of the full set | At least 1 each |
 
+Run 15 used the same seed, and added four faults that fill the disk of a node's log while the node is cut off. To fit 1,800 s it left out the
+last seven scenarios and the replaced machine. It had the sequence of run 8 11 times, 22 power losses, 162 clocks set back and 11 healthy periods.
+
 The stale peer is always one whose disk has had no flips since it was last empty, and the flips precede its partition. So
 an intact copy of all damaged data exists. Damage to data that no other replica had is a different fault, whose outcome
 [store.md](../docs/store.md#what-is-not-recovered) states; the audit does not inject it.
@@ -160,9 +164,26 @@ Outages without a step of a small session did not recur: each of the 46 outages 
 1,215. One during the hang had 3, because each of the workload's three clients retries one session until it answers. So any fault that
 blocks three sessions stops that workload. That could explain runs 9 and 10, but is not proven for them.
 
-After runs 1 to 3, 6, 9, 10 and 13 the stand-in held exactly the objects and bytes that the cluster listed as live, so no object had leaked.
+After runs 1 to 3, 6, 9, 10, 13 and 15 the stand-in held exactly the objects and bytes that the cluster listed as live, so no object had leaked.
 
 ## Findings
+
+### Open: a snapshot query got `corrupt_data` during a planned stop
+
+One request of run 15 got status 500, which is not retryable: `no pack in manifest version 1 of session ... holds page 2081`. It
+queried a live snapshot of an imported session of 24 MiB that had been deleted. That state had been exported correctly 3 s before.
+
+| Seconds after the query began | Event |
+| --- | --- |
+| -2 to 10 | Bulk outage |
+| About 0 to 8 | Two stores are down or unverified, one of them with an old disk |
+| 4 | A serving process gets SIGTERM |
+| 10.4 | The error. The client's next request finds its connection closed |
+| About 11 | That process has exited |
+
+So the query probably waited on the stopping process, and a read that the shutdown cancelled was reported as damage. The record does not name
+the server, and the client released the snapshot without another query. So neither that cause nor the snapshot's integrity is proven.
+No other request got `corrupt_data`, no other rule was broken, and the run was not repeated.
 
 ### Fixed: a serving process that cannot write its log keeps its slots and serves none
 
@@ -182,7 +203,7 @@ the first follow from the script's error alone: temporary files failed with `una
 other two contain the hang. The first ten periods had no violation, and no answer of the whole run was wrong or lost.
 
 A failed write to standard error had panicked in the task that watches the cluster map. Since a7b52c9 such a write is ignored, and
-a panic in such a task ends the process. The reproduction above then recovers.
+a panic in such a task ends the process. The reproduction above then recovers, and run 15 broke no progress rule.
 
 ### Fixed: a damaged replica that restarts as the only current copy
 
