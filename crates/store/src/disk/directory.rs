@@ -6,7 +6,10 @@ use std::path::{Path, PathBuf};
 
 use crate::storage::{DiskError, DiskResult};
 
-const FORMAT_VERSION: &str = "4";
+const FORMAT_VERSION: &str = "5";
+/// Version 5 only adds commands and values, so the upgrade rewrites nothing but the version, which keeps the previous
+/// release away from them.
+const UPGRADABLE_VERSION: &str = "4";
 
 pub(super) struct DataDirectory {
     _lock: LockedFile,
@@ -18,6 +21,9 @@ impl DataDirectory {
         let version_path = path.join("format-version");
         match fs::read_to_string(&version_path) {
             Ok(version) if version.trim() == FORMAT_VERSION => Ok(()),
+            Ok(version) if version.trim() == UPGRADABLE_VERSION => {
+                replace_file(&version_path, FORMAT_VERSION.as_bytes())
+            }
             Ok(version) => Err(io::Error::other(format!("version is {:?}, expected {FORMAT_VERSION}", version.trim()))),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 replace_file(&version_path, FORMAT_VERSION.as_bytes())
