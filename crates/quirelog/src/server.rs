@@ -5,7 +5,6 @@ use std::sync::Arc;
 use quirelog_pages::bulk::BulkStore;
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ServerId;
-use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -13,6 +12,7 @@ use crate::App;
 pub use crate::clock::{Clock, SystemClock};
 use crate::engine::Engine;
 pub use crate::engine::{EngineConfig, Limits};
+pub use crate::http::{Listener, Peer, PeerError};
 use crate::http::{Service, serve_connections};
 use crate::security::Security;
 
@@ -25,8 +25,8 @@ pub struct Server {
 
 impl Server {
     /// Answers health checks at once. Other requests get `unavailable` until `join_cluster` returns.
-    pub fn listen(listener: TcpListener, limits: &Limits, security: Security) -> anyhow::Result<Self> {
-        security.check_listen_address(listener.local_addr()?)?;
+    pub fn listen(listener: impl Listener, limits: &Limits, security: Security) -> anyhow::Result<Self> {
+        security.check_listen_address(listener.get_address()?)?;
         let service = Arc::new(Service::new(limits, security));
         let shutdown = CancellationToken::new();
         let listener_task =

@@ -8,12 +8,16 @@ use quirelog_protocol::Store;
 use quirelog_sqlite::PoolOptions;
 use tokio::runtime::Handle;
 
+use crate::http::Peer;
+
 pub struct EngineConfig {
     pub name: String,
     /// Where other processes reach this one's HTTP API.
     pub url: String,
     /// Authenticates this process to the others when it forwards a request.
     pub peer_tls: Option<rustls::ClientConfig>,
+    /// Replaces TCP, and with it `peer_tls`, as the transport to other serving processes.
+    pub peer: Option<Arc<dyn Peer>>,
     pub limits: Limits,
     pub pages: PagesConfig,
     pub pool: PoolOptions,
@@ -34,6 +38,7 @@ impl Default for EngineConfig {
             name: "local".to_owned(),
             url: "http://127.0.0.1:0".to_owned(),
             peer_tls: None,
+            peer: None,
             limits: Limits::default(),
             pages: PagesConfig::default(),
             pool: PoolOptions::default(),

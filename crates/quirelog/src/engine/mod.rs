@@ -28,7 +28,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::clock::Clock;
 use crate::error::{Error, ErrorCode, Result};
-use crate::http::{Forwarder, SnapshotExecutors};
+use crate::http::{Forwarder, SnapshotExecutors, create_tcp_peer};
 use crate::session::{Runner, Session};
 use crate::workflow::{self, Registry};
 
@@ -68,7 +68,7 @@ impl Engine {
         let pages = Pages::new(store.clone(), bulk, settings, membership.server, config.pages.clone())
             .context("cannot create the page cache")?;
         let runner = Runner::new(ConnectionPool::new(config.pool.clone()), config.limits.clone(), clock.clone());
-        let forwarder = Forwarder::new(config.peer_tls.clone());
+        let forwarder = Forwarder::new(config.peer.clone().unwrap_or_else(|| create_tcp_peer(config.peer_tls.clone())));
         let engine = Arc::new(Self {
             config,
             clock,

@@ -1,79 +1,34 @@
-//! Sends one attempt of a request to the session's owner, over pooled connections.
+//! Sends one attempt of a request to the session's owner.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use http::{HeaderName, Request};
-use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::client::legacy::{Client, ResponseFuture};
-use hyper_util::rt::{TokioExecutor, TokioTimer};
 use metrics::{Counter, counter};
-use quirelog_protocol::net::get_node_server_name;
-use rustls::ClientConfig;
 use tokio::time::{sleep, timeout};
 
-use super::{Response, SessionRequest};
+use super::{Peer, PeerError, Response, SessionRequest};
 use crate::error::{Error, Outcome, Result};
 
 pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 /// Marks a forwarded request, and names the only assignment of the slot under which it may run.
 pub const ASSIGNMENT_VERSION: HeaderName = HeaderName::from_static("quirelog-assignment-version");
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Keepalive probes detect an owner that this process cannot reach although the control group can.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
-const KEEPALIVE_PROBE_COUNT: u32 = 3;
-const MAX_IDLE_CONNECTIONS_PER_OWNER: usize = 512;
-const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// A paused process's kernel still answers keepalive probes, so a request that waits this long checks its `/healthz`.
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Far above any reply that an owner builds.
 const MAX_REPLY_BYTES: usize = 1 << 30;
 
-enum PeerClient {
-    Plain(Client<HttpConnector, Body>),
-    Tls(Client<HttpsConnector<HttpConnector>, Body>),
-}
-
 pub struct Forwarder {
-    client: PeerClient,
+    peer: Arc<dyn Peer>,
     request_counter: Counter,
 }
 
 impl Forwarder {
-    pub fn new(tls_config: Option<ClientConfig>) -> Self {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
-        connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
-        connector.set_keepalive_retries(Some(KEEPALIVE_PROBE_COUNT));
-        let mut builder = Client::builder(TokioExecutor::new());
-        builder
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS_PER_OWNER);
-        let client = match tls_config {
-            None => PeerClient::Plain(builder.build(connector)),
-            Some(config) => {
-                connector.enforce_http(false);
-                let tls_builder = HttpsConnectorBuilder::new().with_tls_config(config).https_only();
-                let resolver = FixedServerNameResolver::new(get_node_server_name());
-                let connector =
-                    tls_builder.with_server_name_resolver(resolver).enable_http1().wrap_connector(connector);
-                PeerClient::Tls(builder.build(connector))
-            }
-        };
-        Self { client, request_counter: counter!("quirelog_forwarded_requests_total") }
-    }
-
-    fn send_request(&self, request: Request<Body>) -> ResponseFuture {
-        match &self.client {
-            PeerClient::Plain(client) => client.request(request),
-            PeerClient::Tls(client) => client.request(request),
-        }
+    pub fn new(peer: Arc<dyn Peer>) -> Self {
+        Self { peer, request_counter: counter!("quirelog_forwarded_requests_total") }
     }
 
     /// Resolves once the owner fails a health check. A request can take any time, so it has no timeout of its own.
@@ -82,7 +37,7 @@ impl Forwarder {
             sleep(HEALTH_CHECK_INTERVAL).await;
             let Ok(request) = Request::get(format!("{owner_url}/healthz")).body(Body::empty()) else { break };
             // A process that is stopping refuses connections while it finishes its requests.
-            if timeout(HEALTH_CHECK_TIMEOUT, self.send_request(request)).await.is_err() {
+            if timeout(HEALTH_CHECK_TIMEOUT, self.peer.send_request(request)).await.is_err() {
                 break;
             }
         }
@@ -109,13 +64,13 @@ impl Forwarder {
             Error::ownership_lost(format!("no reply from the session's owner at {owner_url}: {cause}"))
                 .with_outcome(outcome)
         };
-        let response = self
-            .send_request(forwarded)
-            .await
-            .map_err(|error| fail(&error, if error.is_connect() { Outcome::NotCommitted } else { Outcome::Unknown }))?;
+        let response = self.peer.send_request(forwarded).await.map_err(|error| match error {
+            PeerError::NotSent(_) => fail(&error, Outcome::NotCommitted),
+            PeerError::NoReply(_) => fail(&error, Outcome::Unknown),
+        })?;
         // The whole reply is read first, so that an owner that dies while sending it causes a retry.
         let (mut parts, body) = response.into_parts();
-        let body = to_bytes(Body::new(body), MAX_REPLY_BYTES).await.map_err(|error| fail(&error, Outcome::Unknown))?;
+        let body = to_bytes(body, MAX_REPLY_BYTES).await.map_err(|error| fail(&error, Outcome::Unknown))?;
         if !parts.status.is_success() {
             return Err(serde_json::from_slice(&body).unwrap_or_else(|error| fail(&error, Outcome::Unknown)));
         }

@@ -1,6 +1,8 @@
 //! Accepts HTTP/1.1 and HTTP/2 connections, with or without TLS, and bounds their number and their idle time.
 
 use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -32,18 +34,38 @@ const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
 const CONNECTION_WINDOW_BYTES: u32 = MAX_STREAMS_PER_CONNECTION << 12;
 const MAX_HEADER_BYTES: u32 = 64 << 10;
 
+/// A source of incoming connections.
+pub trait Listener: Send + 'static {
+    type Stream: AsyncRead + AsyncWrite + Unpin + Send + 'static;
+
+    fn get_address(&self) -> io::Result<SocketAddr>;
+
+    fn accept_connection(&mut self) -> impl Future<Output = io::Result<Self::Stream>> + Send;
+}
+
+impl Listener for TcpListener {
+    type Stream = TcpStream;
+
+    fn get_address(&self) -> io::Result<SocketAddr> {
+        self.local_addr()
+    }
+
+    async fn accept_connection(&mut self) -> io::Result<TcpStream> {
+        let (stream, _) = self.accept().await?;
+        stream.set_nodelay(true)?;
+        Ok(stream)
+    }
+}
+
 /// Serves until `shutdown` resolves, then lets the requests in progress finish.
-pub async fn serve_connections(listener: TcpListener, service: Arc<Service>, shutdown: impl Future<Output = ()>) {
+pub async fn serve_connections(mut listener: impl Listener, service: Arc<Service>, shutdown: impl Future<Output = ()>) {
     let connections = GracefulShutdown::new();
     let accept_connections = async {
         for accept_count in 1_u64.. {
             if accept_count % MAX_ACCEPTS_PER_POLL == 0 {
                 yield_now().await;
             }
-            match unconstrained(listener.accept())
-                .await
-                .and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream))
-            {
+            match unconstrained(listener.accept_connection()).await {
                 Ok(_) if connections.count() >= service.limits.max_connections => {
                     counter!("quirelog_http_refused_connections_total", "reason" => "limit").increment(1);
                 }
@@ -66,7 +88,11 @@ pub async fn serve_connections(listener: TcpListener, service: Arc<Service>, shu
     }
 }
 
-async fn serve_connection(stream: TcpStream, service: Arc<Service>, watcher: Watcher) {
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    service: Arc<Service>,
+    watcher: Watcher,
+) {
     let connection_gauge = gauge!("quirelog_http_connections");
     connection_gauge.increment(1);
     match &service.security.tls_acceptor {

@@ -10,6 +10,7 @@ mod forward;
 mod inline_wakes;
 mod listener;
 mod openapi;
+mod peer;
 mod refusal;
 mod request;
 mod response;
@@ -21,7 +22,8 @@ mod snapshots;
 mod transactions;
 
 pub use forward::{ASSIGNMENT_VERSION, Forwarder};
-pub use listener::serve_connections;
+pub use listener::{Listener, serve_connections};
+pub use peer::{Peer, PeerError, create_tcp_peer};
 pub use request::SessionRequest;
 pub use response::{Response, build_json_response, build_raw_json_response};
 pub use route::Route;
