@@ -12,9 +12,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use quirelog_format::{Block, PackId, PackIndex};
+use quirelog_format::{Block, PackIndex};
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
+
+use super::PackKey;
 
 const FILE_NAME: &str = "bulk-blocks";
 /// Writes beyond this many are skipped, so that a slow disk delays nobody.
@@ -28,7 +30,7 @@ pub struct DiskCacheConfig {
     pub size_bytes: u64,
 }
 
-type Key = (PackId, u32);
+type Key = (PackKey, u32);
 
 /// A position counts all bytes ever written. The file offset is the position modulo the capacity.
 #[derive(Default)]
@@ -85,14 +87,14 @@ impl DiskCache {
         Ok(Arc::new(Self { file, capacity_bytes: config.size_bytes, ring: Mutex::default(), pending_writes }))
     }
 
-    pub fn contains_block(&self, pack: PackId, block_index: u32) -> bool {
+    pub fn contains_block(&self, pack: PackKey, block_index: u32) -> bool {
         self.ring.lock().positions.contains_key(&(pack, block_index))
     }
 
     /// Returns one entry for each of `blocks`.
     pub async fn read_blocks(
         self: &Arc<Self>,
-        pack: PackId,
+        pack: PackKey,
         index: &Arc<PackIndex>,
         blocks: Range<u32>,
     ) -> Vec<Option<Block>> {
@@ -106,7 +108,7 @@ impl DiskCache {
         tokio::task::spawn_blocking(read).await.unwrap_or(misses)
     }
 
-    fn read_block(&self, pack: PackId, index: &PackIndex, block_index: u32) -> Option<Block> {
+    fn read_block(&self, pack: PackKey, index: &PackIndex, block_index: u32) -> Option<Block> {
         let position = *self.ring.lock().positions.get(&(pack, block_index))?;
         let range = index.get_byte_range(block_index..block_index + 1);
         let mut bytes = vec![0; (range.end - range.start) as usize];
@@ -122,7 +124,7 @@ impl DiskCache {
     }
 
     /// Writes consecutive `blocks` in the background, unless the disk is behind.
-    pub fn insert_blocks(self: &Arc<Self>, pack: PackId, first_block_index: u32, blocks: Vec<Block>) {
+    pub fn insert_blocks(self: &Arc<Self>, pack: PackKey, first_block_index: u32, blocks: Vec<Block>) {
         let Ok(permit) = self.pending_writes.clone().try_acquire_owned() else { return };
         let cache = self.clone();
         tokio::task::spawn_blocking(move || {

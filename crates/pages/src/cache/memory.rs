@@ -2,8 +2,10 @@
 
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
-use quirelog_format::{Block, Checksum, ChunkedBlock, PackId, PackIndex, Page, PageNumber, SessionUid};
+use quirelog_format::{Block, Checksum, ChunkedBlock, PackIndex, Page, PageNumber, SessionUid};
 use rustc_hash::FxBuildHasher;
+
+use super::PackKey;
 
 /// The cache's own slot and hash table entry, and the reference count of the bytes.
 const ENTRY_OVERHEAD_BYTES: u64 = 160;
@@ -19,8 +21,8 @@ const FREQUENT_SHARE: f64 = 0.75;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Key {
-    Page(PackId, PageNumber),
-    Block(PackId, u32),
+    Page(PackKey, PageNumber),
+    Block(PackKey, u32),
     /// The result of the deltas of a loaded tail, by its hash.
     TailPage(SessionUid, Checksum),
 }
@@ -79,28 +81,28 @@ impl MemoryCache {
         self.0.remove(&Key::TailPage(uid, hash));
     }
 
-    pub fn get_page(&self, pack: PackId, number: PageNumber) -> Option<Page> {
+    pub fn get_page(&self, pack: PackKey, number: PageNumber) -> Option<Page> {
         let Entry::Page(page) = self.0.get(&Key::Page(pack, number))? else { return None };
         Some(page)
     }
 
-    pub fn insert_page(&self, pack: PackId, page: Page) {
+    pub fn insert_page(&self, pack: PackKey, page: Page) {
         self.0.insert(Key::Page(pack, page.number()), Entry::Page(page));
     }
 
-    pub fn get_block(&self, pack: PackId, block_index: u32) -> Option<Block> {
+    pub fn get_block(&self, pack: PackKey, block_index: u32) -> Option<Block> {
         let Entry::Block(block) = self.0.get(&Key::Block(pack, block_index))? else { return None };
         Some(block.to_block())
     }
 
     /// Inserts copies of consecutive `blocks`: a slice of a larger buffer would hold more memory than it is charged.
-    pub fn insert_blocks(&self, pack: PackId, first_block_index: u32, blocks: &[Block]) {
+    pub fn insert_blocks(&self, pack: PackKey, first_block_index: u32, blocks: &[Block]) {
         for (block_index, block) in (first_block_index..).zip(blocks) {
             self.0.insert(Key::Block(pack, block_index), Entry::Block(block.copy_to_chunks(CHUNK_BYTES)));
         }
     }
 
-    pub fn remove_pack(&self, pack: PackId, index: &PackIndex) {
+    pub fn remove_pack(&self, pack: PackKey, index: &PackIndex) {
         let pages = index.pages().iter().map(|number| Key::Page(pack, PageNumber(number)));
         for key in pages.chain((0..index.block_count()).map(|block_index| Key::Block(pack, block_index))) {
             self.0.remove(&key);

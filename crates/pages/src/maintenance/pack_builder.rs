@@ -90,8 +90,10 @@ impl<'a> PackBuilder<'a> {
                 let overhead_bytes = PACK_OVERHEAD_BYTES + u64::from(writer.page_count() + 1) * PAGE_OVERHEAD_BYTES;
                 writer.size_bytes() + page_size + page_size / 8 + overhead_bytes > services.config.max_blob_bytes as u64
             }
-            Writer::Bulk { writer, hold } => {
-                services.pack_store.cache_pages(hold.id, should_cache.then(|| page.clone()));
+            Writer::Bulk { writer, .. } => {
+                if should_cache {
+                    writer.cache_page(page.clone());
+                }
                 writer.add_page(page).await?;
                 u64::from(writer.page_count() + 1) * page_size > services.config.max_bulk_pack_bytes
             }

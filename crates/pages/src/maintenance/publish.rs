@@ -143,7 +143,7 @@ impl Session {
             hold.set_in_manifest(true);
             holds.push(hold);
             blobs.push((info.id, pack.blob.clone()));
-            self.services.pack_store.cache_pages(info.id, pack.cached_pages.drain(..));
+            self.services.pack_store.cache_pages(info, pack.cached_pages.drain(..));
         }
         old_holds.iter().filter(|hold| edit.remove.contains(&hold.id)).for_each(|hold| hold.set_in_manifest(false));
         let retention = Arc::new(Retention::Owner { session: Arc::downgrade(self), holds });

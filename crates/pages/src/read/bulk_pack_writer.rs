@@ -11,6 +11,8 @@ use crate::bulk::Upload;
 
 const BLOCKS_PER_BATCH: usize = 16;
 const MAX_CONCURRENT_BATCHES: usize = 8;
+/// Bounds the pages that wait for the cache, outside its budget.
+const MAX_CACHED_BYTES: usize = 16 << 20;
 
 /// Takes pages in strictly ascending order. After an error or a cancelled call, drop it, which aborts the upload.
 pub struct BulkPackWriter {
@@ -23,6 +25,7 @@ pub struct BulkPackWriter {
     encoding_batches: VecDeque<BoxFuture<'static, Result<Vec<EncodedBlock>, FormatError>>>,
     writer: PackWriter,
     upload: Upload,
+    cached_pages: VecDeque<Page>,
 }
 
 impl PackStore {
@@ -39,6 +42,7 @@ impl PackStore {
             encoding_batches: VecDeque::new(),
             writer: PackWriter::new(page_size, options),
             upload: Upload::new(self.0.bulk.clone(), self.get_object_key(uid, pack)),
+            cached_pages: VecDeque::new(),
         }
     }
 }
@@ -54,6 +58,15 @@ impl BulkPackWriter {
         Ok(())
     }
 
+    /// Puts `page`, which the pack holds, in the memory cache once `finish` has computed the pack's hash. Beyond
+    /// `MAX_CACHED_BYTES` the highest page numbers are kept, since a ledger's newest rows are there.
+    pub fn cache_page(&mut self, page: Page) {
+        if self.cached_pages.len() >= MAX_CACHED_BYTES / self.page_size as usize {
+            self.cached_pages.pop_front();
+        }
+        self.cached_pages.push_back(page);
+    }
+
     pub fn page_count(&self) -> u32 {
         self.page_count
     }
@@ -67,6 +80,7 @@ impl BulkPackWriter {
             let (id, actual, expected) = (self.id, pack.info.page_count, self.page_count);
             return Err(PackError::Corrupt(format!("pack {id} holds {actual} of its {expected} input pages")));
         }
+        self.store.cache_pages(&pack.info, self.cached_pages);
         self.upload.finish(pack.bytes).await?;
         Ok((pack.info, pack.index))
     }

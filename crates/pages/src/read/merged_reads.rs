@@ -8,13 +8,14 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
-use quirelog_format::{Block, PackId};
+use quirelog_format::Block;
 use rustc_hash::FxHashMap;
 
 use crate::bulk::{PackError, Priority};
+use crate::cache::PackKey;
 
 /// The priority is part of the identity, so that a demand read never waits in the prefetch queue.
-type ReadId = (PackId, Range<u32>, Priority);
+type ReadId = (PackKey, Range<u32>, Priority);
 type BlockRead = BoxFuture<'static, Result<Vec<Block>, PackError>>;
 
 #[derive(Clone, Default)]

@@ -11,6 +11,7 @@ use tokio::sync::OnceCell;
 use super::prefetch::PrefetchProgress;
 use super::{PackError, PackStore};
 use crate::bulk::{Priority, spawn_cancellable};
+use crate::cache::PackKey;
 
 pub(super) struct Pack {
     pub store: PackStore,
@@ -28,6 +29,10 @@ impl Pack {
     pub fn new(store: &PackStore, uid: SessionUid, info: PackInfo) -> Self {
         let (prefetch, demanded_bytes, index, is_removed) = Default::default();
         Self { store: store.clone(), info, prefetch, demanded_bytes, uid, index, is_removed }
+    }
+
+    pub fn get_cache_key(&self) -> PackKey {
+        PackKey::from(&self.info)
     }
 
     pub fn mark_removed(&self) {
@@ -51,7 +56,7 @@ impl Pack {
             return PackIndex::decode(&self.info, &blob);
         }
         let index = PackIndex::decode_from_pack(&self.info, &blob)?;
-        self.store.0.memory.insert_blocks(self.info.id, 0, &index.verify_blocks(0..index.block_count(), blob)?);
+        self.store.0.memory.insert_blocks(self.get_cache_key(), 0, &index.verify_blocks(0..index.block_count(), blob)?);
         Ok(index)
     }
 
@@ -102,12 +107,12 @@ impl Pack {
     /// Returns page `number`, which the pack holds, if it or its block is in memory.
     pub fn get_cached_page(&self, index: &PackIndex, number: PageNumber) -> Option<Page> {
         let memory = &self.store.0.memory;
-        memory.get_page(self.info.id, number).or_else(|| {
+        memory.get_page(self.get_cache_key(), number).or_else(|| {
             let position = index.locate_page(number)?;
-            let block = memory.get_block(self.info.id, position.block_index)?;
+            let block = memory.get_block(self.get_cache_key(), position.block_index)?;
             // A block that does not decode counts as a miss here. The fetch that follows reports the cause.
             let page = block.read_page(number, position.index_in_block).ok()?;
-            memory.insert_page(self.info.id, page.clone());
+            memory.insert_page(self.get_cache_key(), page.clone());
             Some(page)
         })
     }
@@ -120,7 +125,7 @@ impl Pack {
         priority: Priority,
     ) -> Result<Vec<Block>, PackError> {
         let (store, index, key, tier) = (self.store.clone(), index.clone(), self.get_object_key(), self.info.tier);
-        let id = (key.pack, blocks.clone(), priority);
+        let id = (self.get_cache_key(), blocks.clone(), priority);
         let read = async move {
             let range = index.get_byte_range(blocks.clone());
             let verify = |bytes| index.verify_blocks(blocks.clone(), bytes);
@@ -139,10 +144,10 @@ impl Pack {
         blocks: Range<u32>,
         priority: Priority,
     ) -> Result<Vec<Block>, PackError> {
-        let (shared, id) = (&self.store.0, self.info.id);
-        let mut found: Vec<_> = blocks.clone().map(|block_index| shared.memory.get_block(id, block_index)).collect();
+        let (shared, key) = (&self.store.0, self.get_cache_key());
+        let mut found: Vec<_> = blocks.clone().map(|block_index| shared.memory.get_block(key, block_index)).collect();
         if let (Some(disk), Tier::Bulk, true) = (&shared.disk, self.info.tier, found.iter().any(Option::is_none)) {
-            for (slot, block) in found.iter_mut().zip(disk.read_blocks(id, index, blocks.clone()).await) {
+            for (slot, block) in found.iter_mut().zip(disk.read_blocks(key, index, blocks.clone()).await) {
                 *slot = slot.take().or(block);
             }
         }
@@ -166,13 +171,13 @@ impl Pack {
         blocks: Range<u32>,
         priority: Priority,
     ) -> Result<Vec<Block>, PackError> {
-        let (shared, id) = (&self.store.0, self.info.id);
+        let (shared, key) = (&self.store.0, self.get_cache_key());
         let fetched = self.read_blocks(index, blocks.clone(), priority).await?;
-        shared.memory.insert_blocks(id, blocks.start, &fetched);
+        shared.memory.insert_blocks(key, blocks.start, &fetched);
         if let (Some(disk), Tier::Bulk) = (&shared.disk, self.info.tier)
-            && !blocks.clone().all(|block_index| disk.contains_block(id, block_index))
+            && !blocks.clone().all(|block_index| disk.contains_block(key, block_index))
         {
-            disk.insert_blocks(id, blocks.start, fetched.clone());
+            disk.insert_blocks(key, blocks.start, fetched.clone());
         }
         Ok(fetched)
     }
@@ -196,7 +201,7 @@ impl Drop for Pack {
     fn drop(&mut self) {
         // A bulk pack is left to eviction: it has too many pages to remove on a thread that runs steps.
         if let (true, Tier::Hot, Some(index)) = (*self.is_removed.get_mut(), self.info.tier, self.index.get()) {
-            self.store.0.memory.remove_pack(self.info.id, index);
+            self.store.0.memory.remove_pack(self.get_cache_key(), index);
         }
     }
 }

@@ -62,7 +62,7 @@ impl PackSet {
     ) -> Self {
         let mut packs = Vec::with_capacity(manifest.packs.len());
         for info in &manifest.packs {
-            let known = known_packs.iter().find(|pack| pack.info.id == info.id).cloned();
+            let known = known_packs.iter().find(|pack| pack.get_cache_key() == info.into()).cloned();
             let pack = known.unwrap_or_else(|| Arc::new(Pack::new(store, uid, info.clone())));
             if let Some((_, blob)) = blobs.iter().find(|(id, _)| *id == info.id) {
                 pack.preload_blob(blob);
@@ -114,7 +114,7 @@ impl PackSet {
                 for (slot, number, position) in misses {
                     let block = &fetched[(position.block_index - blocks.start) as usize];
                     let page = block.read_page(number, position.index_in_block)?;
-                    pack.store.0.memory.insert_page(pack.info.id, page.clone());
+                    pack.store.0.memory.insert_page(pack.get_cache_key(), page.clone());
                     pages.push((slot, page));
                 }
                 Ok::<_, PackError>(pages)

@@ -60,9 +60,9 @@ impl PackStore {
     }
 
     /// Puts `pages`, which must be the versions that `pack` holds, in the memory cache.
-    pub fn cache_pages(&self, pack: PackId, pages: impl IntoIterator<Item = Page>) {
+    pub fn cache_pages(&self, pack: &PackInfo, pages: impl IntoIterator<Item = Page>) {
         for page in pages {
-            self.0.memory.insert_page(pack, page);
+            self.0.memory.insert_page(pack.into(), page);
         }
     }
 

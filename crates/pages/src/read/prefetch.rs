@@ -76,12 +76,12 @@ async fn prefetch_pack(pack: &Arc<Pack>, disk: &Arc<DiskCache>, limit_bytes: u64
         let size_bytes = range.end - range.start;
         let space = budget.space.clone().try_acquire_many_owned(size_bytes as u32);
         let (Ok(space), true) = (space, progress.size_bytes + size_bytes <= limit_bytes) else { break };
-        if !blocks.clone().all(|block_index| disk.contains_block(pack.info.id, block_index)) {
+        if !blocks.clone().all(|block_index| disk.contains_block(pack.get_cache_key(), block_index)) {
             let _turn = budget.rate.lock().await;
             let pause = Duration::from_secs_f64(size_bytes as f64 / config.prefetch_bytes_per_s as f64);
             let read = pack.read_durable_blocks(index, blocks.clone(), Priority::Prefetch);
             let (fetched, ()) = futures::join!(read, tokio::time::sleep(pause));
-            disk.insert_blocks(pack.info.id, blocks.start, fetched?);
+            disk.insert_blocks(pack.get_cache_key(), blocks.start, fetched?);
         }
         progress.block_count += blocks.len() as u32;
         progress.size_bytes += size_bytes;

@@ -91,13 +91,16 @@ impl Fixture {
     }
 
     pub async fn write_pack(&self, id: u64, tier: Tier, numbers: impl IntoIterator<Item = u32>) -> PackInfo {
-        let pages = numbers.into_iter().map(|number| build_page(id, number));
+        self.write_pages(PackId(id), tier, numbers.into_iter().map(|number| build_page(id, number))).await
+    }
+
+    pub async fn write_pages(&self, id: PackId, tier: Tier, pages: impl Iterator<Item = Page>) -> PackInfo {
         let (info, blob) = if tier == Tier::Hot {
             let mut writer = PackWriter::new(PAGE_SIZE, PackOptions::HOT);
             pages.for_each(|page| writer.add_page(&page).unwrap());
-            writer.finish(PackId(id), tier).map(|pack| (pack.info, pack.bytes)).unwrap()
+            writer.finish(id, tier).map(|pack| (pack.info, pack.bytes)).unwrap()
         } else {
-            let mut writer = self.store.create_bulk_pack(UID, PackId(id), PAGE_SIZE);
+            let mut writer = self.store.create_bulk_pack(UID, id, PAGE_SIZE);
             for page in pages {
                 writer.add_page(page).await.unwrap();
             }

@@ -5,4 +5,5 @@ mod fixture;
 mod garbage;
 mod mock_bulk;
 mod pack_set;
+mod reused_ids;
 mod scheduler;
