@@ -1,6 +1,13 @@
-//! Work that must not stop halfway when the request that started it is dropped.
+//! Work that runs apart from the task that started it.
+
+use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::error::{Error, Outcome, Result};
+
+/// False on a current-thread runtime, where the engine keeps its work on that thread so that the order repeats.
+pub fn can_block() -> bool {
+    Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread
+}
 
 /// Runs `future` in its own task, which continues if the caller is dropped.
 pub async fn run_to_completion<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> Result<T> {

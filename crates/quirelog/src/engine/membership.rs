@@ -66,7 +66,7 @@ impl Membership {
     /// Waits for the first cluster map.
     pub async fn connect(store: &dyn Store, info: ServerInfo) -> Self {
         Self {
-            server: ServerId(rand::random()),
+            server: ServerId(quirelog_random::draw_value()),
             info,
             is_draining: AtomicBool::new(false),
             routes: ArcSwap::from_pointee(Routes::new(fetch_newer_map(store, 0).await)),

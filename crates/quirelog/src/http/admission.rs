@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quirelog_format::{SLOT_COUNT, SlotId};
@@ -15,8 +15,10 @@ use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::{spawn_blocking, yield_now};
+use tokio::time::Instant;
 
 use super::refusal::Refusal;
+use crate::task::can_block;
 
 const ROUND_SIZE_PER_WORKER: usize = 64;
 /// A request starts the next round after this long, in case a task blocks the dispatcher's worker.
@@ -121,7 +123,7 @@ async fn dispatch_rounds(state: Arc<Mutex<State>>) {
     loop {
         // A task that yields joins its worker's queue, and one that another thread wakes joins the shared queue.
         yield_now().await;
-        if metrics.global_queue_depth() > 0 {
+        if can_block() && metrics.global_queue_depth() > 0 {
             _ = spawn_blocking(|| ()).await;
         }
         let mut state = state.lock();

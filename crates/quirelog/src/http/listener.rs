@@ -78,9 +78,10 @@ pub async fn serve_connections(mut listener: impl Listener, service: Arc<Service
         }
     };
     tokio::select! {
+        biased;
         () = shutdown => {}
-        () = accept_connections => {}
         () = service.security.watch_tokens() => {}
+        () = accept_connections => {}
     }
     drop(listener);
     if timeout(SHUTDOWN_TIMEOUT, connections.shutdown()).await.is_err() {

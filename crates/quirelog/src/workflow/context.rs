@@ -10,7 +10,6 @@ use rusqlite::Connection;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
-use uuid::Uuid;
 
 use super::concurrency::{Winner, race};
 use super::entry::{Defect, EntryKind, encode_result, encode_value};
@@ -147,7 +146,7 @@ impl Context {
         if input.len() > MAX_PAYLOAD_BYTES {
             return Err(Error::new(format!("input has {} bytes, over the limit of {MAX_PAYLOAD_BYTES}", input.len())));
         }
-        let workflow_id = Uuid::now_v7().to_string();
+        let workflow_id = quirelog_random::draw_time_ordered_uuid(self.shared.clock.now_ms()).to_string();
         let outcome = Ok(format!("\"{workflow_id}\""));
         let message = Message::Start { workflow_id, name: name.into(), input, caller };
         self.register(kind, name, Request::Record(outcome, Some(OutgoingMessage { target, message }))).wait().await
@@ -164,12 +163,12 @@ impl Context {
 
     /// A uniformly distributed random number, recorded so that a replay sees the same value.
     pub async fn random_u64(&self) -> u64 {
-        self.record(EntryKind::Random, "u64", rand::random()).await
+        self.record(EntryKind::Random, "u64", quirelog_random::draw_value()).await
     }
 
     /// A random UUID, recorded so that a replay sees the same value.
     pub async fn random_uuid(&self) -> String {
-        self.record(EntryKind::Random, "uuid", Uuid::new_v4().to_string()).await
+        self.record(EntryKind::Random, "uuid", quirelog_random::draw_uuid().to_string()).await
     }
 
     /// Marks a change in the code. Returns the version with which this workflow first passed this point: 0 if that

@@ -144,6 +144,7 @@ impl Handler<'_> {
                 return gate.wait().await.and(result);
             }
             tokio::select! {
+                biased;
                 () = watcher.wait() => {}
                 () = tokio::time::sleep_until(deadline) => {}
                 () = session.wait_until_closed() => return Err(Error::ownership_lost("the session was closed")),

@@ -58,7 +58,7 @@ impl Schedule {
 
     pub(super) fn create_timer(&self, after: Timestamp) -> Result<ScheduledTimer> {
         let occurrence = self.find_next_occurrence(after)?;
-        let delay = Duration::from_millis(rand::random_range(0..=convert_to_ms(self.jitter)));
+        let delay = Duration::from_millis(quirelog_random::draw_up_to(convert_to_ms(self.jitter)));
         Ok(ScheduledTimer { occurrence, deadline: occurrence.checked_add(delay)? })
     }
 }

@@ -12,6 +12,7 @@ mod loader;
 mod writer;
 
 use std::panic::AssertUnwindSafe;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -21,7 +22,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use quirelog_format::SessionId;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::futures::OwnedNotified;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::engine::Engine;
 use crate::error::{Error, Result};
@@ -50,14 +52,17 @@ pub struct SessionState {
     tasks: Mutex<[FxHashMap<Task, Arc<Notify>>; 3]>,
     /// Whether a task was refused for lack of room.
     has_backlog: AtomicBool,
-    watchers: Mutex<FxHashMap<i64, watch::Sender<()>>>,
+    /// By workflow key, with the number of watchers. Unlike a `watch` channel, `Notify` wakes them in a fixed order.
+    watchers: Mutex<FxHashMap<i64, (Arc<Notify>, usize)>>,
 }
 
 /// Waits for a workflow to finish or pause.
 pub struct Watcher<'a> {
     state: &'a SessionState,
     key: i64,
-    receiver: watch::Receiver<()>,
+    notify: Arc<Notify>,
+    /// Created before the watcher reads the workflow, so that it misses no later change.
+    change: Pin<Box<OwnedNotified>>,
 }
 
 impl Task {
@@ -88,13 +93,15 @@ impl SessionState {
     }
 
     pub(super) fn watch(&self, key: i64) -> Watcher<'_> {
-        let receiver = self.watchers.lock().entry(key).or_insert_with(|| watch::Sender::new(())).subscribe();
-        Watcher { state: self, key, receiver }
+        let mut watchers = self.watchers.lock();
+        let (notify, watcher_count) = watchers.entry(key).or_default();
+        *watcher_count += 1;
+        Watcher { state: self, key, notify: notify.clone(), change: Box::pin(notify.clone().notified_owned()) }
     }
 
     pub(super) fn notify_watchers(&self, key: i64) {
-        if let Some(sender) = self.watchers.lock().get(&key) {
-            sender.send_replace(());
+        if let Some((notify, _)) = self.watchers.lock().get(&key) {
+            notify.notify_waiters();
         }
     }
 
@@ -105,17 +112,17 @@ impl SessionState {
 
 impl Watcher<'_> {
     pub async fn wait(&mut self) {
-        // The sender stays in the map for as long as a receiver exists, so this cannot fail.
-        let _ = self.receiver.changed().await;
+        self.change.as_mut().await;
+        self.change.set(self.notify.clone().notified_owned());
     }
 }
 
 impl Drop for Watcher<'_> {
     fn drop(&mut self) {
         let mut watchers = self.state.watchers.lock();
-        // Replaced under the lock, so that two watchers that end together do not each count the other.
-        self.receiver = watch::channel(()).1;
-        if watchers.get(&self.key).is_some_and(watch::Sender::is_closed) {
+        if let Some((_, watcher_count @ 2..)) = watchers.get_mut(&self.key) {
+            *watcher_count -= 1;
+        } else {
             watchers.remove(&self.key);
         }
     }
@@ -200,6 +207,6 @@ impl Backoff {
         } else {
             tracing::warn!(session = %session.id(), %error, "retrying a workflow task");
         }
-        tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..=1.0))).await;
+        tokio::time::sleep(delay.mul_f64(1.0 - quirelog_random::draw_value::<f64>() / 2.0)).await;
     }
 }
