@@ -72,6 +72,10 @@ pub enum Defect {
     NoEpochCheckOnRead,
     VoteFromOldDisk,
     NoErrorCorrection,
+    /// A step's timeout counts the time in which its process was paused.
+    WallClockStepTimeout,
+    /// A scan takes the loss of its read-ahead task for the end of the pages.
+    LostReadAheadEndsScan,
 }
 
 static PROCESS_DEFECT: LazyLock<Option<Defect>> = LazyLock::new(|| {

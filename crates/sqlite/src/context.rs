@@ -8,11 +8,12 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::fs::File;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use quirelog_format::{Page, PageNumber, PageReadError, PageSource};
 
 use crate::error::Failure;
+use crate::execution_timer::ExecutionTimer;
 use crate::memory_budget::get_exceeded_memory_limit;
 use crate::overlay::Overlay;
 use crate::sandbox::Sandbox;
@@ -36,8 +37,7 @@ pub(crate) struct Context {
     source: RefCell<Option<Arc<dyn PageSource>>>,
     overlay: RefCell<Overlay>,
     failure: RefCell<Option<Failure>>,
-    /// The transaction's start, moved forward by the time spent blocked on pages.
-    started_at: Cell<Instant>,
+    timer: RefCell<ExecutionTimer>,
 }
 
 impl Context {
@@ -55,7 +55,7 @@ impl Context {
             source: RefCell::new(None),
             overlay: RefCell::default(),
             failure: RefCell::new(None),
-            started_at: Cell::new(Instant::now()),
+            timer: RefCell::default(),
         }
     }
 
@@ -67,7 +67,7 @@ impl Context {
         self.fixed_time_ms.take();
         self.failure.take();
         self.is_rolled_back.set(false);
-        self.started_at.set(Instant::now());
+        self.timer.replace(ExecutionTimer::start(limits));
     }
 
     /// Releases the source and the overlay, which an idle connection must not keep alive.
@@ -103,7 +103,7 @@ impl Context {
             Err(fetch_failure)
         });
         if let Some(blocked_at) = blocked_at {
-            self.started_at.set(self.started_at.get() + blocked_at.elapsed());
+            self.timer.borrow_mut().exclude_duration(blocked_at.elapsed());
         }
         result.map_err(Failure::Page)
     }
@@ -144,12 +144,8 @@ impl Context {
         if !self.is_interruptible.get() {
             return false;
         }
-        let limits = self.limits.get();
-        let elapsed = self.started_at.get().elapsed();
-        if elapsed > limits.execution_timeout {
-            self.record_failure(Failure::Timeout(limits.execution_timeout));
-        } else if elapsed > limits.inline_budget.unwrap_or(Duration::MAX) {
-            self.record_failure(Failure::InlineBudgetExceeded);
+        if let Err(failure) = self.timer.borrow_mut().check_limits(&self.limits.get()) {
+            self.record_failure(failure);
         }
         self.has_failed()
     }

@@ -9,6 +9,7 @@ mod connection;
 mod context;
 mod database;
 mod error;
+mod execution_timer;
 #[allow(unsafe_code)]
 mod ffi;
 mod import;

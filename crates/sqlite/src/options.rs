@@ -34,7 +34,7 @@ impl Default for PoolOptions {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Execution time, not counting time blocked in `PageSource::read_page`.
+    /// CPU time of the transaction's thread. An inline transaction gets `Error::InlineBudgetExceeded` instead.
     pub execution_timeout: Duration,
     /// Set on an async worker, with a non-blocking source. A transaction that runs longer, or needs a temporary file
     /// or more than 8 MiB, fails with `Error::InlineBudgetExceeded`.

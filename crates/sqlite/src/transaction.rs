@@ -72,6 +72,11 @@ impl<'a> Transaction<'a> {
         self.handle.context().fixed_time_ms.set(Some(time_ms));
     }
 
+    /// Lets this transaction grow the database past `Limits::max_database_size_bytes`.
+    pub fn remove_size_limit(&mut self) {
+        self.handle.context().limits.update(|limits| crate::Limits { max_database_size_bytes: u64::MAX, ..limits });
+    }
+
     /// The rule behind the last "not authorized" error of `user`, to append to that error's message.
     pub fn take_denial_reason(&mut self) -> Option<String> {
         self.handle.context().sandbox.denial_reason.take()

@@ -192,6 +192,26 @@ fn time_blocked_on_pages_is_not_execution_time() {
 }
 
 #[test]
+fn time_off_the_cpu_is_not_execution_time() {
+    let mut database = create_database();
+    let timeout = Duration::from_millis(200);
+    database.limits.execution_timeout = timeout;
+    let pause_and_run = |database: &mut TestDatabase, sql| {
+        database.run_step(|db| {
+            std::thread::sleep(timeout * 2);
+            db.execute_batch(sql)
+        })
+    };
+    pause_and_run(&mut database, "INSERT INTO t VALUES (2)").unwrap();
+    let result = pause_and_run(&mut database, ENDLESS_QUERY);
+    assert!(matches!(result, Err(Error::Timeout(_))), "{result:?}");
+
+    database.limits.inline_budget = Some(Duration::from_millis(2));
+    let result = pause_and_run(&mut database, "INSERT INTO t VALUES (3)");
+    assert!(matches!(result, Err(Error::InlineBudgetExceeded)), "{result:?}");
+}
+
+#[test]
 fn endless_query_times_out_even_if_its_error_is_ignored() {
     let mut database = create_database();
     database.limits.execution_timeout = Duration::from_millis(20);
