@@ -264,7 +264,7 @@ impl Account {
                     let is_full = balance.available_bytes + grant.free_bytes < ADMISSION_BYTES;
                     (is_full || grant.granted_bytes < minimum_bytes).then_some(Error::HotTierFull)
                 }
-                Ok(_) => Some(Error::Corrupt("shard did not reply with Reply::Credit".into())),
+                Ok(_) => Some(Error::Internal("shard did not reply with Reply::Credit".into())),
                 Err(error) => Some(error.into()),
             };
             balance.denial.is_some()

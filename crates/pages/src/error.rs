@@ -4,6 +4,7 @@ use quirelog_format::FormatError;
 use quirelog_protocol::StoreError;
 use quirelog_protocol::shard::Rejection;
 
+use crate::Damage;
 use crate::read::PackError;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -33,9 +34,14 @@ pub enum Error {
     /// Reading the pages of a spilled write set or of an import failed.
     #[error("cannot read input pages: {0}")]
     Input(String),
-    /// Stored data is damaged or missing, or an invariant is broken.
+    /// The runtime dropped a task that the operation depends on.
+    #[error("the serving process is shutting down")]
+    Interrupted,
+    /// An invariant of the engine is broken. It is no evidence that stored data is damaged.
+    #[error("internal error: {0}")]
+    Internal(String),
     #[error("corrupt data: {0}")]
-    Corrupt(String),
+    Corrupt(#[from] Damage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +76,9 @@ impl From<StoreError> for Error {
             StoreError::Rejected(Rejection::Fenced { .. } | Rejection::StaleAssignment { .. }) => Self::Fenced,
             StoreError::Rejected(Rejection::PinExpired) => Self::PinExpired,
             StoreError::Rejected(Rejection::HotTierFull) => Self::HotTierFull,
-            StoreError::Rejected(rejection) => Self::Corrupt(rejection.to_string()),
+            StoreError::Rejected(rejection @ Rejection::ValueMissing) => Self::StoreUnavailable(rejection.to_string()),
+            StoreError::Rejected(Rejection::ValueLost) => Damage::from_lost_value(None).into(),
+            StoreError::Rejected(rejection) => Self::Internal(rejection.to_string()),
         }
     }
 }
@@ -81,23 +89,25 @@ impl From<PackError> for Error {
         match error {
             PackError::BulkUnavailable(detail) => Self::BulkUnavailable(detail),
             PackError::StoreUnavailable(detail) => Self::StoreUnavailable(detail),
-            PackError::Missing(_) => Self::Corrupt(error.to_string()),
-            PackError::Corrupt(detail) => Self::Corrupt(detail),
+            PackError::Interrupted => Self::Interrupted,
+            PackError::Internal(detail) => Self::Internal(detail),
+            PackError::Missing(pack) => Damage::from_missing_pack(pack).into(),
+            PackError::Corrupt(damage) => damage.into(),
         }
     }
 }
 
 impl From<FormatError> for Error {
     fn from(error: FormatError) -> Self {
-        Self::Corrupt(error.to_string())
+        PackError::from(error).into()
     }
 }
 
-/// Destructures a shard's reply, or returns `Corrupt` if it is another variant.
+/// Destructures a shard's reply, or returns `Internal` if it is another variant.
 macro_rules! expect_reply {
     ($pattern:pat = $reply:expr) => {
         let $pattern = $reply else {
-            return Err($crate::Error::Corrupt(format!("shard did not reply with {}", stringify!($pattern))).into());
+            return Err($crate::Error::Internal(format!("shard did not reply with {}", stringify!($pattern))).into());
         };
     };
 }

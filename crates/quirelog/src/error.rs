@@ -24,6 +24,7 @@ pub enum ErrorCode {
     BulkUnavailable,
     Unavailable,
     CorruptData,
+    InternalError,
 }
 
 /// What is known about a write that failed.
@@ -81,6 +82,11 @@ impl Error {
         Self::new(ErrorCode::Unavailable, detail)
     }
 
+    /// An invariant of the engine is broken.
+    pub fn internal(detail: impl Into<String>) -> Self {
+        Self::new(ErrorCode::InternalError, detail)
+    }
+
     pub fn ownership_lost(detail: impl Into<String>) -> Self {
         Self { is_ownership_lost: true, ..Self::unavailable(detail) }
     }
@@ -100,7 +106,8 @@ impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
         let code = match error.sqlite_error_code() {
             Some(rusqlite::ErrorCode::TooBig | rusqlite::ErrorCode::DiskFull) => ErrorCode::LimitExceeded,
-            Some(rusqlite::ErrorCode::DatabaseCorrupt) => ErrorCode::CorruptData,
+            // SQLite reads only pages that passed their checksums, so it was imported or written this way.
+            Some(rusqlite::ErrorCode::DatabaseCorrupt) => ErrorCode::InvalidDatabase,
             _ => ErrorCode::SqlError,
         };
         match error {
@@ -122,7 +129,8 @@ impl From<quirelog_pages::Error> for Error {
             ShardOverloaded { .. } => ErrorCode::Overloaded,
             HotTierFull => ErrorCode::HotTierFull,
             BulkUnavailable(_) => ErrorCode::BulkUnavailable,
-            StaleView | StoreUnavailable(_) | Input(_) => ErrorCode::Unavailable,
+            StaleView | StoreUnavailable(_) | Input(_) | Interrupted => ErrorCode::Unavailable,
+            Internal(_) => ErrorCode::InternalError,
             Corrupt(_) => ErrorCode::CorruptData,
         };
         Self::new(code, error.to_string())

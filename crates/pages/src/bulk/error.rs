@@ -1,6 +1,8 @@
 //! The failures of reading and writing packs, by what the caller should do next.
 
-use quirelog_format::{FormatError, PackId};
+use quirelog_format::PackId;
+
+use crate::Damage;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PackError {
@@ -13,13 +15,13 @@ pub enum PackError {
     /// Expected if the reader's epoch or pin has ended, so check that first. Otherwise data is lost.
     #[error("pack {0} does not exist")]
     Missing(PackId),
-    /// Repeated reads returned bytes that the manifest does not vouch for.
+    /// The runtime dropped a task that the operation depends on.
+    #[error("the serving process is shutting down")]
+    Interrupted,
+    /// An invariant of the engine is broken.
+    #[error("internal error: {0}")]
+    Internal(String),
+    /// Repeated reads returned bytes that fail their checksum.
     #[error("corrupt data: {0}")]
-    Corrupt(String),
-}
-
-impl From<FormatError> for PackError {
-    fn from(error: FormatError) -> Self {
-        Self::Corrupt(error.to_string())
-    }
+    Corrupt(Damage),
 }

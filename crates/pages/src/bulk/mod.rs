@@ -16,8 +16,6 @@ pub use options::BulkOptions;
 pub(crate) use scheduler::BulkScheduler;
 pub(crate) use upload::Upload;
 
-use futures::FutureExt;
-use futures::future::RemoteHandle;
 use object_store::ObjectStore;
 use object_store::multipart::MultipartStore;
 
@@ -25,12 +23,3 @@ use object_store::multipart::MultipartStore;
 pub trait BulkStore: ObjectStore + MultipartStore {}
 
 impl<T: ObjectStore + MultipartStore> BulkStore for T {}
-
-/// Runs `future` as a task that is cancelled when the handle is dropped.
-pub(crate) fn spawn_cancellable<T: Send + 'static>(
-    future: impl Future<Output = T> + Send + 'static,
-) -> RemoteHandle<T> {
-    let (task, handle) = future.remote_handle();
-    tokio::spawn(task);
-    handle
-}

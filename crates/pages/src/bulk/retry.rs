@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select_ok;
-use quirelog_format::{FormatError, PackId, SessionUid};
+use quirelog_format::{FormatError, PackId, SessionUid, Tier};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::admission::Admission;
@@ -101,12 +101,14 @@ impl RequestRunner {
             attempt_count += 1;
             let describe = || format!("{} failed at attempt {attempt_count}: {error}", request.operation);
             match (&error, request.required_pack) {
-                (AttemptError::Store(NotFound { .. }), Some(pack)) => return Err(PackError::Missing(pack)),
+                (AttemptError::Store(NotFound { source, .. }), Some(pack)) if !is_bucket_missing(&**source) => {
+                    return Err(PackError::Missing(pack));
+                }
                 (AttemptError::Store(NotFound { .. } | PermissionDenied { .. } | Unauthenticated { .. }), _) => {
                     return Err(PackError::BulkUnavailable(describe()));
                 }
-                (AttemptError::Corrupt(_), Some(pack)) if corrupt_count + 1 == MAX_CORRUPT_ATTEMPTS => {
-                    return Err(PackError::Corrupt(format!("bulk object of pack {pack}: {error}")));
+                (AttemptError::Corrupt(cause), Some(pack)) if corrupt_count + 1 == MAX_CORRUPT_ATTEMPTS => {
+                    return Err(PackError::from_failed_verification(pack, Tier::Bulk, cause.clone()));
                 }
                 (AttemptError::Corrupt(_), _) => corrupt_count += 1,
                 (AttemptError::Timeout(_), _) => attempt_timeout = attempt_timeout.saturating_mul(2),
@@ -158,4 +160,9 @@ impl RequestRunner {
         let random = xxhash_rust::xxh3::xxh3_64_with_seed(&count.to_le_bytes(), self.config.seed);
         delay.mul_f64(0.5 + 0.5 * (random as f64 / u64::MAX as f64))
     }
+}
+
+/// S3 answers 404 for a missing bucket as for a missing key, and `object_store` keeps the code only in the error's text.
+fn is_bucket_missing(not_found: &dyn std::error::Error) -> bool {
+    not_found.to_string().contains("<Code>NoSuchBucket</Code>")
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{RemoteHandle, Shared};
+use futures::future::Shared;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
 use object_store::multipart::PartId;
@@ -14,7 +14,8 @@ use quirelog_format::ObjectKey;
 
 use super::retry::Request;
 use super::scheduler::format_path;
-use super::{BulkScheduler, PackError, spawn_cancellable};
+use super::{BulkScheduler, PackError};
+use crate::task::{TaskHandle, spawn_cancellable};
 
 /// One connection to S3 carries about 85 MB/s, so this many keep up with compression.
 const MAX_PARTS_IN_FLIGHT: usize = 6;
@@ -24,10 +25,10 @@ pub(crate) struct Upload {
     scheduler: Arc<BulkScheduler>,
     key: ObjectKey,
     /// Present from the first part until the upload is complete.
-    multipart_id: Option<Shared<RemoteHandle<Result<MultipartId, PackError>>>>,
+    multipart_id: Option<Shared<TaskHandle<MultipartId>>>,
     /// By index. Parts finish in any order, so that a slow one does not stop the others.
     finished_parts: BTreeMap<usize, PartId>,
-    parts_in_flight: FuturesUnordered<RemoteHandle<Result<(usize, PartId), PackError>>>,
+    parts_in_flight: FuturesUnordered<TaskHandle<(usize, PartId)>>,
     size_bytes: u64,
 }
 

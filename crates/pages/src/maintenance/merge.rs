@@ -96,7 +96,7 @@ impl<'a> MergeInput<'a> {
         let page = self.pages.next().await.transpose();
         match self.view.check_read(page).await? {
             Some(page) if page.number().0 == number => Ok(Some(page)),
-            _ => Err(Error::Corrupt(format!("input packs of a merge lack page {number}"))),
+            _ => Err(Error::Internal(format!("input packs of a merge lack page {number}"))),
         }
     }
 

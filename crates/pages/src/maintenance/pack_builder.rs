@@ -7,13 +7,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::RemoteHandle;
 use quirelog_format::{PackId, PackInfo, PackOptions, PackWriter, Page, Tier};
 
-use crate::bulk::spawn_cancellable;
 use crate::holds::PackHold;
 use crate::read::BulkPackWriter;
 use crate::session::Session;
+use crate::task::{TaskHandle, spawn_cancellable};
 use crate::{Error, Result};
 
 /// Bytes compressed between two yields to the runtime, which is under 0.2 ms of CPU.
@@ -53,7 +52,7 @@ pub(crate) struct PackBuilder<'a> {
     hot_options: PackOptions,
     writer: Option<Writer>,
     /// The previous bulk packs, whose uploads complete while the next one is compressed.
-    finishing_packs: VecDeque<RemoteHandle<Result<BuiltPack>>>,
+    finishing_packs: VecDeque<TaskHandle<BuiltPack, Error>>,
     packs: Vec<BuiltPack>,
     page_count: u32,
 }
@@ -114,7 +113,7 @@ impl<'a> PackBuilder<'a> {
         self.wait_for_uploads(0).await?;
         let packed_count: u32 = self.packs.iter().map(|pack| pack.info.page_count).sum();
         if packed_count != self.page_count {
-            return Err(Error::Corrupt(format!("packs hold {packed_count} pages, expected {}", self.page_count)));
+            return Err(Error::Internal(format!("packs hold {packed_count} pages, expected {}", self.page_count)));
         }
         Ok(self.packs)
     }

@@ -137,7 +137,7 @@ impl Session {
                 continue;
             }
             let pack = added_packs.next().filter(|pack| pack.info.index_hash == info.index_hash);
-            let pack = pack.ok_or_else(|| Error::Corrupt(format!("edited manifest has unknown pack {}", info.id)))?;
+            let pack = pack.ok_or_else(|| Error::Internal(format!("edited manifest has unknown pack {}", info.id)))?;
             let hold = pack.hold.take();
             let hold = hold.unwrap_or_else(|| self.services.releaser.create_hold(self.ownership, info.id, true));
             hold.set_in_manifest(true);

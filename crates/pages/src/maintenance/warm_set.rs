@@ -11,7 +11,7 @@ use super::BuiltPack;
 use super::merge::{MergeInput, find_live_pages};
 use crate::btree::{find_rightmost_child, is_index_interior_page, list_children};
 use crate::session::Session;
-use crate::{Error, Result, View};
+use crate::{Damage, Error, Result, View};
 
 /// Use counts are kept for this many times the pages that fit the warm set.
 const USAGE_CAPACITY_FACTOR: usize = 16;
@@ -157,9 +157,10 @@ impl Session {
         let mut copies = MergeInput::new(view, &warm_packs, true);
         let mut originals = MergeInput::new(view, &other_packs, true);
         while let Some(copy) = copies.read_next_page().await? {
-            if originals.read_next_page().await?.as_ref() != Some(&copy) {
-                return Err(Error::Corrupt(format!("page {} differs from its copy in the warm set", copy.number())));
-            }
+            let describe_copy = || format!("the warm set's copy of page {}", copy.number());
+            let original = originals.read_next_page().await?.filter(|page| page.number() == copy.number());
+            let original = original.ok_or_else(|| Error::Internal(format!("{} has no original", describe_copy())))?;
+            Damage::check_checksum(describe_copy, copy.hash(), original.hash())?;
         }
         Ok(())
     }

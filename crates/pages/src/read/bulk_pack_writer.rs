@@ -78,7 +78,7 @@ impl BulkPackWriter {
         let pack = self.writer.finish(self.id, Tier::Bulk)?;
         if pack.info.page_count != self.page_count {
             let (id, actual, expected) = (self.id, pack.info.page_count, self.page_count);
-            return Err(PackError::Corrupt(format!("pack {id} holds {actual} of its {expected} input pages")));
+            return Err(PackError::Internal(format!("pack {id} holds {actual} of its {expected} input pages")));
         }
         self.store.cache_pages(&pack.info, self.cached_pages);
         self.upload.finish(pack.bytes).await?;

@@ -10,8 +10,9 @@ use tokio::sync::OnceCell;
 
 use super::prefetch::PrefetchProgress;
 use super::{PackError, PackStore};
-use crate::bulk::{Priority, spawn_cancellable};
+use crate::bulk::Priority;
 use crate::cache::PackKey;
+use crate::task::spawn_cancellable;
 
 pub(super) struct Pack {
     pub store: PackStore,

@@ -132,7 +132,7 @@ impl PackSet {
     /// Returns the index of `pack`, or `Missing` if the manifest lacks that pack.
     pub async fn load_index(&self, pack: PackId) -> Result<Arc<PackIndex>, PackError> {
         let found = self.0.packs.iter().find(|candidate| candidate.info.id == pack);
-        found.ok_or(PackError::Missing(pack))?.load_index().await
+        found.ok_or_else(|| PackError::Internal(format!("pack {pack} is not in the manifest")))?.load_index().await
     }
 
     /// The packs that hold page `number`, or might because their index is not loaded. Newest first.
@@ -158,6 +158,6 @@ impl PackSet {
 
     pub(super) fn describe_absent_page(&self, number: PageNumber) -> PackError {
         let (version, uid) = (self.0.manifest.version, self.0.uid);
-        PackError::Corrupt(format!("no pack in manifest version {version} of session {uid} holds page {number}"))
+        PackError::Internal(format!("no pack in manifest version {version} of session {uid} holds page {number}"))
     }
 }

@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use super::merged_reads::MergedReads;
 use super::prefetch::PrefetchBudget;
 use super::{PackError, ReadConfig};
+use crate::Damage;
 use crate::bulk::{BulkScheduler, BulkStore};
 use crate::cache::{DiskCache, MemoryCache};
 
@@ -115,15 +116,15 @@ impl PackStore {
                 Ok(Reply::Blob(bytes)) => bytes,
                 Ok(_) => return Err(PackError::StoreUnavailable("reply to ReadBlob is not Blob".into())),
                 Err(StoreError::Rejected(Rejection::PackMissing(_))) => return Err(PackError::Missing(pack)),
-                Err(StoreError::Rejected(rejection @ Rejection::ValueLost)) => {
-                    return Err(PackError::Corrupt(format!("hot blob of pack {pack}: {rejection}")));
+                Err(StoreError::Rejected(Rejection::ValueLost)) => {
+                    return Err(PackError::Corrupt(Damage::from_lost_value(Some(pack))));
                 }
                 Err(error) => return Err(PackError::StoreUnavailable(error.to_string())),
             };
             match verify(bytes) {
                 Ok(value) => return Ok(value),
                 Err(_) if attempt_count < MAX_HOT_READ_ATTEMPTS => {}
-                Err(error) => return Err(PackError::Corrupt(format!("hot blob of pack {pack}: {error}"))),
+                Err(error) => return Err(PackError::from_failed_verification(pack, Tier::Hot, error)),
             }
         }
     }

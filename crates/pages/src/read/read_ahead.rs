@@ -9,14 +9,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::{RemoteHandle, Shared, try_join_all};
+use futures::future::{Shared, try_join_all};
 use quirelog_format::{Block, PackIndex, Page, PageNumber, PagePosition};
 use roaring::RoaringBitmap;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::pack::Pack;
 use super::{PackError, PackSet, PackStore, PageSelection};
-use crate::bulk::spawn_cancellable;
+use crate::task::{TaskHandle, spawn_cancellable};
 
 /// Number of segments that a scan starts with, and that it may hold even if the process's budget is used up.
 const MIN_SEGMENT_COUNT: usize = 2;
@@ -43,7 +43,7 @@ impl StoredPage {
 #[derive(Clone)]
 struct Run {
     blocks: Range<u32>,
-    read: Shared<RemoteHandle<Result<Arc<[Block]>, PackError>>>,
+    read: Shared<TaskHandle<Arc<[Block]>>>,
 }
 
 /// Consecutive pages, grouped by the run that holds them.
@@ -82,7 +82,7 @@ impl ReadAhead {
     ) -> Result<Self, PackError> {
         let PageSelection { packs: chosen, pages: range, priority, bypass_caches, .. } = selection;
         if let Some(absent) = chosen.iter().flatten().find(|id| set.0.packs.iter().all(|pack| pack.info.id != **id)) {
-            return Err(PackError::Missing(*absent));
+            return Err(PackError::Internal(format!("selected pack {absent} is not in the manifest")));
         }
         let newest_first: Vec<_> = (set.0.packs.iter().rev())
             .filter(|pack| chosen.as_ref().is_none_or(|chosen| chosen.contains(&pack.info.id)))

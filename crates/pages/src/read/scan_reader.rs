@@ -6,12 +6,13 @@
 use std::collections::VecDeque;
 
 use futures::StreamExt;
-use futures::future::RemoteHandle;
+use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{Page, PageNumber};
 use tokio::sync::mpsc;
 
 use super::{PackError, PackSet, PageSelection};
-use crate::bulk::{Priority, spawn_cancellable};
+use crate::bulk::Priority;
+use crate::task::{TaskHandle, spawn_cancellable};
 
 const MAX_SEQUENCE_COUNT: usize = 4;
 /// Number of ascending misses after which read-ahead starts.
@@ -43,8 +44,9 @@ struct Sequence {
 
 /// A task plans the reads and starts the decompression, because a scan is often limited by the consumer's thread.
 struct SegmentFeed {
-    receiver: mpsc::Receiver<Result<Vec<Page>, PackError>>,
-    _task: RemoteHandle<()>,
+    /// The end of the pages is the message `Ok(None)`. The channel also closes if the runtime drops the task.
+    receiver: mpsc::Receiver<Result<Option<Vec<Page>>, PackError>>,
+    _task: TaskHandle<()>,
 }
 
 impl SegmentFeed {
@@ -55,13 +57,21 @@ impl SegmentFeed {
         let mut segments = set.stream_segments(selection, None);
         let (sender, receiver) = mpsc::channel(QUEUED_SEGMENT_COUNT);
         let task = spawn_cancellable(async move {
-            while let Ok(permit) = sender.reserve().await
-                && let Some(segment) = segments.next().await
-            {
-                permit.send(segment);
+            while let Ok(permit) = sender.reserve().await {
+                permit.send(segments.next().await.transpose());
             }
+            Ok(())
         });
         Self { receiver, _task: task }
+    }
+
+    /// Returns `None` after the last page.
+    async fn receive_segment(&mut self) -> Result<Option<Vec<Page>>, PackError> {
+        match self.receiver.recv().await {
+            Some(segment) => segment,
+            None if has_defect(Defect::LostReadAheadEndsScan) => Ok(None),
+            None => Err(PackError::Interrupted),
+        }
     }
 }
 
@@ -125,7 +135,7 @@ impl ScanReader {
         let read_ahead =
             sequence.read_ahead.get_or_insert_with(|| SegmentFeed::start(&self.set, number, self.fill_caches));
         while sequence.last_page < number.0
-            && let Some(pages) = read_ahead.receiver.recv().await.transpose()?
+            && let Some(pages) = read_ahead.receive_segment().await?
         {
             sequence.last_page = pages.last().map_or(sequence.last_page, |page| page.number().0);
             if sequence.segments.len() == KEPT_SEGMENT_COUNT {

@@ -32,7 +32,7 @@ impl Session {
         let stored = image.tail.last().map_or(image.manifest.state, |record| record.state);
         let result = async {
             if stored.lsn <= expected.lsn && stored != expected {
-                return Err(Error::Corrupt(format!("shard has {stored:?}, expected {expected:?}")));
+                return Err(Error::Internal(format!("shard has {stored:?}, expected {expected:?}")));
             }
             let view = View(Arc::new(Snapshot::from_image(&self.services.pack_store, *image, retention)?));
             view.create_page_stream(true).try_for_each(|_| async { Ok(()) }).await?;
@@ -40,7 +40,8 @@ impl Session {
         };
         match result.await {
             Ok(()) => Ok(Verification { lsn: stored.lsn, problems: Vec::new() }),
-            Err(Error::Corrupt(problem)) => Ok(Verification { lsn: stored.lsn, problems: vec![problem] }),
+            Err(Error::Corrupt(damage)) => Ok(Verification { lsn: stored.lsn, problems: vec![damage.to_string()] }),
+            Err(Error::Internal(problem)) => Ok(Verification { lsn: stored.lsn, problems: vec![problem] }),
             Err(error) => Err(error),
         }
     }

@@ -18,7 +18,7 @@ use crate::holds::PackHold;
 use crate::pin::PinLease;
 use crate::read::{PackError, PackSet, PackStore};
 use crate::session::Session;
-use crate::{Error, Result};
+use crate::{Damage, Error, Result};
 
 /// One immutable state of a session. Cloning is cheap. As a `PageSource` it never blocks: it reports `Miss`.
 #[derive(Clone)]
@@ -47,12 +47,14 @@ impl Snapshot {
     pub fn from_image(pack_store: &PackStore, image: SessionImage, retention: Arc<Retention>) -> Result<Self> {
         let mut state = image.manifest.state;
         for record in &image.tail {
-            if (record.state.lsn, record.previous_checksum) != (state.lsn.next(), state.checksum) {
-                return Err(Error::Corrupt(format!(
+            if record.state.lsn != state.lsn.next() {
+                return Err(Error::Internal(format!(
                     "tail record {} does not follow LSN {}",
                     record.state.lsn, state.lsn
                 )));
             }
+            let describe_base = || format!("the base of tail record {}", record.state.lsn);
+            Damage::check_checksum(describe_base, state.checksum, record.previous_checksum)?;
             state = record.state;
         }
         let tail = Tail::from_records(&image.tail, image.uid, pack_store)?;

@@ -6,7 +6,7 @@ use quirelog_format::{Checksum, Page, PageNumber};
 
 use crate::bulk::Priority;
 use crate::read::{PackError, PageSelection};
-use crate::{Error, Result, View};
+use crate::{Damage, Error, Result, View};
 
 struct Cursor {
     view: View,
@@ -59,12 +59,10 @@ impl Cursor {
         } else {
             self.view.0.tail.get_version(number).map(|version| version.resolve_page(|| None)).transpose()?.flatten()
         };
-        let page = page.ok_or_else(|| Error::Corrupt(format!("page {number} is absent at LSN {}", state.lsn)))?;
+        let page = page.ok_or_else(|| Error::Internal(format!("page {number} is absent at LSN {}", state.lsn)))?;
         self.checksum ^= page.hash();
-        if number.0 == state.page_count && self.checksum != state.checksum {
-            let message =
-                format!("pages at LSN {} add up to {:?}, expected {:?}", state.lsn, self.checksum, state.checksum);
-            return Err(Error::Corrupt(message));
+        if number.0 == state.page_count {
+            Damage::check_checksum(|| format!("the database at LSN {}", state.lsn), self.checksum, state.checksum)?;
         }
         Ok(Some(page))
     }

@@ -65,7 +65,7 @@ async fn every_read_path_returns_the_newest_version() {
             assert!(set.try_read_page(page.number()).is_none_or(|cached| cached == *page), "seed {seed}");
             assert!(reader.read_page(page.number()).await.unwrap() == *page, "seed {seed}");
         }
-        assert!(matches!(reader.read_page(PageNumber(301)).await, Err(PackError::Corrupt(_))));
+        assert!(matches!(reader.read_page(PageNumber(301)).await, Err(PackError::Internal(_))));
         let streamed: Vec<_> = set.stream_pages(select_all(seed % 2 == 0)).try_collect().await.unwrap();
         assert!(streamed == expected, "seed {seed}");
 
@@ -141,6 +141,22 @@ async fn scan_uses_large_requests_and_bounded_read_ahead() {
     assert!(fixture.bulk.state.lock().transferred_bytes < (2000 + 8 * 64) * 2100 + (1 << 20));
 }
 
+#[test]
+fn scan_that_outlives_the_runtime_is_interrupted() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    let mut reader = runtime.block_on(async {
+        let fixture = Fixture::new(ReadConfig { scan_request_bytes: 64 << 10, ..build_config() });
+        let mut reader = ScanReader::new(fixture.open_bulk_pack(1000).await);
+        for number in 1..=100 {
+            reader.read_page(PageNumber(number)).await.unwrap();
+        }
+        reader
+    });
+    drop(runtime);
+    let mut results = (101..=1000).map(|number| futures::executor::block_on(reader.read_page(PageNumber(number))));
+    assert_eq!(results.find_map(Result::err), Some(PackError::Interrupted));
+}
+
 #[tokio::test]
 async fn packs_round_trip_through_the_s3_api() {
     let directory = tempfile::tempdir().unwrap();
@@ -171,6 +187,11 @@ async fn packs_round_trip_through_the_s3_api() {
     fixture.shard.statuses.lock().extend([PackId(1), PackId(2)].into_iter().zip(statuses));
     assert_eq!(fixture.store.sweep_objects(UID.shard()).await, Ok(1));
     assert_eq!(fetch_page(&source, 1).await, Err(PackError::Missing(PackId(1))));
+
+    let absent_bucket = BulkOptions { bulk_bucket: Some("absent".into()), ..options }.build_store().unwrap();
+    let store = PackStore::new(fixture.shard.clone(), absent_bucket, CLUSTER, ReadConfig::default()).unwrap();
+    let result = fetch_page(&PackSet::new(&store, UID, source.manifest().clone(), &[]), 1).await;
+    assert!(matches!(result, Err(PackError::BulkUnavailable(detail)) if detail.contains("NoSuchBucket")));
 
     let blobs = [(PackId(2), fixture.store.read_hot_blob(&info).await.unwrap())];
     info.id = PackId(2);

@@ -89,6 +89,6 @@ fn get_status(code: ErrorCode) -> StatusCode {
         StepTimeout => StatusCode::UNPROCESSABLE_ENTITY,
         Overloaded => StatusCode::TOO_MANY_REQUESTS,
         HotTierFull | BulkUnavailable | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-        CorruptData => StatusCode::INTERNAL_SERVER_ERROR,
+        CorruptData | InternalError => StatusCode::INTERNAL_SERVER_ERROR,
     }
 }

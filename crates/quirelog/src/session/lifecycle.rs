@@ -12,7 +12,7 @@ use quirelog_pages::{BlockingSource, OwnedSession, StagedImport, View};
 use quirelog_sqlite::{Error as SqliteError, FileSplitter, Limits};
 
 use super::Session;
-use super::runner::classify_result;
+use super::step_error::classify_result;
 use crate::error::{Error, ErrorCode, Outcome, Result};
 use crate::journal::drop_engine_tables;
 
@@ -66,7 +66,7 @@ impl Session {
             }
         };
         let ((), write_set) = self.run_blocking(&pages, reset_tables).await.map_err(|error| match error.code {
-            ErrorCode::SqlError | ErrorCode::CorruptData => Error { code: ErrorCode::InvalidDatabase, ..error },
+            ErrorCode::SqlError => Error { code: ErrorCode::InvalidDatabase, ..error },
             _ => error,
         })?;
         let _lock = self.admit_and_lock().await?;

@@ -7,6 +7,7 @@ mod gate;
 mod lifecycle;
 mod runner;
 mod step;
+mod step_error;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,9 +16,11 @@ use std::time::Duration;
 pub use gate::Gated;
 use quirelog_format::{Lsn, PageSource, SessionId, WorkflowSummary, WriteSet, WrittenPages};
 use quirelog_pages::{CommitError, Gate, OwnedSession, View};
-use runner::{Execution, MAX_INLINE_MISS_COUNT, Rerun};
+use runner::{Execution, MAX_INLINE_MISS_COUNT};
 pub use runner::{Executor, Runner};
 pub use step::Step;
+use step_error::Rerun;
+pub use step_error::{BodyError, StepError};
 use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -88,9 +91,9 @@ impl Session {
     }
 
     /// Runs `body` as one transaction under the session lock, again after each page miss, and does not wait for
-    /// durability. The inner error is the step's own (`body`'s, a timeout, a limit, a deferred constraint) and
+    /// durability. The inner error is the step's own (`body`'s or a `StepError`) and
     /// rolled it back. The outer error is the infrastructure's: never record it as the step's result.
-    pub fn write<T: Send, E: From<Error> + Send>(
+    pub fn write<T: Send, E: BodyError>(
         &self,
         body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
     ) -> impl Future<Output = Result<Gated<Result<T, E>>>> {
@@ -98,7 +101,7 @@ impl Session {
     }
 
     /// As `write`, and calls `on_rerun` after each run that missed a page or exceeded the inline budget.
-    pub async fn write_with_rerun_listener<T: Send, E: From<Error> + Send>(
+    pub async fn write_with_rerun_listener<T: Send, E: BodyError>(
         &self,
         mut body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
         mut on_rerun: impl FnMut() + Send,
@@ -130,7 +133,7 @@ impl Session {
     }
 
     /// Runs `body` on a snapshot that includes every earlier `write`, without the session lock.
-    pub async fn read<T: Send, E: From<Error> + Send>(
+    pub async fn read<T: Send, E: BodyError>(
         &self,
         body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
     ) -> Result<Gated<Result<T, E>>> {
@@ -145,7 +148,7 @@ impl Session {
         self.read_view(&self.get_view().await?, body).await?
     }
 
-    async fn read_view<T: Send, E: From<Error> + Send>(
+    async fn read_view<T: Send, E: BodyError>(
         &self,
         view: &View,
         body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,

@@ -9,13 +9,14 @@ use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use metrics::{Counter, counter};
-use quirelog_format::{Epoch, PageNumber, PageReadError, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
-use quirelog_pages::{BlockingSource, View};
-use quirelog_sqlite::{ConnectionPool, Database, Error as SqliteError, LimitExceeded};
+use quirelog_format::{Epoch, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
+use quirelog_pages::View;
+use quirelog_sqlite::{ConnectionPool, Database, Error as SqliteError};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::Step;
+use super::step_error::{Attempt, BodyError, Rerun, classify_result};
 use crate::clock::Clock;
 use crate::engine::Limits;
 use crate::error::{Error, ErrorCode, Result};
@@ -94,7 +95,7 @@ impl Executor {
     }
 
     /// Runs `body` on `view`. The errors are those of `Session::write`.
-    pub async fn read<T: Send, E: From<Error> + Send>(
+    pub async fn read<T: Send, E: BodyError>(
         &self,
         view: &View,
         summary: WorkflowSummary,
@@ -125,15 +126,6 @@ impl Executor {
     }
 }
 
-/// Why a transaction must run again.
-pub(super) enum Rerun {
-    PageMiss(PageNumber),
-    InlineBudgetExceeded,
-}
-
-/// One run: the infrastructure's error, a reason to run again, or the transaction's own result.
-type Attempt<T, E> = Result<Result<Result<T, E>, Rerun>>;
-
 /// The progress of one transaction across its runs.
 pub(super) struct Execution<'a> {
     executor: &'a Executor,
@@ -153,7 +145,7 @@ impl<'a> Execution<'a> {
         if self.is_blocking { self.executor.runner.blocking_permits.acquire().await.ok() } else { None }
     }
 
-    pub fn write<T, E: From<Error>>(
+    pub fn write<T, E: BodyError>(
         &self,
         view: &View,
         summary: WorkflowSummary,
@@ -189,7 +181,7 @@ impl<'a> Execution<'a> {
         Ok(view.into_page_fetch(page).await?)
     }
 
-    fn run<T, E: From<Error>>(
+    fn run<T, E: BodyError>(
         &self,
         view: &View,
         transaction: impl FnOnce(Arc<dyn PageSource>, &quirelog_sqlite::Limits) -> Result<T, SqliteError<E>>,
@@ -205,33 +197,4 @@ impl<'a> Execution<'a> {
         let result = tokio::task::block_in_place(|| transaction(source.clone(), &runner.limits.sqlite));
         classify_result(result, Some(&source), identity)
     }
-}
-
-pub(super) fn classify_result<T, B, E: From<Error>>(
-    result: Result<T, SqliteError<B>>,
-    source: Option<&BlockingSource>,
-    convert_body_error: impl FnOnce(B) -> E,
-) -> Attempt<T, E> {
-    let step_error = match result {
-        Ok(value) => return Ok(Ok(Ok(value))),
-        Err(SqliteError::Body(error)) => return Ok(Ok(Err(convert_body_error(error)))),
-        Err(SqliteError::InlineBudgetExceeded) => return Ok(Err(Rerun::InlineBudgetExceeded)),
-        Err(SqliteError::Page(PageReadError::Miss(page))) => return Ok(Err(Rerun::PageMiss(page))),
-        Err(SqliteError::Page(error)) => {
-            let cause = source.and_then(BlockingSource::take_error);
-            return Err(cause.map_or_else(|| Error::unavailable(error.to_string()), Error::from));
-        }
-        Err(SqliteError::Io(error)) => return Err(error.into()),
-        Err(SqliteError::Timeout(timeout)) => {
-            Error::new(ErrorCode::StepTimeout, format!("the transaction exceeded its execution timeout of {timeout:?}"))
-        }
-        Err(SqliteError::Limit(limit @ LimitExceeded::ProcessMemory { .. })) => {
-            return Err(Error::new(ErrorCode::Overloaded, limit.to_string()));
-        }
-        Err(SqliteError::Limit(limit)) => Error::limit_exceeded(limit.to_string()),
-        Err(SqliteError::RolledBack) => Error::new(ErrorCode::SqlError, "a statement rolled back the transaction"),
-        Err(SqliteError::InvalidDatabase(detail)) => Error::new(ErrorCode::InvalidDatabase, detail),
-        Err(SqliteError::Sqlite(error)) => error.into(),
-    };
-    Ok(Ok(Err(step_error.into())))
 }

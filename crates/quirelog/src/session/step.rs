@@ -76,6 +76,12 @@ impl<'a> Step<'a> {
         self.transaction.set_time(time_ms);
     }
 
+    /// Lets the step grow the database past its size limit. It is for the records of work that was already accepted,
+    /// which would otherwise be repeated without end, and never for a step that runs application SQL.
+    pub fn remove_size_limit(&mut self) {
+        self.transaction.remove_size_limit();
+    }
+
     /// Returns the step recorded under `key`, or `idempotency_conflict` if its request had another hash.
     pub fn find_keyed_step(&mut self, key: &str, request_hash: u64) -> Result<Option<KeyedStep>> {
         assert!(!self.is_journaled, "keys are looked up before the step is journaled");

@@ -1,6 +1,7 @@
 //! `run` steps: external calls with retries. Each attempt is one journal entry, and a failed one carries the time of
 //! the next, so backoff survives a crash and a changed policy cannot break a replay.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,9 @@ use super::entry::{EntryKind, encode_result};
 use super::operations::Request;
 use super::{Context, Error, Result};
 
+/// An attempt's timeout runs as this many timers in a row. A pause of any length expires only one of them.
+const TIMEOUT_INTERVAL_COUNT: u32 = 16;
+
 /// How a `run` step is retried. The default makes 25 attempts over at most about three hours.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RetryPolicy {
@@ -22,7 +26,8 @@ pub struct RetryPolicy {
     pub initial_backoff: Duration,
     /// The upper bound of the delay.
     pub max_backoff: Duration,
-    /// An attempt that takes longer is dropped and counts as failed.
+    /// An attempt that takes longer is dropped and counts as failed. A pause of the serving process uses up at most a
+    /// sixteenth of it.
     pub attempt_timeout: Duration,
 }
 
@@ -93,9 +98,7 @@ impl Context {
         loop {
             let step = self.register(EntryKind::Run, name, Request::StartAttempt { not_before_ms });
             let result = step.wait_for_attempt(async {
-                let timeout = policy.attempt_timeout;
-                let result = tokio::time::timeout(timeout, body(attempt.clone())).await;
-                let result = result.unwrap_or_else(|_| Err(Error::new(format!("attempt timed out after {timeout:?}"))));
+                let result = run_with_timeout(policy.attempt_timeout, body(attempt.clone())).await;
                 encode_result(result.map_err(|mut error| {
                     if !error.is_terminal() && attempt.number < policy.max_attempts {
                         let backoff_ms = policy.draw_backoff_ms(attempt.number);
@@ -111,4 +114,16 @@ impl Context {
             attempt.number += 1;
         }
     }
+}
+
+/// Hardly counts the time in which `attempt` could not be polled, because the process was paused or the workflow's
+/// executor waited for storage.
+async fn run_with_timeout<T>(timeout: Duration, attempt: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut attempt = pin!(attempt);
+    for _ in 0..TIMEOUT_INTERVAL_COUNT {
+        if let Ok(result) = tokio::time::timeout(timeout / TIMEOUT_INTERVAL_COUNT, &mut attempt).await {
+            return result;
+        }
+    }
+    Err(Error::new(format!("attempt timed out after {timeout:?}")))
 }

@@ -180,3 +180,20 @@ async fn sessions_with_one_schema_report_their_own_auto_vacuum_mode() {
         assert_eq!(api.query_value(&mode.to_string(), "PRAGMA auto_vacuum").await, mode);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn table_that_was_imported_malformed_is_not_reported_as_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("source.db");
+    let sql = "PRAGMA page_size = 4096; CREATE TABLE items(value); INSERT INTO items VALUES (1)";
+    Connection::open(&path).unwrap().execute_batch(sql).unwrap();
+    let mut file = std::fs::read(path).unwrap();
+    // The type of the table's root page.
+    file[4096] = 0xff;
+
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    api.send("PUT", "/v1/sessions/a/database", None, file).await.expect_ok();
+    api.query("a", "SELECT value FROM items").await.expect_error(400, "invalid_database");
+    assert_eq!(api.run_maintenance("a", "verify").await["ok"], true);
+}

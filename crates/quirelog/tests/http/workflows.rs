@@ -1,5 +1,7 @@
 //! Workflows across several processes and under faults of the infrastructure.
 
+use std::sync::atomic::{AtomicU32, Ordering};
+
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use quirelog::workflow::join_all;
@@ -44,7 +46,7 @@ async fn new_owner_fires_a_timer_without_any_request() {
     wait_until(async || cluster.api(0).get(WORKFLOW_PATH).await.json()["status"] == "waiting").await;
     let lsn = cluster.api(0).get_status("a").await["lsn"].as_u64().unwrap();
     cluster.crash_node(1);
-    cluster.clock.offset_ms.store(3_600_001, std::sync::atomic::Ordering::Relaxed);
+    cluster.clock.offset_ms.store(3_600_001, Ordering::Relaxed);
 
     // The status route does not open the session.
     wait_until(async || cluster.api(0).get_status("a").await["lsn"] == lsn + 2).await;
@@ -159,4 +161,37 @@ async fn largest_messages_are_delivered_under_a_small_request_limit() {
     cluster.create_ledger("b", 1).await;
     cluster.api(0).send("PUT", WORKFLOW_PATH, None, r#"{"name": "call_echo"}"#).await.expect_ok();
     assert_eq!(wait_for_script(cluster.api(0)).await["output"], true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn result_of_an_external_call_is_journaled_at_the_size_limit() {
+    const MAX_DATABASE_SIZE_BYTES: usize = 256 << 10;
+    static CALL_COUNT: AtomicU32 = AtomicU32::new(0);
+    async fn call_and_post(context: Context, (): ()) -> quirelog::Result<(usize, String)> {
+        let call = context.run("call", async |_| {
+            CALL_COUNT.fetch_add(1, Ordering::Relaxed);
+            Ok("x".repeat(MAX_DATABASE_SIZE_BYTES))
+        });
+        let reply = call.await?;
+        // The reply is still in the buffer, and must not fail the step that frees space.
+        let deleted_count = context.transact("delete", |db| Ok(db.execute("DELETE FROM items", [])?)).await?;
+        let error = context.transact("grow", |db| Ok(db.execute(&build_bulk_insert(500), [])?)).await.unwrap_err();
+        assert_eq!(deleted_count, 20);
+        Ok((reply.len(), error.to_string()))
+    }
+    let create_app = || App::new().workflow("main", call_and_post);
+    let cluster = Cluster::start_app(1, create_app, |config| {
+        config.limits.sqlite.max_database_size_bytes = MAX_DATABASE_SIZE_BYTES as u64;
+    })
+    .await;
+    cluster.create_ledger("a", 0).await;
+    let api = cluster.api(0);
+    api.transact("a", &[&build_bulk_insert(20)]).await.expect_ok();
+
+    let start = json!({"name": "main", "input": null}).to_string();
+    let workflow = api.send("PUT", "/v1/sessions/a/workflows/w?wait_ms=20000", None, start).await.expect_ok();
+    let expected_error = format!("the database would exceed its size limit of {MAX_DATABASE_SIZE_BYTES} bytes");
+    assert_eq!(workflow["output"], json!([MAX_DATABASE_SIZE_BYTES, expected_error]), "{workflow}");
+    assert_eq!(CALL_COUNT.load(Ordering::Relaxed), 1);
+    api.transact("a", &[&build_bulk_insert(500)]).await.expect_error(413, "limit_exceeded");
 }

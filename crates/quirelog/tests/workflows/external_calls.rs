@@ -116,3 +116,21 @@ async fn attempt_that_hangs_times_out_and_is_retried() -> Result<()> {
     assert_eq!(engine.get_journal(SESSION, ID).await?[1].error.as_deref(), Some("attempt timed out after 20ms"));
     Ok(())
 }
+
+#[tokio::test]
+async fn pause_of_the_process_does_not_time_out_an_attempt() -> Result<()> {
+    let policy = RetryPolicy { max_attempts: 1, attempt_timeout: Duration::from_millis(400), ..POLICY };
+    let call_across_pause = move |context: Context, (): ()| async move {
+        let call = context.run_with_policy("call", policy, async |_| {
+            // The runtime has one thread, so this stops the whole engine.
+            std::thread::sleep(policy.attempt_timeout * 2);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            Ok(7)
+        });
+        call.await
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", call_across_pause)).await?;
+    start_main(&mut engine).await?;
+    assert_eq!(engine.get_output::<u32>(SESSION, ID).await?, 7);
+    Ok(())
+}

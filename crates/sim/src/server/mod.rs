@@ -73,10 +73,10 @@ impl Server {
     }
 
     pub async fn verify_session(&self, session: &OwnedSession) -> Result<()> {
-        session.verify().await?.problems.pop().map_or(Ok(()), |problem| Err(Error::Corrupt(problem)))
+        session.verify().await?.problems.pop().map_or(Ok(()), |problem| Err(Error::Internal(problem)))
     }
 
-    /// No fault damages stored data, so `Corrupt` is always a violation.
+    /// No fault damages stored data, so `Corrupt` is always a violation, as is `Internal`.
     pub fn check_result<T>(&self, result: Result<T>) -> Option<T> {
         let error = match result {
             Ok(value) => return Some(value),
@@ -84,7 +84,9 @@ impl Server {
         };
         tracing::debug!(%error, "operation failed");
         match error {
-            Error::Corrupt(detail) => self.world.record_violation(Check::ConsistentReads, detail),
+            Error::Corrupt(_) | Error::Internal(_) => {
+                self.world.record_violation(Check::ConsistentReads, error.to_string())
+            }
             Error::HotTierFull => self.world.count_event("errors.hot_tier_full"),
             Error::BulkUnavailable(_) => self.world.count_event("errors.bulk_unavailable"),
             Error::StoreUnavailable(_) => self.world.count_event("errors.store_unavailable"),

@@ -65,7 +65,7 @@ impl Server {
             view = self.pages.open_pin(session, pin).await?;
         }
         if view.state() != pinned_state {
-            return Err(Error::Corrupt(format!("pin {pin} has {:?}, expected {pinned_state:?}", view.state())));
+            return Err(Error::Internal(format!("pin {pin} has {:?}, expected {pinned_state:?}", view.state())));
         }
         check_all_pages(&self.scenario, &view).await?;
         self.world.count_event("reads.pinned");

@@ -36,6 +36,7 @@ pub async fn dispatch_due_work(engine: &Arc<Engine>, session: &Arc<Session>) -> 
 
     if !expired_keys.is_empty() {
         let pruning = session.write(|step| {
+            step.remove_size_limit();
             lifecycle::prune_workflows(step.engine(), &expired_keys, PRUNED_ROW_COUNT)?;
             tables::update_summary(step)
         });

@@ -11,8 +11,8 @@ use super::loader::load_workflow;
 use super::writer::{Transaction, Writer};
 use super::{Task, take_notification};
 use crate::engine::Engine;
-use crate::error::{Error, ErrorCode, Result};
-use crate::session::Session;
+use crate::error::{Error, Result};
+use crate::session::{Session, StepError};
 use crate::workflow::context::convert_to_ms;
 use crate::workflow::entry::{Defect, Entry, StepId};
 use crate::workflow::instance::Instance;
@@ -61,22 +61,30 @@ const STOP: Progress = Progress::Break(());
 enum Rollback {
     Engine(Error),
     Application(workflow::Error),
+    /// The step's failure, unless the buffered entries that were written with it caused the growth.
+    DatabaseFull(workflow::Error),
     Defect(Defect),
     NotPolled,
 }
 
+/// Whatever its code: an error of the engine's own SQL is not the step's.
 impl From<Error> for Rollback {
     fn from(error: Error) -> Self {
-        match error.code {
-            ErrorCode::SqlError | ErrorCode::LimitExceeded | ErrorCode::StepTimeout => Self::Application(error.into()),
-            _ => Self::Engine(error),
-        }
+        Self::Engine(error)
     }
 }
 
+impl From<StepError> for Rollback {
+    fn from(error: StepError) -> Self {
+        let create_rollback = if error.is_database_full() { Self::DatabaseFull } else { Self::Application };
+        create_rollback(Error::from(error).into())
+    }
+}
+
+/// For `Step::user`, which checks the application's changes.
 impl From<rusqlite::Error> for Rollback {
     fn from(error: rusqlite::Error) -> Self {
-        Error::from(error).into()
+        Self::Application(Error::from(error).into())
     }
 }
 
@@ -159,12 +167,14 @@ impl Executor<'_> {
 
     async fn buffer_and_deliver(&mut self, entry: Entry, outgoing: Option<OutgoingMessage>) -> Result<Progress> {
         self.writer.buffer_entry(entry.clone(), outgoing);
-        if self.writer.is_buffer_full()
-            && self.writer.write(|transaction| transaction.mark_running()).await.0?.is_none()
-        {
+        if self.writer.is_buffer_full() && self.flush_buffer().await?.is_break() {
             return Ok(STOP);
         }
         Ok(self.deliver(entry))
+    }
+
+    async fn flush_buffer(&mut self) -> Result<Progress> {
+        Ok(self.writer.write(|transaction| transaction.mark_running()).await.0?.map_or(STOP, Progress::Continue))
     }
 
     async fn record(&mut self, id: OperationId) -> Result<Progress> {
@@ -183,8 +193,9 @@ impl Executor<'_> {
     async fn transact(&mut self, id: OperationId) -> Result<Progress> {
         let Some(step) = self.get_step_id(id) else { return Ok(CONTINUE) };
         let instance = &mut self.instance;
-        let write = self.writer.write(|transaction| {
+        let write = self.writer.write_step(|transaction| {
             if let Some(entry) = transaction.take_cancellation(instance.is_cancellable())? {
+                transaction.step.remove_size_limit();
                 return Ok(entry);
             }
             let output = transaction.step.user(|connection| {
@@ -206,7 +217,8 @@ impl Executor<'_> {
         match write.await.0 {
             Ok(Some(entry)) => Ok(self.deliver(entry)),
             Ok(None) => Ok(STOP),
-            Err(Rollback::Application(error)) => {
+            Err(Rollback::DatabaseFull(_)) if self.writer.has_buffered_entries() => self.flush_buffer().await,
+            Err(Rollback::Application(error) | Rollback::DatabaseFull(error)) => {
                 self.buffer_and_deliver(Entry { step, outcome: Err(error) }, None).await
             }
             Err(Rollback::Defect(defect)) => self.exit(&Exit::Paused(defect)).await,
@@ -243,7 +255,7 @@ impl Executor<'_> {
             if has_attempts || !is_busy {
                 transaction.release_successor()?;
             }
-            Ok::<_, Error>(None)
+            Ok(None)
         });
         let (event, gate) = write.await;
         match event? {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::engine::Engine;
-use crate::error::{Error, ErrorCode, Result};
+use crate::error::{Error, Result};
 use crate::session::Session;
 use crate::workflow::Context;
 use crate::workflow::context::SharedContext;
@@ -64,7 +64,7 @@ pub async fn load_workflow(engine: &Engine, session: &Session, key: i64) -> Resu
         }
         if page.last().is_none_or(|last| last.index + 1 != next_index + page.len() as u32) {
             let detail = format!("the journal of workflow key {key} has a gap at or after index {next_index}");
-            return Err(Error::new(ErrorCode::CorruptData, detail));
+            return Err(Error::internal(detail));
         }
         next_index += page.len() as u32;
         for stored in page.drain(..) {
@@ -83,6 +83,7 @@ pub async fn load_workflow(engine: &Engine, session: &Session, key: i64) -> Resu
 /// The delay equals the time since the first deferral, so it doubles with each one.
 async fn defer_workflow(session: &Session, key: i64, reason: &str) -> Result<()> {
     let write = session.write(|step| {
+        step.remove_size_limit();
         let (db, now_ms) = (step.engine(), step.now_ms());
         if let Some(row) = lifecycle::find_by_key(db, key)?.filter(|row| row.status.is_active()) {
             let deferred_at_ms = row.deferred_at_ms.unwrap_or(now_ms);

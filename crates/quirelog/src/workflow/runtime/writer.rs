@@ -10,8 +10,8 @@ use rusqlite::Connection;
 
 use super::{Backoff, Task, wake_task};
 use crate::engine::Engine;
-use crate::error::{Error, Result};
-use crate::session::{Gated, Session, Step};
+use crate::error::Result;
+use crate::session::{BodyError, Gated, Session, Step};
 use crate::workflow::entry::Entry;
 use crate::workflow::message::OutgoingMessage;
 use crate::workflow::tables::lifecycle::{self, Cancellation, WorkflowRow};
@@ -62,16 +62,39 @@ impl<'a> Writer<'a> {
         self.buffer.len() >= MAX_BUFFERED_ENTRY_COUNT || self.buffered_bytes >= MAX_BUFFERED_BYTES
     }
 
+    pub fn has_buffered_entries(&self) -> bool {
+        !self.buffer.is_empty()
+    }
+
+    /// As `write_step`, for a `body` that runs no application SQL. It succeeds also at the database's size limit.
+    pub async fn write<T: Send>(
+        &mut self,
+        body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T> + Send,
+    ) -> (Result<Option<T>>, Gated<()>) {
+        self.run_transaction(|step| step.remove_size_limit(), body).await
+    }
+
     /// Writes the buffer and `body`'s changes in one transaction, without waiting for durability. It retries
     /// infrastructure errors, so that the result of an external call is not lost to them. The value is `None` if a
     /// client has ended the workflow by force.
-    pub async fn write<T: Send, E: From<Error> + Send>(
+    pub async fn write_step<T: Send, E: BodyError>(
         &mut self,
+        body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E> + Send,
+    ) -> (Result<Option<T>, E>, Gated<()>) {
+        self.run_transaction(|_| {}, body).await
+    }
+
+    async fn run_transaction<T: Send, E: BodyError>(
+        &mut self,
+        prepare_step: fn(&mut Step<'_>),
         mut body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E> + Send,
     ) -> (Result<Option<T>, E>, Gated<()>) {
         let mut backoff = Backoff::default();
         let (result, gate) = loop {
-            let write = self.session.write(|step| self.run_body(step, &mut body));
+            let write = self.session.write(|step| {
+                prepare_step(step);
+                self.run_body(step, &mut body)
+            });
             match self.session.workflows.run_transaction(write).await {
                 Ok(gated) => break gated.split(),
                 Err(error) => backoff.wait(self.session, &error).await,
@@ -88,7 +111,7 @@ impl<'a> Writer<'a> {
         (value, gate)
     }
 
-    fn run_body<T, E: From<Error>>(
+    fn run_body<T, E: BodyError>(
         &self,
         step: &mut Step<'_>,
         body: &mut impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E>,

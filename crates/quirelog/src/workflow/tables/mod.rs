@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::{EntryKind, Status};
-use crate::error::{Error, ErrorCode, Result};
+use crate::error::{Error, Result};
 use crate::session::Step;
 
 const SCHEMA_VERSION: i64 = 1;
@@ -126,7 +126,7 @@ fn read_outcome(row: &Row<'_>, error_index: usize) -> rusqlite::Result<super::en
 }
 
 fn build_corruption_error(detail: impl std::fmt::Display) -> Error {
-    Error::new(ErrorCode::CorruptData, format!("invalid workflow tables: {detail}"))
+    Error::internal(format!("invalid workflow tables: {detail}"))
 }
 
 /// Unix time in milliseconds, as a column value.
