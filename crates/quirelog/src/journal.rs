@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::format_time;
 use crate::error::{Error, ErrorCode, Result};
+use crate::idempotency_key::canonicalize_key;
 
 const SCHEMA_VERSION: i64 = 1;
 
@@ -77,8 +78,16 @@ impl Journal {
             "SELECT lsn, request_hash, reply FROM _quirelog_keys CROSS JOIN _quirelog_journal USING (lsn) \
              WHERE position = ?1 AND name = ?2",
         )?;
-        let row = statement.query_row(params![compute_position(key), key], |row| <(i64, i64, Vec<u8>)>::try_from(row));
-        let Some((lsn, recorded_hash, reply)) = row.optional()? else { return Ok(None) };
+        let mut find_row = |key: &str| {
+            let parameters = params![compute_position(key), key];
+            statement.query_row(parameters, |row| <(i64, i64, Vec<u8>)>::try_from(row)).optional()
+        };
+        // Earlier releases stored a key as it was sent.
+        let (mut row, canonical_key) = (find_row(key)?, canonicalize_key(key));
+        if row.is_none() && canonical_key != key {
+            row = find_row(&canonical_key)?;
+        }
+        let Some((lsn, recorded_hash, reply)) = row else { return Ok(None) };
         if recorded_hash as u64 != request_hash {
             let detail = format!("idempotency key {key:?} was used at LSN {lsn} for a different request");
             return Err(Error::new(ErrorCode::IdempotencyConflict, detail));
@@ -93,14 +102,15 @@ impl Journal {
         }
         let should_prune = self.is_first_in_interval(connection, entry.lsn)?;
         let lsn = entry.lsn.0 as i64;
+        let name = if entry.record.is_some() { canonicalize_key(entry.name) } else { entry.name.into() };
         let request_hash = entry.record.as_ref().map(|record| record.request_hash as i64);
         let reply = entry.record.as_ref().map(|record| record.reply);
         connection
             .prepare_cached("INSERT INTO _quirelog_journal VALUES (?1, ?2, ?3, ?4, ?5, ?6)")?
-            .execute(params![lsn, entry.committed_at_ms as i64, entry.kind, entry.name, request_hash, reply])?;
+            .execute(params![lsn, entry.committed_at_ms as i64, entry.kind, &*name, request_hash, reply])?;
         if entry.record.is_some() {
             let mut statement = connection.prepare_cached("INSERT INTO _quirelog_keys VALUES (?1, ?2)")?;
-            statement.execute([compute_position(entry.name), lsn])?;
+            statement.execute([compute_position(&name), lsn])?;
         }
         if should_prune {
             self.prune(connection, entry.committed_at_ms.saturating_sub(retention_ms))?;
@@ -220,4 +230,25 @@ fn compute_position(key: &str) -> i64 {
 /// A negative number that SQLite stores in six bytes.
 fn compute_hashed_position(key: &str) -> i64 {
     !((xxh3_64(key.as_bytes()) >> 17) as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn key_that_an_earlier_release_stored_as_sent_is_found() {
+        let connection = Connection::open_in_memory().unwrap();
+        connection.execute_batch(SCHEMA).unwrap();
+        let keys = ["B0", "B0 ", "\"B0\""];
+        for (lsn, key) in (1..).zip(keys) {
+            let sql = "INSERT INTO _quirelog_journal VALUES (?1, 0, 'transaction', ?2, ?1, x'')";
+            connection.execute(sql, params![lsn, key]).unwrap();
+            connection.execute("INSERT INTO _quirelog_keys VALUES (?1, ?2)", [compute_position(key), lsn]).unwrap();
+        }
+        for (lsn, key) in (1..).zip(keys) {
+            let step = Journal::default().find_keyed_step(&connection, key, lsn).unwrap();
+            assert_eq!(step.map(|step| step.lsn), Some(Lsn(lsn)), "{key:?}");
+        }
+    }
 }

@@ -8,6 +8,7 @@ mod clock;
 mod engine;
 mod error;
 mod http;
+mod idempotency_key;
 mod journal;
 mod options;
 pub mod security;

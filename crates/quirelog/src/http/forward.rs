@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Peer, PeerError, Response, SessionRequest};
 use crate::error::{Error, Outcome, Result};
+use crate::idempotency_key::encode_forwarded_key;
 
 pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 /// Marks a forwarded request, and names the only assignment of the slot under which it may run.
@@ -56,7 +57,7 @@ impl Forwarder {
         let forwarded = Request::builder()
             .method(request.route.method())
             .uri(format!("{owner_url}{path}"))
-            .header(IDEMPOTENCY_KEY, request.idempotency_key.as_bytes())
+            .header(IDEMPOTENCY_KEY, encode_forwarded_key(&request.idempotency_key))
             .header(ASSIGNMENT_VERSION, assignment_version)
             .body(request.take_upload().unwrap_or_else(|| request.body.clone().into()))
             .map_err(|error| Error::invalid_request(format!("cannot forward the request to {owner_url}: {error}")))?;

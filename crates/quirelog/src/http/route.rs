@@ -84,8 +84,10 @@ declare_routes! {
 }
 
 impl Route {
+    /// HEAD resolves to the route of GET.
     pub fn resolve(method: &Method, path: &str) -> Result<Self> {
-        if let Some(route) = Self::ALL.iter().find(|route| route.method() == method && route.matches_path(path)) {
+        let declared = if method == Method::HEAD { &Method::GET } else { method };
+        if let Some(route) = Self::ALL.iter().find(|route| route.method() == declared && route.matches_path(path)) {
             return Ok(*route);
         }
         Err(match Self::list_methods(path).is_empty() {
@@ -95,7 +97,10 @@ impl Route {
     }
 
     pub fn list_methods(path: &str) -> Vec<&'static str> {
-        Self::ALL.iter().filter(|route| route.matches_path(path)).map(|route| route.method().as_str()).collect()
+        let routes = Self::ALL.iter().filter(|route| route.matches_path(path));
+        let mut methods: Vec<_> = routes.map(|route| route.method().as_str()).collect();
+        methods.extend(methods.contains(&"GET").then_some("HEAD"));
+        methods
     }
 
     pub fn method(self) -> &'static Method {

@@ -3,8 +3,9 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use bytes::Bytes;
+use futures::FutureExt;
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Request};
 use hyper::body::Incoming;
@@ -18,17 +19,18 @@ use super::body::{discard_body, read_body, reserve_parsed_memory, skip_body};
 use super::budget::{RequestBudget, Reservation};
 use super::forward::{ASSIGNMENT_VERSION, IDEMPOTENCY_KEY};
 use super::openapi::build_document;
+use super::query::check_query_names;
 use super::refusal::RefusalReplies;
 use super::request::{parse_body, parse_session_id};
 use super::response::{build_problem_response, get_error_counter};
 use super::{Response, Route, SessionRequest, build_json_response, cluster, database};
 use crate::engine::{Engine, Limits};
 use crate::error::{Error, Result};
+use crate::idempotency_key::parse_key_header;
 use crate::security::{Security, SessionPrefix};
 use crate::workflow::MAX_BATCH_BYTES;
 
 const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
-const MAX_KEY_BYTES: usize = 256;
 
 pub struct Service {
     /// Empty until the process has joined the cluster.
@@ -59,17 +61,28 @@ impl Service {
         }
     }
 
-    pub async fn handle_request(&self, request: Request<Incoming>, has_node_certificate: bool) -> Response {
+    pub fn handle_request(
+        &self,
+        request: Request<Incoming>,
+        has_node_certificate: bool,
+    ) -> impl Future<Output = Response> {
+        let is_head = request.method() == http::Method::HEAD;
+        self.serve_request(request, has_node_certificate)
+            .map(move |response| if is_head { remove_body(response) } else { response })
+    }
+
+    async fn serve_request(&self, request: Request<Incoming>, has_node_certificate: bool) -> Response {
         let (parts, body) = request.into_parts();
         let is_forwarded = parts.headers.contains_key(ASSIGNMENT_VERSION);
         let route = Route::resolve(&parts.method, parts.uri.path());
-        let is_write = route.as_ref().map_or(parts.method != http::Method::GET, |route| route.is_write());
+        let is_write = route.as_ref().map_or(!parts.method.is_safe(), |route| route.is_write());
         let build_error_response = |mut error: Error| {
             get_error_counter(error.code).increment(1);
             error.is_ownership_lost &= is_forwarded;
             build_problem_response(&error, is_write)
         };
-        let (route, prefix) = match self.security.authorize_request(route, &parts, has_node_certificate) {
+        let grant = self.security.authorize_request(route, &parts, has_node_certificate);
+        let (route, prefix) = match grant.and_then(|grant| check_query_names(grant.0, &parts.uri).map(|()| grant)) {
             Ok(grant) => grant,
             Err(error) => {
                 discard_body(body);
@@ -199,18 +212,19 @@ impl Service {
 
 /// A generated key deduplicates the engine's own retries. It is a version 7 UUID, which the journal indexes cheaply.
 fn read_or_generate_key(headers: &HeaderMap, engine: &Engine) -> Result<String> {
-    let mut values = headers.get_all(IDEMPOTENCY_KEY).iter();
-    let Some(value) = values.next() else {
-        return Ok(uuid::Builder::from_unix_timestamp_millis(engine.clock.now_ms(), &rand::random())
-            .as_uuid()
-            .to_string());
-    };
-    match str::from_utf8(value.as_bytes()) {
-        Ok(key) if (1..=MAX_KEY_BYTES).contains(&key.len()) && values.next().is_none() => Ok(key.to_owned()),
-        _ => Err(Error::invalid_request(format!(
-            "Idempotency-Key must be one value of 1 to {MAX_KEY_BYTES} bytes of UTF-8"
-        ))),
+    let values = headers.get_all(IDEMPOTENCY_KEY).iter().map(HeaderValue::as_bytes);
+    Ok(parse_key_header(values, headers.contains_key(ASSIGNMENT_VERSION))?.unwrap_or_else(|| {
+        uuid::Builder::from_unix_timestamp_millis(engine.clock.now_ms(), &rand::random()).as_uuid().to_string()
+    }))
+}
+
+/// hyper omits the body of a reply to HEAD only over HTTP/1.1.
+fn remove_body(response: Response) -> Response {
+    let (mut parts, body) = response.into_parts();
+    if let Some(size_bytes) = body.size_hint().exact() {
+        parts.headers.insert(http::header::CONTENT_LENGTH, size_bytes.into());
     }
+    Response::from_parts(parts, Body::empty())
 }
 
 fn parse_version(value: &HeaderValue) -> Result<u64> {

@@ -24,7 +24,7 @@ pub fn check_local_request(parts: &Parts) -> Result<()> {
     if let Some(site) = fetch_site.filter(|site| !matches!(*site, "same-origin" | "none")) {
         return Err(Error::forbidden(format!("cross-origin requests are refused, and Sec-Fetch-Site is {site:?}")));
     }
-    if (origin.is_some() || fetch_site.is_some()) && parts.method != Method::GET {
+    if (origin.is_some() || fetch_site.is_some()) && ![Method::GET, Method::HEAD].contains(&parts.method) {
         let media_type = get_header(CONTENT_TYPE).and_then(|value| value.split(';').next()).unwrap_or_default();
         if !media_type.trim().eq_ignore_ascii_case("application/json") {
             return Err(Error::forbidden(format!("a browser must send application/json, not {media_type:?}")));

@@ -9,7 +9,7 @@ use serde_json::json;
 use uuid::Uuid;
 
 use super::TestEngine;
-use crate::http::SessionRequest;
+use crate::http::{SessionRequest, check_query_names};
 use crate::workflow::{JournalEntry, JournalPage, Status, WorkflowInfo, WorkflowPage};
 
 /// A request for a route under `/v1/sessions/{session}`, for [`TestEngine::send_request`].
@@ -50,6 +50,7 @@ impl TestEngine {
         let (method, body) = (request.method.parse::<Method>()?, request.body.into());
         let mut session_request = SessionRequest::new(SessionId::new(session)?, method, request.segments, key, body)?;
         session_request.uri = format!("{}?{}", session_request.uri, request.query).parse()?;
+        check_query_names(session_request.route, &session_request.uri)?;
         let response = self.call_process(async |engine| engine.call_session(&session_request).await).await??;
         let body = axum::body::to_bytes(response.into_body(), usize::MAX).await?;
         Ok(serde_json::from_slice(if body.is_empty() { b"null" } else { &body })?)

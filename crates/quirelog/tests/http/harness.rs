@@ -188,7 +188,7 @@ impl Api {
     pub async fn send(&self, method: &str, path: &str, key: Option<&str>, body: impl Into<Bytes>) -> HttpReply {
         let mut request = Request::builder().method(method).uri(format!("{}{path}", self.url));
         if let Some(key) = key {
-            request = request.header("Idempotency-Key", key);
+            request = request.header("Idempotency-Key", key.as_bytes());
         }
         let response = self.client.request(request.body(Full::new(body.into())).unwrap());
         let (parts, body) = tokio::time::timeout(TIMEOUT, response).await.unwrap().unwrap().into_parts();

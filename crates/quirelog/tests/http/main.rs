@@ -9,6 +9,7 @@ mod harness;
 mod isolation;
 mod openapi;
 mod overload;
+mod request_forms;
 mod security;
 mod snapshots;
 mod transactions;

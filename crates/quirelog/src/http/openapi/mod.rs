@@ -34,6 +34,10 @@ pub fn build_document() -> Value {
     })
 }
 
+pub fn list_query_names(route: Route) -> &'static [&'static str] {
+    get_operation(route).and_then(|operation| operation.query).map_or(&[], |(_, names)| names)
+}
+
 fn describe_operation(route: Route, operation: &Operation, generator: &mut SchemaGenerator) -> Value {
     let problem = json!({"application/problem+json": {"schema": generator.subschema_for::<Problem>()}});
     let mut description = json!({
