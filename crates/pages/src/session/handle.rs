@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quirelog_format::{DatabaseState, Epoch, Lsn, SessionId, SessionUid, Tier, WorkflowSummary, WriteSet};
-use quirelog_protocol::shard::Command;
+use quirelog_protocol::shard::{Command, ShardSequence};
 
 use super::{Gate, ImportWriter, Session, StagedImport, Verification};
 use crate::{CommitError, Error, Result, View};
@@ -23,6 +23,11 @@ impl OwnedSession {
 
     pub fn epoch(&self) -> Epoch {
         self.0.ownership.epoch
+    }
+
+    /// The delete that ended the previous incarnation of this id, if there was one.
+    pub fn last_delete(&self) -> Option<ShardSequence> {
+        self.0.last_delete
     }
 
     /// The state after the last commit, which may not be durable yet.

@@ -26,7 +26,7 @@ use pipeline::Pipeline;
 pub(crate) use pipeline::ReplyQueues;
 use quirelog_format::{DatabaseState, Epoch, Lsn, Manifest, SessionId, ShardId, WorkflowSummary};
 use quirelog_protocol::shard::{
-    Command, CreditClass, Ownership, Query, Rejection, Reply, SessionImage, get_record_charge,
+    Command, CreditClass, Ownership, Query, Rejection, Reply, SessionImage, ShardSequence, get_record_charge,
 };
 use quirelog_protocol::{StoreError, StoreFuture};
 use tokio::sync::Notify;
@@ -43,6 +43,7 @@ pub(crate) struct Session {
     pub services: Arc<Services>,
     pub id: SessionId,
     pub ownership: Ownership,
+    pub last_delete: Option<ShardSequence>,
     pub state: Mutex<State>,
     /// Held while an edit or a reload is in flight, so neither sees a manifest that the other is changing.
     pub edit_lock: tokio::sync::Mutex<()>,
@@ -104,6 +105,7 @@ impl Session {
             services,
             id: image.session.clone(),
             ownership,
+            last_delete: image.last_delete,
             state: Mutex::new(State {
                 current,
                 summary: image.summary,

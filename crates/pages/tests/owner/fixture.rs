@@ -110,7 +110,9 @@ impl Cluster {
     pub async fn needs_maintenance(&self, name: &str) -> bool {
         let query = Query::ListDue { slots: vec![create_id(name).slot()], until_ms: 0, limit: 10 };
         match self.store.query(SHARD, query).await.unwrap() {
-            Reply::Due(sessions) => sessions.iter().any(|due| due.session.as_str() == name && due.needs_maintenance),
+            Reply::Due { sessions, .. } => {
+                sessions.iter().any(|due| due.session.as_str() == name && due.needs_maintenance)
+            }
             reply => panic!("unexpected reply {reply:?}"),
         }
     }

@@ -36,8 +36,8 @@ pub enum Command {
     Edit(Edit),
     /// Gives up reservations, and the hold that the owner has on packs that its edits removed. Replies `Done`.
     Release { ownership: Ownership, packs: Vec<PackId> },
-    /// Removes the session. Its pins stay readable. Replies `Done`.
-    Delete(Ownership),
+    /// Like `Delete`, but leaves no tombstone. Only the logs of directory version 4 hold it.
+    DeleteWithoutTombstone(Ownership),
     /// Pins the session's last accepted state. Replies `Pinned`.
     Pin { session: SessionId, ttl_ms: u64 },
     /// Restarts the pin's timeout. Replies `Done`.
@@ -54,6 +54,8 @@ pub enum Command {
     RequestCredit { server: ServerId, class: CreditClass, minimum_bytes: u64, target_bytes: u64, returned_bytes: u64 },
     /// A decision of the shard's leader. Replies `Done`.
     Leader(LeaderCommand),
+    /// Removes the session and records a `Tombstone` for its id. Its pins stay readable. Replies `Done`.
+    Delete(Ownership),
 }
 
 /// A leader's decision that depends on time or on the cluster map. `sequence` identifies the last renewal that the

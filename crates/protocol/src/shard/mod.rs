@@ -4,6 +4,7 @@ mod command;
 mod credit;
 mod query;
 mod reply;
+mod tombstone;
 
 pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
 pub use credit::{CREDIT_VALIDITY_MS, CreditClass, get_reclaimable_bytes, get_record_charge};
@@ -11,3 +12,4 @@ pub use query::{Query, SessionFilter};
 pub use reply::{
     CreditGrant, DueSession, GarbageObject, PackStatus, Rejection, Reply, SessionImage, SessionStatus, ShardUsage,
 };
+pub use tombstone::{ShardSequence, Tombstone};

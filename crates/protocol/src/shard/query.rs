@@ -29,6 +29,8 @@ pub enum Query {
     GetPackStatuses(Vec<PackId>),
     /// Replies `Usage`.
     GetUsage,
+    /// Replies `Tombstone`, with `None` if the id was never deleted.
+    GetTombstone(SessionId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

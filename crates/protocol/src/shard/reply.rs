@@ -6,6 +6,7 @@ use quirelog_format::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::{ShardSequence, Tombstone};
 use crate::control::ServerId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,10 +21,11 @@ pub enum Reply {
     Blob(Bytes),
     Status(Box<SessionStatus>),
     Sessions(Vec<SessionStatus>),
-    Due(Vec<DueSession>),
+    Due { sessions: Vec<DueSession>, sequence: ShardSequence },
     Garbage(Vec<GarbageObject>),
     PackStatuses(Vec<PackStatus>),
     Usage(ShardUsage),
+    Tombstone(Option<Tombstone>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -60,6 +62,8 @@ pub enum Rejection {
 pub struct SessionImage {
     pub session: SessionId,
     pub uid: SessionUid,
+    /// In the reply to an open, the sequence of the id's tombstone, if it has one.
+    pub last_delete: Option<ShardSequence>,
     pub manifest: Manifest,
     /// The records after `manifest.state.lsn`, in order.
     pub tail: Vec<CommitRecord>,

@@ -124,7 +124,7 @@ async fn list_due_sessions(engine: &Engine, shard: ShardId, until_ms: u64) -> Re
     let mut limit = MIN_DUE_LIMIT;
     loop {
         let query = Query::ListDue { slots: slots.clone(), until_ms, limit };
-        let Reply::Due(due_sessions) = engine.store.query(shard, query).await? else {
+        let Reply::Due { sessions: due_sessions, .. } = engine.store.query(shard, query).await? else {
             return Err(Error::from_unexpected_reply("ListDue"));
         };
         if due_sessions.len() < limit as usize || limit >= MAX_DUE_LIMIT {

@@ -24,7 +24,7 @@ impl Server {
             for shard in self.scenario.list_shards() {
                 let slots = self.scenario.sessions.iter().map(|session| session.slot()).collect();
                 let query = Query::ListDue { slots, until_ms: 0, limit: 10 };
-                let Ok(Reply::Due(listed)) = self.store.query(shard, query).await else { continue };
+                let Ok(Reply::Due { sessions: listed, .. }) = self.store.query(shard, query).await else { continue };
                 for due in listed.into_iter().filter(|due| due.needs_maintenance) {
                     if let Some(session) = self.owned_sessions.lock().get(&due.session).cloned() {
                         self.spawn_operation(async move { session.run_maintenance().await });

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use quirelog_format::{DatabaseState, Epoch, Lsn, Manifest, SessionUid, WorkflowSummary, skip_to_next_generation};
-use quirelog_protocol::shard::{OpenRequest, Ownership, Rejection};
+use quirelog_protocol::shard::{OpenRequest, Ownership, Rejection, ShardSequence};
 use serde::{Deserialize, Serialize};
 
 use super::packs::PackState;
@@ -114,6 +114,15 @@ impl ShardMachine {
         if owner.is_some_and(|owner| owner.activity_sequence == sequence) {
             self.close_session(ownership);
         }
+    }
+
+    pub(super) fn delete_with_tombstone(&mut self, ownership: Ownership) -> Result<(), Rejection> {
+        if let Ok(session) = self.find_owned_session(ownership) {
+            let id = session.id.clone();
+            self.tombstones.insert(id.clone(), ShardSequence(self.header.allocate_sequence()));
+            self.unflushed.changed_tombstones.insert(id);
+        }
+        self.delete_session(ownership)
     }
 
     pub(super) fn delete_session(&mut self, ownership: Ownership) -> Result<(), Rejection> {

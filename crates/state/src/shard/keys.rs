@@ -1,6 +1,6 @@
 //! The storage keys of a shard. Numbers are big-endian, so key order is numeric order.
 
-use quirelog_format::{Lsn, PackId, SessionUid, SlotId};
+use quirelog_format::{Lsn, PackId, SessionId, SessionUid, SlotId};
 
 pub const HEADER: &[u8] = b"h";
 pub const REMOVED_EPOCHS: &[u8] = b"e";
@@ -9,6 +9,7 @@ pub const SLOT_VERSION_PREFIX: &[u8] = b"v";
 pub const SESSION_PREFIX: &[u8] = b"s";
 pub const SEGMENT_PREFIX: &[u8] = b"t";
 pub const GARBAGE_PREFIX: &[u8] = b"g";
+pub const TOMBSTONE_PREFIX: &[u8] = b"d";
 const BLOB_PREFIX: &[u8] = b"b";
 
 /// A blob is stored in chunks of this size, so that a range can be read and verified without the rest.
@@ -22,6 +23,7 @@ pub enum Key {
     Session(SessionUid),
     Segment(SessionUid, Lsn),
     Garbage(PackId),
+    Tombstone(SessionId),
     Chunk(PackId, usize),
 }
 
@@ -37,6 +39,7 @@ impl Key {
             SESSION_PREFIX => Self::Session(SessionUid(parse_u64(0)?)),
             SEGMENT_PREFIX => Self::Segment(SessionUid(parse_u64(0)?), Lsn(parse_u64(8)?)),
             GARBAGE_PREFIX => Self::Garbage(PackId(parse_u64(0)?)),
+            TOMBSTONE_PREFIX => Self::Tombstone(SessionId::new(str::from_utf8(fields).ok()?).ok()?),
             BLOB_PREFIX => Self::Chunk(PackId(parse_u64(0)?), parse_u16(8)?.into()),
             _ => return None,
         })
@@ -61,6 +64,10 @@ pub fn get_segment_key(uid: SessionUid, first_lsn: Lsn) -> Vec<u8> {
 
 pub fn get_garbage_key(pack: PackId) -> Vec<u8> {
     [GARBAGE_PREFIX, &pack.0.to_be_bytes()].concat()
+}
+
+pub fn get_tombstone_key(id: &SessionId) -> Vec<u8> {
+    [TOMBSTONE_PREFIX, id.as_str().as_bytes()].concat()
 }
 
 pub fn get_chunk_key(pack: PackId, chunk_index: usize) -> Vec<u8> {

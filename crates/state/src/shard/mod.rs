@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quirelog_format::{PackId, PinId, SessionId, SessionUid, ShardId, SlotId};
 use quirelog_protocol::control::ClusterSettings;
-use quirelog_protocol::shard::{Command, LeaderCommand, Rejection, Reply};
+use quirelog_protocol::shard::{Command, LeaderCommand, Rejection, Reply, ShardSequence};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,7 @@ const DONE: Answer = Answer::Ready(Reply::Done);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Header {
     shard: ShardId,
-    /// The source of uids, epochs, pin ids and renewal sequence numbers.
+    /// The source of uids, epochs, pin ids, tombstones and renewal sequence numbers.
     last_sequence: u64,
     last_pack_sequence: u64,
     budget: Budget,
@@ -78,6 +78,8 @@ pub struct ShardMachine {
     slot_versions: BTreeMap<SlotId, u64>,
     /// The last epochs of deleted sessions and placeholders.
     removed_epochs: EndedEpochs,
+    /// The last delete of each id, also if the session exists again.
+    tombstones: BTreeMap<SessionId, ShardSequence>,
     garbage: BTreeMap<PackId, SessionUid>,
     /// The chunks and segments that this replica lacks. Replicas differ in it, so no decision may depend on it.
     missing_keys: BTreeSet<Vec<u8>>,
@@ -102,6 +104,7 @@ impl ShardMachine {
             sessions: FxHashMap::default(),
             slot_versions: BTreeMap::new(),
             removed_epochs: EndedEpochs::default(),
+            tombstones: BTreeMap::new(),
             garbage: BTreeMap::new(),
             missing_keys: BTreeSet::new(),
             uids_by_id: BTreeMap::new(),
@@ -118,7 +121,8 @@ impl ShardMachine {
             Command::Commit(record) => self.commit_record(record)?,
             Command::Open(request) => return self.open_session(request),
             Command::Close(ownership) => self.close_session(ownership),
-            Command::Delete(ownership) => self.delete_session(ownership)?,
+            Command::Delete(ownership) => self.delete_with_tombstone(ownership)?,
+            Command::DeleteWithoutTombstone(ownership) => self.delete_session(ownership)?,
             Command::Reserve { ownership, count } => {
                 return Ok(Answer::Ready(Reply::Reserved(self.reserve_packs(ownership, count)?)));
             }

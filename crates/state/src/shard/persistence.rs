@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use quirelog_format::{CommitRecord, PackId, SessionUid, SlotId};
+use quirelog_format::{CommitRecord, PackId, SessionId, SessionUid, SlotId};
+use quirelog_protocol::shard::ShardSequence;
 
 use super::index::IndexEntry;
 use super::session::Session;
@@ -30,6 +31,7 @@ pub struct Unflushed {
     pub changed_sessions: BTreeSet<SessionUid>,
     pub changed_slots: BTreeSet<SlotId>,
     pub changed_garbage: BTreeSet<PackId>,
+    pub changed_tombstones: BTreeSet<SessionId>,
     pub has_removed_epochs: bool,
     /// Segments and blob chunks.
     pub deleted_keys: Vec<Vec<u8>>,
@@ -66,6 +68,13 @@ impl ShardMachine {
             let key = keys::get_garbage_key(pack);
             writes.push(match self.garbage.get(&pack) {
                 Some(uid) => encode_value(key, &(pack, uid)),
+                None => (key, None),
+            });
+        }
+        for id in unflushed.changed_tombstones {
+            let key = keys::get_tombstone_key(&id);
+            writes.push(match self.tombstones.get(&id) {
+                Some(sequence) => encode_value(key, &(id, sequence)),
                 None => (key, None),
             });
         }
@@ -106,6 +115,10 @@ impl ShardMachine {
             machine.garbage.extend([decode_value::<(PackId, SessionUid)>(key, value)?]);
             Ok(())
         })?;
+        storage.scan_prefix(keys::TOMBSTONE_PREFIX, &mut |key, value| {
+            machine.tombstones.extend([decode_value::<(SessionId, ShardSequence)>(key, value)?]);
+            Ok(())
+        })?;
         storage.scan_prefix(keys::SESSION_PREFIX, &mut |key, value| {
             let session: Box<Session> = decode_value(key, value)?;
             machine.sessions.insert(session.uid, session);
@@ -123,7 +136,8 @@ impl ShardMachine {
     }
 
     fn get_totals(&self) -> Totals {
-        let counts = [self.sessions.len(), self.slot_versions.len(), self.garbage.len()];
+        // Tombstones share a count, so that a header from before they existed has the same encoding and value.
+        let counts = [self.sessions.len() + self.tombstones.len(), self.slot_versions.len(), self.garbage.len()];
         (self.index.hot_bytes, counts)
     }
 

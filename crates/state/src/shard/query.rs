@@ -5,7 +5,8 @@ use std::ops::Bound;
 
 use quirelog_format::{SLOT_COUNT, SessionId, SessionUid, SlotId};
 use quirelog_protocol::shard::{
-    DueSession, GarbageObject, Query, Rejection, Reply, SessionFilter, SessionStatus, ShardUsage,
+    DueSession, GarbageObject, Query, Rejection, Reply, SessionFilter, SessionStatus, ShardSequence, ShardUsage,
+    Tombstone,
 };
 
 use super::read::ImageReply;
@@ -29,7 +30,10 @@ impl ShardMachine {
             Query::ListSessions { prefix, after, filter, limit } => {
                 Reply::Sessions(self.list_sessions(prefix, after.as_ref(), *filter, *limit as usize))
             }
-            Query::ListDue { slots, until_ms, limit } => Reply::Due(self.list_due(slots, *until_ms, *limit as usize)),
+            Query::ListDue { slots, until_ms, limit } => Reply::Due {
+                sessions: self.list_due(slots, *until_ms, *limit as usize),
+                sequence: ShardSequence(self.header.last_sequence),
+            },
             Query::ListGarbage { limit } => Reply::Garbage(
                 self.garbage.iter().take(*limit as usize).map(|(&pack, &uid)| GarbageObject { uid, pack }).collect(),
             ),
@@ -37,6 +41,10 @@ impl ShardMachine {
                 Reply::PackStatuses(ids.iter().map(|id| self.get_pack_status(*id)).collect())
             }
             Query::GetUsage => Reply::Usage(self.get_usage()),
+            Query::GetTombstone(id) => {
+                let is_recreated = self.find_visible_session(id).is_ok();
+                Reply::Tombstone(self.tombstones.get(id).map(|&sequence| Tombstone { sequence, is_recreated }))
+            }
         }))
     }
 

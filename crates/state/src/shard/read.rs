@@ -182,6 +182,7 @@ impl ShardMachine {
         let image = Box::new(SessionImage {
             session: session.id.clone(),
             uid: session.uid,
+            last_delete: self.tombstones.get(&session.id).copied().filter(|_| matches!(reply, ImageReply::Opened(_))),
             manifest: manifest.clone(),
             tail,
             summary,

@@ -59,6 +59,7 @@ impl ShardMachine {
             Some(Key::SlotVersion(slot)) => drop(self.unflushed.changed_slots.insert(slot)),
             Some(Key::Session(uid)) => drop(self.unflushed.changed_sessions.insert(uid)),
             Some(Key::Garbage(pack)) => drop(self.unflushed.changed_garbage.insert(pack)),
+            Some(Key::Tombstone(id)) => drop(self.unflushed.changed_tombstones.insert(id)),
             Some(Key::Chunk(..) | Key::Segment(..)) => {
                 let Some(MissingValue(contents)) = self.describe_value(key) else { return };
                 if let Contents::Segment(uid, _) = contents {

@@ -17,7 +17,8 @@ fn set_wake_time(shard: &mut Shard, id: &str, wake_at_ms: Option<u64>) -> Owner 
 
 fn list_due(shard: &Shard, slot_ids: &[&str], until_ms: u64, limit: u32) -> Vec<String> {
     let slots = slot_ids.iter().map(|id| parse_id(id).slot()).collect();
-    let due = expect_reply!(shard.query(Query::ListDue { slots, until_ms, limit }), Reply::Due(due) => due);
+    let due =
+        expect_reply!(shard.query(Query::ListDue { slots, until_ms, limit }), Reply::Due { sessions, .. } => sessions);
     due.iter()
         .map(|due| format!("{}{}", due.session, if due.needs_maintenance { " maintenance" } else { "" }))
         .collect()

@@ -9,3 +9,4 @@ mod invariants;
 mod memory_store;
 mod persistence;
 mod pins;
+mod tombstones;

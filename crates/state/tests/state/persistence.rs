@@ -102,7 +102,7 @@ fn damaged_segment_loads_as_the_same_machine_or_not_at_all() {
 }
 
 #[test]
-fn deleted_session_leaves_no_values_behind() {
+fn deleted_session_leaves_only_its_tombstone_behind() {
     let mut shard = Shard::new();
     let mut owner = shard.create_session("a", SMALL_PAGE_COUNT);
     shard.promote_session(&mut owner).unwrap();
@@ -114,5 +114,5 @@ fn deleted_session_leaves_no_values_behind() {
     shard.flush();
     shard.apply(Command::ForgetGarbage(shard.list_garbage())).unwrap();
     shard.restart();
-    assert_eq!(shard.storage.0.len(), 3, "the header, the slot version and the removed epochs");
+    assert_eq!(shard.storage.0.len(), 4, "the header, the slot version, the removed epochs and the tombstone");
 }

@@ -1,0 +1,56 @@
+use quirelog_protocol::shard::*;
+
+use crate::expect_reply;
+use crate::fixture::*;
+
+fn get_tombstone(shard: &Shard, id: &str) -> Option<Tombstone> {
+    expect_reply!(shard.query(Query::GetTombstone(parse_id(id))), Reply::Tombstone(tombstone) => tombstone)
+}
+
+fn get_sequence(shard: &Shard) -> ShardSequence {
+    let query = Query::ListDue { slots: Vec::new(), until_ms: 0, limit: 1 };
+    expect_reply!(shard.query(query), Reply::Due { sequence, .. } => sequence)
+}
+
+#[test]
+fn tombstone_follows_every_earlier_sequence_and_outlives_a_recreation() {
+    let mut shard = Shard::new();
+    let owner = shard.create_session("a", SMALL_PAGE_COUNT);
+    assert_eq!(get_tombstone(&shard, "a"), None);
+    let sequence_before = get_sequence(&shard);
+    shard.apply(Command::Delete(owner.ownership)).unwrap();
+    let sequence = get_sequence(&shard);
+    assert!(sequence > sequence_before);
+    shard.restart();
+
+    let opened = shard.apply(create_open_command("a", 1, 1, true));
+    assert_eq!(expect_reply!(opened, Reply::Opened { image, .. } => image.last_delete), Some(sequence));
+    assert_eq!(get_tombstone(&shard, "a"), Some(Tombstone { sequence, is_recreated: false }));
+
+    shard.create_session("a", SMALL_PAGE_COUNT);
+    shard.apply(Command::Delete(owner.ownership)).unwrap();
+    shard.restart();
+    assert_eq!(get_tombstone(&shard, "a"), Some(Tombstone { sequence, is_recreated: true }));
+}
+
+#[test]
+fn closed_placeholder_leaves_no_tombstone() {
+    let mut shard = Shard::new();
+    let owner = shard.open_session("a", 1);
+    shard.apply(Command::Close(owner.ownership)).unwrap();
+    assert_eq!(get_tombstone(&shard, "a"), None);
+}
+
+/// Replicas apply such an entry before or after their upgrade, and must reach the same state.
+#[test]
+fn delete_from_an_old_log_allocates_no_sequence() {
+    let mut shard = Shard::new();
+    let owner = shard.create_session("a", SMALL_PAGE_COUNT);
+    let sequence_before = get_sequence(&shard);
+    let old_variant_index = 7u8;
+    let mut entry = Vec::new();
+    postcard::to_extend(&(old_variant_index, owner.ownership), &mut entry).unwrap();
+    shard.apply(postcard::from_bytes(&entry).unwrap()).unwrap();
+    assert_eq!(shard.query(Query::GetSession(parse_id("a"))), Err(Rejection::NotFound));
+    assert_eq!((get_tombstone(&shard, "a"), get_sequence(&shard)), (None, sequence_before));
+}
