@@ -168,7 +168,7 @@ async fn maintain_sessions(engine: Arc<Engine>, ids: Vec<SessionId>) {
 /// The owner of a shard's first slot deletes its dead objects. A second collector during a handover is harmless.
 pub async fn collect_garbage(engine: Arc<Engine>, shard: ShardId) {
     // The random start keeps the shards from listing the bucket at the same time.
-    let mut next_sweep_at = Instant::now() + engine.config.sweep_interval.mul_f64(rand::random());
+    let mut next_sweep_at = Instant::now() + engine.config.sweep_interval.mul_f64(quirelog_random::draw_value());
     loop {
         sleep(engine.config.garbage_collection_interval).await;
         if engine.membership.get_routes().map.slots[usize::from(shard.0)].server != Some(engine.membership.server) {
@@ -234,6 +234,9 @@ async fn close_sessions(engine: Arc<Engine>, sessions: Vec<Arc<Session>>) {
     let closed_bytes: u64 = views.iter().flatten().map(|view| view.state().size_bytes()).sum();
     let should_release_memory =
         closed_bytes >= MIN_RELEASED_BYTES && sessions.len() >= engine.sessions.count_sessions();
+    if !crate::task::can_block() {
+        return;
+    }
     tokio::task::spawn_blocking(move || {
         drop((views, sessions));
         if should_release_memory {

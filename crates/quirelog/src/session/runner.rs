@@ -12,7 +12,6 @@ use metrics::{Counter, counter};
 use quirelog_format::{Epoch, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
 use quirelog_pages::View;
 use quirelog_sqlite::{ConnectionPool, Database, Error as SqliteError};
-use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::Step;
@@ -60,7 +59,7 @@ impl Runner {
             blocking_permits: Semaphore::new(limits.max_blocking_steps),
             import_permits: Semaphore::new(IMPORT_CONCURRENCY),
             limits,
-            can_block: Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread,
+            can_block: crate::task::can_block(),
             miss_counter: counter!("quirelog_transaction_page_misses_total"),
             waiting_counter: counter!("quirelog_transactions_with_page_miss_total"),
             bulk_waiting_counter: counter!("quirelog_transactions_with_bulk_miss_total"),

@@ -5,9 +5,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quirelog_faults::{Defect, has_defect};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use uuid::Uuid;
 
 use super::context::convert_to_ms;
 use super::entry::{EntryKind, encode_result};
@@ -46,7 +46,7 @@ impl RetryPolicy {
     fn draw_backoff_ms(&self, attempt_number: u32) -> u64 {
         let backoff = self.initial_backoff.saturating_mul(2u32.saturating_pow(attempt_number - 1));
         let backoff_ms = convert_to_ms(backoff.min(self.max_backoff));
-        backoff_ms - rand::random_range(0..=backoff_ms / 4)
+        backoff_ms - quirelog_random::draw_up_to(backoff_ms / 4)
     }
 }
 
@@ -92,7 +92,7 @@ impl Context {
         T: Serialize + DeserializeOwned,
         F: Future<Output = Result<T>>,
     {
-        let idempotency_key = self.record(EntryKind::RunKey, name, Uuid::new_v4().to_string()).await;
+        let idempotency_key = self.record(EntryKind::RunKey, name, quirelog_random::draw_uuid().to_string()).await;
         let mut attempt = Attempt { idempotency_key: idempotency_key.into(), number: 1 };
         let mut not_before_ms = 0;
         loop {
@@ -120,8 +120,9 @@ impl Context {
 /// executor waited for storage.
 async fn run_with_timeout<T>(timeout: Duration, attempt: impl Future<Output = Result<T>>) -> Result<T> {
     let mut attempt = pin!(attempt);
-    for _ in 0..TIMEOUT_INTERVAL_COUNT {
-        if let Ok(result) = tokio::time::timeout(timeout / TIMEOUT_INTERVAL_COUNT, &mut attempt).await {
+    let interval_count = if has_defect(Defect::WallClockStepTimeout) { 1 } else { TIMEOUT_INTERVAL_COUNT };
+    for _ in 0..interval_count {
+        if let Ok(result) = tokio::time::timeout(timeout / interval_count, &mut attempt).await {
             return result;
         }
     }

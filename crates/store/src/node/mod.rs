@@ -30,6 +30,7 @@ use self::discovery::Discovery;
 pub use self::job::{Completion, Job, JobKind};
 pub use self::machine::format_disks;
 pub use self::message::{GroupMessage, PeerMessage};
+pub use self::record::APPLIED_RECORD_KEY;
 pub use self::recovery::{RecoveryOutcome, force_recovery};
 use self::replica::Replica;
 pub use self::replica::ReplicaStatus;

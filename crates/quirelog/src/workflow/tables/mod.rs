@@ -15,7 +15,6 @@ use rusqlite::types::{Assign, FromSql, FromSqlError, FromSqlResult, ValueRef};
 use rusqlite::{Connection, Params, Row, ToSql};
 use serde::de::{DeserializeOwned, IntoDeserializer};
 use serde::{Deserialize, Serialize};
-use uuid::Uuid;
 
 use super::{EntryKind, Status};
 use crate::error::{Error, Result};
@@ -64,7 +63,7 @@ pub fn has_tables(db: &Connection) -> Result<bool> {
 pub fn ensure_tables(db: &Connection) -> Result<()> {
     if !has_tables(db)? {
         db.execute_batch(SCHEMA)?;
-        let origin = Uuid::new_v4().simple().to_string();
+        let origin = quirelog_random::draw_uuid().simple().to_string();
         execute(db, "INSERT INTO _quirelog_workflow_state VALUES (?1, ?2, 0, 0, 0, 0)", (SCHEMA_VERSION, origin))?;
     }
     Ok(())
