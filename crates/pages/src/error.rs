@@ -23,6 +23,12 @@ pub enum Error {
     StaleView,
     #[error("snapshot has expired or was released")]
     PinExpired,
+    /// Some of the session's snapshots must be released or expire first.
+    #[error("{0}")]
+    SnapshotLimit(Rejection),
+    /// Some of the session's exports and clones must end first.
+    #[error("{0}")]
+    PinLimit(Rejection),
     #[error("hot tier budget is exhausted")]
     HotTierFull,
     #[error("the session's shard is saturated: {pending_count} commits of this process await it")]
@@ -78,6 +84,10 @@ impl From<StoreError> for Error {
             StoreError::Rejected(Rejection::HotTierFull) => Self::HotTierFull,
             StoreError::Rejected(rejection @ Rejection::ValueMissing) => Self::StoreUnavailable(rejection.to_string()),
             StoreError::Rejected(Rejection::ValueLost) => Damage::from_lost_value(None).into(),
+            StoreError::Rejected(rejection @ Rejection::TooManyPins { .. }) => Self::PinLimit(rejection),
+            StoreError::Rejected(
+                rejection @ (Rejection::TooManySnapshots { .. } | Rejection::SnapshotsTooLarge { .. }),
+            ) => Self::SnapshotLimit(rejection),
             StoreError::Rejected(rejection) => Self::Internal(rejection.to_string()),
         }
     }

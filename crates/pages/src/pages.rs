@@ -101,7 +101,12 @@ impl Pages {
 
     /// Pins the last accepted state of `session`, on any process.
     pub async fn create_pin(&self, session: SessionId, ttl: Duration) -> Result<(PinId, View)> {
-        pin::create_pin(&self.0, session, ttl).await
+        pin::create_pin(&self.0, session, ttl, |session, ttl_ms| Command::Pin { session, ttl_ms }).await
+    }
+
+    /// As `create_pin`, for a pin that outlives its request. It is subject to the limits on a session's snapshots.
+    pub async fn create_snapshot(&self, session: SessionId, ttl: Duration) -> Result<(PinId, View)> {
+        pin::create_pin(&self.0, session, ttl, |session, ttl_ms| Command::Snapshot { session, ttl_ms }).await
     }
 
     /// Renews `pin` and returns its state, on any process. A pin is also renewed while any of its views lives.

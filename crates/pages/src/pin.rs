@@ -14,7 +14,6 @@ use crate::view::{Retention, Snapshot};
 use crate::{Error, Result, View};
 
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(10);
-/// Also the interval for a pin that was created elsewhere, whose timeout this process does not know.
 const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Renews a pin until it is dropped.
@@ -25,7 +24,8 @@ pub(crate) struct PinLease {
 }
 
 impl PinLease {
-    fn start(store: Arc<dyn Store>, pin: PinId, interval: Duration) -> Self {
+    fn start(store: Arc<dyn Store>, pin: PinId, ttl_ms: u64) -> Self {
+        let interval = Duration::from_millis(ttl_ms / 3).clamp(MIN_RENEWAL_INTERVAL, MAX_RENEWAL_INTERVAL);
         let task_store = store.clone();
         let renewal_task = tokio::spawn(async move {
             loop {
@@ -50,12 +50,16 @@ impl Drop for PinLease {
     }
 }
 
-pub(crate) async fn create_pin(services: &Services, session: SessionId, ttl: Duration) -> Result<(PinId, View)> {
+pub(crate) async fn create_pin(
+    services: &Services,
+    session: SessionId,
+    ttl: Duration,
+    build_command: fn(SessionId, u64) -> Command,
+) -> Result<(PinId, View)> {
     let shard = session.slot().shard(services.settings.shard_count);
-    let command = Command::Pin { session, ttl_ms: u64::try_from(ttl.as_millis()).unwrap_or(u64::MAX) };
-    expect_reply!(Reply::Pinned { pin, image } = services.store.submit(shard, command).await?);
-    let interval = (ttl / 3).clamp(MIN_RENEWAL_INTERVAL, MAX_RENEWAL_INTERVAL);
-    Ok((pin, create_view(services, pin, *image, interval)?))
+    let ttl_ms = u64::try_from(ttl.as_millis()).unwrap_or(u64::MAX);
+    expect_reply!(Reply::Pinned { pin, image } = services.store.submit(shard, build_command(session, ttl_ms)).await?);
+    Ok((pin, create_view(services, PinLease::start(services.store.clone(), pin, ttl_ms), *image)?))
 }
 
 pub(crate) async fn open_pin(services: &Services, session: &SessionId, pin: PinId) -> Result<View> {
@@ -65,15 +69,15 @@ pub(crate) async fn open_pin(services: &Services, session: &SessionId, pin: PinI
     }
     let renewal = services.store.submit(shard, Command::RenewPin(pin));
     let load = services.store.query(shard, Query::LoadPin { pin, preload_bytes: services.config.preload_bytes });
-    renewal.await?;
+    expect_reply!(Reply::PinRenewed { ttl_ms } = renewal.await?);
+    let lease = PinLease::start(services.store.clone(), pin, ttl_ms);
     expect_reply!(Reply::Image(image) = load.await?);
     if image.session != *session {
         return Err(Error::PinExpired);
     }
-    create_view(services, pin, *image, MAX_RENEWAL_INTERVAL)
+    create_view(services, lease, *image)
 }
 
-fn create_view(services: &Services, pin: PinId, image: SessionImage, renewal_interval: Duration) -> Result<View> {
-    let lease = PinLease::start(services.store.clone(), pin, renewal_interval);
+fn create_view(services: &Services, lease: PinLease, image: SessionImage) -> Result<View> {
     Ok(View(Arc::new(Snapshot::from_image(&services.pack_store, image, Arc::new(Retention::Pin(lease)))?)))
 }

@@ -126,7 +126,10 @@ impl From<quirelog_pages::Error> for Error {
             NotFound => ErrorCode::NotFound,
             AlreadyExists => ErrorCode::AlreadyExists,
             PinExpired => ErrorCode::SnapshotExpired,
-            ShardOverloaded { .. } => ErrorCode::Overloaded,
+            SnapshotLimit(_) => {
+                return Self::limit_exceeded(format!("{error}; release some, which GET /snapshots lists"));
+            }
+            ShardOverloaded { .. } | PinLimit(_) => ErrorCode::Overloaded,
             HotTierFull => ErrorCode::HotTierFull,
             BulkUnavailable(_) => ErrorCode::BulkUnavailable,
             StaleView | StoreUnavailable(_) | Input(_) | Interrupted => ErrorCode::Unavailable,

@@ -75,7 +75,7 @@ pub struct ServeOptions {
     /// Largest database of one session
     #[arg(long, env = "QUIRELOG_MAX_DATABASE_SIZE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "64GiB")]
     pub max_database_size: u64,
-    /// Longest execution time of one transaction or query, not counting waits for storage
+    /// Most CPU time of one transaction or query
     #[arg(long, env = "QUIRELOG_STEP_TIMEOUT", value_name = "DURATION", value_parser = parse_duration, default_value = "30s")]
     pub step_timeout: Duration,
     /// How long idempotency keys, journal entries and finished workflows are kept

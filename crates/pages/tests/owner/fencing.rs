@@ -242,3 +242,19 @@ async fn reader_of_a_released_pin_gets_pin_expired() {
     rewrite_and_clean_up(&session, &mut model).await;
     assert_eq!(view.fetch_pages(&[PageNumber(101)]).await, Err(Error::PinExpired));
 }
+
+#[tokio::test(start_paused = true)]
+async fn short_snapshot_lasts_while_another_process_reads_it() {
+    let cluster = Cluster::new();
+    let server = cluster.start_server(create_config());
+    let (session, model) = create_promoted_session(&server).await;
+    let reader = cluster.start_server(create_config()).pages;
+    let (pin, _) = server.pages.create_snapshot(create_id("a"), Duration::from_millis(150)).await.unwrap();
+    let view = reader.open_pin(&create_id("a"), pin).await.unwrap();
+    session.delete().await.unwrap();
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    server.pages.pack_store().collect_garbage(SHARD).await.unwrap();
+    model.assert_matches(&view).await;
+    drop(view);
+    wait_until(async || cluster.get_usage().await.hot_bytes == 0).await;
+}

@@ -85,7 +85,7 @@ impl Caller {
 
     pub fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
         match command {
-            Command::Open(_) | Command::Pin { .. } => {
+            Command::Open(_) | Command::Pin { .. } | Command::Snapshot { .. } => {
                 self.retry_until_repaired(move |caller| caller.send_command(shard, &command))
             }
             _ => self.send_command(shard, &command),
@@ -122,7 +122,7 @@ impl Caller {
         let (kind, reply_bytes) = match command {
             Command::Open(request) => (LaneKind::Open, ESTIMATED_REPLY_BYTES + request.preload_bytes as usize),
             Command::Stage { .. } => (LaneKind::Stage, 0),
-            Command::Pin { .. } => (LaneKind::Commit, ESTIMATED_REPLY_BYTES),
+            Command::Pin { .. } | Command::Snapshot { .. } => (LaneKind::Commit, ESTIMATED_REPLY_BYTES),
             _ => (LaneKind::Commit, 0),
         };
         let encoded = encode_message(command);

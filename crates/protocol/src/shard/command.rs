@@ -40,7 +40,7 @@ pub enum Command {
     DeleteWithoutTombstone(Ownership),
     /// Pins the session's last accepted state. Replies `Pinned`.
     Pin { session: SessionId, ttl_ms: u64 },
-    /// Restarts the pin's timeout. Replies `Done`.
+    /// Restarts the pin's timeout. Replies `PinRenewed`.
     RenewPin(PinId),
     /// Replies `Done`, also if the pin is already gone.
     Unpin(PinId),
@@ -56,6 +56,8 @@ pub enum Command {
     Leader(LeaderCommand),
     /// Removes the session and records a `Tombstone` for its id. Its pins stay readable. Replies `Done`.
     Delete(Ownership),
+    /// As `Pin`, within the limits on a session's snapshots.
+    Snapshot { session: SessionId, ttl_ms: u64 },
 }
 
 /// A leader's decision that depends on time or on the cluster map. `sequence` identifies the last renewal that the

@@ -10,6 +10,7 @@ pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPac
 pub use credit::{CREDIT_VALIDITY_MS, CreditClass, get_reclaimable_bytes, get_record_charge};
 pub use query::{Query, SessionFilter};
 pub use reply::{
-    CreditGrant, DueSession, GarbageObject, PackStatus, Rejection, Reply, SessionImage, SessionStatus, ShardUsage,
+    CreditGrant, DueSession, GarbageObject, PackStatus, PinList, PinStatus, Rejection, Reply, SessionImage,
+    SessionStatus, ShardUsage,
 };
 pub use tombstone::{ShardSequence, Tombstone};

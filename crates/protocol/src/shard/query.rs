@@ -31,6 +31,8 @@ pub enum Query {
     GetUsage,
     /// Replies `Tombstone`, with `None` if the id was never deleted.
     GetTombstone(SessionId),
+    /// Lists the pins of the id's current and deleted sessions. Replies `Pins`.
+    ListPins(SessionId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

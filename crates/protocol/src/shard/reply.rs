@@ -26,6 +26,8 @@ pub enum Reply {
     PackStatuses(Vec<PackStatus>),
     Usage(ShardUsage),
     Tombstone(Option<Tombstone>),
+    PinRenewed { ttl_ms: u64 },
+    Pins(PinList),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -55,6 +57,14 @@ pub enum Rejection {
     ValueMissing,
     #[error("data of the session is damaged on every store node that holds it")]
     ValueLost,
+    #[error("the session has {limit} snapshots, exports and clones in progress")]
+    TooManyPins { limit: u32 },
+    #[error("the session has reached its limit of {limit} snapshots")]
+    TooManySnapshots { limit: u32 },
+    #[error(
+        "the session's snapshots retain {retained_bytes} bytes in the hot tier, above the limit of {limit_bytes} bytes"
+    )]
+    SnapshotsTooLarge { retained_bytes: u64, limit_bytes: u64 },
 }
 
 /// One complete state of a session.
@@ -85,6 +95,27 @@ pub struct SessionStatus {
     pub tail_bytes: u64,
     pub hot_bytes: u64,
     pub bulk_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinList {
+    /// Oldest first.
+    pub pins: Vec<PinStatus>,
+    /// The hot bytes that the pins together name and the session's current state does not.
+    pub retained_bytes: u64,
+    /// While `retained_bytes` is above this, a new snapshot is refused.
+    pub retained_limit_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinStatus {
+    pub pin: PinId,
+    pub lsn: Lsn,
+    pub ttl_ms: u64,
+    /// Like `bulk_bytes`, it includes what the pin shares with other pins and with the current state.
+    pub hot_bytes: u64,
+    pub bulk_bytes: u64,
+    pub is_session_deleted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -76,7 +76,7 @@ impl Export {
     async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
         let mut chunk = BytesMut::with_capacity(CHUNK_BYTES);
         while chunk.len() < CHUNK_BYTES {
-            let next_page = self.pages.try_next().await?;
+            let next_page = self.pages.try_next().await.map_err(TemporaryPin::convert_error)?;
             match std::mem::replace(&mut self.next_page, next_page) {
                 Some(page) => chunk.extend_from_slice(&page.to_bytes()),
                 None if self.next_page.is_none() => break,
@@ -107,6 +107,8 @@ pub async fn copy_database(engine: &Arc<Engine>, request: &SessionRequest) -> Re
     let source = TemporaryPin::create(engine, &request.parse_body()?).await?;
     let session = engine.open_session(&request.session, true).await?;
     session.require_absent().await?;
-    let lsn = run_to_completion(async move { session.copy_from(&source.view).await }).await??;
+    let lsn =
+        run_to_completion(async move { session.copy_from(&source.view).await.map_err(TemporaryPin::convert_error) })
+            .await??;
     Ok(build_json_response(&json!({"lsn": lsn})))
 }

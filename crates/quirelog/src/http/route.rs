@@ -50,6 +50,7 @@ declare_routes! {
     ResumeWorkflow: POST "/v1/sessions/{session}/workflows/{id}/resume", Session(Write);
     ListJournal: GET "/v1/sessions/{session}/journal", Session(Read);
     CreateSnapshot: POST "/v1/sessions/{session}/snapshots", Session(Read);
+    ListSnapshots: GET "/v1/sessions/{session}/snapshots", Session(Read);
     QuerySnapshot: POST "/v1/sessions/{session}/snapshots/{snapshot_id}/query", Session(Read);
     ReleaseSnapshot: DELETE "/v1/sessions/{session}/snapshots/{snapshot_id}", Session(Read);
     ImportDatabase: PUT "/v1/sessions/{session}/database", Session(Write);

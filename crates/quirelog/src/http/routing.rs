@@ -33,6 +33,7 @@ impl Engine {
             Route::MoveSession => sessions::move_session(self, request).boxed().await,
             Route::CloneSession => self.route_to_owner(&database::build_copy_request(request)?).boxed().await,
             Route::CreateSnapshot => snapshots::create_snapshot(self, request).boxed().await,
+            Route::ListSnapshots => snapshots::list_snapshots(self, request).boxed().await,
             Route::QuerySnapshot => snapshots::query_snapshot(self, request).boxed().await,
             Route::ReleaseSnapshot => snapshots::release_snapshot(self, request).boxed().await,
             _ => self.route_to_owner(request).await,

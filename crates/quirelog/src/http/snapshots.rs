@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quirelog_format::{Epoch, PageSource, PinId, SessionId, WorkflowSummary};
 use quirelog_pages::View;
+use quirelog_protocol::shard::{PinStatus, Query, Reply};
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use serde_json::json;
@@ -46,8 +47,28 @@ pub async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Resul
     if !(1..=MAX_TTL_MS).contains(&ttl_ms) {
         return Err(Error::invalid_request(format!("ttl_ms must be 1 to {MAX_TTL_MS}, but is {ttl_ms}")));
     }
-    let (pin, view) = create_pin(engine, &request.session, ttl_ms).await?;
-    Ok(build_json_response(&json!({"snapshot_id": format!("{:016x}", pin.0), "lsn": view.state().lsn})))
+    let creation = engine.pages.create_snapshot(request.session.clone(), Duration::from_millis(ttl_ms)).await;
+    let (pin, view) = creation.map_err(|error| convert_creation_error(error, &request.session))?;
+    Ok(build_json_response(&json!({"snapshot_id": format_snapshot_id(pin), "lsn": view.state().lsn})))
+}
+
+/// Includes the pins of running exports and clones. An id that has none gets an empty list, whether or not it exists.
+pub async fn list_snapshots(engine: &Engine, request: &SessionRequest) -> Result<Response> {
+    let query = Query::ListPins(request.session.clone());
+    let Reply::Pins(list) = engine.store.query(engine.find_shard(&request.session), query).await? else {
+        return Err(Error::from_unexpected_reply("ListPins"));
+    };
+    let describe_snapshot = |status: &PinStatus| {
+        json!({
+            "snapshot_id": format_snapshot_id(status.pin), "lsn": status.lsn, "ttl_ms": status.ttl_ms,
+            "pinned_bytes": status.hot_bytes + status.bulk_bytes, "hot_bytes": status.hot_bytes,
+            "bulk_bytes": status.bulk_bytes, "is_session_deleted": status.is_session_deleted,
+        })
+    };
+    let snapshots: Vec<_> = list.pins.iter().map(describe_snapshot).collect();
+    Ok(build_json_response(&json!({
+        "snapshots": snapshots, "retained_bytes": list.retained_bytes, "retained_limit_bytes": list.retained_limit_bytes,
+    })))
 }
 
 pub async fn query_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Response> {
@@ -69,6 +90,10 @@ pub async fn release_snapshot(engine: &Engine, request: &SessionRequest) -> Resu
     Ok(build_json_response(&json!({})))
 }
 
+fn format_snapshot_id(pin: PinId) -> String {
+    format!("{:016x}", pin.0)
+}
+
 fn parse_snapshot_id(engine: &Engine, request: &SessionRequest) -> Result<PinId> {
     let id = request.decode_parameter("{snapshot_id}")?;
     let pin = u64::from_str_radix(&id, 16).ok().map(PinId);
@@ -76,11 +101,11 @@ fn parse_snapshot_id(engine: &Engine, request: &SessionRequest) -> Result<PinId>
         .ok_or_else(|| Error::not_found(format!("{id:?} is not a snapshot id of this session")))
 }
 
-async fn create_pin(engine: &Engine, session: &SessionId, ttl_ms: u64) -> Result<(PinId, View)> {
-    engine.pages.create_pin(session.clone(), Duration::from_millis(ttl_ms)).await.map_err(|error| match error {
+fn convert_creation_error(error: quirelog_pages::Error, session: &SessionId) -> Error {
+    match error {
         quirelog_pages::Error::NotFound => Error::session_not_found(session),
         error => error.into(),
-    })
+    }
 }
 
 /// The pin of an export or a clone. Dropping it releases the pin.
@@ -92,8 +117,17 @@ pub struct TemporaryPin {
 
 impl TemporaryPin {
     pub async fn create(engine: &Arc<Engine>, session: &SessionId) -> Result<Self> {
-        let (pin, view) = create_pin(engine, session, DEFAULT_TTL_MS).await?;
+        let creation = engine.pages.create_pin(session.clone(), Duration::from_millis(DEFAULT_TTL_MS)).await;
+        let (pin, view) = creation.map_err(|error| convert_creation_error(error, session))?;
         Ok(Self { view, pin, engine: engine.clone() })
+    }
+
+    /// For the errors of reading `view`. The pin expires if the process is paused, and the request can then be repeated.
+    pub fn convert_error(error: impl Into<Error>) -> Error {
+        match error.into() {
+            error @ Error { code: ErrorCode::SnapshotExpired, .. } => Error { code: ErrorCode::Unavailable, ..error },
+            error => error,
+        }
     }
 }
 

@@ -33,6 +33,7 @@ const SESSION_ROUTES: &[Route] = &[
     ("POST", "/query", SELECT, Scope::Read, 200),
     ("GET", "/journal", "", Scope::Read, 200),
     ("POST", "/snapshots", "", Scope::Read, 200),
+    ("GET", "/snapshots", "", Scope::Read, 200),
     ("POST", "/snapshots/absent/query", SELECT, Scope::Read, 404),
     ("DELETE", "/snapshots/absent", "", Scope::Read, 404),
     ("GET", "/database", "", Scope::Read, 200),

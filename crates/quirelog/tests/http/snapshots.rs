@@ -1,6 +1,6 @@
 use serde_json::json;
 
-use crate::harness::{Cluster, build_statements};
+use crate::harness::{Cluster, build_statements, wait_until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn snapshot_outlives_rewrites_a_failover_and_a_delete() {
@@ -47,4 +47,53 @@ async fn snapshot_is_reachable_only_through_its_own_session() {
     }
     assert_eq!(query("a").await.get_first_value(), 1);
     api.post("/v1/sessions/b/snapshots", json!({})).await.expect_error(404, "not_found");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshot_beyond_the_limit_is_refused_while_export_and_clone_work() {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("a", 0).await;
+    for _ in 0..1_000 {
+        api.post("/v1/sessions/a/snapshots", json!({"ttl_ms": 3_600_000})).await.expect_ok();
+    }
+    let problem = api.post("/v1/sessions/a/snapshots", json!({})).await.expect_error(413, "limit_exceeded");
+    assert!(problem["detail"].as_str().unwrap().contains("limit of 1000 snapshots"), "{problem}");
+    assert_eq!(api.get("/v1/sessions/a/database").await.status, 200);
+    api.post("/v1/sessions/a/clone", json!({"target": "b"})).await.expect_ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshots_of_one_session_do_not_fill_the_shard_and_are_listed_after_its_delete() {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    api.send("PUT", "/v1/cluster/hot_budget", None, json!({"hot_budget_bytes": 64 << 20}).to_string())
+        .await
+        .expect_ok();
+    let list_snapshots = async || api.get("/v1/sessions/a/snapshots").await.expect_ok();
+    wait_until(async || list_snapshots().await["retained_limit_bytes"] == (32 << 20) * 8 / 100).await;
+    api.transact("a", &["CREATE TABLE items AS SELECT 1 AS value"]).await.expect_ok();
+    let mut ids = Vec::new();
+    let refusal = loop {
+        api.transact("a", &["UPDATE items SET value = randomblob(500000)"]).await.expect_ok();
+        let reply = api.post("/v1/sessions/a/snapshots", json!({"ttl_ms": 3_600_000})).await;
+        if reply.status != 200 {
+            break reply.expect_error(413, "limit_exceeded");
+        }
+        ids.push(reply.json()["snapshot_id"].clone());
+    };
+    assert!(refusal["detail"].as_str().unwrap().contains("in the hot tier"), "{refusal}");
+
+    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+    let list = list_snapshots().await;
+    assert!(list["retained_bytes"].as_u64().unwrap() < 16 << 20, "{list}");
+    let snapshots = list["snapshots"].as_array().unwrap();
+    assert!(snapshots.iter().map(|snapshot| &snapshot["snapshot_id"]).eq(&ids));
+    for snapshot in snapshots {
+        assert!(snapshot["pinned_bytes"].as_u64().unwrap() > 500_000 && snapshot["is_session_deleted"] == true);
+        let path = format!("/v1/sessions/a/snapshots/{}", snapshot["snapshot_id"].as_str().unwrap());
+        api.send("DELETE", &path, None, "").await.expect_ok();
+    }
+    assert_eq!(list_snapshots().await["snapshots"], json!([]));
+    assert_eq!(api.get("/v1/cluster").await.expect_ok()["hot_bytes"], 0);
 }

@@ -18,6 +18,7 @@ mod query;
 mod read;
 mod repair;
 mod session;
+mod snapshots;
 mod supervisor;
 mod tail;
 
@@ -130,7 +131,8 @@ impl ShardMachine {
             Command::Edit(edit) => return Ok(Answer::Ready(Reply::Edited(Box::new(self.edit_manifest(edit)?)))),
             Command::Release { ownership, packs } => self.release_packs(ownership, &packs)?,
             Command::Pin { session, ttl_ms } => return self.create_pin(&session, ttl_ms),
-            Command::RenewPin(pin) => self.renew_pin(pin)?,
+            Command::Snapshot { session, ttl_ms } => return self.create_snapshot(&session, ttl_ms),
+            Command::RenewPin(pin) => return Ok(Answer::Ready(Reply::PinRenewed { ttl_ms: self.renew_pin(pin)? })),
             Command::Unpin(pin) => self.remove_pin(pin),
             Command::ForgetGarbage(packs) => self.forget_garbage(&packs),
             Command::RequestCredit { server, class, minimum_bytes, target_bytes, returned_bytes } => {

@@ -8,9 +8,9 @@ use super::budget::Purpose;
 use super::read::ImageReply;
 use super::session::Session;
 use super::tail::LsnRange;
-use super::{Answer, ShardMachine, ensure_valid};
+use super::{Answer, ShardMachine};
 
-const MAX_PINS_PER_SESSION: usize = 1024;
+pub const MAX_PINS_PER_SESSION: usize = 1024;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
@@ -31,7 +31,9 @@ impl Pin {
 impl ShardMachine {
     pub(super) fn create_pin(&mut self, id: &SessionId, ttl_ms: u64) -> Result<Answer, Rejection> {
         let session = self.find_visible_session(id)?;
-        ensure_valid!(session.pins.len() < MAX_PINS_PER_SESSION, "session already has {MAX_PINS_PER_SESSION} pins");
+        if session.pins.len() >= MAX_PINS_PER_SESSION {
+            return Err(Rejection::TooManyPins { limit: MAX_PINS_PER_SESSION as u32 });
+        }
         // A pin adds no bytes, but keeps promotion from freeing the session's.
         let budget = &self.header.budget;
         budget.check_room(self.index.hot_bytes, Purpose::Step(budget.get_class(&session.state)), 1)?;
@@ -49,13 +51,14 @@ impl ShardMachine {
         Ok(self.read_current_image(&self.sessions[&uid], 0, ImageReply::Pinned(pin_id)))
     }
 
-    pub(super) fn renew_pin(&mut self, id: PinId) -> Result<(), Rejection> {
-        let uid = self.find_pin(id)?.0.uid;
+    /// Returns the pin's `ttl_ms`.
+    pub(super) fn renew_pin(&mut self, id: PinId) -> Result<u64, Rejection> {
+        let (uid, ttl_ms) = self.find_pin(id).map(|(session, pin)| (session.uid, pin.ttl_ms))?;
         let sequence = self.header.allocate_sequence();
         self.update_session(uid, |_, session| {
             session.pins.entry(id).and_modify(|pin| pin.sequence = sequence);
         });
-        Ok(())
+        Ok(ttl_ms)
     }
 
     pub(super) fn expire_pin(&mut self, id: PinId, sequence: u64) {

@@ -40,6 +40,7 @@ impl ShardMachine {
             Query::GetPackStatuses(ids) => {
                 Reply::PackStatuses(ids.iter().map(|id| self.get_pack_status(*id)).collect())
             }
+            Query::ListPins(id) => Reply::Pins(self.list_pins(id)),
             Query::GetUsage => Reply::Usage(self.get_usage()),
             Query::GetTombstone(id) => {
                 let is_recreated = self.find_visible_session(id).is_ok();

@@ -1,10 +1,11 @@
 use quirelog_faults::{Defect, set_thread_defect};
 use quirelog_format::*;
-use quirelog_protocol::control::{ControlCommand, ServerId};
+use quirelog_protocol::control::{ClusterSettings, ControlCommand, ServerId};
 use quirelog_protocol::shard::*;
 use quirelog_state::{ControlMachine, ShardSupervisor};
 
 use crate::control_slots::create_server_info;
+use crate::expect_reply;
 use crate::fixture::*;
 
 fn collect_proposals(supervisor: &mut ShardSupervisor, shard: &Shard, start_ms: u64, end_ms: u64) -> Vec<Command> {
@@ -112,4 +113,55 @@ fn forgotten_placeholder_expires_unless_it_commits_first() {
     }
     assert!(shard.query(Query::CheckEpoch(forgotten.ownership)).is_err());
     assert_eq!(shard.open_session("late", 1).state, late.state);
+}
+
+fn create_snapshot(shard: &mut Shard) -> Result<PinId, Rejection> {
+    let reply = shard.apply(Command::Snapshot { session: parse_id("a"), ttl_ms: 2_000 })?;
+    Ok(expect_reply!(Ok::<_, ()>(reply), Reply::Pinned { pin, .. } => pin))
+}
+
+fn list_pins(shard: &Shard) -> PinList {
+    expect_reply!(shard.query(Query::ListPins(parse_id("a"))), Reply::Pins(list) => list)
+}
+
+#[test]
+fn snapshots_retain_a_bounded_part_of_the_shard_across_deletes() {
+    let mut shard = Shard::with_settings(ClusterSettings { hot_budget_bytes: 1_000_000, ..SETTINGS });
+    let mut pins = Vec::new();
+    // Each round leaves a pack of 20,000 bytes and a record of 10,000 bytes to its snapshot.
+    let rejection = loop {
+        let mut owner = shard.create_session("a", SMALL_PAGE_COUNT);
+        shard.checkpoint_session(&mut owner, 20_000).unwrap();
+        shard.commit_record(&mut owner, 10_000).unwrap();
+        match create_snapshot(&mut shard) {
+            Ok(pin) => pins.push(pin),
+            Err(rejection) => break rejection,
+        }
+        if pins.len() == 2 {
+            shard.promote_session(&mut owner).unwrap();
+            assert_eq!(list_pins(&shard).retained_bytes, 60_000);
+        }
+        shard.apply(Command::Delete(owner.ownership)).unwrap();
+        shard.restart();
+    };
+    assert_eq!(rejection, Rejection::SnapshotsTooLarge { retained_bytes: 90_000, limit_bytes: 80_000 });
+    let listed: Vec<_> =
+        list_pins(&shard).pins.iter().map(|pin| (pin.pin, pin.hot_bytes, pin.is_session_deleted)).collect();
+    assert_eq!(listed, pins.iter().map(|pin| (*pin, 30_000, true)).collect::<Vec<_>>());
+
+    // An export still gets its pin, as does every entry of an older log.
+    shard.pin_session("a");
+    shard.apply(Command::Unpin(pins[0])).unwrap();
+    create_snapshot(&mut shard).unwrap();
+    assert_eq!(list_pins(&shard).retained_bytes, 60_000, "the current state does not count");
+}
+
+#[test]
+fn snapshots_leave_pins_for_exports() {
+    let mut shard = Shard::new();
+    shard.create_session("a", SMALL_PAGE_COUNT);
+    assert_eq!(std::iter::from_fn(|| create_snapshot(&mut shard).ok()).count(), 1_000);
+    let mut pin = || shard.apply(Command::Pin { session: parse_id("a"), ttl_ms: 1 });
+    assert_eq!(std::iter::from_fn(|| pin().ok()).count(), 24);
+    assert_eq!(pin(), Err(Rejection::TooManyPins { limit: 1_024 }));
 }

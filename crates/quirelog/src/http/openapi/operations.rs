@@ -65,6 +65,15 @@ const STATUS: Body = Body::Json(|_| describe_status());
 const STATUSES: Body = Body::Json(|_| describe_page("sessions", describe_status()));
 const JOURNAL: Body = Body::Json(|generator| describe_page("entries", generator.subschema_for::<journal::Entry>()));
 const SNAPSHOT: Body = Body::Json(|_| describe_object(json!({"snapshot_id": "string", "lsn": "integer"})));
+const SNAPSHOTS: Body = Body::Json(|_| {
+    let snapshot = describe_object(json!({
+        "snapshot_id": "string", "lsn": "integer", "ttl_ms": "integer", "pinned_bytes": "integer",
+        "hot_bytes": "integer", "bulk_bytes": "integer", "is_session_deleted": "boolean",
+    }));
+    describe_object(json!({
+        "snapshots": describe_array(snapshot), "retained_bytes": "integer", "retained_limit_bytes": "integer",
+    }))
+});
 const PROBLEMS: Body = Body::Json(|_| describe_object(json!({"lsn": "integer", "ok": "boolean", "problems": "array"})));
 const WORKFLOW: Body = Body::Json(SchemaGenerator::subschema_for::<WorkflowInfo>);
 const MAP: Body = Body::Json(|_| describe_object(json!({"nodes": "array", "hot_budget_bytes": "integer"})));
@@ -90,6 +99,7 @@ pub fn get_operation(route: Route) -> Option<Operation> {
             .with_query::<JournalQuery>(&["cursor", "limit"]),
         Route::CreateSnapshot => define_operation("Pin the current state", SNAPSHOT)
             .with_optional_body(SchemaGenerator::subschema_for::<SnapshotOptions>),
+        Route::ListSnapshots => define_operation("List the live snapshots, also of a deleted session", SNAPSHOTS),
         Route::QuerySnapshot => define_operation("Read a pinned state", RESULTS)
             .with_body::<StatementList>(),
         Route::ReleaseSnapshot => define_operation("Release a snapshot", EMPTY),

@@ -1,0 +1,83 @@
+//! Snapshots: the pins that clients hold, and the limits that keep one session's from filling its shard.
+//!
+//! A pin names a fixed set of packs and records, so pinned bytes grow only when a pin is created. Checking then bounds
+//! them by the limit plus one state of the session. The limits cover the deleted incarnations of the id too.
+
+use std::collections::BTreeSet;
+
+use quirelog_format::{PinId, SessionId, Tier};
+use quirelog_protocol::shard::{PinList, PinStatus, Rejection};
+
+use super::budget::take_percent;
+use super::packs::PackState;
+use super::pins::{MAX_PINS_PER_SESSION, Pin};
+use super::session::Session;
+use super::{Answer, ShardMachine};
+
+/// The remaining pins are for exports and clones.
+const MAX_SNAPSHOT_COUNT: usize = MAX_PINS_PER_SESSION - 24;
+/// Of the shard's share. It fits between the use that maintenance aims for and the use at which steps are refused.
+const RETAINED_LIMIT_PERCENT: u64 = 8;
+
+impl ShardMachine {
+    pub(super) fn create_snapshot(&mut self, id: &SessionId, ttl_ms: u64) -> Result<Answer, Rejection> {
+        self.find_visible_session(id)?;
+        let sessions = self.find_pinned_sessions(id);
+        if sessions.iter().map(|session| session.pins.len()).sum::<usize>() >= MAX_SNAPSHOT_COUNT {
+            return Err(Rejection::TooManySnapshots { limit: MAX_SNAPSHOT_COUNT as u32 });
+        }
+        let (retained_bytes, limit_bytes) = (sum_retained_bytes(&sessions), self.get_retained_limit_bytes());
+        if retained_bytes > limit_bytes {
+            return Err(Rejection::SnapshotsTooLarge { retained_bytes, limit_bytes });
+        }
+        self.create_pin(id, ttl_ms)
+    }
+
+    pub(super) fn list_pins(&self, id: &SessionId) -> PinList {
+        let sessions = self.find_pinned_sessions(id);
+        let pins =
+            sessions.iter().flat_map(|session| session.pins.iter().map(|(&id, pin)| describe_pin(session, id, pin)));
+        PinList {
+            pins: pins.collect(),
+            retained_bytes: sum_retained_bytes(&sessions),
+            retained_limit_bytes: self.get_retained_limit_bytes(),
+        }
+    }
+
+    /// Returns the incarnations of `id` that have pins, oldest first.
+    fn find_pinned_sessions(&self, id: &SessionId) -> Vec<&Session> {
+        let uids: BTreeSet<_> = self.uids_by_pin.values().filter(|uid| self.sessions[uid].id == *id).collect();
+        uids.into_iter().map(|uid| &*self.sessions[uid]).collect()
+    }
+
+    fn get_retained_limit_bytes(&self) -> u64 {
+        take_percent(self.header.budget.get_share_bytes(), RETAINED_LIMIT_PERCENT)
+    }
+}
+
+/// The hot bytes that pins name and the current state does not.
+fn sum_retained_bytes(sessions: &[&Session]) -> u64 {
+    let count_bytes = |session: &&Session| {
+        let pinned_ids: BTreeSet<_> =
+            session.pins.values().flat_map(|pin| &pin.manifest.packs).map(|info| info.id).collect();
+        let packs =
+            session.packs.iter().filter(|(id, pack)| pack.state != PackState::Published && pinned_ids.contains(id));
+        let tail_range = session.get_tail_range();
+        packs.map(|(_, pack)| pack.get_hot_bytes()).sum::<u64>()
+            + session.tail.sum_charges(|lsn| !tail_range.contains(&lsn))
+    };
+    sessions.iter().map(count_bytes).sum()
+}
+
+fn describe_pin(session: &Session, id: PinId, pin: &Pin) -> PinStatus {
+    let (packs, tail_range) = (pin.manifest.packs.iter(), pin.get_tail_range());
+    PinStatus {
+        pin: id,
+        lsn: pin.lsn,
+        ttl_ms: pin.ttl_ms,
+        hot_bytes: packs.clone().map(|info| info.hot_size_bytes()).sum::<u64>()
+            + session.tail.sum_charges(|lsn| tail_range.contains(&lsn)),
+        bulk_bytes: packs.filter(|info| info.tier == Tier::Bulk).map(|info| info.size_bytes).sum(),
+        is_session_deleted: session.is_deleted,
+    }
+}
