@@ -81,3 +81,20 @@ def test_url_that_would_expose_the_token_is_refused() -> None:
     Client(["http://localhost:1", "http://[::1]:1", "https://api.invalid"], token="secret").close()
     with pytest.raises(ValueError, match="unencrypted"):
         Client(["http://127.0.0.1:1", "http://api.invalid"], token="secret")
+
+
+def test_spellings_of_a_key_commit_once(client: Client) -> None:
+    session = client.get_session("spellings")
+    keys = ["blåbær", "blåbær ", '\t"blåbær"']
+    assert [session.transact("CREATE TABLE t (a)", key=key).lsn for key in keys] == [1, 1, 1]
+
+
+@pytest.mark.parametrize("value", [float("inf"), float("nan")])
+def test_real_that_json_cannot_represent_is_refused(client: Client, value: float) -> None:
+    with pytest.raises(ValueError, match="Out of range"):
+        client.get_session("reals").transact(("SELECT ?", [value]))
+
+
+def test_token_may_start_with_a_byte_order_mark(servers: list[dict[str, Any]]) -> None:
+    with Client([server["url"] for server in servers], token="\ufeffsecret\r\n") as client:
+        assert client.get_session("token").transact("CREATE TABLE t (a)").lsn == 1

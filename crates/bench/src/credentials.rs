@@ -24,8 +24,9 @@ pub struct CredentialOptions {
 
 impl CredentialOptions {
     pub fn load_client_options(&self) -> anyhow::Result<ClientOptions> {
-        let read_file =
-            |path: &PathBuf| std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
+        let read_file = |path: &PathBuf| {
+            quirelog_process::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))
+        };
         Ok(ClientOptions {
             token: self.token_file.as_ref().map(read_file).transpose()?.map(|token| token.trim().to_owned()),
             ca_certificates: self.ca_file.as_ref().map(read_file).transpose()?.map(String::into_bytes),

@@ -11,7 +11,9 @@ use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Body, Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use serde_json::value::RawValue;
 
+use crate::resolver::SharedResolver;
 use crate::throttle::Throttle;
 use crate::{Error, Outcome, Problem, Session};
 
@@ -31,6 +33,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct ClientOptions {
+    /// Surrounding whitespace and a byte order mark are ignored, so the contents of a token file can be passed as read.
     pub token: Option<String>,
     /// PEM certificates to trust instead of the system's.
     pub ca_certificates: Option<Vec<u8>>,
@@ -61,6 +64,8 @@ pub struct Request {
     pub session: Option<String>,
     pub idempotency_key: Option<String>,
     pub body: Option<Value>,
+    /// JSON text that is sent in place of `body`. Unlike a `Value`, it keeps every digit of a number.
+    pub raw_body: Option<Box<RawValue>>,
     /// Whether the request may be sent again after an attempt with an unknown outcome.
     pub is_idempotent: bool,
     /// Disables the attempt timeout, for requests whose duration grows with the database.
@@ -75,6 +80,7 @@ impl Request {
             session: None,
             idempotency_key: None,
             body: None,
+            raw_body: None,
             is_idempotent: true,
             is_long_running: false,
         }
@@ -82,6 +88,10 @@ impl Request {
 
     pub fn with_body(self, body: Value) -> Self {
         Self { body: Some(body), ..self }
+    }
+
+    pub fn with_raw_body(self, raw_body: Box<RawValue>) -> Self {
+        Self { raw_body: Some(raw_body), ..self }
     }
 
     pub fn with_key(self, idempotency_key: &str) -> Self {
@@ -130,8 +140,10 @@ impl Client {
         if let Some(url) = urls.iter().find(|url| options.token.is_some() && !is_confidential(url)) {
             return Err(Error::InvalidArgument(format!("URL `{url}` would send the token unencrypted; use https://")));
         }
+        let resolver = SharedResolver::new();
         let create_builder = || {
-            let builder = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).no_proxy();
+            let builder =
+                reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).dns_resolver(resolver.clone()).no_proxy();
             reqwest::Result::Ok(match &options.ca_certificates {
                 Some(certificates) => builder.tls_certs_only(Certificate::from_pem_bundle(certificates)?),
                 None if urls.iter().any(|url| url.starts_with("https://")) => builder,
@@ -256,15 +268,17 @@ impl Client {
         let http = if request.is_long_running { &state.long_running_http } else { &state.http };
         let mut builder = http.request(request.method.clone(), format!("{url}{}", request.path));
         if let Some(token) = &state.options.token {
-            builder = builder.bearer_auth(token);
+            builder = builder.bearer_auth(token.trim_start_matches('\u{feff}').trim());
         }
         if let Some(key) = &request.idempotency_key {
-            builder = builder.header("idempotency-key", key);
+            // The conversion from a string refuses everything beyond ASCII.
+            builder = builder.header("idempotency-key", key.as_bytes());
         }
-        if let Some(body) = &request.body {
-            builder = builder.json(body);
+        match (&request.raw_body, &request.body) {
+            (Some(raw_body), _) => builder.json(raw_body),
+            (None, Some(body)) => builder.json(body),
+            (None, None) => builder,
         }
-        builder
     }
 
     /// A failure comes with the server's `Retry-After`, if any.

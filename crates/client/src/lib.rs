@@ -19,12 +19,15 @@
 
 mod client;
 mod error;
+mod parameter;
+mod resolver;
 mod session;
 mod throttle;
 mod types;
 
 pub use client::{Client, ClientOptions, Request};
 pub use error::{Error, Outcome, Problem};
+pub use parameter::IntoParameter;
 pub use reqwest::{Body, Method, Response};
 pub use session::{Session, encode_path_segment};
 pub use types::{SessionStatus, Snapshot, Statement, StatementResult, StepReply, Verification, Workflow};

@@ -7,6 +7,7 @@ use reqwest::{Body, Method, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use crate::parameter::build_statements_body;
 use crate::{Client, Error, Request, SessionStatus, Snapshot, Statement, StepReply, Verification, Workflow};
 
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
@@ -68,7 +69,7 @@ impl Session {
     /// Commits `statements` at most once per `idempotency_key`. A repeated call returns the first reply.
     pub async fn transact_with_key(&self, idempotency_key: &str, statements: &[Statement]) -> Result<StepReply, Error> {
         let request = self.build_request(Method::POST, "/transactions")?.with_key(idempotency_key);
-        self.client.call(request.with_body(json!({ "statements": statements }))).await
+        self.client.call(request.with_body(build_statements_body(statements)?)).await
     }
 
     pub async fn query(&self, statements: &[Statement]) -> Result<StepReply, Error> {
@@ -163,6 +164,6 @@ impl Session {
     }
 
     async fn query_path(&self, path: &str, statements: &[Statement]) -> Result<StepReply, Error> {
-        self.client.call(self.build_request(Method::POST, path)?.with_body(json!({ "statements": statements }))).await
+        self.client.call(self.build_request(Method::POST, path)?.with_body(build_statements_body(statements)?)).await
     }
 }

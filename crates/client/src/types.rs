@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use serde_json::value::RawValue;
+
+use crate::IntoParameter;
 
 /// One SQL statement and its positional parameters.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,9 +19,9 @@ impl Statement {
         Self { sql: sql.into(), params: Vec::new() }
     }
 
-    /// Appends the next parameter.
-    pub fn bind(mut self, value: impl Into<Value>) -> Self {
-        self.params.push(value.into());
+    /// Appends the next parameter. A request with an infinite or NaN float fails with `Error::InvalidArgument`.
+    pub fn bind(mut self, value: impl IntoParameter) -> Self {
+        self.params.push(value.into_parameter());
         self
     }
 }
@@ -63,13 +66,35 @@ pub struct Verification {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "WorkflowReply")]
 pub struct Workflow {
     pub id: String,
     pub name: String,
     /// `running`, `waiting`, `paused`, `completed`, `failed` or `cancelled`.
     pub status: String,
-    #[serde(default)]
+    /// `Value` holds a number as a 64-bit integer or float. `output_json` has every digit.
     pub output: Value,
-    #[serde(default)]
+    /// The output as the workflow wrote it, to parse into a type with decimals or 128-bit integers.
+    #[serde(skip)]
+    pub output_json: String,
     pub error: Value,
+}
+
+#[derive(Deserialize)]
+struct WorkflowReply {
+    id: String,
+    name: String,
+    status: String,
+    output: Option<Box<RawValue>>,
+    #[serde(default)]
+    error: Value,
+}
+
+impl TryFrom<WorkflowReply> for Workflow {
+    type Error = serde_json::Error;
+
+    fn try_from(WorkflowReply { id, name, status, output, error }: WorkflowReply) -> serde_json::Result<Self> {
+        let output_json = output.as_deref().map_or("null", RawValue::get).to_owned();
+        Ok(Self { id, name, status, output: serde_json::from_str(&output_json)?, output_json, error })
+    }
 }

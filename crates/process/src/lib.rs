@@ -3,6 +3,7 @@
 mod descriptors;
 mod options;
 mod resources;
+mod text_file;
 
 use std::fs::DirBuilder;
 use std::io::{self, IsTerminal};
@@ -17,6 +18,7 @@ pub use descriptors::{get_descriptor_limit, reserve_descriptors};
 use metrics_exporter_prometheus::PrometheusBuilder;
 pub use metrics_exporter_prometheus::PrometheusHandle;
 pub use options::{describe_toml_error, parse_duration, parse_options, parse_size_bytes, try_parse_options};
+pub use text_file::read_text_file;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;

@@ -80,7 +80,7 @@ fn list_variables(command: &Command) -> Vec<&str> {
 
 /// Makes the file's values the defaults of the selected subcommand's options.
 fn apply_config_file(root: &mut Command, subcommand_names: &[&str], path: &Path) -> Result<(), String> {
-    let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
+    let text = crate::read_text_file(path).map_err(|error| error.to_string())?;
     let settings: toml::Table = text.parse().map_err(|error| describe_toml_error(&text, &error))?;
     for (key, value) in settings {
         let values = match &value {

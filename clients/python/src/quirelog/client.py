@@ -96,7 +96,8 @@ class Client:
         urls = [urls] if isinstance(urls, str) else urls
         if token is not None and not all(is_confidential(httpx.URL(url)) for url in urls):
             raise ValueError(f"urls {urls!r} would send the token unencrypted; use https://")
-        headers = {} if token is None else {"Authorization": f"Bearer {token.strip()}"}
+        # The contents of a token file may start with a byte order mark.
+        headers = {} if token is None else {"Authorization": "Bearer " + token.removeprefix("\ufeff").strip()}
         self._http = httpx.Client(headers=headers, verify=ssl.create_default_context(cafile=ca_file), trust_env=False)
         self._transport = Transport(self._http, urls, timeout_s, retry_timeout_s)
 

@@ -3,6 +3,7 @@
 import itertools
 import time
 from collections.abc import Sequence
+from decimal import Decimal
 from typing import Any, Literal
 
 import httpx
@@ -24,6 +25,12 @@ class QuirelogError(Exception):
         self.retryable = retryable
         self.outcome = outcome
         self.idempotency_key: str | None = None
+
+
+def parse_real(text: str) -> float | Decimal:
+    """Returns a float unless that would change the number. Only a workflow's output can hold such a number."""
+    real, exact = float(text), Decimal(text)
+    return real if Decimal(repr(real)) == exact else exact
 
 
 def parse_problem(response: httpx.Response) -> QuirelogError:
@@ -52,7 +59,8 @@ class Transport:
         deadline = time.monotonic() + wait_s + self._retry_timeout_s
         backoff_s = INITIAL_BACKOFF_S
         may_have_committed = False
-        headers = {} if key is None else {b"Idempotency-Key": key.encode()}
+        # The server ignores surrounding whitespace, and httpx refuses to send it.
+        headers = {} if key is None else {b"Idempotency-Key": key.strip(" \t").encode()}
         while True:
             url = self._owner_urls.get(session_id) or next(self._urls)
             delay_s = backoff_s
@@ -70,7 +78,7 @@ class Transport:
             else:
                 self._record_owner(session_id, response)
                 if response.is_success:
-                    return response.json()
+                    return response.json(parse_float=parse_real)
                 error = parse_problem(response)
                 if (retry_after := response.headers.get("retry-after", "")).isdecimal():
                     delay_s = max(delay_s, int(retry_after))

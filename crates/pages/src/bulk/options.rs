@@ -45,6 +45,7 @@ impl BulkOptions {
             .with_bucket_name(bucket)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ConnectTimeout), "1h")
             .with_disable_bulk_delete(true);
         if let Some(endpoint) = &self.bulk_endpoint {
             // `S3Endpoint` takes precedence over every endpoint variable.
@@ -57,9 +58,23 @@ impl BulkOptions {
             // Static credentials keep the builder from choosing a provider that asks a metadata service.
             builder = builder.with_access_key_id("anonymous").with_secret_access_key("").with_skip_signature(true);
         }
+        if !needs_certificates(&builder) {
+            builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates), "true");
+        }
         let prefix = Path::parse(self.bulk_prefix.as_deref().unwrap_or_default())?;
         Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
     }
+}
+
+/// Loading the system's CA certificates fails on a machine that has none, so it is skipped if no request uses TLS.
+fn needs_certificates(builder: &AmazonS3Builder) -> bool {
+    use AmazonS3ConfigKey::{AccessKeyId, ContainerCredentialsFullUri, Endpoint, S3Endpoint, WebIdentityTokenFile};
+
+    let get_value = |key| builder.get_config_value(&key);
+    let is_plain = |url: String| url.starts_with("http://");
+    let fetches_credentials_with_tls = get_value(AccessKeyId).is_none()
+        && (get_value(WebIdentityTokenFile).is_some() || !get_value(ContainerCredentialsFullUri).is_none_or(is_plain));
+    fetches_credentials_with_tls || !get_value(S3Endpoint).or_else(|| get_value(Endpoint)).is_some_and(is_plain)
 }
 
 fn parse_endpoint(text: &str) -> Result<String, String> {

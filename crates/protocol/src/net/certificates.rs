@@ -11,7 +11,7 @@ use rcgen::{
     PKCS_ECDSA_P256_SHA256,
 };
 
-use super::tls::{NODE_DNS_NAME, TlsOptions, describe_file_error};
+use super::tls::{NODE_DNS_NAME, TlsOptions, describe_file_error, read_pem_file};
 
 const CA_NAME: &str = "ca";
 const DAY: Duration = Duration::from_secs(86_400);
@@ -60,7 +60,7 @@ pub fn issue_node_certificate(
         return Err(io::Error::other(format!("host {host:?} is neither a DNS name nor an IP address")));
     }
     let ca_key_path = directory.join(format!("{CA_NAME}.key"));
-    let ca_key = fs::read_to_string(&ca_key_path).map_err(|error| describe_file_error(&ca_key_path, error))?;
+    let ca_key = read_pem_file(&ca_key_path)?;
     let ca_key = KeyPair::from_pem(&ca_key).map_err(|error| describe_file_error(&ca_key_path, error))?;
 
     let mut parameters = CertificateParams::new([hosts, &[NODE_DNS_NAME.into()]].concat()).map_err(io::Error::other)?;

@@ -17,7 +17,7 @@ use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use x509_parser::time::ASN1Time;
 
-use super::tls::{describe_file_error, read_certificates};
+use super::tls::{describe_file_error, read_certificates, read_pem_file};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -66,7 +66,8 @@ fn read_certified_key(certificate_path: &Path, key_path: &Path) -> io::Result<Ce
         let message = format!("the certificate expired on {expires_at}; `quirelog certificates --renew` replaces it");
         return Err(describe_file_error(certificate_path, message));
     }
-    let key = PrivateKeyDer::from_pem_file(key_path).map_err(|error| describe_file_error(key_path, error))?;
+    let key = PrivateKeyDer::from_pem_slice(read_pem_file(key_path)?.as_bytes())
+        .map_err(|error| describe_file_error(key_path, error))?;
     let key = CertifiedKey::from_der(chain, key, &default_provider())
         .map_err(|error| io::Error::other(format!("cannot use --tls-cert with --tls-key: {error}")))?;
     metrics::gauge!("quirelog_certificate_expiry_timestamp_seconds").set(expires_at.timestamp() as f64);

@@ -96,10 +96,14 @@ pub fn get_node_server_name() -> ServerName<'static> {
 
 /// The result is never empty.
 pub(super) fn read_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
-    CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+    CertificateDer::pem_slice_iter(read_pem_file(path)?.as_bytes())
+        .collect::<Result<Vec<_>, _>>()
         .and_then(|chain| if chain.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(chain) })
         .map_err(|error| describe_file_error(path, error))
+}
+
+pub(super) fn read_pem_file(path: &Path) -> io::Result<String> {
+    quirelog_process::read_text_file(path).map_err(|error| describe_file_error(path, error))
 }
 
 pub(super) fn describe_file_error(path: &Path, error: impl std::fmt::Display) -> io::Error {

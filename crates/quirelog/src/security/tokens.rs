@@ -12,7 +12,7 @@ use anyhow::{Context, anyhow, ensure};
 use arc_swap::ArcSwap;
 use base64::Engine as _;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use quirelog_process::describe_toml_error;
+use quirelog_process::{describe_toml_error, read_text_file};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -115,7 +115,7 @@ fn append_entry(path: &Path, entry: &Entry) -> anyhow::Result<()> {
     let mut file = File::options().read(true).append(true).create(true).open(path)?;
     file.lock()?;
     let mut text = String::new();
-    file.read_to_string(&mut text)?;
+    file.read_to_string(&mut text).context("a token can be appended only to a file in UTF-8")?;
     let header = if text.is_empty() { format!("version = {FORMAT_VERSION}\n") } else { String::new() };
     let addition = format!("{header}\n[[tokens]]\n{}", toml::to_string(entry)?);
     let entries = parse_entries(&(text + &addition))?;
@@ -126,7 +126,7 @@ fn append_entry(path: &Path, entry: &Entry) -> anyhow::Result<()> {
 }
 
 fn read_entries(path: &Path) -> anyhow::Result<EntriesByHash> {
-    let read = || parse_entries(&std::fs::read_to_string(path)?);
+    let read = || parse_entries(&read_text_file(path)?);
     read().with_context(|| describe_file(path))
 }
 

@@ -1,0 +1,51 @@
+//! The conversion of Rust values to statement parameters.
+//!
+//! `serde_json` converts an infinite or NaN float to `null`, which would store NULL. Here it becomes a marker object that
+//! the client refuses to send, and that the server would refuse too.
+
+use std::borrow::Cow;
+
+use serde_json::{Map, Number, Value, json};
+
+use crate::{Error, Statement};
+
+const NON_FINITE_FIELD: &str = "$non_finite";
+
+/// A value that [`Statement::bind`] accepts.
+pub trait IntoParameter {
+    fn into_parameter(self) -> Value;
+}
+
+macro_rules! implement_with {
+    ($convert:expr => $($type:ty),*) => {$(
+        impl IntoParameter for $type {
+            fn into_parameter(self) -> Value {
+                $convert(self.into())
+            }
+        }
+    )*};
+}
+
+implement_with!(std::convert::identity => i8, i16, i32, i64, isize, u8, u16, u32, u64, usize, bool, ());
+implement_with!(std::convert::identity => String, &str, Cow<'_, str>, Number, Map<String, Value>, Value);
+implement_with!(convert_real => f32, f64);
+
+impl<T: IntoParameter> IntoParameter for Option<T> {
+    fn into_parameter(self) -> Value {
+        self.map_or(Value::Null, T::into_parameter)
+    }
+}
+
+fn convert_real(real: f64) -> Value {
+    if real.is_finite() { real.into() } else { json!({ NON_FINITE_FIELD: real.to_string() }) }
+}
+
+/// Returns the body of a transaction or a query.
+pub(crate) fn build_statements_body(statements: &[Statement]) -> Result<Value, Error> {
+    for (index, statement) in statements.iter().enumerate() {
+        if let Some(real) = statement.params.iter().find_map(|value| value.get(NON_FINITE_FIELD)) {
+            return Err(Error::InvalidArgument(format!("parameter {real} of statement {index} is not finite")));
+        }
+    }
+    Ok(json!({ "statements": statements }))
+}
