@@ -72,6 +72,9 @@ pub enum Defect {
     NoEpochCheckOnRead,
     VoteFromOldDisk,
     NoErrorCorrection,
+    IgnoreEvidenceOfLoss,
+    DeleteBeforeAllReplicas,
+    NoIncarnationCheck,
     /// A step's timeout counts the time in which its process was paused.
     WallClockStepTimeout,
     /// A scan takes the loss of its read-ahead task for the end of the pages.
