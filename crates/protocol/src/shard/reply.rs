@@ -57,6 +57,8 @@ pub enum Rejection {
     ValueMissing,
     #[error("data of the session is damaged on every store node that holds it")]
     ValueLost,
+    #[error("a replica has yet to store the entries that released the listed objects")]
+    ReplicaLagging,
     #[error("the session has {limit} snapshots, exports and clones in progress")]
     TooManyPins { limit: u32 },
     #[error("the session has reached its limit of {limit} snapshots")]
