@@ -4,10 +4,13 @@
 //! the source, never with what SQLite read: SQLite overwrites free pages without reading them, and rewrites pages that
 //! a savepoint rollback restored.
 
+mod free_pages;
+
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
+pub(crate) use free_pages::zero_written_free_pages;
 use quirelog_format::{Checksum, Page, PageNumber, PageWrite, SpilledPages, WriteSet, WrittenPages};
 use roaring::RoaringBitmap;
 

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use quirelog_format::{Checksum, PageSource, WriteSet};
 
-use crate::capture::capture_write_set;
+use crate::capture::{capture_write_set, zero_written_free_pages};
 use crate::context::Context;
 use crate::error::Failure;
-use crate::ffi::Handle;
+use crate::ffi::{Handle, mark_non_utf8_schema};
 use crate::memory_budget::{MemoryBudget, get_exceeded_memory_limit};
 use crate::sandbox::count_reserved_objects;
 use crate::schema::SchemaFingerprint;
@@ -181,6 +181,9 @@ impl PooledConnection {
             context.may_commit.set(false);
             context.resolve_result(result)?;
         }
+        if access == Access::Write && zero_written_free_pages(context)? {
+            handle.reset_page_cache();
+        }
         capture_write_set(context)
     }
 }
@@ -195,10 +198,14 @@ fn configure_connection(handle: &mut Handle, is_read_only: bool) -> rusqlite::Re
          PRAGMA temp_store = FILE; PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON;
          PRAGMA query_only = {is_read_only};"
     ))?;
-    let is_bound_to_state = handle
-        .engine()
-        .prepare("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND (rootpage < 2 OR name LIKE 'sqlite_stat_')")?
-        .exists([])?;
+    let sql = "SELECT count(*) FILTER (WHERE lower(type) = 'table' AND (rootpage < 2 OR name LIKE 'sqlite_stat_')), \
+        coalesce(group_concat(sql), '') FROM sqlite_schema";
+    let (is_bound_to_state, is_utf8) =
+        handle.engine().query_row(sql, [], |row| Ok((row.get(0)?, row.get_ref(1)?.as_str().is_ok())))?;
+    if !is_utf8 {
+        mark_non_utf8_schema(handle.engine())?;
+    }
+    handle.context().sandbox.has_set_pragma.set(false);
     handle.record_settings()?;
     Ok((count_reserved_objects(handle.engine(), "main")?, is_bound_to_state))
 }

@@ -70,6 +70,16 @@ impl Context {
         self.timer.replace(ExecutionTimer::start(limits));
     }
 
+    /// A context for reading the state that this transaction started from, under the same limits.
+    pub fn create_base_context(&self) -> Self {
+        let base = Self::new(self.options.clone());
+        if let Some(source) = self.source.borrow().clone() {
+            base.attach_source(source, &self.limits.get());
+        }
+        base.is_interruptible.set(true);
+        base
+    }
+
     /// Releases the source and the overlay, which an idle connection must not keep alive.
     pub fn detach_source(&self) {
         self.source.take();

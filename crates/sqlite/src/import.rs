@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quirelog_format::{Page, PageNumber, PageSource, WriteSet};
+use rusqlite::{Connection, ffi};
 
+use crate::error::create_sql_error;
 use crate::pool::is_valid_page_size;
-use crate::sandbox::check_engine_table_dependents;
+use crate::sandbox::{check_engine_table_dependents, count_reserved_objects, get_lossy_text, quote_identifier};
 use crate::schema::{HEADER_SIZE_BYTES, decode_integer};
 use crate::{ConnectionPool, Error, LimitExceeded, Limits, Transaction};
 
@@ -22,6 +24,7 @@ impl ConnectionPool {
     ) -> Result<(T, Option<WriteSet>), Error<E>> {
         let result = self.create_database().write(source, limits, |transaction| {
             check_engine_table_dependents(transaction.engine()).map_err(Error::Sqlite)?;
+            check_tables_are_writable(transaction.engine()).map_err(Error::Sqlite)?;
             body(transaction).map_err(Error::Body)
         });
         result.map_err(|error| match error.replace_body(|inner| inner) {
@@ -29,6 +32,60 @@ impl ConnectionPool {
             other => other,
         })
     }
+}
+
+/// Fails if writing a table needs a collation, function, module or tokenizer that only the file's application has.
+fn check_tables_are_writable(connection: &Connection) -> rusqlite::Result<()> {
+    const MISSING_EXTENSION_ERRORS: [&str; 5] =
+        ["no such collation sequence", "no such function", "unknown function", "no such module", "no such tokenizer"];
+    // The export of a session can always be restored.
+    if count_reserved_objects(connection, "main")? > 0 {
+        return Ok(());
+    }
+    let tables: Vec<_> = connection
+        .prepare("SELECT name, rootpage < 2 FROM sqlite_schema WHERE lower(type) = 'table'")?
+        .query_map([], |row| Ok((get_lossy_text(row, "name")?, row.get::<_, Option<bool>>(1)? != Some(false))))?
+        .collect::<rusqlite::Result<_>>()?;
+    for (table, is_virtual) in tables {
+        for error in list_write_errors(connection, &table, is_virtual) {
+            let cause = match error {
+                rusqlite::Error::SqlInputError { msg, .. } => msg,
+                error => error.to_string(),
+            };
+            if MISSING_EXTENSION_ERRORS.iter().any(|text| cause.contains(text)) {
+                let remedy = "remove its use from the schema with the application that wrote the file";
+                return Err(create_sql_error(
+                    ffi::SQLITE_ERROR,
+                    format!("table {table} cannot be written: {cause}; {remedy}"),
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns the errors of compiling an INSERT, an UPDATE and a DELETE, with their defaults, indexes, checks and triggers.
+fn list_write_errors(connection: &Connection, table: &str, is_virtual: bool) -> Vec<rusqlite::Error> {
+    let mut assignments = Vec::new();
+    let listing = connection.pragma(None, "table_info", table, |row| {
+        assignments.push(format!("{} = NULL", quote_identifier(&get_lossy_text(row, "name")?)));
+        Ok(())
+    });
+    let (table, assignments) = (quote_identifier(table), assignments.join(", "));
+    let statements = [
+        format!("INSERT INTO {table} DEFAULT VALUES"),
+        format!("UPDATE {table} SET {assignments}"),
+        format!("DELETE FROM {table}"),
+    ];
+    // FTS5 loads its tokenizer only when a statement runs.
+    let search_sql = format!("SELECT 1 FROM {table} WHERE {table}.{table} MATCH 'a'");
+    let search_error = is_virtual.then(|| connection.query_row(&search_sql, [], |_| Ok(())).err()).flatten();
+    listing
+        .err()
+        .into_iter()
+        .chain(search_error)
+        .chain(statements.iter().filter_map(|sql| connection.prepare(sql).err()))
+        .collect()
 }
 
 /// Takes a database file in chunks of any size. A foreign or oversized file is refused as soon as its header is read.

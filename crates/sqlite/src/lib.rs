@@ -24,7 +24,7 @@ mod transaction;
 
 pub use database::Database;
 pub use error::{Error, LimitExceeded};
-pub use ffi::{initialize_sqlite, release_free_memory};
+pub use ffi::{initialize_sqlite, release_free_memory, visit_column_names};
 pub use import::FileSplitter;
 pub use memory_budget::reserve_transaction_memory;
 pub use options::{Limits, PoolOptions};

@@ -15,6 +15,7 @@ use roaring::RoaringBitmap;
 use crate::LimitExceeded;
 use crate::context::Context;
 use crate::error::Failure;
+use crate::schema::decode_integer;
 
 /// The header bytes that SQLite reads before each transaction. It keeps its page cache only if they are unchanged.
 const FILE_VERSION_RANGE: Range<usize> = 24..40;
@@ -69,6 +70,18 @@ impl Overlay {
 
     pub fn size_bytes(&self) -> u64 {
         u64::from(self.page_count) * u64::from(self.page_size)
+    }
+
+    pub fn is_written(&self, number: u32) -> bool {
+        match &self.pages {
+            OverlayPages::Memory(pages) => pages.contains_key(&number),
+            OverlayPages::Disk { numbers, .. } => numbers.contains(number),
+        }
+    }
+
+    /// The header field at offset 32. It is 0 if no page is free.
+    pub fn get_first_freelist_trunk(&self) -> u32 {
+        decode_integer(&self.file_version[8..12])
     }
 
     /// Reads a page or part of one. Returns the number of bytes read: all, or none beyond the end of the file.
@@ -131,7 +144,7 @@ impl Overlay {
         }
     }
 
-    fn store_page(&mut self, context: &Context, number: u32, bytes: &[u8]) -> Result<(), Failure> {
+    pub fn store_page(&mut self, context: &Context, number: u32, bytes: &[u8]) -> Result<(), Failure> {
         match &mut self.pages {
             OverlayPages::Memory(pages) => {
                 pages.insert(number, Page::copy_from_slice(PageNumber(number), bytes));

@@ -3,12 +3,17 @@
 //! The authorizer sees each action when a statement is compiled, including the actions of triggers, views and foreign
 //! keys. It is not told the new name in a rename or the parent of a foreign key, so the schema is checked after DDL.
 
-use std::cell::Cell;
+mod enforcement;
+mod foreign_keys;
+
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ffi::c_int;
 use std::sync::LazyLock;
 
-use rusqlite::{Connection, ffi};
+pub(crate) use enforcement::UncheckedChanges;
+pub(crate) use foreign_keys::check_foreign_keys;
+use rusqlite::{Connection, Row, ffi};
 
 use crate::error::create_sql_error;
 
@@ -17,7 +22,7 @@ const RESERVED_PREFIX: &str = "_quirelog_";
 const RESERVED_PATTERN: &str = r"'\_quirelog\_%' ESCAPE '\'";
 
 /// Pragmas that change the connection. They last one step, because the connection is closed after it.
-const CONNECTION_PRAGMAS: &[&str] = &["defer_foreign_keys", "recursive_triggers"];
+const CONNECTION_PRAGMAS: &[&str] = &["defer_foreign_keys", "foreign_keys", "legacy_alter_table", "recursive_triggers"];
 
 /// Pragmas that report on the database or change only its contents.
 const UNRESTRICTED_PRAGMAS: &[&str] = &[
@@ -44,7 +49,6 @@ const READ_ONLY_PRAGMAS: &[&str] = &[
     "data_version",
     "database_list",
     "encoding",
-    "foreign_keys",
     "freelist_count",
     "function_list",
     "journal_mode",
@@ -60,7 +64,9 @@ const READ_ONLY_PRAGMAS: &[&str] = &[
 static ALLOWED_FUNCTIONS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
     let list_functions = || {
         Connection::open_in_memory()?
-            .prepare("SELECT name FROM pragma_function_list WHERE name NOT IN ('load_extension', 'fts3_tokenizer')")?
+            .prepare(
+                "SELECT lower(name) FROM pragma_function_list WHERE name NOT IN ('load_extension', 'fts3_tokenizer')",
+            )?
             .query_map([], |row| row.get(0))?
             .collect::<rusqlite::Result<_>>()
     };
@@ -84,6 +90,7 @@ pub(crate) struct Sandbox {
     /// Set once it has compiled an assignment to one of `CONNECTION_PRAGMAS`, which applies even if it never runs.
     pub has_set_pragma: Cell<bool>,
     pub denial_reason: Cell<Option<String>>,
+    pub enforcement: RefCell<enforcement::Enforcement>,
 }
 
 impl Sandbox {
@@ -114,6 +121,8 @@ fn is_schema_change(action: c_int, first: &str) -> bool {
         ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => matches!(first, "sqlite_master" | "sqlite_temp_master"),
         ffi::SQLITE_CREATE_TABLE | ffi::SQLITE_CREATE_VIEW => false,
         ffi::SQLITE_ANALYZE => true,
+        // It moves pages as DDL does in an auto-vacuum database.
+        ffi::SQLITE_PRAGMA => first.eq_ignore_ascii_case("incremental_vacuum"),
         _ => is_ddl_action(action),
     }
 }
@@ -139,7 +148,9 @@ fn find_denial_reason(action: c_int, first: &str, second: Option<&str>) -> Optio
         ffi::SQLITE_SAVEPOINT => check_name(second_name),
         ffi::SQLITE_FUNCTION => check_function(second_name),
         ffi::SQLITE_PRAGMA => check_pragma(&first.to_ascii_lowercase(), second),
-        ffi::SQLITE_TRANSACTION => Some(format!("{first} is not allowed: a step is one transaction; use savepoints")),
+        ffi::SQLITE_TRANSACTION => Some(format!(
+            "{first} is not allowed: a step is one transaction; remove BEGIN and COMMIT, or use savepoints"
+        )),
         ffi::SQLITE_ATTACH | ffi::SQLITE_DETACH => Some("ATTACH, DETACH and VACUUM are not allowed".to_owned()),
         _ if is_ddl_action(action) => check_name(first).or_else(|| check_name(second_name)),
         _ => Some(format!("authorizer action {action} is not allowed")),
@@ -155,24 +166,41 @@ fn check_name(name: &str) -> Option<String> {
 }
 
 fn check_function(name: &str) -> Option<String> {
+    // SQLite reports a function in a column default as it was typed.
+    let name = name.to_ascii_lowercase();
     // ALTER TABLE calls internal functions with this prefix, which the function list leaves out.
-    let is_allowed = ALLOWED_FUNCTIONS.contains(name) || name.starts_with("sqlite_");
+    let is_allowed = ALLOWED_FUNCTIONS.contains(&name) || name.starts_with("sqlite_");
     (!is_allowed).then(|| format!("function {name} is not allowed"))
 }
 
 fn check_pragma(name: &str, value: Option<&str>) -> Option<String> {
     match value {
-        _ if UNRESTRICTED_PRAGMAS.contains(&name) || CONNECTION_PRAGMAS.contains(&name) => None,
-        _ if !READ_ONLY_PRAGMAS.contains(&name) => Some(format!("PRAGMA {name} is not allowed")),
-        None => None,
-        // Schema scripts commonly start with this, and it changes nothing.
-        Some(value)
-            if name == "foreign_keys" && matches!(&*value.to_ascii_lowercase(), "on" | "1" | "true" | "yes") =>
-        {
-            None
+        Some(value) if name == "foreign_keys" && parse_boolean(value).is_none() => {
+            Some(format!("PRAGMA foreign_keys cannot be set to {value}; use ON or OFF"))
         }
-        Some(value) => Some(format!("PRAGMA {name} cannot be set to {value}")),
+        _ if UNRESTRICTED_PRAGMAS.contains(&name) || CONNECTION_PRAGMAS.contains(&name) => None,
+        _ if !READ_ONLY_PRAGMAS.contains(&name) => Some(format!("PRAGMA {name} is not allowed; remove the statement")),
+        None => None,
+        Some(value) => Some(format!("PRAGMA {name} cannot be set to {value}; remove the statement")),
     }
+}
+
+/// The spellings that SQLite documents. It reads any other word as false.
+fn parse_boolean(value: &str) -> Option<bool> {
+    match &*value.to_ascii_lowercase() {
+        "on" | "1" | "true" | "yes" => Some(true),
+        "off" | "0" | "false" | "no" => Some(false),
+        _ => None,
+    }
+}
+
+pub(crate) fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// Reads text from the schema, which an imported file may hold in any encoding.
+pub(crate) fn get_lossy_text(row: &Row<'_>, column: &str) -> rusqlite::Result<String> {
+    Ok(String::from_utf8_lossy(row.get_ref(column)?.as_bytes()?).into_owned())
 }
 
 /// The number of objects with a reserved name in `schema`. User SQL cannot create or drop one, so a higher count after
@@ -196,11 +224,11 @@ pub(crate) fn check_user_schema(connection: &Connection, expected_reserved_count
 /// Fails if an engine write could fire a user's trigger or be blocked by a user's foreign key.
 pub(crate) fn check_engine_table_dependents(connection: &Connection) -> rusqlite::Result<()> {
     let mut statement = connection.prepare(&format!(
-        "SELECT type, name, tbl_name FROM main.sqlite_schema WHERE instr(lower(sql), '{RESERVED_PREFIX}')"
+        "SELECT lower(type) AS type, name, tbl_name FROM main.sqlite_schema WHERE instr(lower(sql), '{RESERVED_PREFIX}')"
     ))?;
     let mut rows = statement.query([])?;
     while let Some(row) = rows.next()? {
-        let (kind, name, table): (String, String, String) = row.try_into()?;
+        let (kind, name) = (get_lossy_text(row, "type")?, get_lossy_text(row, "name")?);
         let check_dependency = |parent: &str| {
             if is_reserved_name(parent) {
                 return Err(create_sql_error(
@@ -211,10 +239,10 @@ pub(crate) fn check_engine_table_dependents(connection: &Connection) -> rusqlite
             Ok(())
         };
         if kind == "trigger" {
-            check_dependency(&table)?;
+            check_dependency(&get_lossy_text(row, "tbl_name")?)?;
         } else if kind == "table" && !is_reserved_name(&name) {
             connection.pragma(Some("main"), "foreign_key_list", &name, |key| {
-                check_dependency(&key.get::<_, String>("table")?)
+                check_dependency(&get_lossy_text(key, "table")?)
             })?;
         }
     }

@@ -4,7 +4,7 @@ use rusqlite::{Connection, ffi};
 
 use crate::error::{Failure, create_sql_error};
 use crate::ffi::{Handle, RESET_CHANGES_SQL};
-use crate::sandbox::{check_user_schema, count_reserved_objects};
+use crate::sandbox::{UncheckedChanges, check_foreign_keys, check_user_schema, count_reserved_objects};
 
 /// The borrow rules keep the two connections apart: no engine statement is reachable while user code runs.
 pub struct Transaction<'a> {
@@ -90,7 +90,12 @@ impl<'a> Transaction<'a> {
         let result = body(self.handle.user());
         self.handle.context().sandbox.is_active.set(false);
         self.handle.set_max_value_size(u32::MAX);
-        result.and_then(|value| Ok(self.check_user_changes(reserved_object_count).map(|()| value)?))
+        let unchecked_changes = self.handle.context().sandbox.enforcement.borrow_mut().take_changes();
+        if unchecked_changes.is_some() {
+            self.handle.restore_foreign_keys();
+        }
+        result
+            .and_then(|value| Ok(self.check_user_changes(reserved_object_count, unchecked_changes).map(|()| value)?))
     }
 
     /// Returns the current number of objects with a reserved name.
@@ -122,8 +127,15 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    fn check_user_changes(&self, reserved_object_count: i64) -> rusqlite::Result<()> {
+    fn check_user_changes(
+        &self,
+        reserved_object_count: i64,
+        unchecked_changes: Option<UncheckedChanges>,
+    ) -> rusqlite::Result<()> {
         self.check_alive()?;
+        if let Some(changes) = unchecked_changes.filter(|_| self.handle.has_written()) {
+            self.check_unchecked_changes(changes)?;
+        }
         // COMMIT would fail on this too, but by then the engine could no longer record the step as failed.
         if self.handle.has_deferred_violations() {
             return Err(create_sql_error(ffi::SQLITE_CONSTRAINT_FOREIGNKEY, "FOREIGN KEY constraint failed"));
@@ -132,6 +144,27 @@ impl<'a> Transaction<'a> {
             check_user_schema(self.engine(), reserved_object_count)?;
         }
         Ok(())
+    }
+
+    /// Replaces SQLite's count of deferred violations, which has missed `changes`, with a check of the tables.
+    fn check_unchecked_changes(&self, mut changes: UncheckedChanges) -> rusqlite::Result<()> {
+        let context = self.handle.context();
+        changes.affects_all_tables |= self.handle.has_deferred_violations();
+        let result = Handle::open(context.create_base_context()).and_then(|base| {
+            let result = check_foreign_keys(base.engine(), self.engine(), &changes);
+            if let Some(payload) = base.context().source_panic.take() {
+                context.source_panic.set(Some(payload));
+            }
+            base.context().take_failure().map_or(Ok(result), Err)
+        });
+        match result {
+            // Turning the pragma off resets the count.
+            Ok(result) => result.and_then(|()| self.engine().execute_batch("PRAGMA defer_foreign_keys = OFF")),
+            Err(failure) => {
+                context.record_failure(failure);
+                self.check_alive()
+            }
+        }
     }
 
     /// Begins again after a full rollback that undid only the user's writes.

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use memchr::memmem::Finder;
-use quirelog_sqlite::reserve_transaction_memory;
+use quirelog_sqlite::{reserve_transaction_memory, visit_column_names};
 use rusqlite::Connection;
 
 use super::Statement;
@@ -79,7 +79,7 @@ fn execute_statement(
         if column_count.is_some() {
             output.push(b',');
         }
-        let column_count = *column_count.get_or_insert_with(|| write_columns(row.as_ref(), output));
+        let column_count = *column_count.get_or_insert_with(|| write_columns(connection, row.as_ref(), output));
         output.push(b'[');
         for column_index in 0..column_count {
             if column_index > 0 {
@@ -94,7 +94,7 @@ fn execute_statement(
     }
     drop(rows);
     if column_count.is_none() {
-        write_columns(&prepared, output);
+        write_columns(connection, &prepared, output);
     }
 
     // `changes` keeps the count of the last INSERT, UPDATE or DELETE across other statements.
@@ -106,14 +106,15 @@ fn execute_statement(
 }
 
 /// Writes a result up to its first row, and returns the number of columns.
-fn write_columns(prepared: &rusqlite::Statement<'_>, output: &mut Vec<u8>) -> usize {
+fn write_columns(connection: &Connection, prepared: &rusqlite::Statement<'_>, output: &mut Vec<u8>) -> usize {
     output.extend_from_slice(br#"{"columns":["#);
-    for (index, name) in prepared.column_names().enumerate() {
-        if index > 0 {
+    let first_name_offset = output.len();
+    visit_column_names(connection, prepared, |name| {
+        if output.len() > first_name_offset {
             output.push(b',');
         }
         write_json(&name, output);
-    }
+    });
     output.extend_from_slice(br#"],"rows":["#);
     prepared.column_count()
 }

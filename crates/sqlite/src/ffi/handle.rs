@@ -94,10 +94,16 @@ impl Handle {
     }
 
     fn get_status(&self, parameter: c_int) -> c_int {
-        let (mut current, mut highest) = (0, 0);
-        // SAFETY: the connection is open, and both output pointers are valid.
-        unsafe { ffi::sqlite3_db_status(self.owner.raw, parameter, &raw mut current, &raw mut highest, 0) };
-        current
+        // SAFETY: the connection is open.
+        unsafe { get_status(self.owner.raw, parameter) }
+    }
+
+    /// Enables enforcement, and expires the statements that were compiled without it.
+    pub fn restore_foreign_keys(&self) {
+        for is_enabled in [false, true] {
+            // SAFETY: the connection is open.
+            unsafe { set_foreign_key_enforcement(self.owner.raw, is_enabled) };
+        }
     }
 
     pub fn has_written(&self) -> bool {
@@ -122,6 +128,25 @@ impl Handle {
         // SAFETY: the connection is open.
         unsafe { ffi::sqlite3_trace_v2(self.owner.raw, 0, None, ptr::null_mut()) };
     }
+}
+
+/// # Safety
+/// `database` must be open.
+pub(super) unsafe fn get_status(database: *mut ffi::sqlite3, parameter: c_int) -> c_int {
+    let (mut current, mut highest) = (0, 0);
+    // SAFETY: guaranteed by the caller; both output pointers are valid.
+    unsafe { ffi::sqlite3_db_status(database, parameter, &raw mut current, &raw mut highest, 0) };
+    current
+}
+
+/// Unlike `PRAGMA foreign_keys`, it also works inside a transaction.
+///
+/// # Safety
+/// `database` must be open.
+pub(super) unsafe fn set_foreign_key_enforcement(database: *mut ffi::sqlite3, is_enabled: bool) {
+    let (option, no_output) = (ffi::SQLITE_DBCONFIG_ENABLE_FKEY, ptr::null_mut::<c_int>());
+    // SAFETY: guaranteed by the caller; the option takes an integer and a nullable pointer.
+    unsafe { ffi::sqlite3_db_config(database, option, c_int::from(is_enabled), no_output) };
 }
 
 impl Owner {

@@ -1,6 +1,7 @@
 //! Everything that touches SQLite's C interface. The callbacks here only translate; the decisions are in safe code.
 
 mod allocator;
+mod column_names;
 mod counters;
 mod handle;
 mod hooks;
@@ -13,6 +14,8 @@ use std::ffi::{CStr, c_int};
 use rusqlite::ffi;
 
 pub use allocator::{initialize_sqlite, release_free_memory};
+pub(crate) use column_names::mark_non_utf8_schema;
+pub use column_names::visit_column_names;
 pub(crate) use counters::RESET_CHANGES_SQL;
 pub(crate) use handle::Handle;
 pub(crate) use math::list_math_function_names;

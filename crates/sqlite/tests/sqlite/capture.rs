@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use quirelog_format::{Checksum, DatabaseState, Page, PageNumber, PageReadError, PageSource, WriteSet, WrittenPages};
+use quirelog_sqlite::rusqlite::Error;
 use quirelog_sqlite::{ConnectionPool, Limits, PoolOptions};
 
 use crate::fixture::*;
@@ -141,4 +142,39 @@ fn database_crosses_the_lock_byte_page_in_both_directions() {
     assert!(shrunk.state.page_count < 10);
     let stored: Vec<u8> = database.read(shrunk, &limits, |t| t.user(|db| query_value(db, "SELECT a FROM t"))).unwrap();
     assert_eq!(stored, value);
+}
+
+#[test]
+fn rolled_back_rows_leave_no_bytes_in_free_pages() {
+    const INSERT: &str = "INSERT INTO t VALUES (replace(hex(zeroblob(20000)), '00', 'dra' || 'ft'))";
+    let failing_insert = format!("{INSERT}, (NULL)");
+    for (pool, auto_vacuum) in [(create_pool(), 0), (create_tiny_pool(512), 0), (create_tiny_pool(512), 2)] {
+        let schema = "CREATE TABLE t (a NOT NULL); INSERT INTO t VALUES (zeroblob(300000)); DELETE FROM t";
+        let file = crate::import::create_file(&format!(
+            "PRAGMA page_size = 512; PRAGMA auto_vacuum = {auto_vacuum}; {schema}"
+        ));
+        let snapshot = crate::import::import_file(&pool, &file, &Limits::default()).unwrap().snapshot;
+        for rollback in ["savepoint", "statement", "step"] {
+            let mut database = TestDatabase::open(&pool, snapshot.clone());
+            let result = database.write(|transaction| {
+                match rollback {
+                    "savepoint" => {
+                        transaction.user(|db| db.execute_batch(&format!("SAVEPOINT s; {INSERT}; ROLLBACK TO s")))?
+                    }
+                    "statement" => {
+                        transaction.user(|db| Ok::<_, Error>(db.execute_batch(&failing_insert).is_err())).map(drop)?
+                    }
+                    _ => {
+                        drop(transaction.user(|db| db.execute_batch(&format!("{INSERT}; SELECT missing"))).unwrap_err())
+                    }
+                }
+                transaction.engine().execute_batch("INSERT INTO _quirelog_journal VALUES (zeroblob(2000))")
+            });
+            result.unwrap();
+            let has_text = |page: &Page| page.to_vec().windows(5).any(|bytes| bytes == b"draft");
+            assert!(!database.snapshot.pages.iter().any(has_text), "{rollback}, auto_vacuum {auto_vacuum}");
+            database.execute(INSERT).unwrap();
+            assert_eq!(database.snapshot.dump_as_file(), database.read(dump_database).unwrap());
+        }
+    }
 }

@@ -120,3 +120,54 @@ fn file_above_the_size_limit_is_refused() {
     let result = import_file(&create_pool(), &create_ledger_file(""), &limits).map(drop);
     assert!(matches!(result, Err(Error::Limit(LimitExceeded::DatabaseSize { .. }))), "{result:?}");
 }
+
+/// Creates a file from `sql`, and then replaces `old_text` in the `column` of its schema rows with `new_text_sql`.
+fn create_edited_file(sql: &str, column: &str, old_text: &str, new_text_sql: &str) -> Vec<u8> {
+    create_file(&format!(
+        "{sql}; PRAGMA writable_schema = ON;
+         UPDATE sqlite_schema SET {column} = replace({column}, '{old_text}', {new_text_sql})"
+    ))
+}
+
+#[test]
+fn file_with_a_table_that_cannot_be_written_is_refused() {
+    for (schema, old_text) in [
+        ("CREATE TABLE t (a COLLATE nocase UNIQUE)", "nocase"),
+        ("CREATE TABLE t (a); CREATE INDEX i ON t (a COLLATE nocase)", "nocase"),
+        ("CREATE TABLE t (a); CREATE INDEX i ON t (lower(a))", "lower"),
+        ("CREATE TABLE t (a CHECK (lower(a)))", "lower"),
+        ("CREATE TABLE t (a DEFAULT (lower('a')))", "lower"),
+        ("CREATE TABLE t (a, b AS (lower(a)) STORED)", "lower"),
+        ("CREATE TABLE t (a, b); CREATE TRIGGER g AFTER UPDATE OF b ON t BEGIN SELECT lower(1); END", "lower"),
+        ("CREATE VIRTUAL TABLE t USING fts5 (a)", "fts5"),
+        ("CREATE VIRTUAL TABLE t USING fts5 (a, tokenize = porter)", "porter"),
+    ] {
+        let file = create_edited_file(schema, "sql", old_text, "'custom'");
+        let error = import_file(&create_pool(), &file, &Limits::default()).err();
+        let is_named = |reason: &str| reason.contains("table t cannot be written") && reason.contains("custom");
+        assert!(matches!(&error, Some(Error::InvalidDatabase(reason)) if is_named(reason)), "{schema}: {error:?}");
+    }
+}
+
+#[test]
+fn trigger_on_an_engine_table_is_refused_in_any_letter_case() {
+    let schema = "CREATE TABLE _quirelog_keys (a); CREATE TRIGGER g AFTER INSERT ON _quirelog_keys BEGIN SELECT 1; END";
+    let file = create_edited_file(schema, "type", "trigger", "'TRIGGER'");
+    let error = import_file(&create_pool(), &file, &Limits::default()).err();
+    assert!(matches!(&error, Some(Error::InvalidDatabase(reason)) if reason.contains("depends on")), "{error:?}");
+}
+
+#[test]
+fn column_name_that_is_not_utf8_is_readable() {
+    let schema = "CREATE TABLE t (id, amount_X DEFAULT CURRENT_TIMESTAMP)";
+    let file = create_edited_file(schema, "sql", "_X", "CAST(x'e5' AS TEXT)");
+    let database = import_file(&create_pool(), &file, &Limits::default()).unwrap();
+    let mut names = Vec::new();
+    let result = database.read(|db| {
+        let _other_statement = db.prepare("SELECT 1, 2")?;
+        quirelog_sqlite::visit_column_names(db, &db.prepare("SELECT * FROM t")?, |name| names.push(name.to_owned()));
+        Ok(())
+    });
+    result.unwrap();
+    assert_eq!(names, ["id", "amount\u{fffd}"]);
+}

@@ -115,12 +115,16 @@ fn temp_objects_and_rolled_back_ddl_end_with_the_step() {
 #[test]
 fn settings_end_with_the_step() {
     let [mut first, mut second] = create_pair(&create_pool(), SCHEMA);
-    for pragma in ["PRAGMA recursive_triggers", "PRAGMA defer_foreign_keys"] {
+    for pragma in ["PRAGMA recursive_triggers", "PRAGMA defer_foreign_keys", "PRAGMA legacy_alter_table"] {
         first.execute(&format!("{pragma} = ON")).unwrap();
         assert!(!second.run_step(|db| query_value::<bool>(db, pragma)).unwrap(), "{pragma}");
         first.run_step(|db| db.prepare(&format!("{pragma} = ON")).map(drop)).unwrap();
         assert!(!second.run_step(|db| query_value::<bool>(db, pragma)).unwrap(), "{pragma}, prepared only");
     }
+    first.execute("PRAGMA temp.user_version = 1").unwrap();
+    assert!(!second.run_step(|db| query_value::<bool>(db, "PRAGMA temp.user_version")).unwrap());
+    first.run_step(|db| db.prepare("PRAGMA foreign_keys = OFF").map(drop)).unwrap();
+    assert!(second.run_step(|db| query_value::<bool>(db, "PRAGMA foreign_keys")).unwrap());
     first.run_step(|db| db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, false)).unwrap();
     assert!(second.run_step(|db| query_value::<bool>(db, "PRAGMA foreign_keys")).unwrap());
 }

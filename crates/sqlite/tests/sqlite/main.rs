@@ -1,6 +1,7 @@
 mod capture;
 mod failures;
 mod fixture;
+mod foreign_keys;
 mod import;
 mod isolation;
 mod math;

@@ -25,7 +25,8 @@ fn forbidden_statements_are_sql_errors() {
         ("not authorized", "SELECT fts3_tokenizer('simple')"),
         ("not authorized", "PRAGMA journal_mode = WAL"),
         ("not authorized", "PRAGMA Writable_Schema = ON"),
-        ("not authorized", "PRAGMA foreign_keys = OFF"),
+        ("not authorized", "PRAGMA foreign_keys = of"),
+        ("not authorized", "PRAGMA ignore_check_constraints = ON"),
         ("not authorized", "PRAGMA main.page_size = 512"),
         ("not authorized", "PRAGMA schema_version = 1"),
         ("not authorized", "PRAGMA hard_heap_limit = 1"),
@@ -73,7 +74,7 @@ fn denial_reason_names_the_rule() {
         transaction.user(|db| db.execute_batch("PRAGMA journal_mode = wal")).unwrap_err();
         Ok(transaction.take_denial_reason())
     });
-    assert_eq!(reason.unwrap().unwrap(), "PRAGMA journal_mode cannot be set to wal");
+    assert_eq!(reason.unwrap().unwrap(), "PRAGMA journal_mode cannot be set to wal; remove the statement");
 }
 
 #[test]
@@ -149,4 +150,18 @@ fn ordinary_sqlite_features_work() {
         3
     );
     assert_eq!(database.query::<String>("PRAGMA integrity_check"), "ok");
+}
+
+#[test]
+fn function_names_in_defaults_ignore_letter_case() {
+    let mut database = TestDatabase::create(&create_pool(), SCHEMA);
+    database
+        .execute(
+            "CREATE TABLE u (a DEFAULT CURRENT_TIMESTAMP, b DEFAULT (Lower(HEX(RandomBlob(2)))), c DEFAULT (POW(2, 3)));
+             INSERT INTO u DEFAULT VALUES",
+        )
+        .unwrap();
+    assert_eq!(database.query::<i64>("SELECT length(a) + length(b) + CAST(c AS INTEGER) FROM u"), 31);
+    let result = database.execute("CREATE TABLE v (a DEFAULT (LOAD_EXTENSION('x'))); INSERT INTO v DEFAULT VALUES");
+    expect_sql_error(result, "not authorized");
 }

@@ -1,0 +1,97 @@
+//! Decides when SQLite enforces foreign keys during a step, and records what escaped enforcement.
+//!
+//! SQLite ignores `PRAGMA foreign_keys` inside a transaction, so the sandbox applies it. `DROP TABLE` always compiles
+//! without enforcement, so it never changes the rows of another table. `foreign_keys.rs` checks the result.
+
+use std::collections::BTreeSet;
+use std::ffi::c_int;
+
+use rusqlite::ffi;
+
+use super::parse_boolean;
+
+/// Table names are in lower case.
+#[derive(Default)]
+pub(crate) struct UncheckedChanges {
+    /// The step has run `PRAGMA foreign_keys = OFF`.
+    pub has_disabled_enforcement: bool,
+    /// SQLite's count of deferred violations was not zero when it became unreliable, so any table may hold one.
+    pub affects_all_tables: bool,
+    /// Written, altered or dropped since the first unchecked change.
+    pub changed_tables: BTreeSet<String>,
+    pub dropped_tables: BTreeSet<String>,
+    /// The subset of `dropped_tables` that the step dropped before any `PRAGMA foreign_keys = OFF`.
+    pub tables_dropped_without_pragma: BTreeSet<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct Enforcement {
+    is_disabled_by_pragma: bool,
+    is_compiling_drop: bool,
+    changes: Option<UncheckedChanges>,
+}
+
+impl Enforcement {
+    /// Takes the authorizer's arguments for an allowed action. Returns the new value of `SQLITE_DBCONFIG_ENABLE_FKEY`
+    /// if it changes. Changing it expires all prepared statements, so every later write passes through here.
+    pub fn observe_action(
+        &mut self,
+        action: c_int,
+        first: &str,
+        second: Option<&str>,
+        has_deferred_violations: impl Fn() -> bool,
+    ) -> Option<bool> {
+        let was_enabled = self.is_enabled();
+        // SQLite compiles the foreign key actions of a DROP TABLE before it deletes the table's schema row.
+        self.is_compiling_drop &=
+            action == ffi::SQLITE_READ || (action == ffi::SQLITE_DELETE && first != "sqlite_master");
+        match (action, second) {
+            (ffi::SQLITE_PRAGMA, Some(value)) if first.eq_ignore_ascii_case("foreign_keys") => {
+                self.is_disabled_by_pragma = parse_boolean(value) == Some(false);
+                if self.is_disabled_by_pragma {
+                    self.start_recording(has_deferred_violations()).has_disabled_enforcement = true;
+                }
+            }
+            // Turning it off makes SQLite forget the deferred violations.
+            (ffi::SQLITE_PRAGMA, Some(_))
+                if first.eq_ignore_ascii_case("defer_foreign_keys") && has_deferred_violations() =>
+            {
+                self.start_recording(true);
+            }
+            (ffi::SQLITE_DROP_TABLE, _) => {
+                self.is_compiling_drop = true;
+                let changes = self.start_recording(has_deferred_violations());
+                changes.dropped_tables.insert(first.to_ascii_lowercase());
+                if !changes.has_disabled_enforcement {
+                    changes.tables_dropped_without_pragma.insert(first.to_ascii_lowercase());
+                }
+                self.record_change(first);
+            }
+            (ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE, _) => self.record_change(first),
+            (ffi::SQLITE_ALTER_TABLE, Some(table)) => self.record_change(table),
+            _ => {}
+        }
+        (self.is_enabled() != was_enabled).then_some(!was_enabled)
+    }
+
+    /// Ends the step. After `Some`, the caller must enable enforcement again.
+    pub fn take_changes(&mut self) -> Option<UncheckedChanges> {
+        std::mem::take(self).changes
+    }
+
+    fn is_enabled(&self) -> bool {
+        !self.is_disabled_by_pragma && !self.is_compiling_drop
+    }
+
+    fn start_recording(&mut self, has_deferred_violations: bool) -> &mut UncheckedChanges {
+        let changes = self.changes.get_or_insert_default();
+        changes.affects_all_tables |= has_deferred_violations;
+        changes
+    }
+
+    fn record_change(&mut self, table: &str) {
+        if let Some(changes) = &mut self.changes {
+            changes.changed_tables.insert(table.to_ascii_lowercase());
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Checks the foreign keys of a step that changed tables without SQLite's enforcement.
+//!
+//! An imported database may already hold violations, so the step's result is compared with the state before it. A
+//! violation is identified by its key values, because a table rebuild renumbers rowids.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ops::ControlFlow;
+
+use rusqlite::{Connection, ffi};
+
+use super::enforcement::UncheckedChanges;
+use super::{get_lossy_text, quote_identifier};
+use crate::error::create_sql_error;
+
+/// Fails if `after` has a violation that `before` does not have, or if a DROP TABLE skipped an ON DELETE action that
+/// the step did not opt out of.
+pub(crate) fn check_foreign_keys(
+    before: &Connection,
+    after: &Connection,
+    changes: &UncheckedChanges,
+) -> rusqlite::Result<()> {
+    let (before, after) = (Schema::read(before)?, Schema::read(after)?);
+    let has_dropped_parent =
+        before.keys.iter().chain(&after.keys).any(|key| changes.dropped_tables.contains(&key.parent));
+    if !(has_dropped_parent || changes.has_disabled_enforcement || changes.affects_all_tables) {
+        return Ok(());
+    }
+    check_skipped_actions(&before, &after, changes)?;
+    let comparison = Comparison { before: &before, after: &after, changes };
+    let mut old_violations = None;
+    for key in after.keys.iter().filter(|key| comparison.is_affected(key)) {
+        let new_violation = after.scan_violations(key, |values| {
+            let old_violations = match &mut old_violations {
+                Some(old_violations) => old_violations,
+                None => old_violations.insert(comparison.count_old_violations()?),
+            };
+            match old_violations.get_mut(&comparison.identify_violation(key, values)) {
+                Some(count @ 1..) => *count -= 1,
+                _ => return Ok(ControlFlow::Break(String::from_utf8_lossy(values).into_owned())),
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        if let Some(values) = new_violation {
+            let (ForeignKey { child, parent, .. }, columns) = (key, key.child_columns.join(", "));
+            return Err(create_violation_error(format!("{child}({columns}) = ({values:.200}) has no row in {parent}")));
+        }
+    }
+    Ok(())
+}
+
+fn check_skipped_actions(before: &Schema, after: &Schema, changes: &UncheckedChanges) -> rusqlite::Result<()> {
+    for key in &before.keys {
+        let ForeignKey { child, parent, on_delete, .. } = key;
+        if changes.tables_dropped_without_pragma.contains(parent)
+            && !changes.dropped_tables.contains(child)
+            && !matches!(&**on_delete, "NO ACTION" | "RESTRICT")
+            && let Some(remaining_key) = after.keys.iter().find(|key| key.child == *child && key.parent == *parent)
+            && before.has_references(key)?
+            && after.has_references(remaining_key)?
+        {
+            return Err(create_violation_error(format!(
+                "DROP TABLE {parent} would change rows of {child} (ON DELETE {on_delete}); to rebuild {parent}, run \
+                 PRAGMA foreign_keys = OFF first in the same step; to remove its rows, run DELETE first"
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn create_violation_error(detail: String) -> rusqlite::Error {
+    create_sql_error(ffi::SQLITE_CONSTRAINT_FOREIGNKEY, format!("FOREIGN KEY constraint failed: {detail}"))
+}
+
+/// The child table, the parent table and the key values. A table that the step renamed has no name here.
+type Violation<'a> = (Option<&'a str>, Option<&'a str>, Vec<u8>);
+
+struct Comparison<'a> {
+    before: &'a Schema<'a>,
+    after: &'a Schema<'a>,
+    changes: &'a UncheckedChanges,
+}
+
+impl<'a> Comparison<'a> {
+    fn is_affected(&self, key: &ForeignKey) -> bool {
+        // The authorizer is not told the new name in a rename.
+        let is_changed = |table: &String| {
+            self.changes.changed_tables.contains(table)
+                || self.before.tables.contains(table) != self.after.tables.contains(table)
+        };
+        self.changes.affects_all_tables || is_changed(&key.child) || is_changed(&key.parent)
+    }
+
+    fn identify_violation(&self, key: &'a ForeignKey, values: &[u8]) -> Violation<'a> {
+        let get_stable_name = |table: &'a String| {
+            (self.before.tables.contains(table) && self.after.tables.contains(table)).then_some(table.as_str())
+        };
+        (get_stable_name(&key.child), get_stable_name(&key.parent), values.to_vec())
+    }
+
+    fn count_old_violations(&self) -> rusqlite::Result<HashMap<Violation<'a>, u64>> {
+        let mut counts = HashMap::new();
+        for key in self.before.keys.iter().filter(|key| self.is_affected(key)) {
+            self.before.scan_violations(key, |values| {
+                *counts.entry(self.identify_violation(key, values)).or_default() += 1;
+                Ok(ControlFlow::<()>::Continue(()))
+            })?;
+        }
+        Ok(counts)
+    }
+}
+
+/// All names are in lower case.
+struct ForeignKey {
+    child: String,
+    parent: String,
+    child_columns: Vec<String>,
+    /// Empty if the key refers to the parent's primary key.
+    parent_columns: Vec<String>,
+    on_delete: String,
+}
+
+impl ForeignKey {
+    /// Selects the key values, as one text, of the child rows that need a parent row.
+    fn build_reference_query(&self) -> String {
+        let columns = self.child_columns.iter().map(|column| format!("child.{}", quote_identifier(column)));
+        let values = columns.clone().map(|column| format!("CAST({column} AS TEXT)")).collect::<Vec<_>>();
+        let conditions = columns.map(|column| format!("{column} IS NOT NULL")).collect::<Vec<_>>();
+        let (values, child) = (values.join(" || ', ' || "), quote_identifier(&self.child));
+        format!("SELECT {values} FROM main.{child} AS child WHERE {}", conditions.join(" AND "))
+    }
+}
+
+struct Schema<'a> {
+    connection: &'a Connection,
+    tables: BTreeSet<String>,
+    keys: Vec<ForeignKey>,
+}
+
+impl<'a> Schema<'a> {
+    fn read(connection: &'a Connection) -> rusqlite::Result<Self> {
+        let tables: BTreeSet<_> = connection
+            .prepare("SELECT name FROM main.sqlite_schema WHERE lower(type) = 'table'")?
+            .query_map([], |row| Ok(get_lossy_text(row, "name")?.to_ascii_lowercase()))?
+            .collect::<rusqlite::Result<_>>()?;
+        let mut keys = Vec::new();
+        for table in &tables {
+            connection.pragma(Some("main"), "foreign_key_list", table, |row| {
+                let get_name = |column| get_lossy_text(row, column).map(|name| name.to_ascii_lowercase());
+                if row.get::<_, i64>("seq")? == 0 {
+                    keys.push(ForeignKey {
+                        child: table.clone(),
+                        parent: get_name("table")?,
+                        child_columns: Vec::new(),
+                        parent_columns: Vec::new(),
+                        on_delete: row.get("on_delete")?,
+                    });
+                }
+                if let Some(key) = keys.last_mut() {
+                    key.child_columns.push(get_name("from")?);
+                    key.parent_columns.extend(get_name("to").ok());
+                }
+                Ok(())
+            })?;
+        }
+        Ok(Self { connection, tables, keys })
+    }
+
+    fn has_references(&self, key: &ForeignKey) -> rusqlite::Result<bool> {
+        self.connection.prepare(&key.build_reference_query())?.exists([])
+    }
+
+    /// Calls `visit` with the key values of each child row that has no parent row, until it returns `Break`.
+    fn scan_violations<T>(
+        &self,
+        key: &ForeignKey,
+        mut visit: impl FnMut(&[u8]) -> rusqlite::Result<ControlFlow<T>>,
+    ) -> rusqlite::Result<Option<T>> {
+        let mut sql = key.build_reference_query();
+        if let Some(parent_columns) = self.resolve_parent_columns(key)? {
+            // The operand order and the unary plus select the parent's collation and affinity, as SQLite's check does.
+            let conditions = parent_columns.iter().zip(&key.child_columns).map(|(parent, child)| {
+                format!("parent.{} = +child.{}", quote_identifier(parent), quote_identifier(child))
+            });
+            let (parent, condition) = (quote_identifier(&key.parent), conditions.collect::<Vec<_>>().join(" AND "));
+            sql += &format!(" AND NOT EXISTS (SELECT 1 FROM main.{parent} AS parent WHERE {condition})");
+        }
+        let mut statement = self.connection.prepare(&sql)?;
+        let mut rows = statement.query([])?;
+        while let Some(row) = rows.next()? {
+            if let ControlFlow::Break(value) = visit(row.get_ref(0)?.as_bytes().unwrap_or_default())? {
+                return Ok(Some(value));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns `None` if the parent table or its key does not exist.
+    fn resolve_parent_columns(&self, key: &ForeignKey) -> rusqlite::Result<Option<Vec<String>>> {
+        let mut columns: Vec<(i64, String)> = Vec::new();
+        if self.tables.contains(&key.parent) {
+            self.connection.pragma(Some("main"), "table_xinfo", &key.parent, |row| {
+                columns.push((row.get("pk")?, get_lossy_text(row, "name")?.to_ascii_lowercase()));
+                Ok(())
+            })?;
+        }
+        columns.sort();
+        columns.retain(|(primary_key_position, name)| match key.parent_columns.is_empty() {
+            true => *primary_key_position > 0,
+            false => key.parent_columns.contains(name),
+        });
+        Ok((columns.len() == key.child_columns.len()).then(|| match key.parent_columns.is_empty() {
+            true => columns.into_iter().map(|(_, name)| name).collect(),
+            false => key.parent_columns.clone(),
+        }))
+    }
+}

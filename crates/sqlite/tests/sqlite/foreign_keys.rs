@@ -1,0 +1,189 @@
+//! Table rebuilds and the foreign key pragmas, in the shapes that migration tools generate.
+
+use quirelog_sqlite::Limits;
+
+use crate::fixture::*;
+use crate::import::{create_file, import_file};
+
+const OFF: &str = "PRAGMA foreign_keys=OFF;";
+const ON: &str = "PRAGMA foreign_keys=ON;";
+const ACTIONS: [&str; 6] =
+    ["ON DELETE CASCADE", "ON DELETE SET NULL", "ON DELETE SET DEFAULT", "ON DELETE RESTRICT", "", DEFERRED];
+const DEFERRED: &str = "DEFERRABLE INITIALLY DEFERRED";
+
+fn build_schema(action: &str) -> String {
+    format!(
+        "CREATE TABLE Invoice (id INTEGER PRIMARY KEY, memo); INSERT INTO invoice VALUES (1, 'a'), (2, 'b');
+         CREATE TABLE line (id INTEGER PRIMARY KEY, invoice REFERENCES INVOICE {action});
+         INSERT INTO line VALUES (1, 1), (2, 2), (3, NULL);
+         CREATE TABLE tax (line REFERENCES line (id) {action}); INSERT INTO tax VALUES (1);"
+    )
+}
+
+fn create_ledger(action: &str) -> TestDatabase {
+    TestDatabase::create(&create_pool(), &build_schema(action))
+}
+
+fn build_rebuild(table: &str, columns: &str, filter: &str) -> String {
+    format!(
+        "CREATE TABLE new_{table} ({columns}); INSERT INTO new_{table} SELECT * FROM {table} {filter};
+         DROP TABLE {table}; ALTER TABLE new_{table} RENAME TO {table};"
+    )
+}
+
+fn build_invoice_rebuild(filter: &str) -> String {
+    build_rebuild("invoice", "id INTEGER PRIMARY KEY, memo NOT NULL", filter)
+}
+
+fn list_references(database: &TestDatabase) -> String {
+    database.query("SELECT (SELECT group_concat(invoice) FROM line) || ';' || (SELECT group_concat(line) FROM tax)")
+}
+
+#[test]
+fn rebuild_with_foreign_keys_off_keeps_child_rows() {
+    let invoice = build_invoice_rebuild("");
+    for action in ACTIONS {
+        let line = build_rebuild("line", &format!("id INTEGER PRIMARY KEY, invoice REFERENCES invoice {action}"), "");
+        for script in [
+            format!("{OFF} {invoice} PRAGMA foreign_key_check; {ON}"),
+            format!("PRAGMA defer_foreign_keys=ON; {OFF} {invoice} {line} {ON} PRAGMA defer_foreign_keys=OFF"),
+            // Drizzle turns enforcement on again after the first of several tables.
+            format!("{OFF} {invoice} {ON} {line}"),
+            format!("UPDATE invoice SET memo = 'c'; pragma Foreign_Keys('no'); {invoice}"),
+            format!(
+                "{OFF} PRAGMA legacy_alter_table=ON; ALTER TABLE invoice RENAME TO old;
+                 CREATE TABLE invoice (id INTEGER PRIMARY KEY, memo); INSERT INTO invoice SELECT * FROM old; DROP TABLE old"
+            ),
+        ] {
+            let mut database = create_ledger(action);
+            database.execute(&script).unwrap_or_else(|error| panic!("{action}: {script}: {error}"));
+            assert_eq!(list_references(&database), "1,2;1", "{action}: {script}");
+            expect_sql_error(database.execute("INSERT INTO line VALUES (4, 9)"), "FOREIGN KEY");
+        }
+    }
+}
+
+#[test]
+fn rebuild_without_the_pragma_is_refused_only_if_it_would_change_child_rows() {
+    for action in ACTIONS {
+        let mut database = create_ledger(action);
+        let result = database.execute(&build_invoice_rebuild(""));
+        if action.contains("CASCADE") || action.contains("SET") {
+            expect_sql_error(result, "run PRAGMA foreign_keys = OFF first");
+        } else {
+            result.unwrap();
+        }
+        assert_eq!(list_references(&database), "1,2;1", "{action}");
+    }
+}
+
+#[test]
+fn drop_table_succeeds_if_no_reference_outlives_the_step() {
+    for action in ACTIONS {
+        for script in [
+            "DROP TABLE invoice; DROP TABLE line; DROP TABLE tax".to_owned(),
+            "DELETE FROM tax; DELETE FROM line; DROP TABLE invoice".to_owned(),
+            format!("DROP TABLE invoice; DROP TABLE line; DROP TABLE tax; {}", build_schema(action)),
+            "CREATE VIRTUAL TABLE search USING fts5 (memo); INSERT INTO search VALUES ('a'); DROP TABLE search"
+                .to_owned(),
+        ] {
+            create_ledger(action).execute(&script).unwrap_or_else(|error| panic!("{action}: {script}: {error}"));
+        }
+        expect_sql_error(create_ledger(action).execute("DROP TABLE invoice; DROP TABLE line"), "FOREIGN KEY");
+    }
+}
+
+#[test]
+fn actions_run_again_after_a_drop_and_after_the_pragma() {
+    for prefix in ["CREATE TABLE scratch (a); ANALYZE; DROP TABLE scratch;".to_owned(), format!("{OFF} {ON}")] {
+        let mut database = create_ledger("ON DELETE CASCADE");
+        database.execute(&format!("{prefix} DELETE FROM invoice")).unwrap();
+        assert_eq!(database.query::<i64>("SELECT count(*) FROM line"), 1, "{prefix}");
+    }
+}
+
+#[test]
+fn step_that_leaves_a_new_violation_fails() {
+    const ORPHAN: &str = "INSERT INTO line VALUES (4, 9);";
+    const DEFER: &str = "PRAGMA defer_foreign_keys";
+    for script in [
+        format!("{OFF} {ORPHAN}"),
+        format!("{OFF} {ORPHAN} {ON}"),
+        format!("{OFF} DELETE FROM invoice WHERE id = 2"),
+        format!("{OFF} {ORPHAN} ALTER TABLE line RENAME TO item"),
+        format!("{OFF} DROP TABLE invoice"),
+        format!("{OFF} ALTER TABLE tax ADD COLUMN invoice DEFAULT 9 REFERENCES invoice"),
+        format!("{OFF} {}", build_invoice_rebuild("WHERE id = 1")),
+        build_invoice_rebuild("WHERE id = 1"),
+        format!("{OFF} {}", build_rebuild("line", "renamed INTEGER PRIMARY KEY, invoice", "")),
+        format!("{DEFER}=ON; {ORPHAN} {DEFER}=OFF"),
+        format!("{ORPHAN} {DEFER}=OFF"),
+        format!("{ORPHAN} {OFF}"),
+        format!("{ORPHAN} SAVEPOINT s; DELETE FROM line WHERE id = 4; {OFF} ROLLBACK TO s"),
+        format!("CREATE TABLE scratch (a); DROP TABLE scratch; {ORPHAN}"),
+        // Adding the parent of row 4 cancels the violation in `tax` in SQLite's count.
+        format!("{OFF} {ORPHAN} {ON} INSERT INTO tax VALUES (8); INSERT INTO invoice VALUES (9, 'c')"),
+    ] {
+        println!("{script}");
+        let mut database = create_ledger(DEFERRED);
+        expect_sql_error(database.execute(&script), "FOREIGN KEY constraint failed");
+    }
+    let result = create_ledger("").execute(&format!("{DEFER}=ON; {ORPHAN} {DEFER}=OFF"));
+    expect_sql_error(result, "line(invoice) = (9) has no row in invoice");
+}
+
+#[test]
+fn cached_statement_is_checked_and_enforced_again_in_the_next_step() {
+    let mut database = create_ledger("");
+    let insert_line = |db: &quirelog_sqlite::rusqlite::Connection, invoice: i64| {
+        db.prepare_cached("INSERT INTO line VALUES (NULL, ?1)")?.execute([invoice])
+    };
+    let result = database.write(|transaction| {
+        transaction.user(|db| insert_line(db, 1))?;
+        let error = transaction.user(|db| db.execute_batch(OFF).and_then(|()| insert_line(db, 9))).unwrap_err();
+        assert!(error.to_string().contains("has no row in invoice"), "{error}");
+        transaction.user(|db| insert_line(db, 9))
+    });
+    expect_sql_error(result, "FOREIGN KEY");
+}
+
+#[test]
+fn violations_in_an_imported_file_do_not_block_a_rebuild() {
+    let file = create_file(&format!("{OFF} {} INSERT INTO tax VALUES (7), (8)", build_schema("")));
+    let mut database = import_file(&create_pool(), &file, &Limits::default()).unwrap();
+    let tax = build_rebuild("tax", "line TEXT REFERENCES line", "ORDER BY 1 DESC");
+    database.execute(&format!("{OFF} {tax} ALTER TABLE line RENAME TO item")).unwrap();
+    for change in ["INSERT INTO tax VALUES (7)", "UPDATE tax SET line = 9 WHERE line = 8"] {
+        expect_sql_error(database.execute(&format!("{OFF} {change}")), "has no row in item");
+    }
+}
+
+#[test]
+fn check_agrees_with_sqlite_on_affinity_collation_and_composite_keys() {
+    let types = ["INTEGER", "TEXT", "TEXT COLLATE NOCASE", "REAL", "BLOB"];
+    let values = ["1", "'1'", "'01'", "1.0", "'a'", "'A'", "x'61'", "NULL"];
+    let pool = create_pool();
+    for (parent_type, child_type) in types.iter().flat_map(|parent| types.map(|child| (parent, child))) {
+        let schema = format!(
+            "CREATE TABLE parent (b, a {parent_type}, PRIMARY KEY (a, b)); INSERT INTO parent VALUES (0, 1), (0, 'a');
+             CREATE TABLE child (id PRIMARY KEY, a {child_type}, b, FOREIGN KEY (a, b) REFERENCES parent) WITHOUT ROWID"
+        );
+        let mut database = TestDatabase::create(&pool, &schema);
+        for value in values {
+            let insert = format!("REPLACE INTO child VALUES (1, {value}, 0)");
+            let is_valid = database.execute(&insert).is_ok();
+            assert_eq!(database.execute(&format!("{OFF} {insert}")).is_ok(), is_valid, "{schema}: {value}");
+        }
+    }
+}
+
+#[test]
+fn check_reads_only_the_tables_that_the_step_could_affect() {
+    let mut database = create_ledger("");
+    database.execute("CREATE TABLE note (a); CREATE TABLE scratch (a)").unwrap();
+    database.snapshot.missing_numbers.insert(database.query("SELECT rootpage FROM sqlite_schema WHERE name = 'tax'"));
+    database.execute(&format!("{OFF} {}", build_rebuild("note", "a NOT NULL", ""))).unwrap();
+    database.execute("DROP TABLE scratch; INSERT INTO line VALUES (4, 1)").unwrap();
+    let result = database.execute(&format!("{OFF} DELETE FROM line WHERE id = 4"));
+    assert!(matches!(result, Err(quirelog_sqlite::Error::Page(_))), "{result:?}");
+}
