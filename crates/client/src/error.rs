@@ -21,6 +21,8 @@ pub struct Problem {
     pub retryable: bool,
     /// For a write, covers all of the client's attempts.
     pub outcome: Option<Outcome>,
+    /// For an error in a list of statements, the index of the one that failed.
+    pub statement_index: Option<usize>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -67,6 +69,7 @@ impl Error {
             detail: format!("the client did not send the request, because {url} is refusing similar ones"),
             retryable: true,
             outcome: Some(Outcome::NotCommitted),
+            statement_index: None,
         })
     }
 

@@ -1,10 +1,13 @@
 //! `quirelog session`.
 
+mod import_source;
+
 use std::io::{IsTerminal, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
+use import_source::ImportSource;
 use quirelog_client::{Body, Method, Request, Session, encode_path_segment};
 use serde_json::{Value, json};
 use tokio_util::io::ReaderStream;
@@ -122,18 +125,14 @@ async fn import_file(session: &Session, path: &Path) -> anyhow::Result<u64> {
     let file = tokio::fs::File::open(path).await.with_context(describe_failure)?;
     let metadata = file.metadata().await.with_context(describe_failure)?;
     ensure!(metadata.is_file(), "{} is not a regular file", path.display());
-    // SQLite keeps the log beside the target of a symbolic link.
-    let mut wal_path = path.canonicalize().with_context(describe_failure)?.into_os_string();
-    wal_path.push("-wal");
-    ensure!(
-        !std::fs::metadata(&wal_path).is_ok_and(|metadata| metadata.len() > 0),
-        "{} may hold commits that the database file lacks; import a copy made with `VACUUM INTO`",
-        wal_path.display()
-    );
+    let source = ImportSource::inspect(path)?;
     let progress = start_progress("importing", Some(metadata.len()));
     let upload_progress = progress.clone();
     let chunks = ReaderStream::with_capacity(file, UPLOAD_CHUNK_BYTES);
     let chunks = chunks.inspect_ok(move |chunk| upload_progress.inc(chunk.len() as u64));
+    // An error at the end aborts the upload, so no session is created.
+    let final_check = stream::once(async move { source.check_unchanged().map(|()| None) });
+    let chunks = chunks.err_into().chain(final_check.try_filter_map(|chunk| async { Ok(chunk) }));
     let result = session.import(Body::wrap_stream(chunks)).await;
     progress.finish_and_clear();
     Ok(result?)

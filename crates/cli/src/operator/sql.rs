@@ -1,19 +1,19 @@
 //! `quirelog sql`. Each input, whether it has one statement or many, is one atomic request.
 
-use std::ffi::CString;
-use std::io::IsTerminal;
+mod script;
+mod tokens;
 
-use anyhow::{Context, ensure};
+use std::io::{IsTerminal, Read};
+
+use anyhow::{Context, bail, ensure};
 use quirelog_client::{Method, Session, Statement, StatementResult, StepReply};
 use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
+use script::{IMPORT_REMEDY, ScriptStatement, get_line_number, is_complete, parse_script};
 use serde_json::{Value, json};
 
 use super::connection::Connection;
 use super::output::format_table;
-
-/// Of these, `WITH` and `PRAGMA` can also start a write.
-const QUERY_KEYWORDS: [&str; 5] = ["SELECT", "VALUES", "EXPLAIN", "WITH", "PRAGMA"];
 
 #[derive(clap::Args)]
 pub struct SqlOptions {
@@ -34,9 +34,21 @@ pub async fn run_command(options: SqlOptions, connection: &Connection) -> anyhow
             ensure!(options.key.is_none(), "--key identifies one transaction, so it cannot be used with the prompt");
             return run_prompt(connection, &session).await;
         }
-        None => std::io::read_to_string(std::io::stdin()).context("cannot read standard input")?,
+        None => read_standard_input()?,
     };
     run_script(connection, &session, &sql, options.key.as_deref()).await
+}
+
+/// Reads UTF-8, or UTF-16 with a byte order mark.
+fn read_standard_input() -> anyhow::Result<String> {
+    let mut bytes = Vec::new();
+    std::io::stdin().read_to_end(&mut bytes).context("cannot read standard input")?;
+    let (sql, encoding, has_errors) = encoding_rs::UTF_8.decode(&bytes);
+    if has_errors {
+        let line = get_line_number(&sql, sql.find(char::REPLACEMENT_CHARACTER).unwrap_or_default());
+        bail!("line {line} is not valid {}; convert the input to UTF-8, or {IMPORT_REMEDY}", encoding.name());
+    }
+    Ok(sql.into_owned())
 }
 
 async fn run_prompt(connection: &Connection, session: &Session) -> anyhow::Result<()> {
@@ -60,8 +72,13 @@ async fn run_prompt(connection: &Connection, session: &Session) -> anyhow::Resul
 }
 
 async fn run_script(connection: &Connection, session: &Session, sql: &str, key: Option<&str>) -> anyhow::Result<()> {
-    let statements = split_statements(sql.trim_start_matches('\u{feff}'));
-    ensure!(!statements.is_empty(), "the input has no SQL statement");
+    // An empty migration holds a comment. No input at all is more likely a failed pipe.
+    ensure!(!sql.trim().is_empty(), "the input is empty");
+    let script = parse_script(sql)?;
+    if script.is_empty() {
+        return connection.output.print_message(&json!({"results": []}), "ok, no statements".to_owned());
+    }
+    let statements: Vec<_> = script.iter().map(|statement| Statement::new(statement.sql)).collect();
     let send = async |path, key: &str| {
         let request = session.build_request(Method::POST, path)?.with_body(json!({ "statements": statements }));
         // The server's step timeout bounds the request.
@@ -69,15 +86,26 @@ async fn run_script(connection: &Connection, session: &Session, sql: &str, key: 
     };
     let key = key.map_or_else(|| uuid::Uuid::now_v7().to_string(), str::to_owned);
     // A query needs only the read scope and adds no journal entry.
-    let is_query = statements.iter().all(|statement| starts_with_query_keyword(&statement.sql));
+    let is_query = script.iter().all(|statement| statement.is_query);
     let reply = match send(if is_query { "/query" } else { "/transactions" }, &key).await {
         Err(error) if is_query && error.code() == Some("sql_error") && error.to_string().contains("readonly") => {
-            send("/transactions", &key).await?
+            send("/transactions", &key).await
         }
-        result => result?,
+        result => result,
     };
+    let reply = reply.map_err(|error| describe_script_error(error, sql, &script))?;
     let tables: Vec<_> = reply.results.iter().map(format_result).collect();
     connection.output.print_message(&json!(reply), tables.join("\n\n"))
+}
+
+fn describe_script_error(error: quirelog_client::Error, sql: &str, script: &[ScriptStatement<'_>]) -> anyhow::Error {
+    let quirelog_client::Error::Problem(problem) = &error else { return error.into() };
+    let context = match problem.statement_index.and_then(|index| script.get(index)) {
+        Some(statement) => format!("line {}", get_line_number(sql, statement.offset)),
+        None if problem.code == "limit_exceeded" => format!("split the input, or {IMPORT_REMEDY}"),
+        None => return error.into(),
+    };
+    anyhow::Error::new(error).context(context)
 }
 
 fn format_result(result: &StatementResult) -> String {
@@ -91,40 +119,4 @@ fn format_result(result: &StatementResult) -> String {
     };
     let rows = result.rows.iter().map(|row| row.iter().map(format_value).collect());
     format_table([result.columns.clone()].into_iter().chain(rows))
-}
-
-fn split_statements(sql: &str) -> Vec<Statement> {
-    let (mut texts, mut start) = (Vec::new(), 0);
-    for (index, _) in sql.match_indices(';') {
-        if is_complete(&sql[start..=index]) {
-            texts.push(&sql[start..=index]);
-            start = index + 1;
-        }
-    }
-    texts.push(&sql[start..]);
-    texts.into_iter().map(skip_comments).filter(|text| !matches!(*text, "" | ";")).map(Statement::new).collect()
-}
-
-/// Whether `sql` ends with a semicolon that is outside any string, comment or trigger body.
-#[allow(unsafe_code)]
-fn is_complete(sql: &str) -> bool {
-    // SAFETY: the argument is NUL-terminated and outlives the call, which only reads it.
-    CString::new(sql).is_ok_and(|sql| unsafe { quirelog::rusqlite::ffi::sqlite3_complete(sql.as_ptr()) } == 1)
-}
-
-fn skip_comments(mut sql: &str) -> &str {
-    loop {
-        sql = sql.trim_start();
-        let terminator = match sql.get(..2) {
-            Some("--") => "\n",
-            Some("/*") => "*/",
-            _ => return sql,
-        };
-        sql = sql[2..].split_once(terminator).map_or("", |(_, rest)| rest);
-    }
-}
-
-fn starts_with_query_keyword(sql: &str) -> bool {
-    let first_word = sql.split(|character: char| !character.is_ascii_alphabetic()).next().unwrap_or_default();
-    QUERY_KEYWORDS.iter().any(|keyword| keyword.eq_ignore_ascii_case(first_word))
 }

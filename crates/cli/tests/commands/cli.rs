@@ -11,7 +11,7 @@ use serde_json::Value;
 pub struct Cli {
     directory: PathBuf,
     variables: Vec<(&'static str, String)>,
-    input: String,
+    input: Vec<u8>,
 }
 
 /// Starts a cluster with two serving processes.
@@ -24,20 +24,20 @@ pub async fn start_cluster(store_count: u16) -> (TestCluster, Cli) {
 
 impl Cli {
     pub fn new(directory: &Path) -> Self {
-        Self { directory: directory.into(), variables: Vec::new(), input: String::new() }
+        Self { directory: directory.into(), variables: Vec::new(), input: Vec::new() }
     }
 
     pub fn with_variable(&self, name: &'static str, value: &str) -> Self {
         Self { variables: [&self.variables[..], &[(name, value.into())]].concat(), ..self.clone() }
     }
 
-    pub fn with_input(&self, input: &str) -> Self {
-        Self { input: input.into(), ..self.clone() }
+    pub fn with_input(&self, input: impl AsRef<[u8]>) -> Self {
+        Self { input: input.as_ref().into(), ..self.clone() }
     }
 
     pub fn run(&self, arguments: &[&str]) -> Output {
         let mut input = tempfile::tempfile().unwrap();
-        input.write_all(self.input.as_bytes()).and_then(|()| input.rewind()).unwrap();
+        input.write_all(&self.input).and_then(|()| input.rewind()).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_quirelog"));
         command.current_dir(&self.directory).envs(self.variables.clone()).stdin(input).args(arguments).output().unwrap()
     }

@@ -37,3 +37,19 @@ async fn a_session_is_imported_cloned_exported_and_deleted() {
     cli.expect_text(&["session", "delete", "copy", "--yes"]);
     cli.expect_error(&["session", "status", "copy"], "not_found");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_with_a_hot_journal_is_refused() {
+    let (cluster, cli) = start_cluster(1).await;
+    let source = Connection::open(cluster.directory().join("source.db")).unwrap();
+    source
+        .execute_batch(
+            "PRAGMA journal_mode = PERSIST; PRAGMA cache_size = 2; CREATE TABLE item AS SELECT zeroblob(100000) AS value;
+             BEGIN; UPDATE item SET value = randomblob(100000)",
+        )
+        .unwrap();
+    cli.expect_error(&["session", "import", "books", "source.db"], "source.db-journal shows");
+    source.execute_batch("COMMIT").unwrap();
+    assert!(cluster.directory().join("source.db-journal").metadata().unwrap().len() > 0);
+    cli.expect_text(&["session", "import", "books", "source.db"]);
+}

@@ -16,7 +16,9 @@ async fn an_input_is_one_transaction_and_a_query_commits_nothing() {
     assert_eq!(table, "id note\n2 NULL\n3 \\u{1b}[2J\\n\n9007199254740993 a;b");
 
     cli.expect_error(&["sql", "books", "DELETE FROM audit; DELETE FROM absent"], "no such table: absent");
-    cli.expect_error(&["sql", "books", " ; -- nothing"], "no SQL statement");
+    assert_eq!(cli.expect_text(&["sql", "books", " ; -- nothing"]), "ok, no statements");
+    cli.expect_error(&["sql", "books", "SELECT 1; -- first\rDELETE FROM audit;\r"], "CR alone");
+    cli.expect_error(&["sql", "books", " "], "the input is empty");
     let reply = cli.expect_json(&["sql", "books", "WITH a AS (SELECT * FROM audit) SELECT count(*) FROM a"]);
     assert_eq!((&reply["lsn"], &reply["results"][0]["rows"][0][0]), (&1.into(), &3.into()));
 
@@ -26,4 +28,71 @@ async fn an_input_is_one_transaction_and_a_query_commits_nothing() {
     cli.expect_text(&["sql", "books", "PRAGMA user_version = 5"]);
     let tables = cli.expect_text(&["sql", "books", "SELECT count(*) FROM audit; PRAGMA user_version"]);
     assert_eq!(tables, "count(*)\n4\n\nuser_version\n5");
+}
+
+/// In the shape of the `sqlite3` shell's `.dump`, which lists a child table first if it was created first.
+const DUMP: &str = "/* WARNING */
+PRAGMA foreign_keys=OFF;
+BEGIN TRANSACTION;
+CREATE TABLE line(invoice REFERENCES invoice DEFERRABLE INITIALLY DEFERRED, [a;b], `c;d`, \"e;\"\"f\");
+INSERT INTO line VALUES(1,'it''s; -- no comment',X'00ff',unistr('a\\u000ab'));
+CREATE TABLE IF NOT EXISTS \"invoice\"(id INTEGER PRIMARY KEY AUTOINCREMENT, at DEFAULT CURRENT_TIMESTAMP);
+INSERT INTO invoice VALUES(1,'blåbær');
+ANALYZE sqlite_schema;
+INSERT INTO sqlite_stat1 VALUES('line',NULL,'1');
+PRAGMA writable_schema=ON;
+CREATE TABLE IF NOT EXISTS sqlite_sequence(name,seq);
+DELETE FROM sqlite_sequence;
+INSERT INTO sqlite_sequence VALUES('invoice',40);
+CREATE TRIGGER check_line BEFORE INSERT ON line BEGIN SELECT CASE WHEN 0 THEN 1 END; END;
+PRAGMA writable_schema=OFF;
+COMMIT;
+";
+
+/// In the shape of Django's `sqlmigrate`, which has no foreign key pragma.
+const MIGRATION: &str = "BEGIN;
+--
+-- Add field memo to invoice
+--
+CREATE TABLE new__invoice (id integer NOT NULL PRIMARY KEY AUTOINCREMENT, at, memo text NOT NULL);
+INSERT INTO new__invoice (id, at, memo) SELECT id, at, '' FROM invoice;
+DROP TABLE invoice;
+ALTER TABLE new__invoice RENAME TO invoice;
+COMMIT;";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dump_and_a_migration_load_whole_or_not_at_all() {
+    let (_cluster, cli) = start_cluster(1).await;
+    let virtual_table = "INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql)VALUES('table','f','f',0,'');";
+    for (last_line, expected_message) in [
+        (&b""[..], "BEGIN has no COMMIT"),
+        (b"ROLLBACK; -- due to errors", "BEGIN has no COMMIT"),
+        (b"SELECT absent; COMMIT;", "line 16: sql_error"),
+        (b"INSERT INTO line(invoice) VALUES(9); COMMIT;", "line(invoice) = (9) has no row in invoice"),
+        (b"SELECT '\xe5'; COMMIT;", "line 16 is not valid UTF-8"),
+        (virtual_table.as_bytes(), "quirelog session import"),
+    ] {
+        let input = [DUMP.strip_suffix("COMMIT;\n").unwrap().as_bytes(), last_line].concat();
+        cli.with_input(input).expect_error(&["sql", "books"], expected_message);
+    }
+    cli.expect_error(&["session", "status", "books"], "not_found");
+
+    let utf16_dump = format!("\u{feff}{DUMP}").encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>();
+    for (session, dump) in [("books", DUMP.as_bytes()), ("windows", &utf16_dump)] {
+        cli.with_input(dump).expect_text(&["sql", session]);
+        assert_eq!(cli.expect_text(&["sql", session, "INSERT INTO invoice DEFAULT VALUES RETURNING id"]), "id\n41");
+        cli.with_input(MIGRATION).expect_text(&["sql", session]);
+        let table = cli.expect_text(&["sql", session, "SELECT at, [a;b] FROM line JOIN invoice ON id = invoice"]);
+        assert_eq!(table, "at a;b\nblåbær it's; -- no comment");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pragma_that_writes_creates_the_session() {
+    let (_cluster, cli) = start_cluster(1).await;
+    for (session, sql) in [("first", "pragma user_version=2"), ("second", "PRAGMA main.user_version(2)")] {
+        cli.expect_error(&["sql", session, "PRAGMA table_info(t)"], "does not exist");
+        cli.expect_text(&["sql", session, sql]);
+        assert_eq!(cli.expect_text(&["sql", session, "PRAGMA user_version"]), "user_version\n2");
+    }
 }

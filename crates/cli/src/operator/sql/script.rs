@@ -1,0 +1,115 @@
+//! Turns a script, as people and migration tools write it, into the statements of one step.
+
+use anyhow::{bail, ensure};
+
+use super::tokens::{Token, Tokens};
+
+pub const IMPORT_REMEDY: &str = "load the script into a file with `sqlite3`, and run `quirelog session import`";
+
+pub struct ScriptStatement<'a> {
+    pub sql: &'a str,
+    /// Of its first token in the script.
+    pub offset: usize,
+    pub is_query: bool,
+}
+
+/// Leaves out the statements that only frame a script, such as `BEGIN` and `COMMIT`, because a step is one transaction.
+pub fn parse_script(script: &str) -> anyhow::Result<Vec<ScriptStatement<'_>>> {
+    // SQLite ends a `--` comment only at a line feed, so it would skip the rest of such a script.
+    ensure!(
+        script.contains('\n') || !(script.trim_end().contains('\r') && script.contains("--")),
+        "lines end with CR alone; convert the line endings to LF or CRLF"
+    );
+    let (mut statements, mut begin_count, mut commit_count) = (Vec::new(), 0, 0);
+    let mut script_tokens = Tokens::new(script);
+    while let Some(tokens) = read_statement(&mut script_tokens) {
+        let (offset, last) = (tokens[0].offset, tokens[tokens.len() - 1]);
+        if is_transaction_control(&tokens, &["BEGIN"]) {
+            begin_count += 1;
+        } else if is_transaction_control(&tokens, &["COMMIT", "END"]) {
+            commit_count += 1;
+        } else if ["sqlite_schema", "sqlite_master"].iter().any(|name| has_prefix(&tokens, &["INSERT", "INTO", name])) {
+            let line = get_line_number(script, offset);
+            bail!("line {line} writes the schema table, as the dump of a virtual table does; {IMPORT_REMEDY}");
+        } else if !is_redundant(&tokens) {
+            let sql = &script[offset..last.offset + last.text.len()];
+            statements.push(ScriptStatement { sql, offset, is_query: is_query(&tokens) });
+        }
+    }
+    // SQLite would roll such a script back.
+    ensure!(
+        begin_count <= commit_count,
+        "BEGIN has no COMMIT in the same input, which may be truncated; nothing was run"
+    );
+    ensure!(commit_count <= begin_count, "COMMIT has no BEGIN in the same input; nothing was run");
+    Ok(statements)
+}
+
+/// Whether `script` ends with a semicolon that is outside any string, comment or trigger body.
+pub fn is_complete(script: &str) -> bool {
+    let mut script_tokens = Tokens::new(script);
+    let last_statement = std::iter::from_fn(|| read_statement(&mut script_tokens)).last();
+    last_statement.is_some_and(|tokens| is_terminated(&tokens)) && !script_tokens.has_open_comment
+}
+
+pub fn get_line_number(script: &str, offset: usize) -> usize {
+    1 + script[..offset].matches('\n').count()
+}
+
+/// Returns at least one token.
+fn read_statement<'a>(script_tokens: &mut Tokens<'a>) -> Option<Vec<Token<'a>>> {
+    let mut tokens = vec![script_tokens.next()?];
+    while !is_terminated(&tokens)
+        && let Some(token) = script_tokens.next()
+    {
+        tokens.push(token);
+    }
+    Some(tokens)
+}
+
+/// A trigger ends at `; END ;`, as in `sqlite3_complete`.
+fn is_terminated(tokens: &[Token<'_>]) -> bool {
+    let has_suffix = |words: &[&str]| has_prefix(&tokens[tokens.len().saturating_sub(words.len())..], words);
+    let is_trigger = || {
+        let mut keywords = tokens.iter().skip_while(|token| matches_any(token, &["EXPLAIN", "QUERY", "PLAN"]));
+        keywords.next().is_some_and(|token| token.matches("CREATE"))
+            && keywords
+                .find(|token| !matches_any(token, &["TEMP", "TEMPORARY"]))
+                .is_some_and(|token| token.matches("TRIGGER"))
+    };
+    has_suffix(&[";"]) && (!is_trigger() || has_suffix(&[";", "END", ";"]))
+}
+
+/// Any other word makes it a malformed statement, which the server must see.
+fn is_transaction_control(tokens: &[Token<'_>], keywords: &[&str]) -> bool {
+    const OPTIONS: [&str; 5] = ["DEFERRED", "IMMEDIATE", "EXCLUSIVE", "TRANSACTION", ";"];
+    matches_any(&tokens[0], keywords) && tokens[1..].iter().all(|token| matches_any(token, &OPTIONS))
+}
+
+/// The `sqlite3` shell dumps the last two to create `sqlite_sequence`, which an AUTOINCREMENT table has already done.
+fn is_redundant(tokens: &[Token<'_>]) -> bool {
+    has_prefix(tokens, &[";"])
+        || (has_prefix(tokens, &["PRAGMA", "writable_schema", "="]) && tokens.len() <= 5)
+        || has_prefix(tokens, &["CREATE", "TABLE", "IF", "NOT", "EXISTS", "sqlite_sequence"])
+}
+
+fn is_query(tokens: &[Token<'_>]) -> bool {
+    if tokens[0].matches("PRAGMA") {
+        let is_assignment = |pair: &[Token<'_>]| {
+            pair[1].matches("=") || (pair[1].matches("(") && matches_any(&pair[0], &["user_version", "application_id"]))
+        };
+        return !tokens.windows(2).any(is_assignment);
+    }
+    // None of these words can be an unquoted name. REPLACE can, but is followed by INTO.
+    let is_write = |token| matches_any(token, &["INTO", "UPDATE", "DELETE"]);
+    matches_any(&tokens[0], &["SELECT", "VALUES", "EXPLAIN"])
+        || (tokens[0].matches("WITH") && !tokens.iter().any(is_write))
+}
+
+fn matches_any(token: &Token<'_>, words: &[&str]) -> bool {
+    words.iter().any(|word| token.matches(word))
+}
+
+fn has_prefix(tokens: &[Token<'_>], words: &[&str]) -> bool {
+    tokens.len() >= words.len() && tokens.iter().zip(words).all(|(token, word)| token.matches(word))
+}
