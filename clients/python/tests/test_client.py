@@ -28,6 +28,17 @@ def test_values_keep_their_types(client: Client, session_id: str) -> None:
     assert session.get_status()["id"] == session_id
 
 
+def test_snapshot_is_listed_until_it_is_released(client: Client, servers: list[dict[str, Any]]) -> None:
+    session = client.get_session("snapshots")
+    session.transact("CREATE TABLE t (a)")
+    snapshot_id = httpx.post(f"{servers[0]['url']}/v1/sessions/snapshots/snapshots").json()["snapshot_id"]
+    [snapshot] = session.list_snapshots()
+    assert (snapshot["snapshot_id"], snapshot["lsn"]) == (snapshot_id, 1)
+    assert snapshot["pinned_bytes"] > 0
+    session.release_snapshot(snapshot_id)
+    assert session.list_snapshots() == []
+
+
 def test_key_returns_first_reply_and_errors_commit_nothing(client: Client) -> None:
     session = client.get_session("keys")
     session.transact("CREATE TABLE t (a)")

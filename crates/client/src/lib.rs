@@ -30,4 +30,7 @@ pub use error::{Error, Outcome, Problem};
 pub use parameter::IntoParameter;
 pub use reqwest::{Body, Method, Response};
 pub use session::{Session, encode_path_segment};
-pub use types::{SessionStatus, Snapshot, Statement, StatementResult, StepReply, Verification, Workflow};
+pub use types::{
+    SessionStatus, Snapshot, SnapshotList, SnapshotStatus, Statement, StatementResult, StepReply, Verification,
+    Workflow,
+};

@@ -8,7 +8,9 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::parameter::build_statements_body;
-use crate::{Client, Error, Request, SessionStatus, Snapshot, Statement, StepReply, Verification, Workflow};
+use crate::{
+    Client, Error, Request, SessionStatus, Snapshot, SnapshotList, Statement, StepReply, Verification, Workflow,
+};
 
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 
@@ -121,6 +123,11 @@ impl Session {
     pub async fn create_snapshot(&self, ttl: Duration) -> Result<Snapshot, Error> {
         let body = json!({ "ttl_ms": ttl.as_millis() as u64 });
         self.client.call(self.build_request(Method::POST, "/snapshots")?.with_body(body)).await
+    }
+
+    /// Works also after the session was deleted.
+    pub async fn list_snapshots(&self) -> Result<SnapshotList, Error> {
+        self.client.call(self.build_request(Method::GET, "/snapshots")?).await
     }
 
     pub async fn query_snapshot(&self, snapshot_id: &str, statements: &[Statement]) -> Result<StepReply, Error> {

@@ -59,6 +59,28 @@ pub struct Snapshot {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SnapshotList {
+    /// Oldest first.
+    pub snapshots: Vec<SnapshotStatus>,
+    /// The hot bytes that the snapshots together keep beyond the session's current state.
+    pub retained_bytes: u64,
+    /// While `retained_bytes` is above this, a new snapshot is refused.
+    pub retained_limit_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SnapshotStatus {
+    pub snapshot_id: String,
+    pub lsn: u64,
+    pub ttl_ms: u64,
+    /// The sum of `hot_bytes` and `bulk_bytes`. It includes what the snapshot shares with other states.
+    pub pinned_bytes: u64,
+    pub hot_bytes: u64,
+    pub bulk_bytes: u64,
+    pub is_session_deleted: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Verification {
     pub lsn: u64,
     pub ok: bool,

@@ -57,6 +57,13 @@ class Session:
     def get_status(self) -> dict[str, Any]:
         return dict(self._send_request("GET", ""))
 
+    def list_snapshots(self) -> list[dict[str, Any]]:
+        """Returns the live snapshots with their pinned bytes, oldest first, also after the session was deleted."""
+        return list(self._send_request("GET", "/snapshots")["snapshots"])
+
+    def release_snapshot(self, snapshot_id: str) -> None:
+        self._send_request("DELETE", f"/snapshots/{encode_id(snapshot_id)}")
+
     def start_workflow(self, workflow_id: str, name: str, workflow_input: Any = None) -> Workflow:
         """Starts workflow `name` at most once per `workflow_id`."""
         body = {"name": name, "input": workflow_input}

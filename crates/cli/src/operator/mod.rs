@@ -5,6 +5,7 @@ mod cluster;
 mod connection;
 mod output;
 mod session;
+mod snapshot;
 mod sql;
 mod workflow;
 
@@ -24,6 +25,13 @@ pub enum OperatorCommand {
     Session {
         #[command(subcommand)]
         command: session::SessionCommand,
+        #[command(flatten)]
+        connection: ConnectionOptions,
+    },
+    /// List and release a session's snapshots
+    Snapshot {
+        #[command(subcommand)]
+        command: snapshot::SnapshotCommand,
         #[command(flatten)]
         connection: ConnectionOptions,
     },
@@ -48,6 +56,7 @@ pub async fn run_command(command: OperatorCommand) -> anyhow::Result<()> {
     let result = match command {
         Sql { options, connection } => sql::run_command(options, &connection.connect()?).await,
         Session { command, connection } => session::run_command(command, &connection.connect()?).await,
+        Snapshot { command, connection } => snapshot::run_command(command, &connection.connect()?).await,
         Workflow { command, connection } => workflow::run_command(command, &connection.connect()?).await,
         Cluster { command, connection } => cluster::run_command(command, &connection.connect()?).await,
     };
