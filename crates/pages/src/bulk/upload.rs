@@ -64,7 +64,7 @@ impl Upload {
     }
 
     /// Ends the object with `bytes`. Without earlier parts this is a single PUT.
-    pub async fn finish(mut self, bytes: Bytes) -> Result<(), PackError> {
+    pub async fn finish(mut self, mut bytes: Bytes) -> Result<(), PackError> {
         let (scheduler, path) = (self.scheduler.clone(), format_path(self.key));
         let Some(id) = self.multipart_id.clone() else {
             let send = || async { Ok(scheduler.store.put(&path, bytes.clone().into()).await.map(drop)?) };
@@ -73,7 +73,10 @@ impl Upload {
                 .run_request(Request::for_maintenance("put", self.key.uid, bytes.len()), send)
                 .await;
         };
-        self.add_part(bytes).await?;
+        // Cloudflare R2 requires parts of one size, and a last part that is no larger.
+        while !bytes.is_empty() {
+            self.add_part(bytes.split_to(bytes.len().min(scheduler.runner.config.part_size_bytes.max(1)))).await?;
+        }
         self.wait_for_parts(0).await?;
         let id = id.await?;
         let send = || async {

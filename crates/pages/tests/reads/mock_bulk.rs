@@ -1,6 +1,6 @@
 //! Bulk storage in memory, with scripted faults, a latency distribution and a shared link, on tokio's clock.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ pub struct MockState {
     /// The operation and key of every request, in order of arrival.
     pub requests: Vec<(&'static str, Path)>,
     pub transferred_bytes: u64,
+    /// By part index, for the latest multipart upload.
+    pub part_sizes_bytes: BTreeMap<usize, u64>,
     pub link_free_at: Option<Instant>,
 }
 
@@ -140,11 +142,13 @@ impl ObjectStore for MockBulk {
 #[async_trait]
 impl MultipartStore for MockBulk {
     async fn create_multipart(&self, path: &Path) -> Result<MultipartId> {
+        self.state.lock().part_sizes_bytes.clear();
         Ok(self.handle("create", path, 0, self.objects.create_multipart(path)).await?.0)
     }
 
     async fn put_part(&self, path: &Path, id: &MultipartId, index: usize, data: PutPayload) -> Result<PartId> {
         let size_bytes = data.content_length() as u64;
+        self.state.lock().part_sizes_bytes.insert(index, size_bytes);
         Ok(self.handle("part", path, size_bytes, self.objects.put_part(path, id, index, data)).await?.0)
     }
 

@@ -99,6 +99,21 @@ async fn upload_survives_a_fault_at_each_request() {
     }
 }
 
+/// Cloudflare R2 refuses any other upload.
+#[tokio::test(start_paused = true)]
+async fn parts_have_one_size_except_for_a_smaller_last_one() {
+    let fixture = build_fixture(BulkConfig { part_size_bytes: 2_500, ..BulkConfig::default() });
+    for page_count in 2..60 {
+        let info = fixture.write_pack(page_count.into(), Tier::Bulk, 1..=page_count).await;
+        let mut sizes_bytes: Vec<_> = fixture.bulk.state.lock().part_sizes_bytes.values().copied().collect();
+        let last_size_bytes = sizes_bytes.pop().unwrap();
+        assert!((1..=2_500).contains(&last_size_bytes), "{page_count} pages end with {last_size_bytes} bytes");
+        assert!(sizes_bytes.iter().all(|size_bytes| *size_bytes == 2_500), "{sizes_bytes:?}");
+        let pages: Vec<_> = fixture.open_packs(vec![info]).stream_pages(select_all(true)).try_collect().await.unwrap();
+        assert_eq!(pages.len(), page_count as usize);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn copy_is_repeated_if_a_success_response_left_no_object() {
     let fixture = build_fixture(BulkConfig::default());
