@@ -62,7 +62,7 @@ pub enum RequestBody {
     ProbeLeader(GroupId),
     /// Answered by any node with `Map`, its own possibly stale copy, or with `Failed` if it has none yet.
     GetMap,
-    /// Answered with `Done` by the listener. It never reaches a `ConnectionHandler`.
+    /// Answered by the listener with `Time`, or with `Done` in a simulation. It never reaches a `ConnectionHandler`.
     Ping,
     /// Answered by any node with `ReplicaCount`, or with `Failed` while it starts.
     CountReplicas,
@@ -93,4 +93,8 @@ pub enum ResponseBody {
     Failed(String),
     /// The replicas that the node holds now, the control group's included.
     ReplicaCount(u32),
+    /// The node's wall clock.
+    Time {
+        unix_ms: u64,
+    },
 }

@@ -10,7 +10,7 @@ use quirelog_protocol::{StoreClient, StoreClientConfig};
 use rand::seq::SliceRandom;
 use tokio::runtime::{Builder, Handle};
 
-use crate::clock::SystemClock;
+use crate::clock::CheckedClock;
 use crate::options::ServeOptions;
 use crate::security::Security;
 use crate::server::Server;
@@ -77,11 +77,13 @@ impl App {
 
         let mut server = Server::listen(listener, &config.limits, security)?;
         let join_cluster = async {
-            let heartbeat_client = heartbeat_runtime.spawn(connect_store(transport, options.stores.clone())).await?;
+            let heartbeat_client =
+                heartbeat_runtime.spawn(connect_store(transport.clone(), options.stores.clone())).await?;
+            let clock = CheckedClock::start(transport, heartbeat_client.watch_map()).await;
             let store = Arc::new(heartbeat_client.fork_client());
             config.heartbeat_channel = Some((heartbeat_runtime.clone(), Arc::new(heartbeat_client)));
             let (name, url) = (config.name.clone(), config.url.clone());
-            server.join_cluster(self, store, bulk, Arc::new(SystemClock), config).await?;
+            server.join_cluster(self, store, bulk, clock, config).await?;
             tracing::info!(name, url, "serving");
             anyhow::Ok(())
         };

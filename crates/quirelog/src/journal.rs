@@ -95,8 +95,8 @@ impl Journal {
         Ok(Some(KeyedStep { lsn: Lsn(lsn as u64), reply }))
     }
 
-    /// Must be the transaction's last call on the journal. Rows older than `retention_ms` may be pruned.
-    pub fn append(&self, connection: &Connection, entry: &NewEntry<'_>, retention_ms: u64) -> Result<()> {
+    /// Must be the transaction's last call on the journal. Rows committed before `cutoff_ms` may be pruned.
+    pub fn append(&self, connection: &Connection, entry: &NewEntry<'_>, cutoff_ms: u64) -> Result<()> {
         if !self.check_schema(connection)? {
             connection.execute_batch(SCHEMA)?;
         }
@@ -113,7 +113,7 @@ impl Journal {
             statement.execute([compute_position(&name), lsn])?;
         }
         if should_prune {
-            self.prune(connection, entry.committed_at_ms.saturating_sub(retention_ms))?;
+            self.prune(connection, cutoff_ms)?;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::App;
-pub use crate::clock::{Clock, SystemClock};
+pub use crate::clock::{Clock, ClockReading, SystemClock};
 use crate::engine::Engine;
 pub use crate::engine::{EngineConfig, Limits};
 pub use crate::http::{Listener, Peer, PeerError};

@@ -13,6 +13,8 @@ use crate::codec::{decode_message, encode_message};
 use crate::control::NodeId;
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+/// By default the system resolver waits 5 s for each of up to three nameservers, and tries them twice.
+const RESOLVE_TIMEOUT: Duration = Duration::from_secs(30);
 const REFUSAL_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,10 +33,18 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Connects to `address` within a timeout. An address can be reused, so the caller checks `remote.node`.
+    /// Connects to `address`. Its DNS lookup and each of its IP addresses have a timeout of their own. An address can be
+    /// reused, so the caller checks `remote.node`.
     pub async fn open(transport: &dyn Transport, address: &str, local: Identity) -> io::Result<Self> {
-        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.connect(address)).await??;
-        Self::establish(stream, local).await
+        let mut result = Err(io::Error::new(io::ErrorKind::NotFound, format!("{address} resolves to no address")));
+        for address in tokio::time::timeout(RESOLVE_TIMEOUT, transport.resolve(address)).await?? {
+            let connect = tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.connect(&address));
+            result = connect.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+            if result.is_ok() {
+                break;
+            }
+        }
+        Self::establish(result?, local).await
     }
 
     /// Fails unless the remote end is store node `node`.

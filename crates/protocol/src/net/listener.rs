@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
 use super::connection::HANDSHAKE_TIMEOUT;
+use super::node_time::build_time_response;
 use super::relay::relay_frames;
 use super::{Connection, FrameSender, Identity, SendError, Stream, TlsOptions, create_invalid_data_error};
 use crate::codec::decode_message;
@@ -126,7 +127,9 @@ impl Listener {
             };
             let (acceptor, handler) = (self.acceptor.clone(), handler.clone());
             tasks.spawn(async move {
-                let result = async { serve_connection(accept_stream(stream, acceptor).await?, id, &*handler).await };
+                let result = async {
+                    serve_stream(accept_stream(stream, acceptor).await?, id, &*handler, build_time_response).await
+                };
                 match result.await {
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                         tracing::warn!(%address, %error, "refused a connection");
@@ -147,10 +150,20 @@ async fn accept_stream(stream: TcpStream, acceptor: Option<TlsAcceptor>) -> io::
     })
 }
 
-/// Serves one accepted stream until it closes. A simulation calls this in place of `Listener::serve`.
+/// Serves one accepted stream until it closes. A simulation calls this in place of `Listener::serve`,
+/// which reads the wall clock.
 pub async fn serve_connection(stream: Stream, id: ConnectionId, handler: &impl ConnectionHandler) -> io::Result<()> {
+    serve_stream(stream, id, handler, || ResponseBody::Done).await
+}
+
+async fn serve_stream(
+    stream: Stream,
+    id: ConnectionId,
+    handler: &impl ConnectionHandler,
+    answer_ping: fn() -> ResponseBody,
+) -> io::Result<()> {
     let mut connection = Connection::establish(stream, handler.get_identity()).await?;
-    let result = dispatch_messages(&mut connection, id, handler).await;
+    let result = dispatch_messages(&mut connection, id, handler, answer_ping).await;
     connection.sender.close();
     handler.handle_close(id, connection.remote.node).await;
     result
@@ -160,6 +173,7 @@ async fn dispatch_messages(
     connection: &mut Connection,
     id: ConnectionId,
     handler: &impl ConnectionHandler,
+    answer_ping: fn() -> ResponseBody,
 ) -> io::Result<()> {
     while let Some(payload) = connection.read_frame().await? {
         if let Some(peer) = connection.remote.node {
@@ -169,7 +183,7 @@ async fn dispatch_messages(
         let Request { id: request_id, body } = decode_message(&payload).map_err(create_invalid_data_error)?;
         let responder = Responder { connection: id, request_id, sender: Some(connection.sender.clone()) };
         match body {
-            RequestBody::Ping => responder.respond(ResponseBody::Done),
+            RequestBody::Ping => responder.respond(answer_ping()),
             RequestBody::Relay(target) => {
                 let target = handler.connect_relay_target(target).await?;
                 responder.respond(ResponseBody::Done);

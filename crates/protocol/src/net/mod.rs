@@ -5,6 +5,7 @@ mod connection;
 mod frame;
 mod listener;
 mod node_certificate;
+mod node_time;
 mod relay;
 mod sender;
 mod tls;
@@ -14,6 +15,7 @@ pub use certificates::{CertificateSettings, create_certificate_authority, issue_
 pub use connection::{Connection, Identity, wait_after_refusal};
 pub use frame::{FrameReader, MAX_FRAME_BYTES, PROTOCOL_VERSION, encode_frame_header};
 pub use listener::{ConnectionHandler, ConnectionId, Listener, Responder, serve_connection};
+pub use node_time::fetch_node_time_ms;
 pub use sender::{FrameSender, SendError};
 pub use tls::{TlsOptions, get_node_server_name};
 pub use transport::{ByteStream, Stream, TcpTransport, Transport};

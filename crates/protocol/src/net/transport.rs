@@ -16,7 +16,12 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 pub type Stream = Box<dyn ByteStream>;
 
 pub trait Transport: Send + Sync + 'static {
-    /// Opens an ordered, reliable stream to `address`, which is `host:port`.
+    /// Returns the addresses that `address`, which is `host:port`, stands for, in order of preference.
+    fn resolve<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
+        Box::pin(std::future::ready(Ok(vec![address.to_owned()])))
+    }
+
+    /// Opens an ordered, reliable stream to an `address` that `resolve` returned.
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
 }
 
@@ -33,6 +38,12 @@ impl TcpTransport {
 }
 
 impl Transport for TcpTransport {
+    fn resolve<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
+        Box::pin(
+            async move { Ok(tokio::net::lookup_host(address).await?.map(|address| address.to_string()).collect()) },
+        )
+    }
+
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(async move {
             let stream = TcpStream::connect(address).await?;

@@ -1,8 +1,12 @@
+use std::io;
+use std::time::Duration;
+
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use quirelog_format::ClusterId;
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::net::{
-    Connection, FrameReader, FrameSender, Identity, MAX_FRAME_BYTES, SendError, encode_frame_header,
+    Connection, FrameReader, FrameSender, Identity, MAX_FRAME_BYTES, SendError, Stream, Transport, encode_frame_header,
 };
 use tokio::io::{AsyncWriteExt, duplex};
 
@@ -35,6 +39,30 @@ async fn a_silent_handshake_times_out() {
     let (local, _remote) = duplex(1024);
     let error = Connection::establish(Box::new(local), Identity::default()).await.err().unwrap();
     assert_eq!(error.kind(), std::io::ErrorKind::TimedOut);
+}
+
+/// Resolves every name to nodes 1 and 2, as late as the system resolver does if its first nameserver is dead.
+struct SlowResolver(MockCluster);
+
+impl Transport for SlowResolver {
+    fn resolve<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
+        Box::pin(async {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            Ok(vec!["1".into(), "2".into()])
+        })
+    }
+
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        self.0.connect(address)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_slow_lookup_nor_a_silent_first_address_prevents_a_connection() {
+    let transport = SlowResolver(MockCluster::create());
+    transport.0.lock().unreachable_nodes.extend([NodeId(1)]);
+    let connection = Connection::open(&transport, "store.invalid:1", Identity::default()).await.unwrap();
+    assert_eq!(connection.remote.node, Some(NodeId(2)));
 }
 
 #[tokio::test]

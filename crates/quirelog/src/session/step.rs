@@ -5,6 +5,7 @@ use quirelog_sqlite::Transaction;
 use rusqlite::Connection;
 
 use super::Executor;
+use crate::clock::ClockReading;
 use crate::error::{Error, Result};
 use crate::journal::{IdempotencyRecord, KeyedStep, NewEntry};
 use crate::sql::{Statement, execute_statements};
@@ -72,6 +73,11 @@ impl<'a> Step<'a> {
         self.executor.runner.clock.now_ms()
     }
 
+    /// For retention, which a wrong clock must not shorten.
+    pub fn read_time(&self) -> ClockReading {
+        self.executor.runner.clock.read_time()
+    }
+
     pub fn set_sql_time(&mut self, time_ms: u64) {
         self.transaction.set_time(time_ms);
     }
@@ -109,7 +115,9 @@ impl<'a> Step<'a> {
 
     fn append_entry(&mut self, kind: &str, name: &str, record: Option<IdempotencyRecord<'_>>) -> Result<()> {
         assert!(!std::mem::replace(&mut self.is_journaled, true), "a step is journaled once");
-        let entry = NewEntry { lsn: self.lsn, committed_at_ms: self.now_ms(), kind, name, record };
-        self.executor.journal.append(self.engine(), &entry, self.executor.runner.limits.retention.as_millis() as u64)
+        let (time, retention) = (self.read_time(), self.executor.runner.limits.retention);
+        let entry = NewEntry { lsn: self.lsn, committed_at_ms: time.latest_ms(), kind, name, record };
+        let cutoff_ms = time.earliest_ms().saturating_sub(retention.as_millis() as u64);
+        self.executor.journal.append(self.engine(), &entry, cutoff_ms)
     }
 }

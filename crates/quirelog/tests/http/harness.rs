@@ -1,7 +1,7 @@
 //! An in-process cluster whose links to the store can be held up, and a client that does not retry.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use quirelog::App;
 use quirelog::security::Security;
-use quirelog::server::{Clock, EngineConfig, Server, SystemClock};
+use quirelog::server::{Clock, ClockReading, EngineConfig, Server, SystemClock};
 use quirelog_format::ShardId;
 use quirelog_protocol::control::{ControlReply, ControlRequest, ServerId};
 use quirelog_protocol::shard::{Command, Query, Reply};
@@ -74,16 +74,24 @@ impl Store for StoreLink {
 
 #[derive(Default)]
 pub struct OffsetClock {
+    /// Time that has passed on every machine.
     pub offset_ms: AtomicU64,
+    /// How far this clock is ahead of the store nodes' clocks.
+    pub lead_ms: AtomicI64,
 }
 
 impl Clock for OffsetClock {
     fn now_ms(&self) -> u64 {
-        SystemClock.now_ms() + self.offset_ms.load(Ordering::Relaxed)
+        self.read_time().now_ms
+    }
+
+    fn read_time(&self) -> ClockReading {
+        let (offset_ms, lead_ms) = (self.offset_ms.load(Ordering::Relaxed), self.lead_ms.load(Ordering::Relaxed));
+        ClockReading { now_ms: (SystemClock.now_ms() + offset_ms).saturating_add_signed(lead_ms), lead_ms }
     }
 
     fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()> {
-        SystemClock.sleep_until(time_ms.saturating_sub(self.offset_ms.load(Ordering::Relaxed)))
+        SystemClock.sleep_until(time_ms.saturating_sub(self.now_ms()).saturating_add(SystemClock.now_ms()))
     }
 }
 

@@ -160,6 +160,25 @@ async fn keys_are_kept_for_the_retention_time_and_then_pruned() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn wrong_clock_prunes_no_key_early() {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    let run_steps = async || {
+        for _ in 0..130 {
+            api.transact("a", &["SELECT 1"]).await.expect_ok();
+        }
+    };
+    for lead_days in [-46, 0, 46, 0] {
+        cluster.clock.lead_ms.store(lead_days * DAY_MS as i64, Ordering::Relaxed);
+        assert_eq!(api.transact_with_key("a", "first", &["SELECT 1"]).await.expect_ok()["lsn"], 1);
+        run_steps().await;
+    }
+    cluster.clock.offset_ms.store(46 * DAY_MS, Ordering::Relaxed);
+    run_steps().await;
+    api.transact_with_key("a", "first", &["SELECT 2"]).await.expect_ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn session_id_is_percent_decoded_over_http2() {
     let cluster = Cluster::start(2).await;
     let encoded_id = "caf%C3%A9%2Fbooks%20%3F";

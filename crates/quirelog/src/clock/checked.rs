@@ -1,0 +1,127 @@
+//! The system clock, compared with the store nodes' clocks so that one wrong clock cannot shorten retention.
+//!
+//! The reference time advances with the monotonic clock between two checks, so a step of the system clock shows at once.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use quirelog_protocol::control::ClusterMap;
+use quirelog_protocol::net::{Identity, Transport, fetch_node_time_ms};
+use tokio::sync::watch;
+
+use super::{Clock, ClockReading, SystemClock};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(30);
+const MAX_QUERIED_NODE_COUNT: usize = 5;
+/// A smaller difference may be the delay of a node's answer.
+const TOLERANCE_MS: i64 = 5_000;
+
+pub struct CheckedClock {
+    created_at: Instant,
+    /// The reference time at `created_at`, as Unix time.
+    origin_ms: AtomicI64,
+}
+
+impl CheckedClock {
+    /// Returns after the first check, so that no step uses an unchecked clock while a store node answers.
+    pub async fn start(transport: Arc<dyn Transport>, map: watch::Receiver<Arc<ClusterMap>>) -> Arc<Self> {
+        let clock = Arc::new(Self { created_at: Instant::now(), origin_ms: (SystemClock.now_ms() as i64).into() });
+        clock.check_against_stores(&*transport, &map).await;
+        let weak_clock = Arc::downgrade(&clock);
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(CHECK_INTERVAL).await;
+                let Some(clock) = weak_clock.upgrade() else { return };
+                clock.check_against_stores(&*transport, &map).await;
+            }
+        });
+        clock
+    }
+
+    async fn check_against_stores(&self, transport: &dyn Transport, map: &watch::Receiver<Arc<ClusterMap>>) {
+        let map = map.borrow().clone();
+        let identity = Identity { cluster_id: Some(map.settings.cluster_id), node: None };
+        let mut fetches: FuturesUnordered<_> = (map.stores.values().take(MAX_QUERIED_NODE_COUNT))
+            .map(|store| fetch_node_time_ms(transport, &store.address, identity))
+            .collect();
+        let mut store_origins_ms = Vec::new();
+        while store_origins_ms.len() < 2
+            && let Some(result) = fetches.next().await
+        {
+            // A test's offset stands for time that has passed on every machine.
+            let time_ms = result.map(|time_ms| time_ms + quirelog_faults::get_clock_offset_ms());
+            store_origins_ms.extend(time_ms.map(|time_ms| self.compute_origin_ms(time_ms)));
+        }
+        if let Some(origin_ms) = choose_reference(self.compute_origin_ms(self.now_ms()), &store_origins_ms) {
+            self.origin_ms.store(origin_ms, Ordering::Relaxed);
+        }
+        let lead_ms = self.read_time().lead_ms;
+        metrics::gauge!("quirelog_clock_lead_seconds").set((lead_ms / 1_000) as f64);
+        if lead_ms != 0 {
+            tracing::warn!(lead_ms, "the system clock differs from the store nodes' clocks");
+        }
+    }
+
+    fn compute_origin_ms(&self, now_ms: u64) -> i64 {
+        now_ms as i64 - self.created_at.elapsed().as_millis() as i64
+    }
+}
+
+/// With two store nodes it is the median of three clocks, which one wrong clock cannot move.
+fn choose_reference(local_ms: i64, store_times_ms: &[i64]) -> Option<i64> {
+    match *store_times_ms {
+        [] => None,
+        [only] => Some(only),
+        [first, second, ..] => Some(local_ms.clamp(first.min(second), first.max(second))),
+    }
+}
+
+impl Clock for CheckedClock {
+    fn now_ms(&self) -> u64 {
+        SystemClock.now_ms()
+    }
+
+    fn read_time(&self) -> ClockReading {
+        let now_ms = self.now_ms();
+        let lead_ms = self.compute_origin_ms(now_ms) - self.origin_ms.load(Ordering::Relaxed);
+        // Whole seconds, so that consecutive readings have the same lead.
+        ClockReading {
+            now_ms,
+            lead_ms: if lead_ms.abs() <= TOLERANCE_MS { 0 } else { (lead_ms + 500).div_euclid(1_000) * 1_000 },
+        }
+    }
+
+    fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()> {
+        SystemClock.sleep_until(time_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_wrong_clock_of_three_does_not_move_the_reference() {
+        for wrong_ms in [0, 9_000] {
+            assert_eq!(choose_reference(wrong_ms, &[100, 100]), Some(100));
+            assert_eq!(choose_reference(100, &[wrong_ms, 100]), Some(100));
+            assert_eq!(choose_reference(100, &[100, wrong_ms]), Some(100));
+        }
+    }
+
+    #[test]
+    fn difference_from_the_reference_widens_the_bounds_of_a_reading() {
+        const DAY_MS: i64 = 86_400_000;
+        for lead_ms in [-46 * DAY_MS, 46 * DAY_MS] {
+            let origin_ms = SystemClock.now_ms() as i64 - lead_ms;
+            let reading = CheckedClock { created_at: Instant::now(), origin_ms: origin_ms.into() }.read_time();
+            let get_days_from_now = |time_ms: u64| (time_ms as i64 - reading.now_ms as i64) as f64 / DAY_MS as f64;
+            let bounds = [reading.earliest_ms(), reading.latest_ms()].map(|time_ms| get_days_from_now(time_ms).round());
+            assert_eq!(bounds, if lead_ms < 0 { [0.0, 46.0] } else { [-46.0, 0.0] });
+        }
+    }
+}
