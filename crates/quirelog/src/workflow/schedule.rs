@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use croner::Cron;
+use croner::parser::{CronParser, FixedTimeRule};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use super::{Error, Result};
 /// A cron expression in a time zone, for [`Context::sleep_until_next`](super::Context::sleep_until_next).
 ///
 /// A fixed time that a daylight saving change skips occurs right after the change; one that it repeats occurs once.
+/// Lists and ranges are fixed times. A pattern with `*` or `/` in its second, minute or hour follows real time instead.
 #[derive(Clone, Debug)]
 pub struct Schedule {
     cron: Cron,
@@ -31,8 +33,10 @@ impl Schedule {
     /// Parses `expression` (`minute hour day month weekday`, optionally preceded by seconds; `L` is the last day of
     /// the month) and the IANA name `time_zone`.
     pub fn new(expression: &str, time_zone: &str) -> Result<Self> {
-        let cron = expression
-            .parse()
+        let cron = CronParser::builder()
+            .fixed_time_rule(FixedTimeRule::NoWildcard)
+            .build()
+            .parse(expression)
             .map_err(|error| Error::terminal(format!("invalid cron expression {expression:?}: {error}")))?;
         let time_zone = TimeZone::get(time_zone)
             .map_err(|error| Error::terminal(format!("invalid time zone {time_zone:?}: {error}")))?;

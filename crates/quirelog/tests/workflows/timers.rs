@@ -155,6 +155,22 @@ fn schedule_occurs_once_on_days_when_the_offset_changes() {
 }
 
 #[test]
+fn listed_times_occur_once_and_intervals_follow_real_time_when_the_offset_changes() {
+    for (expression, after, expected) in [
+        ("0 2,14 * * *", "2027-03-27T14:00:00Z", ["03-28T01:00", "03-28T12:00"]),
+        ("0 2,14 * * *", "2027-10-30T14:00:00Z", ["10-31T00:00", "10-31T13:00"]),
+        ("0,30 2 * * *", "2027-10-31T00:15:00Z", ["10-31T00:30", "11-01T01:00"]),
+        ("0 2-3 * * *", "2027-03-27T14:00:00Z", ["03-28T01:00", "03-29T00:00"]),
+        ("0 * * * *", "2027-10-30T23:30:00Z", ["10-31T00:00", "10-31T01:00"]),
+    ] {
+        let schedule = Schedule::new(expression, "Europe/Oslo").unwrap();
+        let first = schedule.find_next_occurrence(after.parse().unwrap()).unwrap();
+        let occurrences = [first, schedule.find_next_occurrence(first).unwrap()];
+        assert_eq!(occurrences.map(|time| time.strftime("%m-%dT%H:%M").to_string()), expected, "{expression}");
+    }
+}
+
+#[test]
 fn invalid_schedule_names_its_cause() {
     assert!(Schedule::new("61 * * * *", "UTC").unwrap_err().message().contains("cron expression \"61 * * * *\""));
     assert!(Schedule::new("0 * * * *", "Europe/Olso").unwrap_err().message().contains("time zone \"Europe/Olso\""));
