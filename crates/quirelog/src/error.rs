@@ -13,6 +13,7 @@ pub enum ErrorCode {
     Unauthenticated,
     Forbidden,
     NotFound,
+    SessionDeleted,
     MethodNotAllowed,
     AlreadyExists,
     IdempotencyConflict,

@@ -49,7 +49,9 @@ async fn move_cash(context: &Context, transfer: &Transfer) -> Result<i64> {
     let incoming = IncomingTransfer { description, amount_cents: transfer.amount_cents };
     context.transact("withdraw", |db| withdraw_cash(db, &incoming)).await?;
     let result = context.call(&transfer.target_ledger, "receive_transfer", &incoming).await;
-    if result.is_err() {
+    // If the target was deleted meanwhile, it may have had the deposit, and a refund would create money. The amount
+    // stays in `intercompany` for an accountant to settle.
+    if result.as_ref().is_err_and(|error| !error.is_outcome_unknown()) {
         let description = format!("refund of {}", incoming.description);
         context
             .transact("refund", |db| post_entry(db, &description, "cash", "intercompany", incoming.amount_cents))

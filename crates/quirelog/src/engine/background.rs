@@ -112,21 +112,20 @@ pub async fn poll_due_sessions(engine: Arc<Engine>, shard: ShardId, started_at: 
     }
 }
 
+/// A process without slots asks too, because it needs the shard's sequence for the requests that it forwards.
 async fn list_due_sessions(engine: &Engine, shard: ShardId, until_ms: u64) -> Result<Vec<DueSession>> {
     let map = engine.membership.get_routes().map.clone();
     let shard_slots = (shard.0..SLOT_COUNT).step_by(map.settings.shard_count.into());
     let is_owned = |slot: &u16| map.slots[usize::from(*slot)].server == Some(engine.membership.server);
     let slots: Vec<_> = shard_slots.filter(is_owned).map(SlotId).collect();
-    if slots.is_empty() {
-        return Ok(Vec::new());
-    }
     // A session with a running workflow stays due, so a full page may hide the sessions that need a wake-up.
     let mut limit = MIN_DUE_LIMIT;
     loop {
         let query = Query::ListDue { slots: slots.clone(), until_ms, limit };
-        let Reply::Due { sessions: due_sessions, .. } = engine.store.query(shard, query).await? else {
+        let Reply::Due { sessions: due_sessions, sequence } = engine.store.query(shard, query).await? else {
             return Err(Error::from_unexpected_reply("ListDue"));
         };
+        engine.membership.observe_sequence(shard, sequence);
         if due_sessions.len() < limit as usize || limit >= MAX_DUE_LIMIT {
             return Ok(due_sessions);
         }

@@ -4,17 +4,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use futures::FutureExt;
 use http::HeaderValue;
 use parking_lot::Mutex;
-use quirelog_format::SessionId;
+use quirelog_format::{SessionId, ShardId};
 use quirelog_protocol::control::{
     ClusterMap, ControlCommand, ControlReply, ControlRequest, ServerId, ServerInfo, SlotAssignment,
 };
+use quirelog_protocol::shard::ShardSequence;
 use quirelog_protocol::{Store, StoreError};
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
@@ -59,17 +60,21 @@ pub struct Membership {
     is_draining: AtomicBool,
     routes: ArcSwap<Routes>,
     routes_changed: Notify,
+    /// By shard: the highest `ShardSequence` that this process has seen.
+    known_sequences: Box<[AtomicU64]>,
     last_control_reply_at: Mutex<Instant>,
 }
 
 impl Membership {
     /// Waits for the first cluster map.
     pub async fn connect(store: &dyn Store, info: ServerInfo) -> Self {
+        let map = fetch_newer_map(store, 0).await;
         Self {
+            known_sequences: (0..map.settings.shard_count).map(|_| AtomicU64::new(0)).collect(),
             server: ServerId(quirelog_random::draw_value()),
             info,
             is_draining: AtomicBool::new(false),
-            routes: ArcSwap::from_pointee(Routes::new(fetch_newer_map(store, 0).await)),
+            routes: ArcSwap::from_pointee(Routes::new(map)),
             routes_changed: Notify::new(),
             last_control_reply_at: Mutex::new(Instant::now()),
         }
@@ -77,6 +82,16 @@ impl Membership {
 
     pub fn get_routes(&self) -> Guard<Arc<Routes>> {
         self.routes.load()
+    }
+
+    /// Every later delete of `session` has a greater sequence. One from the last second may have, too.
+    pub fn get_known_sequence(&self, session: &SessionId) -> ShardSequence {
+        let shard = session.slot().shard(self.known_sequences.len() as u16);
+        ShardSequence(self.known_sequences[usize::from(shard.0)].load(Ordering::Relaxed))
+    }
+
+    pub fn observe_sequence(&self, shard: ShardId, sequence: ShardSequence) {
+        self.known_sequences[usize::from(shard.0)].fetch_max(sequence.0, Ordering::Relaxed);
     }
 
     pub async fn wait_for_routes(&self, mut condition: impl FnMut(&Routes) -> bool) {

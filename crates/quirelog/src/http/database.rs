@@ -25,7 +25,7 @@ const CHUNK_BYTES: usize = 1 << 20;
 pub async fn import_database(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
     // A session that exists is refused before the upload, and again when the import commits.
     let open = async {
-        let session = engine.open_session(&request.session, true).await?;
+        let session = engine.open_bound_session(request, true).await?;
         session.require_absent().await.map(|()| session)
     };
     let session = open.await.inspect_err(|error| {
@@ -105,7 +105,7 @@ pub fn build_copy_request(clone: &SessionRequest) -> Result<SessionRequest> {
 
 pub async fn copy_database(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
     let source = TemporaryPin::create(engine, &request.parse_body()?).await?;
-    let session = engine.open_session(&request.session, true).await?;
+    let session = engine.open_bound_session(request, true).await?;
     session.require_absent().await?;
     let lsn =
         run_to_completion(async move { session.copy_from(&source.view).await.map_err(TemporaryPin::convert_error) })

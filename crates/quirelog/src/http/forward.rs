@@ -15,6 +15,8 @@ use crate::idempotency_key::encode_forwarded_key;
 pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 /// Marks a forwarded request, and names the only assignment of the slot under which it may run.
 pub const ASSIGNMENT_VERSION: HeaderName = HeaderName::from_static("quirelog-assignment-version");
+/// The `BoundSequence` of a forwarded request.
+pub const BOUND_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-bound-sequence");
 
 /// A paused process's kernel still answers keepalive probes, so a request that waits this long checks its `/healthz`.
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -59,6 +61,7 @@ impl Forwarder {
             .uri(format!("{owner_url}{path}"))
             .header(IDEMPOTENCY_KEY, encode_forwarded_key(&request.idempotency_key))
             .header(ASSIGNMENT_VERSION, assignment_version)
+            .header(BOUND_SEQUENCE, request.bound_sequence.get().0)
             .body(request.take_upload().unwrap_or_else(|| request.body.clone().into()))
             .map_err(|error| Error::invalid_request(format!("cannot forward the request to {owner_url}: {error}")))?;
         let fail = |cause: &dyn std::error::Error, outcome| {

@@ -7,6 +7,7 @@ mod budget;
 mod cluster;
 mod database;
 mod forward;
+mod incarnation;
 mod inline_wakes;
 mod listener;
 mod openapi;

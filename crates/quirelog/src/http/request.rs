@@ -11,6 +11,7 @@ use quirelog_format::SessionId;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use super::incarnation::BoundSequence;
 use super::route::{Route, SESSIONS_PREFIX};
 use crate::error::{Error, Result};
 
@@ -30,6 +31,8 @@ pub struct SessionRequest {
     pub body: Bytes,
     /// The streamed body of an import. The attempt that takes it is the last.
     pub upload: Mutex<Option<Body>>,
+    /// Set when the request is routed, or from the header of a forwarded copy.
+    pub(super) bound_sequence: BoundSequence,
 }
 
 impl SessionRequest {
@@ -40,7 +43,15 @@ impl SessionRequest {
         let uri = Uri::try_from(format!("{SESSIONS_PREFIX}{}", segments.join("/")))
             .map_err(|error| Error::invalid_request(format!("invalid path: {error}")))?;
         let route = Route::resolve(&method, uri.path())?;
-        Ok(Self { session, route, uri, idempotency_key: key, body, upload: Mutex::default() })
+        Ok(Self {
+            session,
+            route,
+            uri,
+            idempotency_key: key,
+            body,
+            upload: Mutex::default(),
+            bound_sequence: BoundSequence::default(),
+        })
     }
 
     pub fn decode_parameter(&self, placeholder: &str) -> Result<Cow<'_, str>> {

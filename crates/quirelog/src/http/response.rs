@@ -81,7 +81,7 @@ fn get_status(code: ErrorCode) -> StatusCode {
         InvalidRequest | SqlError | InvalidDatabase => StatusCode::BAD_REQUEST,
         Unauthenticated => StatusCode::UNAUTHORIZED,
         Forbidden => StatusCode::FORBIDDEN,
-        NotFound => StatusCode::NOT_FOUND,
+        NotFound | SessionDeleted => StatusCode::NOT_FOUND,
         MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
         AlreadyExists | IdempotencyConflict => StatusCode::CONFLICT,
         SnapshotExpired => StatusCode::GONE,

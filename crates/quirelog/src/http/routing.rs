@@ -2,6 +2,7 @@
 //!
 //! Only the process that first received a request retries it. A forwarded copy takes one hop, runs at most once, and
 //! only under the slot assignment that its sender saw, so a paused owner cannot run it after a later attempt.
+//! Every attempt is also bound to one `incarnation` of the session.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use tokio::time::{Instant, timeout};
 use super::sessions::Maintenance;
 use super::{Response, Route, SessionRequest, database, sessions, snapshots, transactions};
 use crate::engine::Engine;
-use crate::error::{Error, Outcome, Result};
+use crate::error::{Error, ErrorCode, Outcome, Result};
 use crate::workflow;
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(2);
@@ -22,6 +23,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAP_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a previous owner that is still a member may take to answer a request in progress.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long the reply to a delete waits for this process to read the tombstone.
+const TOMBSTONE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Engine {
     /// Serves `request` on the session's owner, here or elsewhere, across failovers. An error reply is an `Err`.
@@ -36,6 +39,8 @@ impl Engine {
             Route::ListSnapshots => snapshots::list_snapshots(self, request).boxed().await,
             Route::QuerySnapshot => snapshots::query_snapshot(self, request).boxed().await,
             Route::ReleaseSnapshot => snapshots::release_snapshot(self, request).boxed().await,
+            Route::ImportDatabase => self.route_import(request).boxed().await,
+            Route::DeleteSession => self.route_delete(request).boxed().await,
             _ => self.route_to_owner(request).await,
         }
     }
@@ -50,7 +55,22 @@ impl Engine {
         self.serve_on_owner(request).await
     }
 
+    /// A refusal would consume the upload, so the first attempt must know of every earlier delete.
+    async fn route_import(self: &Arc<Self>, request: &SessionRequest) -> Result<Response> {
+        self.fetch_tombstone(&request.session).await?;
+        self.route_to_owner(request).await
+    }
+
+    /// The client's next write through this process is then bound to the next incarnation from its first attempt.
+    async fn route_delete(self: &Arc<Self>, request: &SessionRequest) -> Result<Response> {
+        let response = self.route_to_owner(request).await?;
+        let _ = timeout(TOMBSTONE_TIMEOUT, self.fetch_tombstone(&request.session)).await;
+        Ok(response)
+    }
+
     async fn route_to_owner(self: &Arc<Self>, request: &SessionRequest) -> Result<Response> {
+        let bind_request = || request.bound_sequence.set(self.membership.get_known_sequence(&request.session));
+        bind_request();
         let mut outcome = Outcome::NotCommitted;
         let mut retry_delay = FIRST_RETRY_DELAY;
         let mut deadline = None;
@@ -65,7 +85,14 @@ impl Engine {
             if error.outcome == Outcome::Unknown {
                 outcome = Outcome::Unknown;
             }
+            let is_first_attempt = deadline.is_none();
             let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.config.failover_timeout);
+            // The delete may precede the request, unknown to this process. No other copy exists, so none can have run.
+            if is_first_attempt && error.code == ErrorCode::SessionDeleted && can_retry(request, outcome) {
+                self.fetch_tombstone(&request.session).boxed().await?;
+                bind_request();
+                continue;
+            }
             if !error.is_ownership_lost || !can_retry(request, outcome) || Instant::now() >= deadline {
                 return Err(error.with_outcome(outcome));
             }

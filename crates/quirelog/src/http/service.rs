@@ -12,12 +12,13 @@ use hyper::body::Incoming;
 use metrics::{Histogram, histogram};
 use parking_lot::Mutex;
 use quirelog_format::{SessionId, SlotId};
+use quirelog_protocol::shard::ShardSequence;
 use serde_json::json;
 
 use super::admission::AdmissionControl;
 use super::body::{discard_body, read_body, reserve_parsed_memory, skip_body};
 use super::budget::{RequestBudget, Reservation};
-use super::forward::{ASSIGNMENT_VERSION, IDEMPOTENCY_KEY};
+use super::forward::{ASSIGNMENT_VERSION, BOUND_SEQUENCE, IDEMPOTENCY_KEY};
 use super::openapi::build_document;
 use super::query::check_query_names;
 use super::refusal::RefusalReplies;
@@ -139,6 +140,7 @@ impl Service {
             uri: parts.uri,
             body: Bytes::new(),
             upload: Mutex::default(),
+            bound_sequence: Default::default(),
         };
         if route == Route::ImportDatabase {
             reservation.cover_body(self.limits.max_request_bytes / 4)?;
@@ -147,8 +149,10 @@ impl Service {
             request.body = self.read_body(request.route, body, &mut reservation).await?;
             reserve_parsed_memory(&request.body, &mut reservation)?;
         }
-        if let Some(version) = parts.headers.get(ASSIGNMENT_VERSION) {
-            return engine.serve_forwarded(&request, parse_version(version)?).await;
+        if let Some(version) = read_integer_header(&parts.headers, ASSIGNMENT_VERSION)? {
+            let sequence = read_integer_header(&parts.headers, BOUND_SEQUENCE)?;
+            request.bound_sequence.set(sequence.map(ShardSequence).unwrap_or_default());
+            return engine.serve_forwarded(&request, version).await;
         }
         if route == Route::CloneSession {
             prefix.check_session(database::parse_clone_target(&request)?.as_str())?;
@@ -227,7 +231,10 @@ fn remove_body(response: Response) -> Response {
     Response::from_parts(parts, Body::empty())
 }
 
-fn parse_version(value: &HeaderValue) -> Result<u64> {
-    let version = value.to_str().ok().and_then(|text| text.parse().ok());
-    version.ok_or_else(|| Error::invalid_request(format!("{ASSIGNMENT_VERSION} must be an integer")))
+fn read_integer_header(headers: &HeaderMap, name: HeaderName) -> Result<Option<u64>> {
+    let parse_value = |value: &HeaderValue| {
+        let integer = value.to_str().ok().and_then(|text| text.parse().ok());
+        integer.ok_or_else(|| Error::invalid_request(format!("{name} must be an integer")))
+    };
+    headers.get(&name).map(parse_value).transpose()
 }

@@ -107,19 +107,19 @@ fn decode_cursor(cursor: &str) -> Result<SessionId> {
 
 pub async fn delete_session(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
     request.parse_optional_body::<NoFields>()?;
-    match engine.open_session(&request.session, false).await {
+    match engine.open_bound_session(request, false).await {
         Ok(session) => run_to_completion(async move { session.delete().await }).await??,
-        Err(error) if error.code == ErrorCode::CorruptData => {
-            delete_unreadable_session(engine, &request.session).await?
-        }
+        Err(error) if error.code == ErrorCode::CorruptData => delete_unreadable_session(engine, request).await?,
         Err(error) => return Err(error),
     }
     Ok(build_json_response(&json!({})))
 }
 
 /// An open that fails on a lost tail has still started an epoch, which is all that a delete needs.
-async fn delete_unreadable_session(engine: &Engine, session: &SessionId) -> Result<()> {
+async fn delete_unreadable_session(engine: &Engine, request: &SessionRequest) -> Result<()> {
+    let session = &request.session;
     let SessionStatus { uid, epoch, .. } = fetch_status(engine, session).await?;
+    request.check_incarnation(engine.fetch_tombstone(session).await?.map(|tombstone| tombstone.sequence))?;
     let reply = engine.store.submit(engine.find_shard(session), Command::Delete(Ownership { uid, epoch })).await;
     reply.map(drop).map_err(|error| Error::from(error).with_outcome(Outcome::Unknown))
 }
@@ -172,6 +172,6 @@ pub async fn run_maintenance(
     maintenance: Maintenance,
 ) -> Result<Response> {
     request.parse_optional_body::<NoFields>()?;
-    let session = engine.open_session(&request.session, false).await?;
+    let session = engine.open_bound_session(request, false).await?;
     Ok(build_json_response(&run_to_completion(maintenance.run(session)).await??))
 }

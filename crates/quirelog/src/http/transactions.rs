@@ -27,7 +27,7 @@ const MAX_PREFETCH_BODY_BYTES: usize = 256 << 10;
 pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
     let list = parse_statements(request)?;
     let (key, request_hash) = (&request.idempotency_key, list.compute_hash());
-    let session = engine.open_session(&request.session, true).await?;
+    let session = engine.open_bound_session(request, true).await?;
     session.pages().wait_for_backlog_room().await?;
     let run_statements = |step: &mut Step<'_>| {
         if let Some(recorded) = step.find_keyed_step(key, request_hash)? {
@@ -70,7 +70,7 @@ async fn prefetch_statements(session: Arc<Session>, body: Bytes) {
 
 pub async fn run_query(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
     let list = parse_statements(request)?;
-    let session = engine.open_session(&request.session, false).await?;
+    let session = engine.open_bound_session(request, false).await?;
     session.read(|step| execute_query(step, &list)).await?.wait().await?
 }
 
@@ -101,7 +101,7 @@ pub async fn list_journal(engine: &Arc<Engine>, request: &SessionRequest) -> Res
         "" => 0,
         cursor => cursor.parse().map_err(|_| Error::invalid_request(format!("cursor {cursor:?} is not valid")))?,
     };
-    let session = engine.open_session(&request.session, false).await?;
+    let session = engine.open_bound_session(request, false).await?;
     let gated = session.read(|step| journal::list_entries(step.engine(), after_lsn, limit + 1)).await?;
     let mut entries = gated.wait().await??;
     let next_cursor = truncate_page(&mut entries, limit).map(|last| last.lsn.to_string());

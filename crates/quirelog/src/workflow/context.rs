@@ -13,7 +13,7 @@ use serde_json::value::RawValue;
 
 use super::concurrency::{Winner, race};
 use super::entry::{Defect, EntryKind, encode_result, encode_value};
-use super::message::{self, Caller, MAX_PAYLOAD_BYTES, Message, OutgoingMessage};
+use super::message::{self, Binding, Caller, MAX_PAYLOAD_BYTES, Message, OutgoingMessage};
 use super::operations::{Exit, Operations, Request};
 use super::step::{CancellationDeferral, PendingStep, exit_workflow};
 use super::{Error, Result, Schedule};
@@ -113,20 +113,27 @@ impl Context {
 
     /// Starts the workflow `workflow_name` in `session`, exactly once, and returns its id without waiting for it.
     ///
-    /// The target session is created if it is absent. Workflows that one session starts in another run in the order
-    /// of sending: each begins after the previous one has ended or first waited.
+    /// The target session is created if it has never existed. The message is dropped if the target has been deleted,
+    /// or is deleted before it arrives. Workflows that one session starts in another run in the order of sending: each
+    /// begins after the previous one has ended or first waited.
     pub async fn send(&self, session: &str, workflow_name: &str, input: &impl Serialize) -> Result<String> {
         self.start_workflow(EntryKind::Send, session, workflow_name, input, None).await
     }
 
     /// Like [`Context::send`], but waits for the started workflow and returns its output or its error.
+    ///
+    /// If the target is deleted, [`Error::is_not_run`] or [`Error::is_outcome_unknown`] holds for the error.
     pub async fn call<T: DeserializeOwned>(
         &self,
         session: &str,
         workflow_name: &str,
         input: &impl Serialize,
     ) -> Result<T> {
-        let caller = Caller { session: self.shared.session_id.clone(), workflow_key: self.shared.workflow_key };
+        let caller = Caller {
+            session: self.shared.session_id.clone(),
+            workflow_key: self.shared.workflow_key,
+            is_tracked: true,
+        };
         let callee_id = self.start_workflow(EntryKind::Call, session, workflow_name, input, Some(caller)).await?;
         let inbox_name = message::format_reply_inbox_name(&callee_id).into();
         self.register(EntryKind::Reply, workflow_name, Request::Receive { inbox_name }).wait().await
@@ -148,7 +155,7 @@ impl Context {
         }
         let workflow_id = quirelog_random::draw_time_ordered_uuid(self.shared.clock.now_ms()).to_string();
         let outcome = Ok(format!("\"{workflow_id}\""));
-        let message = Message::Start { workflow_id, name: name.into(), input, caller };
+        let message = Message::Start { workflow_id, name: name.into(), input, caller, binding: Binding::Unresolved };
         self.register(kind, name, Request::Record(outcome, Some(OutgoingMessage { target, message }))).wait().await
     }
 

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use quirelog_format::SessionId;
 use serde::{Deserialize, Serialize};
 
 /// The result of a step or a workflow.
@@ -25,6 +26,8 @@ enum ErrorKind {
     Failure,
     Terminal,
     Cancelled,
+    NotRun,
+    OutcomeUnknown,
 }
 
 /// Longer messages are truncated, since each one is stored.
@@ -45,6 +48,16 @@ impl Error {
         Self::with_kind(ErrorKind::Cancelled, "the workflow was cancelled".into())
     }
 
+    pub(super) fn not_run(target: &SessionId) -> Self {
+        let message = format!("the call was not run, because session {:?} had been deleted", target.as_str());
+        Self::with_kind(ErrorKind::NotRun, message)
+    }
+
+    pub(super) fn outcome_unknown(target: &SessionId) -> Self {
+        let message = format!("the outcome of the call is unknown, because session {:?} was deleted", target.as_str());
+        Self::with_kind(ErrorKind::OutcomeUnknown, message)
+    }
+
     fn with_kind(kind: ErrorKind, mut message: String) -> Self {
         message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
         Self { kind, message, retry_at_ms: None }
@@ -62,6 +75,17 @@ impl Error {
     /// Whether the step was interrupted because this workflow was cancelled.
     pub fn is_cancelled(&self) -> bool {
         self.kind == ErrorKind::Cancelled
+    }
+
+    /// Whether a `call` failed because its target had been deleted before it. The called workflow never starts.
+    pub fn is_not_run(&self) -> bool {
+        self.kind == ErrorKind::NotRun
+    }
+
+    /// Whether the target of a `call` was deleted before it replied. The called workflow may have taken any number of
+    /// steps before that, and takes no more. It also holds if the called workflow returned such an error.
+    pub fn is_outcome_unknown(&self) -> bool {
+        self.kind == ErrorKind::OutcomeUnknown
     }
 
     /// The text of the error.

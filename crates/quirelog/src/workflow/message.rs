@@ -1,6 +1,7 @@
 //! Messages between sessions, as the outbox stores them and as they travel.
 
 use quirelog_format::SessionId;
+use quirelog_protocol::shard::{ShardSequence, Tombstone};
 use serde::{Deserialize, Serialize};
 
 use super::entry::Outcome;
@@ -15,16 +16,87 @@ pub const MAX_BATCH_BYTES: usize = 4 << 20;
 pub struct Caller {
     pub session: SessionId,
     pub workflow_key: i64,
+    /// Whether the caller has a row in its table of calls. Calls from before that table existed have none.
+    #[serde(default)]
+    pub is_tracked: bool,
+}
+
+/// The incarnation of its target that a message is meant for. It is durable before the message first leaves, and never
+/// changes afterwards, so every copy of the message gets the same decision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Binding {
+    /// The target's shard has not answered yet.
+    Unresolved,
+    /// The target was deleted and not created again, so the message never runs.
+    Deleted,
+    /// The first incarnation after this delete. With the default sequence it is the very first, which the message may
+    /// create.
+    After(ShardSequence),
+}
+
+/// A message that was stored without a binding precedes every tombstone.
+impl Default for Binding {
+    fn default() -> Self {
+        Self::After(ShardSequence::default())
+    }
+}
+
+impl Binding {
+    /// The binding of a message that is sent now to a session with this tombstone.
+    pub fn from_tombstone(tombstone: Option<Tombstone>) -> Self {
+        match tombstone {
+            None => Self::default(),
+            Some(Tombstone { sequence, is_recreated: true }) => Self::After(sequence),
+            Some(_) => Self::Deleted,
+        }
+    }
+
+    /// Whether the incarnation is still there, given the binding that a new message would get.
+    pub fn is_current(self, current: Self) -> bool {
+        matches!((self, current), (Self::After(bound), Self::After(last_delete)) if last_delete <= bound)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Message {
-    Start { workflow_id: String, name: String, input: String, caller: Option<Caller> },
-    Reply { workflow_key: i64, callee_id: String, outcome: Outcome },
+    Start {
+        workflow_id: String,
+        name: String,
+        input: String,
+        caller: Option<Caller>,
+        #[serde(default)]
+        binding: Binding,
+    },
+    Reply {
+        workflow_key: i64,
+        callee_id: String,
+        outcome: Outcome,
+        #[serde(default)]
+        is_tracked: bool,
+    },
 }
 
 impl Message {
+    /// A reply has none: it is bound to one call by the random id of the callee.
+    pub fn get_binding(&self) -> Option<Binding> {
+        match self {
+            Self::Start { binding, .. } => Some(*binding),
+            Self::Reply { .. } => None,
+        }
+    }
+
+    pub fn is_unresolved(&self) -> bool {
+        self.get_binding() == Some(Binding::Unresolved)
+    }
+
+    pub fn resolve_binding(&mut self, resolved: Binding) {
+        if let Self::Start { binding: binding @ Binding::Unresolved, .. } = self {
+            *binding = resolved;
+        }
+    }
+
     pub fn get_payload_size_bytes(&self) -> usize {
         match self {
             Self::Start { input, .. } => input.len(),
@@ -54,4 +126,24 @@ pub fn format_signal_inbox_name(signal_name: &str) -> String {
 
 pub fn format_reply_inbox_name(callee_id: &str) -> String {
     format!("reply:{callee_id}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_messages_without_a_binding_reach_only_a_target_that_was_never_deleted() {
+        let start = r#"{"start":{"workflow_id":"w","name":"n","input":"1","caller":{"session":"a","workflow_key":2}}}"#;
+        let message: Message = serde_json::from_str(start).unwrap();
+        assert!(matches!(&message, Message::Start { caller: Some(Caller { is_tracked: false, .. }), .. }));
+        let is_current = |tombstone| message.get_binding().unwrap().is_current(Binding::from_tombstone(tombstone));
+        assert!(is_current(None));
+        for is_recreated in [false, true] {
+            assert!(!is_current(Some(Tombstone { sequence: ShardSequence(1), is_recreated })));
+        }
+
+        let reply = r#"{"reply":{"workflow_key":2,"callee_id":"w","outcome":{"Ok":"1"}}}"#;
+        assert!(matches!(serde_json::from_str(reply).unwrap(), Message::Reply { is_tracked: false, .. }));
+    }
 }

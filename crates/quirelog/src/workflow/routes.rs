@@ -73,7 +73,7 @@ pub async fn handle_request(engine: &Arc<Engine>, request: &SessionRequest) -> R
 
 impl Handler<'_> {
     async fn open_session(&self, create: bool) -> Result<Arc<Session>> {
-        self.engine.open_session(&self.request.session, create).await
+        self.engine.open_bound_session(self.request, create).await
     }
 
     async fn start_workflow(&self, id: &str) -> Result<Response> {
@@ -193,7 +193,7 @@ impl Handler<'_> {
             if is_repeat || row.status.is_finished() {
                 return Ok(row.key);
             }
-            if inbox::count_rows(db, row.key)? >= MAX_BUFFERED_SIGNAL_COUNT {
+            if inbox::count_signals(db, row.key)? >= MAX_BUFFERED_SIGNAL_COUNT {
                 let detail = format!("workflow {id:?} has {MAX_BUFFERED_SIGNAL_COUNT} unconsumed signals");
                 return Err(Error::new(ErrorCode::Overloaded, detail));
             }
@@ -207,11 +207,15 @@ impl Handler<'_> {
 
     async fn cancel_workflow(&self, id: &str) -> Result<Response> {
         let retention_ms = convert_to_ms(self.engine.config.limits.retention);
+        // After `continue_as_new` the row no longer shows the cancellation, so only the key identifies a repeat.
+        let idempotency_key = &self.request.idempotency_key;
+        let request_hash = hash_request(&[id], &self.parameters.force.to_string())?;
         let session = self.open_session(false).await?;
         let write = self.write(&session, |step, tasks| {
+            let is_repeat = step.find_keyed_step(idempotency_key, request_hash)?.is_some();
             let (db, now_ms) = (step.engine(), step.now_ms());
             let row = find_workflow(db, id)?;
-            if row.status.is_finished() {
+            if is_repeat || row.status.is_finished() {
                 return Ok(row.key);
             }
             if row.cancellation == Cancellation::None {
@@ -223,6 +227,7 @@ impl Handler<'_> {
                 tasks.extend(row.release_successor(db, now_ms)?);
                 tasks.push(Task::Execute(row.key));
             }
+            step.append_keyed_journal("workflow_cancel", idempotency_key, request_hash, &[])?;
             Ok(row.key)
         });
         let (key, workflow) = write.await?;

@@ -6,6 +6,7 @@ mod connections;
 mod databases;
 mod failover;
 mod harness;
+mod incarnations;
 mod isolation;
 mod openapi;
 mod overload;

@@ -104,3 +104,31 @@ async fn cancelling_a_finished_workflow_changes_nothing() -> Result<()> {
     assert_eq!(engine.get_output::<u32>(SESSION, ID).await?, 5);
     Ok(())
 }
+
+#[tokio::test]
+async fn repeated_cancel_request_spares_the_next_run() {
+    async fn count_cancellations(context: Context, count: u32) -> quirelog::Result<u32> {
+        match context.wait_for_signal::<()>("finish").await {
+            Ok(()) => Ok(count),
+            Err(_) => context.continue_as_new(&(count + 1)).await,
+        }
+    }
+    check_with_crashes(
+        || App::new().workflow("main", count_cancellations),
+        async |engine| {
+            engine.start_workflow(SESSION, ID, "main", &0).await?;
+            for key in ["first", "first", "second"] {
+                let (segments, idempotency_key) = (&["workflows", ID, "cancel"], Some(key));
+                let query = "wait_ms=0";
+                let request =
+                    TestRequest { method: "POST", segments, query, idempotency_key, ..TestRequest::default() };
+                engine.send_request::<WorkflowInfo>(SESSION, request).await?;
+                engine.run_until_idle().await?;
+            }
+            engine.send_signal(SESSION, ID, "finish", &()).await?;
+            assert_eq!(engine.get_output::<u32>(SESSION, ID).await?, 2);
+            Ok(())
+        },
+    )
+    .await;
+}

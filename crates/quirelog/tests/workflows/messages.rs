@@ -1,6 +1,6 @@
 use anyhow::Result;
-use quirelog::testing::{ErrorCode, TestEngine};
-use quirelog::workflow::{Status, join_all};
+use quirelog::testing::{ErrorCode, TestEngine, TestRequest};
+use quirelog::workflow::{Status, join_all, race};
 use quirelog::{App, Context, Error};
 
 use crate::fixtures::*;
@@ -33,8 +33,34 @@ async fn call_all(
     Ok(results.into_iter().map(|result| result.map_err(|error| error.to_string())).collect())
 }
 
+/// Calls `workflow_name` in `target`, and returns what the result says about whether it ran.
+async fn classify_call(context: Context, (target, workflow_name): (String, String)) -> quirelog::Result<String> {
+    let class = match context.call::<u32>(&target, &workflow_name, &8).await {
+        Ok(_) => "completed",
+        Err(error) if error.is_not_run() => "not run",
+        Err(error) if error.is_outcome_unknown() => "unknown",
+        Err(_) => "failed",
+    };
+    Ok(class.into())
+}
+
+async fn relay_call(context: Context, number: u32) -> quirelog::Result<u32> {
+    context.call(TARGET, "halve_later", &number).await
+}
+
+async fn start_classified_call(engine: &mut TestEngine, id: &str, target: &str, workflow_name: &str) -> Result<()> {
+    engine.start_workflow(SESSION, id, "classify_call", &(target, workflow_name)).await?;
+    engine.run_until_idle().await
+}
+
+async fn delete_target(engine: &mut TestEngine) -> Result<()> {
+    let request = TestRequest { method: "DELETE", ..TestRequest::default() };
+    engine.send_request::<serde_json::Value>(TARGET, request).await.map(drop)
+}
+
 fn create_app() -> App {
-    let app = App::new().workflow("send_all", send_all).workflow("receive", receive);
+    let app = App::new().workflow("classify_call", classify_call).workflow("relay_call", relay_call);
+    let app = app.workflow("send_all", send_all).workflow("receive", receive);
     app.workflow("call_all", call_all).workflow("halve_later", halve_later)
 }
 
@@ -134,5 +160,100 @@ async fn clone_does_not_run_the_workflows_of_its_source() -> Result<()> {
     assert!(engine.list_workflows("clone", None).await?.is_empty());
     assert!(engine.list_summaries().await?.contains(&("clone".into(), Default::default())));
     assert_eq!(read_events(&mut engine, "clone").await?, ["called"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn new_message_does_not_recreate_a_deleted_target() {
+    check_with_crashes(create_app, async |engine| {
+        engine.execute(TARGET, &["CREATE TABLE items(value)"]).await?;
+        delete_target(engine).await?;
+        engine.start_workflow(SESSION, "sender", "send_all", &["lost"]).await?;
+        start_classified_call(engine, ID, TARGET, "halve_later").await?;
+        assert_eq!(engine.get_output::<String>(SESSION, ID).await?, "not run");
+        assert_eq!(get_error_code(engine.query::<(u8,)>(TARGET, "SELECT 1").await), ErrorCode::NotFound);
+
+        engine.execute(TARGET, &["CREATE TABLE items(value)"]).await?;
+        engine.start_workflow(SESSION, "later_sender", "send_all", &["new"]).await?;
+        assert_eq!(read_events(engine, TARGET).await?, ["new", "new"]);
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn call_ends_with_an_unknown_outcome_if_its_target_is_deleted_meanwhile() -> Result<()> {
+    for is_recreated in [false, true] {
+        let mut engine = TestEngine::start(create_app()).await?;
+        start_classified_call(&mut engine, ID, TARGET, "halve_later").await?;
+        engine.advance_clock(DAY / 4).await?;
+        assert_eq!(get_status(&mut engine).await?, Status::Waiting);
+        delete_target(&mut engine).await?;
+        if is_recreated {
+            start_classified_call(&mut engine, "too_early", TARGET, "halve_later").await?;
+            engine.execute(TARGET, &["CREATE TABLE items(value)"]).await?;
+            start_classified_call(&mut engine, "later", TARGET, "halve_later").await?;
+        }
+        engine.advance_clock(DAY).await?;
+        assert_eq!(engine.get_output::<String>(SESSION, ID).await?, "unknown");
+        if is_recreated {
+            assert_eq!(engine.get_output::<String>(SESSION, "too_early").await?, "not run");
+            assert_eq!(engine.get_output::<String>(SESSION, "later").await?, "completed");
+            assert_eq!(read_events(&mut engine, TARGET).await?, ["called"]);
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn callee_that_ran_is_not_reported_as_not_run() -> Result<()> {
+    let mut engine = TestEngine::start(create_app()).await?;
+    engine.execute(TARGET, &["CREATE TABLE items(value)"]).await?;
+    delete_target(&mut engine).await?;
+    start_classified_call(&mut engine, ID, "relay", "relay_call").await?;
+    assert_eq!(engine.get_output::<String>(SESSION, ID).await?, "failed");
+    Ok(())
+}
+
+async fn echo(_: Context, number: u32) -> quirelog::Result<u32> {
+    Ok(number)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replies_to_lost_races_do_not_displace_signals() -> Result<()> {
+    async fn abandon_calls(context: Context, call_count: u32) -> quirelog::Result<()> {
+        let numbers: Vec<_> = (0..call_count).collect();
+        // Recorded values complete in order, so each call is sent before the clock reading wins.
+        for chunk in numbers.chunks(100) {
+            race(join_all(chunk.iter().map(|number| context.call::<u32>(TARGET, "echo", number))), context.now()).await;
+        }
+        context.wait_for_signal("go").await
+    }
+    let mut engine = TestEngine::start(App::new().workflow("main", abandon_calls).workflow("echo", echo)).await?;
+    engine.start_workflow(SESSION, ID, "main", &10_000).await?;
+    assert_eq!(engine.list_workflows(TARGET, Some(Status::Completed)).await?.len(), 10_000);
+    engine.send_signal(SESSION, ID, "go", &()).await?;
+    engine.get_output(SESSION, ID).await
+}
+
+#[tokio::test]
+async fn continue_as_new_keeps_no_reply_of_the_previous_run() -> Result<()> {
+    async fn abandon_calls(context: Context, is_first_run: bool) -> quirelog::Result<()> {
+        if !is_first_run {
+            return context.wait_for_signal("go").await;
+        }
+        // One reply arrives before the restart, and one after it.
+        for workflow_name in ["echo", "halve_later"] {
+            race(context.call::<u32>(TARGET, workflow_name, &8), context.now()).await;
+        }
+        context.sleep("wait", DAY / 2).await?;
+        context.continue_as_new(&false).await
+    }
+    let mut engine = TestEngine::start(create_app().workflow("main", abandon_calls).workflow("echo", echo)).await?;
+    engine.start_workflow(SESSION, ID, "main", &true).await?;
+    engine.advance_clock(2 * DAY).await?;
+    assert_eq!(engine.list_workflows(TARGET, Some(Status::Completed)).await?.len(), 2);
+    assert_eq!(engine.query::<(u32,)>(SESSION, "SELECT count(*) FROM _quirelog_workflow_inbox").await?, [(0,)]);
+    assert!(engine.list_summaries().await?.contains(&(SESSION.into(), Default::default())), "no call is checked");
     Ok(())
 }

@@ -10,7 +10,7 @@ use ledger::invoice::Settlement;
 use ledger::services::{FlakyBank, Mailer};
 use ledger::transfer::APPROVAL_TIMEOUT;
 use parking_lot::Mutex;
-use quirelog::testing::{CrashPlan, TestEngine};
+use quirelog::testing::{CrashPlan, TestEngine, TestRequest};
 use quirelog::workflow::Status;
 use serde_json::json;
 
@@ -132,6 +132,67 @@ async fn transfer_to_an_unopened_ledger_is_refunded() -> Result<()> {
     assert_eq!(engine.get_workflow("acme", "transfer-1").await?.status, Status::Failed);
     assert_eq!(engine.query::<(u32,)>("acme", "SELECT count(*) FROM entries").await?, [(3,)]);
     assert_balances(&mut engine, "acme", &[("cash", CAPITAL_CENTS)]).await
+}
+
+async fn get_cash_change_cents(engine: &mut TestEngine, session: &str) -> Result<i64> {
+    let rows: Vec<(i64,)> = engine.query(session, "SELECT balance_cents FROM accounts WHERE name = 'cash'").await?;
+    Ok(rows[0].0 - CAPITAL_CENTS)
+}
+
+/// Starts a transfer that a crash interrupts after `commit_count` commits. Returns false if it ends before that.
+async fn interrupt_transfer(engine: &mut TestEngine, commit_count: u32) -> Result<bool> {
+    engine.set_crash_plan(CrashPlan::AfterCommits(commit_count));
+    start_transfer(engine, "transfer-1", "holding", 100).await?;
+    let soon_ms = (engine.now() + DAY).as_millisecond() as u64;
+    // Unlike `run_until_idle`, this does not restart the process.
+    while engine.get_crash_count() == 0 {
+        let summaries = engine.list_summaries().await?;
+        if summaries.iter().all(|(_, summary)| summary.wake_at_ms.is_none_or(|wake_at_ms| wake_at_ms > soon_ms)) {
+            return Ok(false);
+        }
+        tokio::task::yield_now().await;
+    }
+    Ok(true)
+}
+
+#[tokio::test]
+async fn transfer_creates_no_money_wherever_a_delete_of_its_target_interrupts_it() -> Result<()> {
+    let mut unknown_count = 0;
+    for is_recreated in [false, true] {
+        for commit_count in 1.. {
+            let (mut engine, _) = open_ledgers().await?;
+            if !interrupt_transfer(&mut engine, commit_count).await? {
+                break;
+            }
+            let mut deposited_cents = get_cash_change_cents(&mut engine, "holding").await?;
+            let delete = TestRequest { method: "DELETE", ..TestRequest::default() };
+            engine.send_request::<serde_json::Value>("holding", delete).await?;
+            if is_recreated {
+                let opening = json!({ "capital_cents": CAPITAL_CENTS });
+                engine.start_workflow("holding", "open", "open_ledger", &opening).await?;
+            }
+            engine.advance_clock(DAY).await?;
+            if is_recreated {
+                deposited_cents += get_cash_change_cents(&mut engine, "holding").await?;
+            } else {
+                assert_eq!(engine.list_summaries().await?.len(), 1, "the target stays deleted");
+            }
+
+            let transfer = engine.get_workflow("acme", "transfer-1").await?;
+            let withdrawn_cents = -get_cash_change_cents(&mut engine, "acme").await?;
+            let context = format!("after {commit_count} commits: {transfer:?}");
+            if transfer.error.is_some_and(|error| error.contains("unknown")) {
+                unknown_count += 1;
+                assert!(withdrawn_cents == 100 && deposited_cents <= 100, "{context}");
+            } else if transfer.status == Status::Completed {
+                assert_eq!((withdrawn_cents, deposited_cents), (100, 100), "{context}");
+            } else {
+                assert_eq!((transfer.status, withdrawn_cents, deposited_cents), (Status::Failed, 0, 0), "{context}");
+            }
+        }
+    }
+    assert!(unknown_count > 0);
+    Ok(())
 }
 
 #[tokio::test]

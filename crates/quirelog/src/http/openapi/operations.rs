@@ -130,7 +130,7 @@ pub fn get_operation(route: Route) -> Option<Operation> {
             .with_query::<RouteParameters>(&["cursor", "limit"]),
         Route::SignalWorkflow => define_operation("Send a signal", WORKFLOW)
             .with_optional_body(Value::json_schema).with_key(),
-        Route::CancelWorkflow => define_operation("Cancel a workflow", WORKFLOW)
+        Route::CancelWorkflow => define_operation("Cancel a workflow", WORKFLOW).with_key()
             .with_query::<RouteParameters>(&["force", "wait_ms"]),
         Route::ResumeWorkflow => define_operation("Resume a paused workflow", WORKFLOW),
         Route::GetCluster => define_operation("Get the nodes and the use of both tiers", USAGE),

@@ -21,7 +21,7 @@ pub async fn dispatch_due_work(engine: &Arc<Engine>, session: &Arc<Session>) -> 
             return Ok(Default::default());
         }
         let expired_keys = lifecycle::list_expired(db, now_ms, PRUNED_ROW_COUNT)?;
-        Ok((lifecycle::list_runnable(db, now_ms, limit)?, outbox::list_targets(db, limit)?, expired_keys))
+        Ok((lifecycle::list_runnable(db, now_ms, limit)?, outbox::list_targets(db, now_ms, limit)?, expired_keys))
     });
     let (runnable_keys, targets, expired_keys): (Vec<_>, Vec<_>, Vec<_>) = due_work.await?;
     let is_truncated = runnable_keys.len().max(targets.len()) == limit as usize;

@@ -5,6 +5,7 @@
 //! while it has work and ends with the session's epoch, so a session whose workflows all sleep has none. A lost
 //! wake-up costs one poll of the shard, which lists the session for as long as any row is due.
 
+mod binding;
 mod delivery;
 mod dispatcher;
 mod executor;
@@ -41,7 +42,7 @@ pub enum Task {
     Dispatch,
     /// Run the workflow with this key.
     Execute(i64),
-    /// Send the outbox's messages for this session.
+    /// Send the outbox's messages for this session, and check the calls to it that are due.
     Deliver(SessionId),
 }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use rusqlite::Connection;
 
+use super::binding::bind_messages;
 use super::{Backoff, Task, wake_task};
 use crate::engine::Engine;
 use crate::error::Result;
@@ -89,6 +90,11 @@ impl<'a> Writer<'a> {
         prepare_step: fn(&mut Step<'_>),
         mut body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E> + Send,
     ) -> (Result<Option<T>, E>, Gated<()>) {
+        let messages = self.buffer.iter_mut().filter_map(|(_, outgoing)| outgoing.as_mut());
+        let unresolved_messages: Vec<_> = messages.filter(|outgoing| outgoing.message.is_unresolved()).collect();
+        if !unresolved_messages.is_empty() {
+            Box::pin(bind_messages(self.engine, self.session, unresolved_messages)).await;
+        }
         let mut backoff = Backoff::default();
         let (result, gate) = loop {
             let write = self.session.write(|step| {

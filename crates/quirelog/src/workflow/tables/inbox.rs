@@ -24,8 +24,13 @@ pub fn take_row(db: &Connection, sequence: i64) -> Result<Outcome> {
     Ok(outcome)
 }
 
-pub fn count_rows(db: &Connection, key: i64) -> Result<u32> {
-    query_value(db, "SELECT count(*) FROM _quirelog_workflow_inbox WHERE key = ?1", [key])
+pub fn count_signals(db: &Connection, key: i64) -> Result<u32> {
+    query_value(db, "SELECT count(*) FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'signal:*'", [key])
+}
+
+/// Deletes the replies that the workflow has not taken, which are those to calls that lost a race.
+pub fn delete_replies(db: &Connection, key: i64) -> Result<()> {
+    execute(db, "DELETE FROM _quirelog_workflow_inbox WHERE key = ?1 AND name GLOB 'reply:*'", [key]).map(drop)
 }
 
 /// Deletes at most `limit` of the workflow's rows, and returns their number.

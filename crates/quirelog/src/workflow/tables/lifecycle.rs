@@ -2,7 +2,7 @@
 
 use rusqlite::{Connection, OptionalExtension, Params};
 
-use super::{Json, Millis, build_corruption_error, execute, inbox, journal, outbox, query_page, query_value};
+use super::{Json, Millis, build_corruption_error, calls, execute, inbox, journal, outbox, query_page, query_value};
 use crate::error::Result;
 use crate::session::Step;
 use crate::workflow::entry::Outcome;
@@ -209,6 +209,7 @@ impl WorkflowRow {
         let (callee_id, caller): (String, Option<Json<Caller>>) =
             db.prepare_cached(sql)?.query_row([self.key], |row| row.try_into())?;
         execute(db, "UPDATE _quirelog_workflows SET output = ?2 WHERE key = ?1", (self.key, outcome.as_ref().ok()))?;
+        calls::delete_all(db, self.key)?;
 
         let Some(Json(caller)) = caller else { return Ok(None) };
         let outcome = match outcome {
@@ -218,9 +219,12 @@ impl WorkflowRow {
             ))),
             // The caller must not take it for its own cancellation.
             Err(error) if error.is_cancelled() => Err(Error::new("the called workflow was cancelled")),
+            // This workflow did run: it is a call of its own that did not.
+            Err(error) if error.is_not_run() => Err(Error::new(error.message())),
             outcome => outcome.clone(),
         };
-        let message = Message::Reply { workflow_key: caller.workflow_key, callee_id, outcome };
+        let message =
+            Message::Reply { workflow_key: caller.workflow_key, callee_id, outcome, is_tracked: caller.is_tracked };
         outbox::enqueue_message(step, &OutgoingMessage { target: caller.session.clone(), message })?;
         Ok(Some(Task::Deliver(caller.session)))
     }
@@ -234,6 +238,8 @@ impl WorkflowRow {
         execute(db, sql, (journal_key, Millis(start_ms), self.journal_key))?;
         execute(db, "UPDATE _quirelog_workflows SET journal_key = ?2 WHERE key = ?1", (self.key, journal_key))?;
         execute(db, "UPDATE _quirelog_workflow_inputs SET input = ?2 WHERE key = ?1", (self.key, input))?;
+        calls::delete_all(db, self.key)?;
+        inbox::delete_replies(db, self.key)?;
         if self.cancellation == Cancellation::Delivered {
             self.set_cancellation(db, Cancellation::None)?;
         }

@@ -2,8 +2,9 @@
 //!
 //! Everything that the runtime knows is in these rows, written in the transaction of the step that it belongs to.
 //! The shard's `WorkflowSummary` is derived from them: call `update_summary` in each transaction that changes a
-//! status, a wake time or the outbox.
+//! status, a wake time, the outbox or the calls.
 
+pub mod calls;
 pub mod inbox;
 pub mod journal;
 pub mod lifecycle;
@@ -21,6 +22,8 @@ use crate::error::{Error, Result};
 use crate::session::Step;
 
 const SCHEMA_VERSION: i64 = 1;
+/// Adds the table of `calls`.
+const SCHEMA_VERSION_WITH_CALLS: i64 = 2;
 
 /// `wake_at_ms` is when the runtime must next look at a row: at once while it runs, at its earliest deadline while it
 /// waits, and at the end of retention once it has finished. `sender` is set while a workflow that a message started
@@ -52,12 +55,17 @@ pub fn has_tables(db: &Connection) -> Result<bool> {
     if !db.prepare_cached("SELECT 1 FROM sqlite_schema WHERE name = '_quirelog_workflow_state'")?.exists([])? {
         return Ok(false);
     }
-    match query_value(db, "SELECT version FROM _quirelog_workflow_state", [])? {
-        SCHEMA_VERSION => Ok(true),
+    match read_version(db)? {
+        SCHEMA_VERSION | SCHEMA_VERSION_WITH_CALLS => Ok(true),
         version => Err(Error::unavailable(format!(
-            "the session's workflow tables have version {version}, but this process supports only {SCHEMA_VERSION}"
+            "the session's workflow tables have version {version}, but this process supports only {SCHEMA_VERSION} and \
+            {SCHEMA_VERSION_WITH_CALLS}"
         ))),
     }
+}
+
+fn read_version(db: &Connection) -> Result<i64> {
+    query_value(db, "SELECT version FROM _quirelog_workflow_state", [])
 }
 
 pub fn ensure_tables(db: &Connection) -> Result<()> {
@@ -74,11 +82,12 @@ pub fn update_summary(step: &mut Step<'_>) -> Result<()> {
             WHERE (status IN ('running', 'waiting')) = 1 AND wake_at_ms IS NOT NULL), \
         (SELECT min(wake_at_ms) FROM _quirelog_workflows \
             WHERE (status IN ('running', 'waiting')) = 0 AND wake_at_ms IS NOT NULL), \
-        (SELECT created_at_ms FROM _quirelog_workflow_outbox ORDER BY sequence LIMIT 1), paused_count, failed_count \
-        FROM _quirelog_workflow_state";
-    let (workflow_wake, expiry, outbox_wake, paused_count, failed_count): (Option<Millis>, _, _, u32, u32) =
+        (SELECT created_at_ms FROM _quirelog_workflow_outbox ORDER BY sequence LIMIT 1), paused_count, failed_count, \
+        version FROM _quirelog_workflow_state";
+    let (workflow_wake, expiry, outbox_wake, paused_count, failed_count, version): (_, _, _, u32, u32, i64) =
         step.engine().prepare_cached(sql)?.query_row([], |row| row.try_into())?;
-    let wake_at_ms = [workflow_wake, expiry, outbox_wake].into_iter().flatten().map(|time| time.0).min();
+    let call_check = if version == SCHEMA_VERSION_WITH_CALLS { calls::find_next_check(step.engine())? } else { None };
+    let wake_at_ms = [workflow_wake, expiry, outbox_wake, call_check].into_iter().flatten().map(|time| time.0).min();
     step.set_summary(WorkflowSummary { wake_at_ms, paused_count, failed_count });
     Ok(())
 }

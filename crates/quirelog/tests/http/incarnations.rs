@@ -1,0 +1,101 @@
+//! Requests that are in progress while their session is deleted, and perhaps created again.
+
+use serde_json::json;
+
+use crate::harness::{Api, Cluster, HttpReply, build_statements, wait_until};
+
+const CREATE: &str = "CREATE TABLE IF NOT EXISTS items(value)";
+const INSERT: &str = "INSERT INTO items VALUES (1)";
+const COUNT: &str = "SELECT count(*) FROM items";
+const SESSION_PATH: &str = "/v1/sessions/a";
+
+async fn delete_session(api: &Api) {
+    api.send("DELETE", SESSION_PATH, None, "").await.expect_ok();
+}
+
+/// Sends an insert through server 0 to server 1, which crashes once it is durable. Server 0 gets the new map, and so
+/// can retry, only after `change_session` has run on server 2. Returns the reply of server 0.
+async fn interrupt_forwarded_insert(cluster: &mut Cluster, change_session: impl AsyncFnOnce(&Api)) -> HttpReply {
+    let (forwarder, successor) = (cluster.api(0), cluster.api(2));
+    let old_lsn = successor.get(SESSION_PATH).await.json()["lsn"].clone();
+    cluster.nodes[0].link.is_control_cut.send_replace(true);
+    cluster.nodes[1].link.are_replies_held.send_replace(true);
+    let interruption = async {
+        wait_until(async || successor.get(SESSION_PATH).await.json()["lsn"] != old_lsn).await;
+        cluster.crash_node(1);
+        successor.post("/v1/sessions/a/move", json!({"server": "server-2"})).await.expect_ok();
+        change_session(&successor).await;
+        cluster.nodes[0].link.is_control_cut.send_replace(false);
+    };
+    tokio::join!(forwarder.transact("a", &[CREATE, INSERT]), interruption).0
+}
+
+async fn start_cluster() -> Cluster {
+    let cluster = Cluster::start(3).await;
+    cluster.create_ledger("a", 1).await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_poll_does_not_restart_its_workflow_after_a_delete() {
+    let cluster = start_cluster().await;
+    let steps = json!([build_statements(&[CREATE, INSERT]), {"signal": "approval"}]);
+    let body = json!({"name": "sql_script", "input": {"steps": steps}}).to_string();
+    let (api, owner) = (cluster.api(0), cluster.api(1));
+    for api in [&api, &owner] {
+        owner.transact("a", &[CREATE]).await.expect_ok();
+        let long_poll = api.send("PUT", "/v1/sessions/a/workflows/pay?wait_ms=20000", None, body.clone());
+        let delete = async {
+            wait_until(async || api.query_value("a", COUNT).await == 1).await;
+            delete_session(api).await;
+        };
+        let (reply, ()) = tokio::join!(long_poll, delete);
+        assert_eq!(reply.expect_error(404, "session_deleted")["outcome"], "unknown");
+        api.get(SESSION_PATH).await.expect_error(404, "not_found");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_does_not_recreate_a_deleted_session() {
+    let mut cluster = start_cluster().await;
+    let reply = interrupt_forwarded_insert(&mut cluster, delete_session).await;
+    assert_eq!(reply.expect_error(404, "session_deleted")["outcome"], "unknown");
+    cluster.api(0).get(SESSION_PATH).await.expect_error(404, "not_found");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_does_not_reach_a_recreated_session() {
+    let mut cluster = start_cluster().await;
+    let recreate = async |api: &Api| {
+        delete_session(api).await;
+        api.transact("a", &[CREATE]).await.expect_ok();
+    };
+    let reply = interrupt_forwarded_insert(&mut cluster, recreate).await;
+    assert_eq!(reply.expect_error(404, "session_deleted")["outcome"], "unknown");
+    assert_eq!(cluster.api(0).query_value("a", COUNT).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failover_is_transparent_for_the_write_that_recreates_a_session() {
+    let mut cluster = start_cluster().await;
+    delete_session(&cluster.api(0)).await;
+    let reply = interrupt_forwarded_insert(&mut cluster, async |_| {}).await;
+    assert_eq!(reply.expect_ok()["lsn"], 1);
+    assert_eq!(cluster.api(0).query_value("a", COUNT).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_write_recreates_a_session_through_a_server_that_missed_the_delete() {
+    let cluster = start_cluster().await;
+    let (owner, other) = (cluster.api(1), cluster.api(0));
+    owner.transact("source", &[CREATE]).await.expect_ok();
+
+    delete_session(&owner).await;
+    other.transact("a", &[CREATE]).await.expect_ok();
+    delete_session(&owner).await;
+    other.post("/v1/sessions/source/clone", json!({"target": "a"})).await.expect_ok();
+    let file = owner.get("/v1/sessions/a/database").await.body;
+    delete_session(&owner).await;
+    other.send("PUT", "/v1/sessions/a/database", None, file).await.expect_ok();
+    delete_session(&cluster.api(2)).await;
+}
