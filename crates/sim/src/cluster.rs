@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use quirelog_store::memory::DiskImage;
 use tokio::sync::oneshot;
 
@@ -12,7 +13,7 @@ use crate::environment::{BulkCondition, Host, Process, World};
 use crate::fault_plan::{Fault, PlannedFault, generate_faults};
 use crate::scenario::{FAULT_PHASE_MS, Scenario};
 use crate::store_node::StoreNode;
-use crate::{Check, checker, server};
+use crate::{Check, Suite, checker, engine, server};
 
 const PROGRESS_TIMEOUT_MS: u64 = 120_000;
 /// How often a store node refreshes its status.
@@ -24,20 +25,27 @@ pub struct Cluster {
     stores: BTreeMap<Host, StoreNode>,
     processes: BTreeMap<Host, Process>,
     start_times_ms: BTreeMap<Host, u64>,
+    stop_signals: BTreeMap<Host, oneshot::Sender<()>>,
     replica_checker: ReplicaChecker,
 }
 
+fn is_finished(completion: &mut oneshot::Receiver<()>) -> bool {
+    completion.try_recv().is_ok()
+}
+
 impl Cluster {
-    pub fn new(world: Arc<World>) -> Self {
-        let scenario = Arc::new(Scenario::generate(world.clone()));
+    pub fn new(world: Arc<World>, suite: Suite) -> Self {
+        let scenario = Arc::new(Scenario::generate(world.clone(), suite));
         let stores = (1..=scenario.store_count).map(|node| (Host::Store(node), StoreNode::format(&scenario, node)));
         let start_times_ms = scenario.list_hosts().into_iter().map(|host| (host, 0)).collect();
-        let (processes, replica_checker) = Default::default();
-        Self { world, stores: stores.collect(), scenario, processes, start_times_ms, replica_checker }
+        let (processes, stop_signals, replica_checker) = Default::default();
+        Self { world, stores: stores.collect(), scenario, processes, start_times_ms, stop_signals, replica_checker }
     }
 
     pub fn run(mut self) {
         let mut faults = generate_faults(&self.scenario);
+        let mut workload = (self.scenario.suite != Suite::Pages)
+            .then(|| self.start_task(Host::Client, engine::run_workload(self.scenario.clone())));
         while self.world.get_time_ms() < FAULT_PHASE_MS && !self.world.has_violation() {
             while let Some(planned) = faults.pop_front_if(|planned| planned.start_ms <= self.world.get_time_ms()) {
                 self.inject_fault(planned);
@@ -45,21 +53,41 @@ impl Cluster {
             self.run_millisecond();
         }
 
-        self.run_until("a new commit in every session", |cluster| {
-            let Scenario { sessions, history, .. } = &*cluster.scenario;
-            sessions.iter().all(|session| history.has_acknowledged_step_since(session, FAULT_PHASE_MS))
-        });
+        if self.scenario.suite == Suite::Pages {
+            self.run_until("a new commit in every session", |cluster| {
+                let Scenario { sessions, history, .. } = &*cluster.scenario;
+                sessions.iter().all(|session| history.has_acknowledged_step_since(session, FAULT_PHASE_MS))
+            });
+        } else {
+            self.run_until("the clients' last operations", |_| workload.as_mut().is_some_and(is_finished));
+            if self.scenario.suite.can_lose_data() {
+                return self.run_to_end(Host::Client, "the last reads", engine::read_sessions(self.scenario.clone()));
+            }
+            self.run_to_end(Host::Client, "the workflows", engine::wait_for_recovery(self.scenario.clone()));
+            // New processes have empty caches.
+            self.scenario.list_servers().into_iter().for_each(|host| self.crash_process(host, 0));
+            self.run_to_end(Host::Client, "the last reads", engine::read_sessions(self.scenario.clone()));
+        }
 
-        self.scenario.list_servers().into_iter().for_each(|host| self.kill_process(host));
-        let (sender, mut receiver) = oneshot::channel();
-        let audit = checker::run_audit(self.scenario.clone());
-        let auditor = Process::start(self.world.get_time_ms(), async move {
-            audit.await;
-            sender.send(()).ok();
-        });
-        self.processes.insert(Host::Auditor, auditor);
-        self.run_until("the end of the audit", |_| receiver.try_recv().is_ok());
+        for host in self.scenario.list_servers() {
+            self.crash_process(host, u64::MAX);
+        }
+        self.run_to_end(Host::Auditor, "the end of the audit", checker::run_audit(self.scenario.clone()));
         self.run_until("ready store nodes", |cluster| cluster.stores.values().all(|store| store.get_status().is_ready));
+    }
+
+    /// Replaces the process of `host`. The result tells when `main` has returned.
+    fn start_task(&mut self, host: Host, main: impl Future<Output = ()> + Send + 'static) -> oneshot::Receiver<()> {
+        self.kill_process(host);
+        let (sender, receiver) = oneshot::channel();
+        let process = Process::start(self.world.get_time_ms(), main.map(|()| _ = sender.send(())));
+        self.processes.insert(host, process);
+        receiver
+    }
+
+    fn run_to_end(&mut self, host: Host, description: &str, main: impl Future<Output = ()> + Send + 'static) {
+        let mut completion = self.start_task(host, main);
+        self.run_until(description, |_| is_finished(&mut completion));
     }
 
     fn run_until(&mut self, description: &str, mut condition: impl FnMut(&Self) -> bool) {
@@ -80,7 +108,14 @@ impl Cluster {
         for (host, _) in self.start_times_ms.extract_if(.., |_, start_ms| *start_ms <= time_ms) {
             let process = match self.stores.get_mut(&host) {
                 Some(store) => store.start_process(&self.scenario),
-                None => Process::start(time_ms, server::run_server(self.scenario.clone(), host)),
+                None if self.scenario.suite == Suite::Pages => {
+                    Process::start(time_ms, server::run_server(self.scenario.clone(), host))
+                }
+                None => {
+                    let (sender, stop_signal) = oneshot::channel();
+                    self.stop_signals.insert(host, sender);
+                    Process::start(time_ms, engine::run_engine(self.scenario.clone(), host, stop_signal))
+                }
             };
             self.processes.insert(host, process);
         }
@@ -88,6 +123,16 @@ impl Cluster {
         for (host, process) in &mut self.processes {
             let _span = tracing::info_span!("process", ?host, time_ms).entered();
             process.run_until(time_ms, notified_hosts.contains(host));
+        }
+        let exits = std::mem::take(&mut *self.scenario.exits.lock());
+        for (host, blocking_work) in exits {
+            self.scenario.network.close_host(host);
+            self.processes.remove(&host).expect("the process has just run").exit(blocking_work);
+            self.start_times_ms.insert(host, time_ms + self.world.draw_number(1..500));
+        }
+        self.scenario.network.close_dropped_sockets();
+        for (&host, store) in self.stores.iter().filter(|(host, _)| notified_hosts.contains(host)) {
+            self.replica_checker.check_disk(&self.world, host, &store.disk.image.lock());
         }
         if time_ms.is_multiple_of(STATUS_INTERVAL_MS) {
             self.stores.values().for_each(|store| self.replica_checker.check_status(&self.world, store.get_status()));
@@ -106,7 +151,7 @@ impl Cluster {
     }
 
     fn isolate_host(&self, host: Host, end_ms: u64) {
-        for other in self.scenario.list_hosts() {
+        for other in self.scenario.list_hosts().into_iter().chain([Host::Client]) {
             self.scenario.network.block_until(host, other, end_ms);
             self.scenario.network.block_until(other, host, end_ms);
         }
@@ -129,6 +174,17 @@ impl Cluster {
             Fault::Pause(host) => {
                 self.processes.get_mut(&host).into_iter().for_each(|process| process.pause_until(end_ms));
                 "fault.pauses"
+            }
+            Fault::LongPause(host, duration_ms) => {
+                self.processes
+                    .get_mut(&host)
+                    .into_iter()
+                    .for_each(|process| process.pause_until(start_ms + duration_ms));
+                "fault.long_pauses"
+            }
+            Fault::GracefulStop(host) => {
+                self.stop_signals.remove(&host).into_iter().for_each(|signal| _ = signal.send(()));
+                return;
             }
             Fault::ClockJump(host) => {
                 self.processes.get_mut(&host).into_iter().for_each(|process| process.jump_clock(end_ms - start_ms));
@@ -162,6 +218,13 @@ impl Cluster {
                 self.crash_process(host, end_ms);
                 *self.stores[&host].disk.image.lock() = self.stores[&host].backup.clone();
                 "fault.disk_rollbacks"
+            }
+            Fault::MachineRestore(host) => {
+                self.inject_fault(PlannedFault { fault: Fault::DiskRollback(host), ..planned });
+                *self.stores[&host].disk.witness.lock() = None;
+                // The new history reuses the log positions of the old one.
+                self.replica_checker = ReplicaChecker::default();
+                "fault.machine_restores"
             }
             Fault::DiskWipe(host) => {
                 self.crash_process(host, end_ms);

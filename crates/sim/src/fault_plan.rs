@@ -1,8 +1,9 @@
-//! Draws the faults of one seed. They overlap freely, and all end with the fault phase. Only one store node ever loses
-//! synced data, since two lost disks can hold the only copies of a commit.
+//! Draws the faults of one seed. They overlap freely, and all but long pauses end with the fault phase. Two lost disks
+//! can hold the only copies of a commit, so only one store node loses synced data, unless the suite allows a refusal.
 
 use std::collections::VecDeque;
 
+use crate::Suite;
 use crate::environment::{BulkCondition, Host};
 use crate::scenario::{FAULT_PHASE_MS, Scenario};
 
@@ -13,6 +14,10 @@ pub enum Fault {
     /// A crash that also erases the witness, and of which other hosts are not told.
     PowerLoss(Host),
     Pause(Host),
+    /// A pause of this many milliseconds, which outlasts the fault phase and most timeouts.
+    LongPause(Host, u64),
+    /// The server hands its slots over and finishes its requests, and then restarts.
+    GracefulStop(Host),
     /// Moves the host's clock forward by the fault's duration.
     ClockJump(Host),
     Isolation(Host),
@@ -25,6 +30,8 @@ pub enum Fault {
     DiskBackup(Host),
     /// A crash after which the disk holds the last backup.
     DiskRollback(Host),
+    /// A `DiskRollback` that also erases the witness, so that the node cannot know of it.
+    MachineRestore(Host),
     /// A crash after which the disk is empty.
     DiskWipe(Host),
     /// A crash after which the disk has the applied state but no log.
@@ -36,6 +43,16 @@ pub enum Fault {
     Bulk(BulkCondition),
 }
 
+impl Fault {
+    fn changes_disk_or_witness(self) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            PowerLoss(_) | DiskBackup(_) | DiskRollback(_) | DiskWipe(_) | LogLoss(_) | DiskDamage(_) | BitFlips(_)
+        )
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct PlannedFault {
     pub fault: Fault,
@@ -45,16 +62,86 @@ pub struct PlannedFault {
 
 /// In order of start time.
 pub fn generate_faults(scenario: &Scenario) -> VecDeque<PlannedFault> {
+    let mut faults = generate_tolerated_faults(scenario);
+    match scenario.suite {
+        Suite::Pages => {}
+        Suite::Engine | Suite::Deletes => faults.extend(generate_server_faults(scenario)),
+        Suite::LostDisks => {
+            faults.retain(|planned| !planned.fault.changes_disk_or_witness());
+            faults.extend(generate_disk_losses(scenario));
+        }
+        Suite::RestoredCluster => {
+            // Only the serving processes remember what the disks have lost.
+            faults.retain(|planned| {
+                !planned.fault.changes_disk_or_witness() && !matches!(planned.fault, Fault::Crash(Host::Server(_)))
+            });
+            faults.extend(generate_restore(scenario));
+        }
+    }
+    faults.retain(|planned| planned.start_ms < FAULT_PHASE_MS);
+    faults.sort_by_key(|planned| planned.start_ms);
+    faults.into()
+}
+
+fn plan_fault(fault: Fault, start_ms: u64, duration_ms: u64) -> PlannedFault {
+    PlannedFault { fault, start_ms, end_ms: FAULT_PHASE_MS.min(start_ms + duration_ms) }
+}
+
+fn generate_server_faults(scenario: &Scenario) -> Vec<PlannedFault> {
+    let (world, servers) = (&scenario.world, scenario.list_servers());
+    let mut faults = Vec::new();
+    for _ in 0..world.draw_number(0..4) {
+        let fault = world.draw_item(&[Fault::GracefulStop, Fault::Crash])(world.draw_item(&servers));
+        faults.push(plan_fault(fault, world.draw_number(0..FAULT_PHASE_MS), world.draw_number(1..500)));
+    }
+    if world.draw_chance(20) {
+        let (start_ms, duration_ms) = (world.draw_number(3_000..FAULT_PHASE_MS), world.draw_number(6_000..35_000));
+        let paused_servers = servers.iter().filter(|_| world.draw_chance(70));
+        faults.extend(paused_servers.map(|&host| plan_fault(Fault::LongPause(host, duration_ms), start_ms, 0)));
+    }
+    faults
+}
+
+/// One node misses the newest commits, and each of the others loses them in a way that leaves evidence.
+fn generate_disk_losses(scenario: &Scenario) -> Vec<PlannedFault> {
+    let (world, stores) = (&scenario.world, scenario.list_stores());
+    let (start_ms, lag_ms) = (world.draw_number(500..3_000), world.draw_number(500..2_500));
+    let stale_store = (stores.len() > 1).then(|| world.draw_item(&stores));
+    let mut faults = Vec::new();
+    for store in stores {
+        if Some(store) == stale_store {
+            let lag = world.draw_item(&[Fault::Isolation, Fault::Crash])(store);
+            faults.push(plan_fault(lag, start_ms, lag_ms + world.draw_number(0..300)));
+            continue;
+        }
+        let loss = world.draw_item(&[Fault::DiskRollback, Fault::DiskRollback, Fault::DiskWipe, Fault::LogLoss])(store);
+        faults.push(plan_fault(Fault::DiskBackup(store), start_ms + world.draw_number(0..lag_ms / 2), 0));
+        faults.push(plan_fault(loss, start_ms + lag_ms, world.draw_number(1..400)));
+    }
+    faults
+}
+
+fn generate_restore(scenario: &Scenario) -> Vec<PlannedFault> {
+    let world = &scenario.world;
+    let backup_ms = world.draw_number(500..2_500);
+    let restore_ms = backup_ms + world.draw_number(500..2_000);
+    let plan_store = |store| {
+        let restore = plan_fault(Fault::MachineRestore(store), restore_ms, world.draw_number(1..400));
+        [plan_fault(Fault::DiskBackup(store), backup_ms, 0), restore]
+    };
+    scenario.list_stores().into_iter().flat_map(plan_store).collect()
+}
+
+/// The faults after which the cluster must recover by itself.
+fn generate_tolerated_faults(scenario: &Scenario) -> Vec<PlannedFault> {
     let world = &scenario.world;
     let (hosts, stores, servers) = (scenario.list_hosts(), scenario.list_stores(), scenario.list_servers());
     let lossy_store = world.draw_item(&stores);
     let mut faults = Vec::new();
     for _ in 0..world.draw_number(2..14) {
         let time_ms = world.draw_number(0..FAULT_PHASE_MS);
-        let mut add_fault = |fault, delay_ms, duration_ms| {
-            let start_ms = time_ms + delay_ms;
-            faults.push(PlannedFault { fault, start_ms, end_ms: FAULT_PHASE_MS.min(start_ms + duration_ms) });
-        };
+        let mut add_fault =
+            |fault, delay_ms, duration_ms| faults.push(plan_fault(fault, time_ms + delay_ms, duration_ms));
         let duration_ms = world.draw_number(1..world.draw_item(&[100, 1_000, 2_500]));
         let (host, store) = (world.draw_item(&hosts), world.draw_item(&stores));
         match world.draw_number(0..28) {
@@ -123,7 +210,5 @@ pub fn generate_faults(scenario: &Scenario) -> VecDeque<PlannedFault> {
             faults.push(PlannedFault { fault, start_ms: end_ms, end_ms: end_ms + world.draw_number(1..500) });
         }
     }
-    faults.retain(|planned| planned.start_ms < FAULT_PHASE_MS);
-    faults.sort_by_key(|planned| planned.start_ms);
-    faults.into()
+    faults
 }

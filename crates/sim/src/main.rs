@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::Instant;
 
 use clap::Parser;
-use quirelog_sim::{Counts, Violation, run_seed};
+use quirelog_sim::{Counts, Suite, Violation};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -17,6 +17,8 @@ const PROGRESS_INTERVAL_SEEDS: u64 = 10_000;
 /// Simulates a Quirelog cluster under faults. The same seed on the same code repeats a run exactly.
 #[derive(Parser)]
 struct Options {
+    #[arg(long, value_enum, default_value_t = Suite::Pages)]
+    suite: Suite,
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
     #[arg(long, default_value_t = 1_000)]
@@ -43,7 +45,7 @@ fn main() -> ExitCode {
             let indexes = std::iter::repeat_with(|| started_count.fetch_add(1, Ordering::Relaxed));
             let seeds = indexes.take_while(|&index| index < options.seed_count);
             let mut seeds = seeds.map(|index| options.first_seed.wrapping_add(index));
-            scope.spawn(move || seeds.try_for_each(|seed| sender.send((seed, run_seed(seed))).ok()));
+            scope.spawn(move || seeds.try_for_each(|seed| sender.send((seed, options.suite.run_seed(seed))).ok()));
         }
         for (seed, report) in reports {
             if let Some(Violation { check, time_ms, detail }) = report.violation {

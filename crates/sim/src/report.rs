@@ -38,12 +38,20 @@ pub enum Check {
     /// An object key never gets different contents.
     ImmutableObjects,
     HotBudget,
-    /// Replicas that have applied the same entries report the same usage.
+    /// Replicas that have applied the same entries report the same usage and store the same state.
     ReplicaAgreement,
     /// After the faults end, every session commits and every store node becomes ready.
     Progress,
     /// At rest, both tiers hold exactly what the sessions reference.
     NoLeaks,
+    /// A transaction, a workflow step or a message takes effect once, and in order.
+    ExactlyOnce,
+    /// What a session held before a delete never appears after it.
+    DeletesAreFinal,
+    /// A started workflow completes with all its effects, and no timer is early.
+    Workflows,
+    /// No fault becomes a step's result, or a reply that blames the request or the stored data.
+    ErrorClasses,
     /// Nothing panics, and no store node stops by itself.
     NoCrash,
 }

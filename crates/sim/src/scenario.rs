@@ -3,23 +3,30 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use quirelog_format::{ClusterId, SessionId, ShardId};
 use quirelog_pages::PagesConfig;
 use quirelog_protocol::StoreClientConfig;
 use quirelog_protocol::control::{ClusterSettings, NodeId, StoreInfo};
 use quirelog_store::node::NodeConfig;
 
-use crate::checker::History;
+use crate::Suite;
+use crate::checker::{EffectHistory, History};
 use crate::environment::{Bucket, Host, HostTransport, Network, World};
 
 pub const FAULT_PHASE_MS: u64 = 6_000;
 
 /// What all processes of a simulation share.
 pub struct Scenario {
+    pub suite: Suite,
     pub world: Arc<World>,
     pub network: Arc<Network>,
     pub bucket: Arc<Bucket>,
+    /// Of the `Pages` suite.
     pub history: History,
+    /// Of the other suites.
+    pub effects: EffectHistory,
     pub settings: ClusterSettings,
     pub store_count: u64,
     pub server_count: u64,
@@ -27,6 +34,10 @@ pub struct Scenario {
     pub max_page_count: u64,
     /// Whether servers send heartbeats and mostly follow the slot assignment. Otherwise they compete freely.
     pub uses_assignment: bool,
+    /// Whether store nodes flush after every batch, so that replicas often store the same log position.
+    flushes_every_batch: bool,
+    /// The processes that asked to exit, each with the work of its blocking threads.
+    pub exits: Mutex<Vec<(Host, BoxFuture<'static, ()>)>>,
 }
 
 pub fn create_store_info(node: u64) -> StoreInfo {
@@ -34,26 +45,38 @@ pub fn create_store_info(node: u64) -> StoreInfo {
 }
 
 impl Scenario {
-    pub fn generate(world: Arc<World>) -> Self {
+    pub fn generate(world: Arc<World>, suite: Suite) -> Self {
         let shard_count = world.draw_item(&[1, 1, 2]);
+        // The engine's own tables take about 20 pages.
+        let small_budget_bytes = if suite == Suite::Pages { 64 << 10 } else { 256 << 10 };
         let create_session_id = |index| SessionId::new(&format!("ledger-{index}")).expect("the id is short");
         Self {
             network: Arc::new(Network::new(world.clone())),
             bucket: Arc::new(Bucket::new(world.clone())),
             history: History::new(world.clone()),
+            effects: EffectHistory::new(world.clone()),
             settings: ClusterSettings {
                 cluster_id: ClusterId(1),
                 shard_count,
-                hot_budget_bytes: u64::from(shard_count) * world.draw_item(&[64 << 10, 64 << 10, 1 << 30]),
+                hot_budget_bytes: u64::from(shard_count)
+                    * world.draw_item(&[small_budget_bytes, small_budget_bytes, 1 << 30]),
                 promotion_threshold_bytes: world.draw_item(&[4 << 10, 8 << 10, 32 << 10]),
             },
-            store_count: world.draw_item(&[3, 3, 3, 4]),
-            server_count: world.draw_item(&[2, 2, 3]),
+            store_count: world.draw_item(if suite == Suite::LostDisks { &[1, 3, 3, 3, 4] } else { &[3, 3, 3, 4] }),
+            server_count: world.draw_item(if suite == Suite::Pages { &[2, 2, 3] } else { &[1, 2, 2, 3] }),
             sessions: (0..world.draw_number(2..4)).map(create_session_id).collect(),
             max_page_count: world.draw_item(&[12, 40, 64]),
             uses_assignment: world.draw_chance(20),
+            flushes_every_batch: world.draw_chance(20),
+            exits: Mutex::default(),
+            suite,
             world,
         }
+    }
+
+    /// Ends the process of `host` after this millisecond. It restarts soon after.
+    pub fn request_exit(&self, host: Host, blocking_work: BoxFuture<'static, ()>) {
+        self.exits.lock().push((host, blocking_work));
     }
 
     pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
@@ -87,7 +110,7 @@ impl Scenario {
             max_message_bytes: world.draw_item(&[16 << 10, 1 << 20]),
             max_proposal_bytes: world.draw_item(&[32 << 10, 1 << 20]),
             entry_cache_bytes: world.draw_item(&[1 << 10, 1 << 20]),
-            flush_bytes: world.draw_item(&[8 << 10, 64 << 10, 1 << 20]),
+            flush_bytes: if self.flushes_every_batch { 1 } else { world.draw_item(&[8 << 10, 64 << 10, 1 << 20]) },
             retention_bytes: world.draw_item(&[8 << 10, 1 << 20]),
             ..NodeConfig::new(NodeId(node), create_store_info(node), world.draw_seed())
         };

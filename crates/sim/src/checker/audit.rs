@@ -12,10 +12,10 @@ use quirelog_protocol::shard::{Query, Reply, SessionFilter};
 use tokio::time::{Instant, sleep};
 
 use super::check_all_pages;
-use crate::Check;
 use crate::environment::Host;
 use crate::scenario::Scenario;
 use crate::server::Server;
+use crate::{Check, Suite};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Longer than any pin's timeout and any bulk request's delay.
@@ -39,8 +39,13 @@ pub async fn run_audit(scenario: Arc<Scenario>) {
 
 async fn read_session(auditor: &Server, id: &SessionId) -> quirelog_pages::Result<()> {
     // The highest assignment version refuses any open of a dead server that is still in the network.
-    let session = auditor.open_session(id, u64::MAX, true).await?;
-    check_all_pages(&auditor.scenario, &session.get_view().await?).await?;
+    let session = if auditor.scenario.suite == Suite::Pages {
+        let session = auditor.open_session(id, u64::MAX, true).await?;
+        check_all_pages(&auditor.scenario, &session.get_view().await?).await?;
+        session
+    } else {
+        auditor.pages.open_session(id.clone(), u64::MAX, true).await?
+    };
     auditor.verify_session(&session).await?;
     session.close().await
 }

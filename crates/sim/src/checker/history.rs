@@ -11,6 +11,7 @@ use quirelog_format::{DatabaseState, Epoch, Lsn, Page, SessionId, SessionUid, Wo
 use quirelog_pages::{CommitError, Outcome, OwnedSession};
 use quirelog_protocol::shard::Ownership;
 
+use super::{Verdict, ensure_condition};
 use crate::Check;
 use crate::environment::World;
 
@@ -55,12 +56,6 @@ struct State {
     /// The epochs whose delete may have taken effect.
     deletes: BTreeSet<Ownership>,
     acknowledged_start_times_ms: BTreeMap<SessionId, u64>,
-}
-
-type Verdict = Result<(), (Check, String)>;
-
-fn ensure_condition(condition: bool, check: Check, describe: impl FnOnce() -> String) -> Verdict {
-    if condition { Ok(()) } else { Err((check, describe())) }
 }
 
 fn get_ownership(session: &OwnedSession) -> Ownership {

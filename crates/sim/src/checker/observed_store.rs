@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use quirelog_format::{ObjectKey, PackInfo, ShardId, Tier};
-use quirelog_protocol::control::{ControlReply, ControlRequest};
+use quirelog_protocol::control::{ControlReply, ControlRequest, FULL_LOAD};
 use quirelog_protocol::shard::{Command, CreditGrant, Edit, EditKind, NewPack, Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreClient, StoreError, StoreFuture};
 
 use crate::Check;
+use crate::environment::Host;
 use crate::scenario::Scenario;
 
 pub struct ObservedStore {
@@ -22,6 +23,15 @@ fn list_added_bulk_packs(edit: &Edit) -> impl Iterator<Item = &PackInfo> {
 }
 
 impl ObservedStore {
+    pub async fn connect(scenario: Arc<Scenario>, host: Host) -> Arc<Self> {
+        loop {
+            let connection = StoreClient::connect(scenario.create_transport(host), scenario.generate_client_config());
+            if let Ok(client) = connection.await {
+                return Arc::new(Self { scenario, client });
+            }
+        }
+    }
+
     fn submit_edit(&self, shard: ShardId, edit: Edit) -> StoreFuture<Reply> {
         let (scenario, ownership) = (self.scenario.clone(), edit.ownership);
         for info in list_added_bulk_packs(&edit) {
@@ -82,7 +92,11 @@ impl Store for ObservedStore {
         self.observe_reply(self.client.query(shard, query), false)
     }
 
-    fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
+    fn call_control(&self, mut request: ControlRequest) -> StoreFuture<ControlReply> {
+        // The engine measures its load in real CPU time.
+        if let ControlRequest::Heartbeat { load, .. } = &mut request {
+            load.iter_mut().for_each(|(_, load)| *load = self.scenario.world.draw_number(0..FULL_LOAD.into()) as u32);
+        }
         self.client.call_control(request)
     }
 }

@@ -1,18 +1,26 @@
-//! Detects a diverged replica even if it never leads, from samples of each store node's status.
+//! Detects a diverged replica even if it never leads, from samples of each store node's status and stored state.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
+use bytes::Bytes;
 use quirelog_protocol::shard::ShardUsage;
-use quirelog_store::node::NodeStatus;
-use quirelog_store::storage::GroupId;
+use quirelog_store::memory::DiskImage;
+use quirelog_store::node::{APPLIED_RECORD_KEY, NodeStatus};
+use quirelog_store::storage::{AppliedView, GroupId};
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::Check;
-use crate::environment::World;
+use crate::environment::{Host, World};
 
 #[derive(Default)]
 pub struct ReplicaChecker {
     /// The first sample at each applied index.
     usages: BTreeMap<(GroupId, u64), ShardUsage>,
+    /// The first hash of the stored state with each applied record, which holds its log position.
+    state_hashes: BTreeMap<(GroupId, Bytes), (Host, u64)>,
+    /// The applied record of each replica's last hash.
+    hashed_records: BTreeMap<(Host, GroupId), Bytes>,
 }
 
 impl ReplicaChecker {
@@ -23,6 +31,34 @@ impl ReplicaChecker {
             if usage != expected {
                 let detail = format!("{group} has {usage:?} at index {index}, expected {expected:?}");
                 world.record_violation(Check::ReplicaAgreement, detail);
+            }
+        }
+    }
+
+    /// Hashes each state that `host` has flushed since the last call. A state with a damaged value has no hash.
+    pub fn check_disk(&mut self, world: &World, host: Host, image: &DiskImage) {
+        for (&group, map) in &image.maps {
+            // The bytes of a shard depend on when it was flushed.
+            if group != GroupId::CONTROL {
+                continue;
+            }
+            let Ok(Some(record)) = map.get(&APPLIED_RECORD_KEY) else { continue };
+            if self.hashed_records.insert((host, group), record.clone()).as_ref() == Some(&record) {
+                continue;
+            }
+            let Ok(pairs) = map.scan(&[], None, usize::MAX) else { continue };
+            let mut hasher = Xxh3::new();
+            std::hash::Hash::hash(&pairs, &mut hasher);
+            match self.state_hashes.entry((group, record)) {
+                Entry::Vacant(entry) => drop(entry.insert((host, hasher.digest()))),
+                Entry::Occupied(entry) if entry.get().1 == hasher.digest() => {
+                    world.count_event("replicas.equal_hashes")
+                }
+                Entry::Occupied(entry) => {
+                    let ((_, record), (other_host, _)) = (entry.key(), entry.get());
+                    let detail = format!("{host:?} and {other_host:?} store different states of {group} at {record:?}");
+                    world.record_violation(Check::ReplicaAgreement, detail);
+                }
             }
         }
     }

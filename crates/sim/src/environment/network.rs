@@ -2,7 +2,7 @@
 //! stream had sent still arrives, however late, so a resent request is both late and duplicated. Streams between store
 //! nodes can also lose, repeat and reorder whole writes, which are whole frames.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use super::{Host, World};
 const MAX_RETRANSMISSION_DELAY_MS: u64 = 300;
 
 pub struct Network {
-    world: Arc<World>,
+    pub world: Arc<World>,
     state: Mutex<State>,
 }
 
@@ -28,6 +28,8 @@ pub struct Network {
 struct State {
     /// The two ends of a connection have ids that differ in the lowest bit. A closed end is absent.
     endpoints: BTreeMap<u64, Endpoint>,
+    /// See `close_dropped_sockets`.
+    dropped_ids: BTreeSet<u64>,
     connection_count: u64,
     listeners: BTreeMap<Host, mpsc::UnboundedSender<Stream>>,
     /// By source and destination.
@@ -83,13 +85,20 @@ impl Network {
         self.world.notify_host(host);
     }
 
+    /// Closes them in the order of their ids, because a graceful stop drops idle connections in a random order.
+    pub fn close_dropped_sockets(self: &Arc<Self>) {
+        let ids = std::mem::take(&mut self.state.lock().dropped_ids);
+        ids.into_iter().for_each(|id| self.close_endpoint(id));
+    }
+
     fn list_endpoints(&self, host: Host) -> Vec<u64> {
         self.state.lock().endpoints.iter().filter(|(_, endpoint)| endpoint.host == host).map(|(id, _)| *id).collect()
     }
 
-    fn open_connection(self: &Arc<Self>, client: Host, server: Host) -> io::Result<Stream> {
+    pub fn open_connection(self: &Arc<Self>, client: Host, server: Host) -> io::Result<Stream> {
         let mut state = self.state.lock();
-        let listener = state.listeners.get(&server).ok_or(ErrorKind::ConnectionRefused)?.clone();
+        let listener = state.listeners.get(&server).filter(|listener| !listener.is_closed());
+        let listener = listener.ok_or(ErrorKind::ConnectionRefused)?.clone();
         state.connection_count += 1;
         let client_id = 2 * state.connection_count;
         for (id, host, remote_host) in [(client_id, client, server), (client_id ^ 1, server, client)] {
@@ -112,7 +121,9 @@ impl Network {
     fn write_segment(self: &Arc<Self>, id: u64, segment: Bytes) -> io::Result<()> {
         let state = &mut *self.state.lock();
         let endpoint = state.endpoints.get_mut(&id).ok_or(ErrorKind::ConnectionReset)?;
-        self.world.extend_trace((id, &segment));
+        // HTTP replies carry the real date, so the client traces their bodies instead.
+        let is_http = !matches!((endpoint.host, endpoint.remote_host), (Host::Store(_), _) | (_, Host::Store(_)));
+        self.world.extend_trace((id, segment.len(), (!is_http).then_some(&segment)));
         let is_after_handshake = std::mem::replace(&mut endpoint.has_written, true);
         let is_between_stores = matches!((endpoint.host, endpoint.remote_host), (Host::Store(_), Host::Store(_)));
         if is_after_handshake && is_between_stores && self.world.get_time_ms() < state.unreliable_until_ms {
@@ -188,7 +199,7 @@ struct Socket {
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        self.network.close_endpoint(self.id);
+        self.network.state.lock().dropped_ids.insert(self.id);
     }
 }
 

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::runtime::{Builder, Runtime};
 
 /// A process without input runs this often, so its timers fire up to this late.
@@ -30,6 +31,14 @@ impl Process {
 
     pub fn jump_clock(&mut self, duration_ms: u64) {
         self.clock_jump_ms += duration_ms;
+    }
+
+    /// Drops the tasks, and then polls `blocking_work` once, as a thread that outlives the runtime would.
+    pub fn exit(self, blocking_work: impl Future) {
+        let handle = self.runtime.handle().clone();
+        drop(self);
+        let _context = handle.enter();
+        crate::panics::tolerate_shutdown_panic(|| _ = blocking_work.now_or_never());
     }
 
     /// Runs the tasks until all of them wait for input or for a time after `time_ms`.

@@ -6,6 +6,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -20,6 +21,7 @@ pub enum Host {
     /// By node id.
     Store(u64),
     Server(u64),
+    Client,
     Auditor,
 }
 
@@ -94,6 +96,11 @@ impl World {
 
     pub fn draw_item<T: Clone>(&self, items: &[T]) -> T {
         items[self.draw_number(0..items.len() as u64) as usize].clone()
+    }
+
+    /// Sleeps on the clock of the calling process.
+    pub async fn sleep_randomly(&self, range_ms: Range<u64>) {
+        tokio::time::sleep(Duration::from_millis(self.draw_number(range_ms))).await;
     }
 
     pub fn fill_bytes(&self, bytes: &mut [u8]) {

@@ -14,13 +14,13 @@ impl Server {
         loop {
             let heartbeat = ControlRequest::Heartbeat { server: self.id, info: info.clone(), load: Vec::new() };
             drop(self.store.call_control(heartbeat).await);
-            self.sleep_randomly(100..200).await;
+            self.world.sleep_randomly(100..200).await;
         }
     }
 
     pub(super) async fn maintain_listed_sessions(self: Arc<Self>) {
         loop {
-            self.sleep_randomly(200..1_000).await;
+            self.world.sleep_randomly(200..1_000).await;
             for shard in self.scenario.list_shards() {
                 let slots = self.scenario.sessions.iter().map(|session| session.slot()).collect();
                 let query = Query::ListDue { slots, until_ms: 0, limit: 10 };
@@ -38,7 +38,7 @@ impl Server {
     pub(super) async fn delete_dead_objects(self: Arc<Self>) {
         let pack_store = self.pages.pack_store();
         loop {
-            self.sleep_randomly(0..800).await;
+            self.world.sleep_randomly(0..800).await;
             for shard in self.scenario.list_shards() {
                 let result = match self.world.draw_chance(70) {
                     true => pack_store.collect_garbage(shard).await,

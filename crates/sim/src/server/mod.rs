@@ -3,17 +3,15 @@
 mod background;
 mod owner;
 mod readers;
+mod shutdown;
 mod transaction;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use quirelog_format::SessionId;
 use quirelog_pages::{Error, OwnedSession, Pages, Result};
-use quirelog_protocol::StoreClient;
 use quirelog_protocol::control::{ServerId, SlotAssignment};
 
 use crate::Check;
@@ -39,24 +37,25 @@ pub async fn run_server(scenario: Arc<Scenario>, host: Host) {
     if scenario.uses_assignment {
         tokio::spawn(server.clone().send_heartbeats());
     }
+    if scenario.world.draw_chance(15) {
+        tokio::spawn(server.clone().exit_during_scan());
+    }
     tokio::spawn(server.clone().read_pins());
     tokio::spawn(server.clone().maintain_listed_sessions());
     tokio::spawn(server.delete_dead_objects());
 }
 
+fn create_pages(scenario: &Scenario, store: &Arc<ObservedStore>, host: Host, id: ServerId) -> Pages {
+    let bulk = Arc::new(BulkClient { bucket: scenario.bucket.clone(), host });
+    let pages = Pages::new(store.clone(), bulk, scenario.settings, id, scenario.generate_pages_config());
+    pages.expect("only a disk cache can fail to open")
+}
+
 impl Server {
     pub async fn connect(scenario: Arc<Scenario>, host: Host) -> Self {
-        let client = loop {
-            let connection = StoreClient::connect(scenario.create_transport(host), scenario.generate_client_config());
-            if let Ok(client) = connection.await {
-                break client;
-            }
-        };
-        let store = Arc::new(ObservedStore { scenario: scenario.clone(), client });
-        let bulk = Arc::new(BulkClient { bucket: scenario.bucket.clone(), host });
+        let store = ObservedStore::connect(scenario.clone(), host).await;
         let (world, id) = (scenario.world.clone(), ServerId(scenario.world.draw_seed()));
-        let pages = Pages::new(store.clone(), bulk, scenario.settings, id, scenario.generate_pages_config());
-        let pages = pages.expect("only a disk cache can fail to open");
+        let pages = create_pages(&scenario, &store, host, id);
         Self { scenario, store, pages, world, host, id, owned_sessions: Mutex::default() }
     }
 
@@ -104,9 +103,5 @@ impl Server {
     /// From this process's copy of the cluster map, which may be stale.
     fn get_assignment(&self, session: &SessionId) -> SlotAssignment {
         self.store.client.watch_map().borrow().slots[usize::from(session.slot().0)]
-    }
-
-    async fn sleep_randomly(&self, range_ms: Range<u64>) {
-        tokio::time::sleep(Duration::from_millis(self.world.draw_number(range_ms))).await;
     }
 }

@@ -16,7 +16,7 @@ use crate::scenario::FAULT_PHASE_MS;
 
 impl Server {
     pub(super) async fn compete_for_session(self: Arc<Self>, id: SessionId) {
-        self.sleep_randomly(0..500).await;
+        self.world.sleep_randomly(0..500).await;
         loop {
             let assignment = self.get_assignment(&id);
             let is_assigned = match self.scenario.uses_assignment {
@@ -31,7 +31,7 @@ impl Server {
                     self.owned_sessions.lock().remove(&id);
                 }
             }
-            self.sleep_randomly(0..if self.is_fault_phase() { 2_000 } else { 200 }).await;
+            self.world.sleep_randomly(0..if self.is_fault_phase() { 2_000 } else { 200 }).await;
         }
     }
 
@@ -43,7 +43,7 @@ impl Server {
         while self.check_result(session.get_loss().map_or(Ok(()), Err)).is_some() {
             let result = self.run_operation(session.clone()).await;
             self.check_result(result);
-            self.sleep_randomly(0..120).await;
+            self.world.sleep_randomly(0..120).await;
         }
     }
 

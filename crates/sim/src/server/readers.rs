@@ -27,7 +27,7 @@ impl Server {
     /// Holds a view while maintenance replaces its packs.
     pub(super) async fn read_old_view(&self, session: &OwnedSession) -> Result<()> {
         let view = session.get_view().await?;
-        self.sleep_randomly(0..1_000).await;
+        self.world.sleep_randomly(0..1_000).await;
         check_all_pages(&self.scenario, &view).await
     }
 
@@ -45,7 +45,7 @@ impl Server {
 
     pub(super) async fn read_pins(self: Arc<Self>) {
         loop {
-            self.sleep_randomly(0..1_500).await;
+            self.world.sleep_randomly(0..1_500).await;
             let start_time_ms = self.world.get_time_ms();
             let result = self.read_pin(&self.world.draw_item(&self.scenario.sessions)).await;
             let age_ms = self.world.get_time_ms() - start_time_ms;
@@ -60,7 +60,7 @@ impl Server {
     async fn read_pin(&self, session: &SessionId) -> Result<()> {
         let (pin, mut view) = self.create_pin(session).await?;
         let pinned_state = view.state();
-        self.sleep_randomly(0..1_200).await;
+        self.world.sleep_randomly(0..1_200).await;
         if self.world.draw_chance(50) {
             view = self.pages.open_pin(session, pin).await?;
         }

@@ -2,49 +2,65 @@
 #![cfg(debug_assertions)]
 
 use quirelog_faults::{Defect, set_thread_defect};
-use quirelog_sim::{Check, run_seed};
+use quirelog_sim::{Check, Suite};
 
 const MAX_SEED_COUNT: u64 = 300;
 
-fn assert_defect_caught(defect: Defect, expected_check: Check) {
+fn assert_defect_caught(suite: Suite, defect: Defect, expected_check: Check) {
     set_thread_defect(Some(defect));
-    let is_caught = |seed| run_seed(seed).violation.is_some_and(|violation| violation.check == expected_check);
+    let is_caught =
+        |seed: u64| suite.run_seed(seed).violation.is_some_and(|violation| violation.check == expected_check);
     let seed = (0..MAX_SEED_COUNT).find(|&seed| is_caught(seed)).expect("a seed fails expected_check");
     set_thread_defect(None);
-    assert_eq!(run_seed(seed).violation, None, "seed {seed} also fails without the defect");
+    assert_eq!(suite.run_seed(seed).violation, None, "seed {seed} also fails without the defect");
 }
 
 #[test]
 fn commit_without_epoch_check_is_caught() {
-    assert_defect_caught(Defect::NoEpochCheckOnCommit, Check::SingleOwner);
+    assert_defect_caught(Suite::Pages, Defect::NoEpochCheckOnCommit, Check::SingleOwner);
 }
 
 #[test]
 fn publish_without_epoch_check_is_caught() {
-    assert_defect_caught(Defect::NoEpochCheckOnPublish, Check::SingleOwner);
+    assert_defect_caught(Suite::Pages, Defect::NoEpochCheckOnPublish, Check::SingleOwner);
 }
 
 #[test]
 fn read_without_epoch_check_is_caught() {
-    assert_defect_caught(Defect::NoEpochCheckOnRead, Check::SingleOwner);
+    assert_defect_caught(Suite::Pages, Defect::NoEpochCheckOnRead, Check::SingleOwner);
 }
 
 #[test]
 fn acknowledgement_before_fsync_is_caught() {
-    assert_defect_caught(Defect::AcknowledgeBeforeFsync, Check::Durability);
+    assert_defect_caught(Suite::Pages, Defect::AcknowledgeBeforeFsync, Check::Durability);
 }
 
 #[test]
 fn vote_from_old_disk_is_caught() {
-    assert_defect_caught(Defect::VoteFromOldDisk, Check::Durability);
+    assert_defect_caught(Suite::Pages, Defect::VoteFromOldDisk, Check::Durability);
 }
 
 #[test]
 fn cleanup_that_ignores_pins_is_caught() {
-    assert_defect_caught(Defect::CleanupIgnoresPins, Check::ConsistentReads);
+    assert_defect_caught(Suite::Pages, Defect::CleanupIgnoresPins, Check::ConsistentReads);
 }
 
 #[test]
 fn uncorrected_bit_in_the_only_current_copy_is_caught() {
-    assert_defect_caught(Defect::NoErrorCorrection, Check::Progress);
+    assert_defect_caught(Suite::Pages, Defect::NoErrorCorrection, Check::Progress);
+}
+
+#[test]
+fn scan_that_reports_damage_at_exit_is_caught() {
+    assert_defect_caught(Suite::Pages, Defect::LostReadAheadEndsScan, Check::ConsistentReads);
+}
+
+#[test]
+fn pause_that_fails_a_step_is_caught() {
+    assert_defect_caught(Suite::Engine, Defect::WallClockStepTimeout, Check::ErrorClasses);
+}
+
+#[test]
+fn acknowledgement_before_fsync_is_caught_through_the_engine() {
+    assert_defect_caught(Suite::Engine, Defect::AcknowledgeBeforeFsync, Check::Durability);
 }

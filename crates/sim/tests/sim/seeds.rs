@@ -1,11 +1,10 @@
-use quirelog_sim::{Counts, run_seed};
+use quirelog_sim::{Counts, Suite};
 
-const QUICK_SEED_COUNT: u64 = 40;
 /// Any change of scheduling moves the rare events to other seeds, so the run continues until it has seen them.
 const MAX_SEED_COUNT: u64 = 400;
 
 /// A run without these would pass without having tested much.
-const EXPECTED_EVENTS: &[&str] = &[
+const PAGES_EVENTS: &[&str] = &[
     "bulk.objects_deleted",
     "bulk.objects_recreated_by_late_request",
     "edits.checkpoints",
@@ -19,6 +18,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "fault.disk_damages",
     "fault.disk_rollbacks",
     "fault.disk_wipes",
+    "fault.exits_during_scans",
     "fault.frames_late_or_duplicated",
     "fault.frames_lost",
     "fault.log_losses",
@@ -30,6 +30,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "fenced.edits",
     "reads.confirmed",
     "reads.pinned",
+    "replicas.equal_hashes",
     "sessions.cloned",
     "sessions.imported",
     "sessions.deleted",
@@ -38,26 +39,69 @@ const EXPECTED_EVENTS: &[&str] = &[
     "steps.unknown",
 ];
 
-#[test]
-fn quick_seeds_pass_and_reach_every_kind_of_event() {
+const ENGINE_EVENTS: &[&str] = &[
+    "bulk.objects_deleted",
+    "edits.promotions_and_compactions",
+    "fault.crashes",
+    "fault.disk_rollbacks",
+    "fault.graceful_stops",
+    "fault.long_pauses",
+    "fenced.commits",
+    "reads.pinned",
+    "requests.between_servers",
+    "requests.not_committed",
+    "requests.unknown",
+    "sessions.moved",
+    "workflows.calls",
+    "workflows.completed",
+    "workflows.external_calls",
+    "workflows.signals",
+    "workflows.timers",
+];
+
+fn assert_seeds_pass(suite: Suite, min_seed_count: u64, expected_events: &[&str]) {
     let mut counts = Counts::new();
     for seed in 0..MAX_SEED_COUNT {
-        if seed >= QUICK_SEED_COUNT && EXPECTED_EVENTS.iter().all(|name| counts.contains_key(name)) {
+        if seed >= min_seed_count && expected_events.iter().all(|name| counts.contains_key(name)) {
             break;
         }
-        let report = run_seed(seed);
+        let report = suite.run_seed(seed);
         assert_eq!(report.violation, None, "seed {seed}");
         counts.extend(report.counts);
     }
-    let missing_events: Vec<_> = EXPECTED_EVENTS.iter().filter(|name| !counts.contains_key(*name)).collect();
+    let missing_events: Vec<_> = expected_events.iter().filter(|name| !counts.contains_key(*name)).collect();
     assert!(missing_events.is_empty(), "{missing_events:?}");
+}
+
+fn assert_seeds_repeat(suite: Suite, seeds: std::ops::Range<u64>) {
+    let run_seeds = || seeds.clone().map(|seed| suite.run_seed(seed)).collect::<Vec<_>>();
+    let (reports, other_reports) = std::thread::scope(|scope| {
+        let other_thread = scope.spawn(run_seeds);
+        (run_seeds(), other_thread.join().unwrap())
+    });
+    assert_eq!(reports, other_reports, "{suite:?}");
+    assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
+}
+
+#[test]
+fn quick_seeds_pass_and_reach_every_kind_of_event() {
+    assert_seeds_pass(Suite::Pages, 40, PAGES_EVENTS);
+}
+
+#[test]
+fn engine_seeds_pass_and_reach_every_kind_of_event() {
+    assert_seeds_pass(Suite::Engine, 20, ENGINE_EVENTS);
 }
 
 #[test]
 fn seed_repeats_exactly_on_another_thread() {
-    let run_seeds = || (100..108).map(run_seed).collect::<Vec<_>>();
-    let other_thread = std::thread::spawn(run_seeds);
-    let reports = run_seeds();
-    assert_eq!(reports, other_thread.join().unwrap());
-    assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
+    assert_seeds_repeat(Suite::Pages, 100..108);
+}
+
+#[test]
+fn engine_seed_repeats_exactly_on_another_thread() {
+    assert_seeds_repeat(Suite::Engine, 100..106);
+    for suite in [Suite::Deletes, Suite::LostDisks, Suite::RestoredCluster] {
+        assert_seeds_repeat(suite, 100..102);
+    }
 }

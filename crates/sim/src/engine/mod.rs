@@ -1,0 +1,12 @@
+//! The production serving process, and the clients that use it through HTTP. Only `process` and `workflow` use the
+//! engine's Rust API.
+
+mod audit;
+mod client;
+mod process;
+mod workflow;
+mod workload;
+
+pub use audit::{read_sessions, wait_for_recovery};
+pub use process::run_engine;
+pub use workload::run_workload;
