@@ -184,6 +184,7 @@ queried a live snapshot of an imported session of 24 MiB that had been deleted. 
 So the query probably waited on the stopping process, and a read that the shutdown cancelled was reported as damage. The record does not name
 the server, and the client released the snapshot without another query. So neither that cause nor the snapshot's integrity is proven.
 No other request got `corrupt_data`, no other rule was broken, and the run was not repeated.
+The cause was later reproduced and fixed: see [error-classes.md](error-classes.md).
 
 ### Fixed: a serving process that cannot write its log keeps its slots and serves none
 

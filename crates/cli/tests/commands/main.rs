@@ -4,5 +4,6 @@ mod cli;
 mod cluster;
 mod security;
 mod session;
+mod snapshot;
 mod sql;
 mod workflow;
