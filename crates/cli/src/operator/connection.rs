@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quirelog_client::{Client, ClientOptions, Request, encode_path_segment};
-use quirelog_process::parse_duration;
-use serde_json::Value;
+use quirelog_process::{parse_duration, read_text_file};
+use serde_json::value::RawValue;
 
-use super::output::Output;
+use super::output::{Output, RawObject};
 
 /// There is no flag for it, because other users can read a command line.
 const TOKEN_VARIABLE: &str = "QUIRELOG_TOKEN";
@@ -42,7 +42,7 @@ pub struct Connection {
 impl ConnectionOptions {
     pub fn connect(self) -> anyhow::Result<Connection> {
         let read_file =
-            |path: PathBuf| std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()));
+            |path: PathBuf| read_text_file(&path).with_context(|| format!("cannot read {}", path.display()));
         let token = self.token_file.map(read_file).transpose()?.or_else(|| std::env::var(TOKEN_VARIABLE).ok());
         let token = token.map(|token| token.trim().to_owned()).filter(|token| !token.is_empty());
         let options = ClientOptions {
@@ -64,16 +64,23 @@ pub struct ListLimit {
 
 impl Connection {
     /// Follows a listing's cursor and returns the items of each page's array `field`.
-    pub async fn fetch_items(&self, request: Request, field: &str, limit: ListLimit) -> anyhow::Result<Vec<Value>> {
+    pub async fn fetch_items(
+        &self,
+        request: Request,
+        field: &str,
+        limit: ListLimit,
+    ) -> anyhow::Result<Vec<Box<RawValue>>> {
         let (limit, separator) = (limit.limit.get(), if request.path.contains('?') { '&' } else { '?' });
         let (mut items, mut cursor) = (Vec::new(), String::new());
         while items.len() < limit {
             let page_size = MAX_PAGE_SIZE.min(limit - items.len());
             let path = format!("{}{separator}limit={page_size}&cursor={cursor}", request.path);
-            let mut page: Value = self.client.call(Request { path, ..request.clone() }).await?;
-            items.append(page[field].as_array_mut().with_context(|| format!("the reply has no array `{field}`"))?);
-            let Some(next_cursor) = page["next_cursor"].as_str() else { return Ok(items) };
-            cursor = encode_path_segment(next_cursor);
+            let page: RawObject = self.client.call(Request { path, ..request.clone() }).await?;
+            let get_json = |field: &str| page.get(field).map_or("null", |value| value.get());
+            let page_items = serde_json::from_str::<Vec<_>>(get_json(field));
+            items.extend(page_items.with_context(|| format!("the reply has no array `{field}`"))?);
+            let Some::<String>(next_cursor) = serde_json::from_str(get_json("next_cursor"))? else { return Ok(items) };
+            cursor = encode_path_segment(&next_cursor);
         }
         eprintln!("note: there are more than {limit} {field}; raise --limit to see them");
         Ok(items)

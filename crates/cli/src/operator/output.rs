@@ -1,5 +1,6 @@
 //! Tables for people, JSON for scripts, and progress bars, which appear only on a terminal.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::{ErrorKind, Write};
 use std::time::Duration;
@@ -7,9 +8,13 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use serde_json::{Value, json};
+use serde::Serialize;
+use serde_json::value::RawValue;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A JSON object whose values stay text, because parsing would round their numbers.
+pub type RawObject = BTreeMap<String, Box<RawValue>>;
 
 pub struct Output {
     pub is_json: bool,
@@ -17,28 +22,28 @@ pub struct Output {
 
 impl Output {
     /// Prints `value` as JSON, or else `text`.
-    pub fn print_message(&self, value: &Value, text: impl Display) -> anyhow::Result<()> {
-        if self.is_json { print_line(value) } else { print_line(text) }
+    pub fn print_message(&self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
+        if self.is_json { print_line(serde_json::to_string(value)?) } else { print_line(text) }
     }
 
     /// Prints the `fields` of an object, one per line.
-    pub fn print_object(&self, object: &Value, fields: &[&str]) -> anyhow::Result<()> {
+    pub fn print_object(&self, object: &impl Serialize, fields: &[&str]) -> anyhow::Result<()> {
         self.print_message(object, format_object(object, fields))
     }
 
     /// Prints the `fields` of each item as a row.
-    pub fn print_items(&self, items: &[Value], fields: &[&str]) -> anyhow::Result<()> {
-        self.print_message(&json!(items), format_items(items, fields))
+    pub fn print_items(&self, items: &[impl Serialize], fields: &[&str]) -> anyhow::Result<()> {
+        self.print_message(&items, format_items(items, fields))
     }
 }
 
-pub fn format_object(object: &Value, fields: &[&str]) -> String {
-    format_table(fields.iter().map(|field| vec![format_label(field), format_field(object, field)]))
+pub fn format_object(object: &impl Serialize, fields: &[&str]) -> String {
+    format_table(fields.iter().zip(format_fields(object, fields)).map(|(field, text)| vec![format_label(field), text]))
 }
 
-pub fn format_items<'a>(items: impl IntoIterator<Item = &'a Value>, fields: &[&str]) -> String {
+pub fn format_items(items: impl IntoIterator<Item: Serialize>, fields: &[&str]) -> String {
     let header = fields.iter().map(|field| format_label(field).to_uppercase()).collect();
-    let rows = items.into_iter().map(|item| fields.iter().map(|field| format_field(item, field)).collect());
+    let rows = items.into_iter().map(|item| format_fields(&item, fields));
     format_table([header].into_iter().chain(rows))
 }
 
@@ -66,12 +71,18 @@ fn format_label(field: &str) -> String {
     field.trim_end_matches("_bytes").trim_start_matches("is_").replace('_', " ")
 }
 
-fn format_field(object: &Value, field: &str) -> String {
-    match (&object[field], object[field].as_u64()) {
-        (Value::Null, _) => "-".into(),
-        (Value::String(text), _) => text.clone(),
-        (_, Some(size_bytes)) if field.ends_with("bytes") => ByteSize(size_bytes).to_string(),
-        (value, _) => value.to_string(),
+/// A value that is not an object has no fields.
+fn format_fields(object: &impl Serialize, fields: &[&str]) -> Vec<String> {
+    let object: RawObject =
+        serde_json::to_string(object).and_then(|json| serde_json::from_str(&json)).unwrap_or_default();
+    fields.iter().map(|&field| format_field(field, object.get(field).map_or("null", |value| value.get()))).collect()
+}
+
+fn format_field(field: &str, json: &str) -> String {
+    match (serde_json::from_str::<Option<String>>(json), json.parse()) {
+        (Ok(text), _) => text.unwrap_or_else(|| "-".into()),
+        (_, Ok(size_bytes)) if field.ends_with("bytes") => ByteSize(size_bytes).to_string(),
+        _ => json.into(),
     }
 }
 

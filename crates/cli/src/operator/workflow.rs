@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quirelog_client::{Client, Method, Request, encode_path_segment};
-use quirelog_process::parse_duration;
-use serde_json::{Value, json};
+use quirelog_process::{parse_duration, read_text_file};
+use serde_json::value::{RawValue, to_raw_value};
 
 use super::connection::{Connection, ListLimit};
-use super::output::run_with_spinner;
+use super::output::{RawObject, run_with_spinner};
 
 const STATUS_FIELDS: &[&str] = &["id", "name", "status", "created_at", "wake_at", "output", "error"];
 const LIST_FIELDS: &[&str] = &["id", "name", "status", "created_at", "wake_at", "error"];
@@ -38,7 +38,7 @@ pub enum WorkflowCommand {
         name: String,
         /// JSON, or @FILE
         #[arg(value_parser = parse_json, default_value = "null")]
-        input: Value,
+        input: Box<RawValue>,
         #[command(flatten)]
         wait: WaitOption,
     },
@@ -71,7 +71,7 @@ pub enum WorkflowCommand {
         name: String,
         /// JSON, or @FILE
         #[arg(value_parser = parse_json, default_value = "null")]
-        payload: Value,
+        payload: Box<RawValue>,
         /// Idempotency key, which makes repeating this command safe
         #[arg(long)]
         key: Option<String>,
@@ -100,21 +100,25 @@ pub async fn run_command(command: WorkflowCommand, connection: &Connection) -> a
             let request = workflow.build_request(client, Method::GET, "/journal")?;
             return output.print_items(&connection.fetch_items(request, "entries", limit).await?, JOURNAL_FIELDS);
         }
-        WorkflowCommand::Start { workflow, name, input, wait } => wait
-            .apply_to(workflow.build_request(client, Method::PUT, "")?)
-            .with_body(json!({"name": name, "input": input})),
+        WorkflowCommand::Start { workflow, name, input, wait } => {
+            let body = RawObject::from([("name".into(), to_raw_value(&name)?), ("input".into(), input)]);
+            wait.apply_to(workflow.build_request(client, Method::PUT, "")?).with_raw_body(to_raw_value(&body)?)
+        }
         WorkflowCommand::Status { workflow, wait } => wait.apply_to(workflow.build_request(client, Method::GET, "")?),
         WorkflowCommand::Signal { workflow, name, payload, key } => {
             let request =
                 workflow.build_request(client, Method::POST, &format!("/signals/{}", encode_path_segment(&name)))?;
-            request.with_key(&key.unwrap_or_else(|| uuid::Uuid::now_v7().to_string())).with_body(payload)
+            request.with_key(&key.unwrap_or_else(|| uuid::Uuid::now_v7().to_string())).with_raw_body(payload)
         }
         WorkflowCommand::Cancel { workflow, force } => {
             workflow.build_request(client, Method::POST, &format!("/cancel?force={force}"))?
         }
         WorkflowCommand::Resume(workflow) => workflow.build_request(client, Method::POST, "/resume")?,
     };
-    output.print_object(&run_with_spinner("waiting for the workflow", client.call(request)).await?, STATUS_FIELDS)
+    output.print_object(
+        &run_with_spinner("waiting for the workflow", client.call::<RawObject>(request)).await?,
+        STATUS_FIELDS,
+    )
 }
 
 impl WorkflowReference {
@@ -130,9 +134,9 @@ impl WaitOption {
     }
 }
 
-fn parse_json(argument: &str) -> Result<Value, String> {
+fn parse_json(argument: &str) -> Result<Box<RawValue>, String> {
     let parse = || match argument.strip_prefix('@') {
-        Some(path) => serde_json::from_slice(&std::fs::read(path)?).context("the file is not JSON"),
+        Some(path) => serde_json::from_str(&read_text_file(path)?).context("the file is not JSON"),
         None => serde_json::from_str(argument).context("not JSON"),
     };
     parse().map_err(|error| format!("{error:#}"))
