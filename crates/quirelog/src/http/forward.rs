@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::body::{Body, to_bytes};
 use http::{HeaderName, Request};
 use metrics::{Counter, counter};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Peer, PeerError, Response, SessionRequest};
 use crate::error::{Error, Outcome, Result};
@@ -39,8 +39,11 @@ impl Forwarder {
         loop {
             sleep(HEALTH_CHECK_INTERVAL).await;
             let Ok(request) = Request::get(format!("{owner_url}/healthz")).body(Body::empty()) else { break };
+            // The check's own DNS lookup takes about as long as this one, which is seconds if a nameserver is dead.
+            let started_at = Instant::now();
+            self.peer.resolve_host(request.uri()).await;
             // A process that is stopping refuses connections while it finishes its requests.
-            if timeout(HEALTH_CHECK_TIMEOUT, self.peer.send_request(request)).await.is_err() {
+            if timeout(HEALTH_CHECK_TIMEOUT + started_at.elapsed(), self.peer.send_request(request)).await.is_err() {
                 break;
             }
         }
@@ -80,5 +83,39 @@ impl Forwarder {
         }
         parts.headers.remove(http::header::CONNECTION);
         Ok(Response::from_parts(parts, body.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::BoxFuture;
+
+    use super::*;
+
+    const LOOKUP_TIME: Duration = Duration::from_secs(5);
+
+    /// A peer behind a dead first nameserver.
+    struct SlowlyResolvedPeer {
+        response_time: Duration,
+    }
+
+    impl Peer for SlowlyResolvedPeer {
+        fn send_request(&self, _: Request<Body>) -> BoxFuture<'static, Result<Response, PeerError>> {
+            sleep(LOOKUP_TIME + self.response_time).map(|()| Ok(Response::default())).boxed()
+        }
+
+        fn resolve_host(&self, _: &http::Uri) -> BoxFuture<'static, ()> {
+            sleep(LOOKUP_TIME).boxed()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn health_check_does_not_count_the_dns_lookup() {
+        for (response_time, is_unresponsive) in [(HEALTH_CHECK_TIMEOUT / 2, false), (HEALTH_CHECK_TIMEOUT * 2, true)] {
+            let forwarder = Forwarder::new(Arc::new(SlowlyResolvedPeer { response_time }));
+            let verdict = timeout(Duration::from_secs(60), forwarder.wait_until_unresponsive("http://owner.invalid"));
+            assert_eq!(verdict.await.is_ok(), is_unresponsive, "{response_time:?}");
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use futures::future::BoxFuture;
-use http::Request;
+use http::{Request, Uri};
 use hyper_rustls::{FixedServerNameResolver, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::{Connect, HttpConnector};
@@ -26,6 +26,11 @@ const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 pub trait Peer: Send + Sync + 'static {
     /// Sends `request`, at most once, to the process that its URI names.
     fn send_request(&self, request: Request<Body>) -> BoxFuture<'static, Result<Response, PeerError>>;
+
+    /// Looks up the host of `uri`, as a new connection does, and discards the result.
+    fn resolve_host(&self, _uri: &Uri) -> BoxFuture<'static, ()> {
+        Box::pin(std::future::ready(()))
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -47,6 +52,11 @@ impl<C: Connect + Clone + Send + Sync + 'static> Peer for Client<C, Body> {
                 Err(error) => Err(PeerError::NoReply(error.to_string())),
             }
         })
+    }
+
+    fn resolve_host(&self, uri: &Uri) -> BoxFuture<'static, ()> {
+        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
+        Box::pin(async move { _ = tokio::net::lookup_host((host, 0)).await })
     }
 }
 

@@ -24,6 +24,29 @@ async fn wait_for_script(api: Api) -> Value {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn wrong_clock_prunes_no_finished_workflow_early() {
+    const DAY_MS: i64 = 86_400_000;
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    cluster.clock.lead_ms.store(-50 * DAY_MS, Ordering::Relaxed);
+    start_script(api.clone(), json!([])).await;
+    assert_eq!(wait_for_script(api.clone()).await["status"], "completed");
+    let get_wake_ms = async || {
+        let status = api.get_status("a").await;
+        status["wake_at"].as_str().map(|time| time.parse::<quirelog::jiff::Timestamp>().unwrap().as_millisecond())
+    };
+    let now_ms = quirelog::jiff::Timestamp::now().as_millisecond();
+    assert!(get_wake_ms().await > Some(now_ms + 44 * DAY_MS));
+
+    // The session is due by this clock, and must neither prune nor stay due.
+    cluster.clock.lead_ms.store(50 * DAY_MS, Ordering::Relaxed);
+    wait_until(async || get_wake_ms().await.is_none_or(|wake_ms| wake_ms > now_ms + 94 * DAY_MS)).await;
+    api.get(WORKFLOW_PATH).await.expect_ok();
+    cluster.clock.offset_ms.store(47 * DAY_MS as u64, Ordering::Relaxed);
+    wait_until(async || api.get(WORKFLOW_PATH).await.status == 404).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn consecutive_transactions_do_not_wait_for_durability() {
     let cluster = Cluster::start(1).await;
     cluster.create_ledger("a", 0).await;

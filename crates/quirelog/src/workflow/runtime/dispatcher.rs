@@ -20,10 +20,19 @@ pub async fn dispatch_due_work(engine: &Arc<Engine>, session: &Arc<Session>) -> 
         if !tables::has_tables(db)? {
             return Ok(Default::default());
         }
-        let expired_keys = lifecycle::list_expired(db, now_ms, PRUNED_ROW_COUNT)?;
-        Ok((lifecycle::list_runnable(db, now_ms, limit)?, outbox::list_targets(db, now_ms, limit)?, expired_keys))
+        let earliest_ms = step.read_time().earliest_ms();
+        let expired_keys = lifecycle::list_expired(db, earliest_ms, PRUNED_ROW_COUNT)?;
+        let has_early_expiry =
+            earliest_ms < now_ms && expired_keys.is_empty() && !lifecycle::list_expired(db, now_ms, 1)?.is_empty();
+        Ok((
+            lifecycle::list_runnable(db, now_ms, limit)?,
+            outbox::list_targets(db, now_ms, limit)?,
+            expired_keys,
+            has_early_expiry,
+        ))
     });
-    let (runnable_keys, targets, expired_keys): (Vec<_>, Vec<_>, Vec<_>) = due_work.await?;
+    let (runnable_keys, targets, expired_keys, has_early_expiry): (Vec<_>, Vec<_>, Vec<_>, bool) = due_work.await?;
+    let is_idle = runnable_keys.is_empty() && targets.is_empty();
     let is_truncated = runnable_keys.len().max(targets.len()) == limit as usize;
     session.workflows.has_backlog.store(is_truncated, Ordering::Relaxed);
 
@@ -43,6 +52,21 @@ pub async fn dispatch_due_work(engine: &Arc<Engine>, session: &Arc<Session>) -> 
         // Waiting for durability paces the pruning of a long journal.
         pruning.await?.wait().await??;
         wake_session(engine, session);
+    } else if has_early_expiry && is_idle {
+        postpone_expiry(session).await?;
     }
     Ok(())
+}
+
+/// Moves the wake time of a session that is due only because this process's clock is ahead. Otherwise each poll would
+/// wake it again.
+async fn postpone_expiry(session: &Session) -> Result<()> {
+    let update = session.write(|step| {
+        step.remove_size_limit();
+        let previous_summary = step.summary();
+        tables::update_summary(step)?;
+        // A summary is committed only with a change of the database.
+        if step.summary() == previous_summary { Ok(()) } else { lifecycle::allocate_key(step.engine()).map(drop) }
+    });
+    update.await?.wait().await?
 }

@@ -110,7 +110,7 @@ fn list_due(db: &Connection, is_active: bool, now_ms: u64, limit: u32) -> Result
     query_page(db, sql, (is_active, Millis(now_ms), limit), |row| row.get(0))
 }
 
-fn allocate_key(db: &Connection) -> Result<i64> {
+pub fn allocate_key(db: &Connection) -> Result<i64> {
     execute(db, "UPDATE _quirelog_workflow_state SET last_key = last_key + 1", [])?;
     query_value(db, "SELECT last_key FROM _quirelog_workflow_state", [])
 }
@@ -196,14 +196,15 @@ impl WorkflowRow {
 
     /// Stores the result. If the workflow has a caller, enqueues the reply and returns the task that delivers it.
     pub fn finish(&self, step: &Step<'_>, outcome: &Outcome, retention_ms: u64) -> Result<Option<Task>> {
-        let (db, now_ms) = (step.engine(), step.now_ms());
+        let db = step.engine();
         let status = match outcome {
             Ok(_) => Status::Completed,
             Err(error) if error.is_cancelled() => Status::Cancelled,
             Err(_) => Status::Failed,
         };
         let bucket_ms = (retention_ms / EXPIRY_BUCKET_COUNT).max(1);
-        let expires_at_ms = now_ms.saturating_add(retention_ms).checked_next_multiple_of(bucket_ms);
+        let expires_at_ms =
+            step.read_time().latest_ms().saturating_add(retention_ms).checked_next_multiple_of(bucket_ms);
         self.set_status(db, status, expires_at_ms, outcome.as_ref().err().map(Error::message))?;
         let sql = "SELECT id, caller FROM _quirelog_workflows WHERE key = ?1";
         let (callee_id, caller): (String, Option<Json<Caller>>) =
