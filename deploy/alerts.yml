@@ -96,10 +96,10 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A request on {{ $labels.instance }} needed a page that has no valid copy" }
       - alert: BulkStorageFailing
-        expr: sum(rate(quirelog_bulk_retries_total[5m])) / sum(rate(quirelog_bulk_requests_total[5m])) > 0.1
+        expr: sum(rate(quirelog_bulk_request_errors_total[5m])) / sum(rate(quirelog_bulk_requests_total[5m])) > 0.1
         for: 5m
         labels: { severity: page }
-        annotations: { summary: "{{ $value | humanizePercentage }} of bulk storage requests are retries" }
+        annotations: { summary: "{{ $value | humanizePercentage }} of bulk storage requests fail or are denied" }
       - alert: LowCacheHitRate
         expr: >
           sum(rate(quirelog_transactions_with_page_miss_total[15m])) / sum(rate(quirelog_commits_total[15m])) > 0.2
@@ -112,6 +112,11 @@ groups:
         for: 15m
         labels: { severity: ticket }
         annotations: { summary: "Commits of former owners have been refused for 15 minutes" }
+      - alert: ClockWrong
+        expr: quirelog_clock_lead_seconds != 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The clock of {{ $labels.instance }} is {{ $value }} s ahead of the store nodes' clocks" }
       - alert: WorkflowsPaused
         expr: >
           increase(quirelog_workflow_pauses_total[1h]) > 0

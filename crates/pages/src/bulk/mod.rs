@@ -5,6 +5,7 @@ mod config;
 mod error;
 mod hedge;
 mod options;
+mod rate_limit;
 mod retry;
 mod scheduler;
 mod upload;

@@ -1,4 +1,4 @@
-//! Runs one operation on bulk storage: admission, timeouts, hedging, retries and the classification of failures.
+//! Runs one operation on bulk storage: admission, the rate limit, timeouts, hedging, retries and the classification of failures.
 //!
 //! Every operation is idempotent, because a key only ever receives the same bytes. A permit is held during an
 //! attempt, not during the delay before the next one.
@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::admission::Admission;
 use super::hedge::HedgeDelay;
+use super::rate_limit::{RateLimit, is_slow_down};
 use super::{BulkConfig, PackError, Priority};
 
 /// Number of reads that must fail their checksum before the stored bytes, not the transfer, are blamed.
@@ -49,13 +50,20 @@ pub(super) struct RequestRunner {
     pub config: BulkConfig,
     admission: Arc<Admission>,
     hedge_delay: HedgeDelay,
+    rate_limit: RateLimit,
     retry_count: AtomicU64,
 }
 
 impl RequestRunner {
     pub fn new(config: BulkConfig) -> Self {
         let admission = Admission::new(&config);
-        Self { config, admission, hedge_delay: HedgeDelay::new(), retry_count: AtomicU64::new(0) }
+        Self {
+            config,
+            admission,
+            hedge_delay: HedgeDelay::new(),
+            rate_limit: RateLimit::new(),
+            retry_count: AtomicU64::new(0),
+        }
     }
 
     pub async fn run_request<T, F>(&self, request: Request, send: impl Fn() -> F) -> Result<T, PackError>
@@ -89,16 +97,23 @@ impl RequestRunner {
         let transfer_time = Duration::from_secs_f64(request.size_bytes as f64 / MIN_BYTES_PER_SECOND);
         let mut attempt_timeout = self.config.attempt_timeout + transfer_time;
         let mut retry_delay = self.config.first_retry_delay;
-        let (mut attempt_count, mut corrupt_count) = (0, 0);
+        let (mut attempt_count, mut corrupt_count, mut slow_down_count) = (0, 0, 0);
         loop {
             let permit = self.admission.acquire(request.uid, request.priority, request.size_bytes).await;
+            self.rate_limit.wait_for_turn().await;
             let error = match timeout(attempt_timeout, self.send_hedged(request, &send)).await {
-                Ok(Ok(value)) => return Ok(value),
+                Ok(Ok(value)) => {
+                    self.rate_limit.record_success();
+                    return Ok(value);
+                }
                 Ok(Err(error)) => error,
                 Err(_) => AttemptError::Timeout(attempt_timeout),
             };
             drop(permit);
             attempt_count += 1;
+            if !matches!(&error, AttemptError::Store(NotFound { source, .. }) if !is_bucket_missing(&**source)) {
+                metrics::counter!("quirelog_bulk_request_errors_total", "operation" => request.operation).increment(1);
+            }
             let describe = || format!("{} failed at attempt {attempt_count}: {error}", request.operation);
             match (&error, request.required_pack) {
                 (AttemptError::Store(NotFound { source, .. }), Some(pack)) if !is_bucket_missing(&**source) => {
@@ -112,9 +127,14 @@ impl RequestRunner {
                 }
                 (AttemptError::Corrupt(_), _) => corrupt_count += 1,
                 (AttemptError::Timeout(_), _) => attempt_timeout = attempt_timeout.saturating_mul(2),
+                (AttemptError::Store(cause), _) if is_slow_down(cause) => {
+                    slow_down_count += 1;
+                    self.rate_limit.record_refusal();
+                    metrics::counter!("quirelog_bulk_slow_downs_total").increment(1);
+                }
                 (AttemptError::Store(_) | AttemptError::CopyNotApplied, _) => {}
             }
-            if attempt_count - corrupt_count >= self.config.max_attempts {
+            if attempt_count - corrupt_count - slow_down_count >= self.config.max_attempts {
                 return Err(PackError::BulkUnavailable(describe()));
             }
             tracing::debug!(operation = request.operation, attempt_count, %error, "retrying a bulk request");
@@ -133,7 +153,10 @@ impl RequestRunner {
             metrics::counter!("quirelog_bulk_requests_total", "operation" => request.operation).increment(1);
             send()
         };
-        if request.priority != Priority::Demand || !self.config.hedges_reads {
+        if request.priority != Priority::Demand
+            || !self.config.hedges_reads
+            || self.rate_limit.get_requests_per_s().is_some()
+        {
             return send_counted().await;
         }
         let started_at = Instant::now();

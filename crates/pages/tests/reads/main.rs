@@ -6,4 +6,5 @@ mod garbage;
 mod mock_bulk;
 mod pack_set;
 mod reused_ids;
+mod s3_refusals;
 mod scheduler;
