@@ -6,4 +6,5 @@ mod security;
 mod session;
 mod snapshot;
 mod sql;
+mod values;
 mod workflow;

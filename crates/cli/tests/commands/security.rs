@@ -2,6 +2,7 @@ use quirelog_testkit::Role;
 use tokio::process::Command;
 
 use crate::cli::{Cli, start_cluster};
+use crate::values::encode_as_on_windows;
 
 const AWS_SECRET: &str = "secret-of-the-bucket";
 const TLS_ARGUMENTS: [&str; 3] = ["--tls-ca=tls/ca.crt", "--tls-cert=tls/node.crt", "--tls-key=tls/node.key"];
@@ -66,6 +67,37 @@ async fn the_created_certificates_and_tokens_secure_a_cluster() {
         let key = std::fs::read_to_string(cluster.directory().join("tls/node.key")).unwrap();
         let secrets = [&admin_token, &read_token, AWS_SECRET, key.lines().nth(2).unwrap()];
         assert!(!log.is_empty() && secrets.iter().all(|secret| !log.contains(secret)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tokens_and_certificates_are_read_as_windows_saves_them() {
+    let (mut cluster, cli) = start_cluster(1).await;
+    let directory = cluster.directory().to_owned();
+    cli.expect_text(&["certificates", "--dir=tls", "node=localhost,127.0.0.1"]);
+    let token = cli.expect_text(&["token", "create", "--tokens=tokens.toml", "--name=ops", "--scope=admin"]);
+    std::fs::write(directory.join("ops.token"), token + "\n").unwrap();
+    let files = ["ops.token", "tokens.toml", "tls/ca.crt", "tls/ca.key", "tls/node.crt", "tls/node.key"]
+        .map(|name| (directory.join(name), std::fs::read_to_string(directory.join(name)).unwrap()));
+    let nodes: Vec<_> = cluster.nodes().iter().filter(|node| node.role != Role::S3).cloned().collect();
+    let url = cluster.list_nodes(Role::Server)[0].url.replace("http:", "https:");
+    let cli = cli.with_variable("QUIRELOG_URL", &url).with_variable("QUIRELOG_CA_FILE", "tls/ca.crt");
+    for encoding_index in 0..2 {
+        for (path, text) in &files {
+            std::fs::write(path, &encode_as_on_windows(text)[encoding_index]).unwrap();
+        }
+        cli.expect_text(&["certificates", "--dir=tls", &format!("spare-{encoding_index}")]);
+        for mut node in nodes.clone() {
+            let name = node.name.clone();
+            node.command.extend(TLS_ARGUMENTS.map(|flag| flag.replace('=', &format!("={}/", directory.display()))));
+            if node.role == Role::Server {
+                node.command.push(format!("--tokens={}/tokens.toml", directory.display()));
+            }
+            cluster.kill_node(&name).unwrap();
+            cluster.define_node(node);
+            cluster.start_node(&name).unwrap();
+        }
+        cli.expect_text(&["session", "list", "--token-file=ops.token"]);
     }
 }
 
