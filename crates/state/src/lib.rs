@@ -12,4 +12,6 @@ mod storage;
 pub use control::{ControlMachine, ControlSupervisor, SupervisorConfig};
 pub use memory_store::MemoryStore;
 pub use shard::{Answer, MissingValue, PendingRead, ShardMachine, ShardSupervisor};
-pub use storage::{MemoryStorage, ScanVisitor, StateChanges, StateStorage, StateWrite, StorageError, is_value_intact};
+pub use storage::{
+    MAX_KEY_BYTES, MemoryStorage, ScanVisitor, StateChanges, StateStorage, StateWrite, StorageError, is_value_intact,
+};

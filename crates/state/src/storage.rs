@@ -11,6 +11,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+/// The limit of the store node's disk. `MemoryStorage` enforces it too, so that a test notices a longer key.
+pub const MAX_KEY_BYTES: usize = 23;
 const FORMAT_VERSION: u8 = 1;
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 
@@ -47,6 +49,7 @@ pub struct MemoryStorage(pub BTreeMap<Vec<u8>, Bytes>);
 impl MemoryStorage {
     pub fn write_changes(&mut self, changes: StateChanges) {
         for (key, value) in changes {
+            assert!(key.len() <= MAX_KEY_BYTES, "key {key:02x?} has more than {MAX_KEY_BYTES} bytes");
             match value {
                 Some(value) => self.0.insert(key, value),
                 None => self.0.remove(&key),

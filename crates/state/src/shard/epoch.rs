@@ -119,8 +119,11 @@ impl ShardMachine {
     pub(super) fn delete_with_tombstone(&mut self, ownership: Ownership) -> Result<(), Rejection> {
         if let Ok(session) = self.find_owned_session(ownership) {
             let id = session.id.clone();
-            self.tombstones.insert(id.clone(), ShardSequence(self.header.allocate_sequence()));
-            self.unflushed.changed_tombstones.insert(id);
+            let sequence = ShardSequence(self.header.allocate_sequence());
+            if let Some(replaced) = self.tombstones.insert(id.clone(), sequence) {
+                self.unflushed.changed_tombstones.insert(replaced, None);
+            }
+            self.unflushed.changed_tombstones.insert(sequence, Some(id));
         }
         self.delete_session(ownership)
     }

@@ -1,6 +1,7 @@
 //! The storage keys of a shard. Numbers are big-endian, so key order is numeric order.
 
-use quirelog_format::{Lsn, PackId, SessionId, SessionUid, SlotId};
+use quirelog_format::{Lsn, PackId, SessionUid, SlotId};
+use quirelog_protocol::shard::ShardSequence;
 
 pub const HEADER: &[u8] = b"h";
 pub const REMOVED_EPOCHS: &[u8] = b"e";
@@ -23,7 +24,7 @@ pub enum Key {
     Session(SessionUid),
     Segment(SessionUid, Lsn),
     Garbage(PackId),
-    Tombstone(SessionId),
+    Tombstone(ShardSequence),
     Chunk(PackId, usize),
 }
 
@@ -39,7 +40,7 @@ impl Key {
             SESSION_PREFIX => Self::Session(SessionUid(parse_u64(0)?)),
             SEGMENT_PREFIX => Self::Segment(SessionUid(parse_u64(0)?), Lsn(parse_u64(8)?)),
             GARBAGE_PREFIX => Self::Garbage(PackId(parse_u64(0)?)),
-            TOMBSTONE_PREFIX => Self::Tombstone(SessionId::new(str::from_utf8(fields).ok()?).ok()?),
+            TOMBSTONE_PREFIX => Self::Tombstone(ShardSequence(parse_u64(0)?)),
             BLOB_PREFIX => Self::Chunk(PackId(parse_u64(0)?), parse_u16(8)?.into()),
             _ => return None,
         })
@@ -66,8 +67,8 @@ pub fn get_garbage_key(pack: PackId) -> Vec<u8> {
     [GARBAGE_PREFIX, &pack.0.to_be_bytes()].concat()
 }
 
-pub fn get_tombstone_key(id: &SessionId) -> Vec<u8> {
-    [TOMBSTONE_PREFIX, id.as_str().as_bytes()].concat()
+pub fn get_tombstone_key(sequence: ShardSequence) -> Vec<u8> {
+    [TOMBSTONE_PREFIX, &sequence.0.to_be_bytes()].concat()
 }
 
 pub fn get_chunk_key(pack: PackId, chunk_index: usize) -> Vec<u8> {

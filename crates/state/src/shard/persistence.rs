@@ -31,7 +31,8 @@ pub struct Unflushed {
     pub changed_sessions: BTreeSet<SessionUid>,
     pub changed_slots: BTreeSet<SlotId>,
     pub changed_garbage: BTreeSet<PackId>,
-    pub changed_tombstones: BTreeSet<SessionId>,
+    /// `None` for one that a later delete of the same id has replaced.
+    pub changed_tombstones: BTreeMap<ShardSequence, Option<SessionId>>,
     pub has_removed_epochs: bool,
     /// Segments and blob chunks.
     pub deleted_keys: Vec<Vec<u8>>,
@@ -71,10 +72,10 @@ impl ShardMachine {
                 None => (key, None),
             });
         }
-        for id in unflushed.changed_tombstones {
-            let key = keys::get_tombstone_key(&id);
-            writes.push(match self.tombstones.get(&id) {
-                Some(sequence) => encode_value(key, &(id, sequence)),
+        for (sequence, id) in unflushed.changed_tombstones {
+            let key = keys::get_tombstone_key(sequence);
+            writes.push(match id {
+                Some(id) => encode_value(key, &(id, sequence)),
                 None => (key, None),
             });
         }

@@ -59,7 +59,10 @@ impl ShardMachine {
             Some(Key::SlotVersion(slot)) => drop(self.unflushed.changed_slots.insert(slot)),
             Some(Key::Session(uid)) => drop(self.unflushed.changed_sessions.insert(uid)),
             Some(Key::Garbage(pack)) => drop(self.unflushed.changed_garbage.insert(pack)),
-            Some(Key::Tombstone(id)) => drop(self.unflushed.changed_tombstones.insert(id)),
+            Some(Key::Tombstone(sequence)) => {
+                let id = self.tombstones.iter().find(|(_, stored)| **stored == sequence).map(|(id, _)| id.clone());
+                self.unflushed.changed_tombstones.insert(sequence, id);
+            }
             Some(Key::Chunk(..) | Key::Segment(..)) => {
                 let Some(MissingValue(contents)) = self.describe_value(key) else { return };
                 if let Contents::Segment(uid, _) = contents {

@@ -54,3 +54,19 @@ fn delete_from_an_old_log_allocates_no_sequence() {
     assert_eq!(shard.query(Query::GetSession(parse_id("a"))), Err(Rejection::NotFound));
     assert_eq!((get_tombstone(&shard, "a"), get_sequence(&shard)), (None, sequence_before));
 }
+
+#[test]
+fn repeated_deletes_of_the_longest_id_store_one_tombstone_that_can_be_repaired() {
+    let (mut shard, id) = (Shard::new(), "x".repeat(256));
+    for _ in 0..2 {
+        let owner = shard.create_session(&id, SMALL_PAGE_COUNT);
+        shard.apply(Command::Delete(owner.ownership)).unwrap();
+        shard.restart();
+    }
+    let keys: Vec<_> = shard.storage.0.keys().filter(|key| key.starts_with(b"d")).cloned().collect();
+    assert_eq!(keys.len(), 1);
+    shard.storage.0.insert(keys[0].clone(), "damaged".into());
+    shard.machine.discard_value(&keys[0]);
+    shard.restart();
+    assert_eq!(get_tombstone(&shard, &id), Some(Tombstone { sequence: get_sequence(&shard), is_recreated: false }));
+}

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quirelog_protocol::codec::{decode_message, encode_message};
+use quirelog_state::MAX_KEY_BYTES;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -25,7 +26,6 @@ use crate::storage::{DiskError, DiskResult};
 pub const FILE_EXTENSION: &str = "values";
 /// Beside the directories of the maps.
 const QUARANTINE_DIRECTORY_NAME: &str = "damaged";
-const MAX_KEY_BYTES: usize = 23;
 const CHECKSUM_BYTES: u64 = 8;
 /// The footer's size and checksum.
 type Trailer = [[u8; 8]; 2];
