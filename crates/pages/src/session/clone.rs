@@ -21,22 +21,24 @@ impl Session {
     ) -> Result<Lsn, CommitError> {
         let infos = source.0.packs.manifest().packs.clone();
         let copies = stream::iter(infos).map(|info| self.copy_pack(source, info));
-        self.commit_first_state(source, copies.buffered(MAX_CONCURRENT_COPIES).try_collect(), write_set, summary).await
+        let base_packs = copies.buffered(MAX_CONCURRENT_COPIES).try_collect();
+        self.commit_first_state(source, base_packs, write_set, summary, Lsn(1)).await
     }
 
-    /// Commits `source` with `write_set` on top as LSN 1. `base_packs` hold the pages of its manifest.
+    /// Commits `source` with `write_set` on top at `lsn`. `base_packs` hold the pages of its manifest.
     pub(super) async fn commit_first_state(
         self: &Arc<Self>,
         source: &View,
         base_packs: impl Future<Output = Result<Vec<BuiltPack>>>,
         write_set: Option<WriteSet>,
         summary: WorkflowSummary,
+        lsn: Lsn,
     ) -> Result<Lsn, CommitError> {
         let base = DatabaseState::default();
         if self.state.lock().current != base {
             return Err(CommitError::not_committed(Error::AlreadyExists));
         }
-        let mut state = DatabaseState { lsn: base.lsn.next(), ..source.0.state };
+        let mut state = DatabaseState { lsn, ..source.0.state };
         if let Some(write_set) = &write_set {
             (state.page_count, state.checksum) = (write_set.page_count, write_set.checksum);
         }

@@ -123,7 +123,7 @@ impl OwnedSession {
         write_set: Option<WriteSet>,
         summary: WorkflowSummary,
     ) -> Result<Lsn, CommitError> {
-        self.0.commit_first_state(&import.view, async { Ok(import.packs) }, write_set, summary).await
+        self.0.commit_first_state(&import.view, async { Ok(import.packs) }, write_set, summary, import.lsn).await
     }
 
     /// Moves the whole tail into hot packs.

@@ -4,7 +4,7 @@
 
 use std::sync::{Arc, Weak};
 
-use quirelog_format::{DatabaseState, Manifest, Page, Tier};
+use quirelog_format::{DatabaseState, Lsn, Manifest, Page, Tier};
 
 use super::Session;
 use crate::maintenance::{BuiltPack, PackBuilder, WarmSetBuilder};
@@ -25,11 +25,17 @@ pub struct ImportWriter<'a> {
 pub struct StagedImport {
     pub(super) view: View,
     pub(super) packs: Vec<BuiltPack>,
+    pub(super) lsn: Lsn,
 }
 
 impl StagedImport {
     pub fn view(&self) -> &View {
         &self.view
+    }
+
+    /// Makes the session start at `lsn` instead of LSN 1.
+    pub fn with_lsn(self, lsn: Lsn) -> Self {
+        Self { lsn, ..self }
     }
 }
 
@@ -83,6 +89,10 @@ impl<'a> ImportWriter<'a> {
         // Without a session, misses start no prefetch, and a missing pack is reported as the end of the epoch.
         let retention = Arc::new(Retention::Owner { session: Weak::new(), holds });
         let pack_set = PackSet::new(&session.services.pack_store, uid, manifest, &blobs);
-        Ok(StagedImport { view: View(Arc::new(Snapshot { uid, state, tail, packs: pack_set, retention })), packs })
+        Ok(StagedImport {
+            view: View(Arc::new(Snapshot { uid, state, tail, packs: pack_set, retention })),
+            packs,
+            lsn: Lsn(1),
+        })
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use quirelog_faults::{Defect, has_defect};
-use quirelog_format::{DatabaseState, Manifest, PackId, PackInfo, Tier};
+use quirelog_format::{DatabaseState, Lsn, Manifest, PackId, PackInfo, Tier};
 use quirelog_protocol::shard::{Edit, EditKind, MAX_BLOB_BYTES, NewPack, Rejection};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -149,7 +149,9 @@ fn validate_state(session: &Session, kind: &EditKind) -> Result<(), Rejection> {
                 return Err(Rejection::OutOfOrder { expected_lsn: session.state.lsn.next() });
             }
             ensure_valid!(*base == session.state, "base is {base:?}, expected {:?}", session.state);
-            validate_next_state(base, state)?;
+            // A restored session starts after the LSNs in its journal.
+            let previous_lsn = if base.lsn == Lsn(0) { Lsn(state.lsn.0.saturating_sub(1)) } else { base.lsn };
+            validate_next_state(&DatabaseState { lsn: previous_lsn, ..*base }, state)?;
         }
         EditKind::Merge => {}
     }

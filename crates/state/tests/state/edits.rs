@@ -167,6 +167,24 @@ fn staged_transaction_appears_at_once_on_the_last_accepted_state() {
 }
 
 #[test]
+fn only_the_first_commit_may_skip_lsns() {
+    let mut shard = Shard::new();
+    let mut owner = shard.open_session("a", 1);
+    let create_commit = |owner: &Owner, lsn| {
+        let state = DatabaseState { lsn: Lsn(lsn), ..owner.get_next_state() };
+        let kind = EditKind::Commit { base: owner.state, state, summary: owner.summary };
+        Command::Edit(owner.create_edit(kind, Vec::new(), vec![owner.create_hot_pack(10)]))
+    };
+    assert_invalid(shard.apply(create_commit(&owner, 0)), "does not follow");
+    shard.apply(create_commit(&owner, 40)).unwrap();
+    owner = shard.open_session("a", 2);
+    assert_invalid(shard.apply(create_commit(&owner, 42)), "does not follow");
+    shard.commit_record(&mut owner, 100).unwrap();
+    shard.restart();
+    assert_eq!(shard.open_session("a", 3).state.lsn, Lsn(41));
+}
+
+#[test]
 fn sweeper_never_sees_an_unallocated_or_foreign_id_as_dead() {
     let mut shard = Shard::new();
     let owner = shard.open_session("a", 1);
