@@ -31,6 +31,6 @@ pub use parameter::IntoParameter;
 pub use reqwest::{Body, Method, Response};
 pub use session::{Session, encode_path_segment};
 pub use types::{
-    SessionStatus, Snapshot, SnapshotList, SnapshotStatus, Statement, StatementResult, StepReply, Verification,
-    Workflow,
+    EngineState, SessionStatus, Snapshot, SnapshotList, SnapshotStatus, Statement, StatementResult, StepReply,
+    Verification, Workflow,
 };

@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 
 use crate::parameter::build_statements_body;
 use crate::{
-    Client, Error, Request, SessionStatus, Snapshot, SnapshotList, Statement, StepReply, Verification, Workflow,
+    Client, EngineState, Error, Request, SessionStatus, Snapshot, SnapshotList, Statement, StepReply, Verification,
+    Workflow,
 };
 
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
@@ -108,11 +109,19 @@ impl Session {
         Ok(self.client.call::<LsnReply>(Request { is_idempotent: false, ..request.without_timeout() }).await?.lsn)
     }
 
-    /// Creates the session from a SQLite file and returns its LSN. Not retried.
+    /// Creates the session from a SQLite file and returns its LSN. Not retried. An export that holds idempotency keys
+    /// or unfinished workflows is refused: use `import_with`.
     pub async fn import(&self, database: impl Into<Body>) -> Result<u64, Error> {
-        let request = self.build_request(Method::PUT, "/database")?.without_timeout();
-        let response = self.client.upload(request, "application/vnd.sqlite3", database.into()).await?;
-        Ok(response.json::<LsnReply>().await?.lsn)
+        self.upload_database("/database", database.into()).await
+    }
+
+    /// As `import`, for the export of a session.
+    pub async fn import_with(&self, database: impl Into<Body>, engine_state: EngineState) -> Result<u64, Error> {
+        let path = match engine_state {
+            EngineState::Keep => "/database?engine_state=keep",
+            EngineState::Drop => "/database?engine_state=drop",
+        };
+        self.upload_database(path, database.into()).await
     }
 
     /// The response's body is a SQLite file.
@@ -168,6 +177,12 @@ impl Session {
 
     pub async fn resume_workflow(&self, workflow_id: &str) -> Result<Workflow, Error> {
         self.client.call(self.build_workflow_request(Method::POST, workflow_id, "/resume")?).await
+    }
+
+    async fn upload_database(&self, path: &str, database: Body) -> Result<u64, Error> {
+        let request = self.build_request(Method::PUT, path)?.without_timeout();
+        let response = self.client.upload(request, "application/vnd.sqlite3", database).await?;
+        Ok(response.json::<LsnReply>().await?.lsn)
     }
 
     async fn query_path(&self, path: &str, statements: &[Statement]) -> Result<StepReply, Error> {

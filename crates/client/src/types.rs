@@ -120,3 +120,12 @@ impl TryFrom<WorkflowReply> for Workflow {
         Ok(Self { id, name, status, output: serde_json::from_str(&output_json)?, output_json, error })
     }
 }
+
+/// What an import does with the journal, idempotency keys and workflows in the export of a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EngineState {
+    /// Restores them. The workflows resume, and a retried key commits once.
+    Keep,
+    /// Imports only the user's tables.
+    Drop,
+}

@@ -218,8 +218,8 @@ pub async fn run_dev_cluster(options: DevOptions) -> anyhow::Result<()> {
     };
     let url = &cluster.nodes()[0].url;
     let example_body: Value = json!({"statements": [
-        {"sql": "CREATE TABLE IF NOT EXISTS invoice (amount INTEGER)"},
-        {"sql": "INSERT INTO invoice VALUES (?) RETURNING rowid", "params": [1200]},
+        {"sql": "CREATE TABLE IF NOT EXISTS invoice (id INTEGER PRIMARY KEY, amount INTEGER)"},
+        {"sql": "INSERT INTO invoice (amount) VALUES (?) RETURNING id", "params": [1200]},
     ]});
     println!("Quirelog is ready at {url}. Its nodes are listed in {}.\n", cluster.cluster_file.display());
     println!(

@@ -19,7 +19,7 @@ use crate::idempotency_key::canonicalize_key;
 const SCHEMA_VERSION: i64 = 1;
 
 /// The version is a view because a view has no page to read.
-const SCHEMA: &str = "
+pub const SCHEMA: &str = "
     CREATE VIEW _quirelog_version(version) AS SELECT 1;
     CREATE TABLE _quirelog_journal(lsn INTEGER PRIMARY KEY, committed_at_ms INTEGER NOT NULL, kind TEXT NOT NULL, \
         name TEXT NOT NULL, request_hash INTEGER, reply BLOB);
@@ -191,7 +191,7 @@ pub fn list_entries(connection: &Connection, after_lsn: i64, limit: u32) -> Resu
 /// Drops the journal and every other `_quirelog_*` object, for a database that starts a new session.
 pub fn drop_engine_tables(connection: &Connection) -> Result<()> {
     let objects: Vec<(String, String)> = connection
-        .prepare("SELECT type, name FROM sqlite_schema WHERE name LIKE '\\_quirelog\\_%' ESCAPE '\\'")?
+        .prepare("SELECT lower(type), name FROM sqlite_schema WHERE name LIKE '\\_quirelog\\_%' ESCAPE '\\'")?
         .query_map([], |row| row.try_into())?
         .collect::<rusqlite::Result<_>>()?;
     for (object_type, name) in objects {

@@ -6,9 +6,10 @@ use std::io::{IsTerminal, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures::{StreamExt, TryStreamExt, stream};
 use import_source::ImportSource;
-use quirelog_client::{Body, Method, Request, Session, encode_path_segment};
+use quirelog_client::{Body, EngineState, Method, Request, Session, encode_path_segment};
 use serde_json::{Value, json};
 use tokio_util::io::ReaderStream;
 
@@ -47,7 +48,13 @@ pub enum SessionCommand {
     /// Show a session's owner, size and tier layout
     Status { session: String },
     /// Create a session from a SQLite file
-    Import { session: String, file: PathBuf },
+    Import {
+        session: String,
+        file: PathBuf,
+        /// For an export: restore its journal, idempotency keys and workflows, or import only your tables
+        #[arg(long, value_parser = PossibleValuesParser::new(["keep", "drop"]).map(parse_engine_state))]
+        engine_state: Option<EngineState>,
+    },
     /// Write one committed state of a session to a new SQLite file
     Export { session: String, file: PathBuf },
     /// Create the session TARGET as an independent copy
@@ -82,8 +89,8 @@ pub async fn run_command(command: SessionCommand, connection: &Connection) -> an
                 format!("{}\n\n{}", format_object(&status, STATUS_FIELDS), format_tiers(&status)),
             )
         }
-        SessionCommand::Import { session, file } => {
-            let lsn = import_file(&client.session(&session), &file).await?;
+        SessionCommand::Import { session, file, engine_state } => {
+            let lsn = import_file(&client.session(&session), &file, engine_state).await?;
             print_lsn(format!("created {session}"), lsn)
         }
         SessionCommand::Export { session, file } => {
@@ -120,7 +127,11 @@ fn format_tiers(status: &Value) -> String {
     format_items(&tiers, &["tier", "packs", "bytes", "tail_bytes"])
 }
 
-async fn import_file(session: &Session, path: &Path) -> anyhow::Result<u64> {
+fn parse_engine_state(name: String) -> EngineState {
+    if name == "keep" { EngineState::Keep } else { EngineState::Drop }
+}
+
+async fn import_file(session: &Session, path: &Path, engine_state: Option<EngineState>) -> anyhow::Result<u64> {
     let describe_failure = || format!("cannot read {}", path.display());
     let file = tokio::fs::File::open(path).await.with_context(describe_failure)?;
     let metadata = file.metadata().await.with_context(describe_failure)?;
@@ -133,7 +144,10 @@ async fn import_file(session: &Session, path: &Path) -> anyhow::Result<u64> {
     // An error at the end aborts the upload, so no session is created.
     let final_check = stream::once(async move { source.check_unchanged().map(|()| None) });
     let chunks = chunks.err_into().chain(final_check.try_filter_map(|chunk| async { Ok(chunk) }));
-    let result = session.import(Body::wrap_stream(chunks)).await;
+    let result = match engine_state {
+        Some(engine_state) => session.import_with(Body::wrap_stream(chunks), engine_state).await,
+        None => session.import(Body::wrap_stream(chunks)).await,
+    };
     progress.finish_and_clear();
     Ok(result?)
 }

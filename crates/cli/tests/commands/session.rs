@@ -53,3 +53,18 @@ async fn a_file_with_a_hot_journal_is_refused() {
     assert!(cluster.directory().join("source.db-journal").metadata().unwrap().len() > 0);
     cli.expect_text(&["session", "import", "books", "source.db"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_is_imported_with_or_without_its_keys() {
+    let (_cluster, cli) = start_cluster(1).await;
+    let post = |session| cli.expect_text(&["sql", session, "--key", "once", "INSERT INTO item VALUES (1)"]);
+    cli.expect_text(&["sql", "books", "CREATE TABLE item(value)"]);
+    post("books");
+    cli.expect_text(&["session", "export", "books", "books.db"]);
+    cli.expect_error(&["session", "import", "other", "books.db"], "engine_state=keep");
+    for (engine_state, expected_table) in [("keep", "count(*)\n1"), ("drop", "count(*)\n2")] {
+        cli.expect_text(&["session", "import", engine_state, "books.db", "--engine-state", engine_state]);
+        post(engine_state);
+        assert_eq!(cli.expect_text(&["sql", engine_state, "SELECT count(*) FROM item"]), expected_table);
+    }
+}

@@ -21,7 +21,10 @@ async fn copies_and_snapshots_outlive_their_source_and_deletion_frees_both_tiers
 
     let snapshot_id = source.create_snapshot(Duration::from_secs(600)).await.unwrap().snapshot_id;
     source.clone_to(cloned.id()).await.unwrap();
-    imported.import(source.export().await.unwrap().bytes().await.unwrap()).await.unwrap();
+    imported
+        .import_with(source.export().await.unwrap().bytes().await.unwrap(), quirelog_client::EngineState::Keep)
+        .await
+        .unwrap();
     execute_sql(&source, "UPDATE document SET body = zeroblob(3000)").await;
     for operation in ["promote", "compact", "cleanup"] {
         source.run_maintenance(operation).await.unwrap();

@@ -66,8 +66,9 @@ impl Ledger<'_> {
         let file = self.export_database().await?;
         let interval = Interval::end_now(start_us);
         let id = &copy_id;
-        let import =
-            self.servers.attempt(Route::Any, id, &[], |client| async move { client.session(id).import(file).await });
+        let import = self.servers.attempt(Route::Any, id, &[], |client| async move {
+            client.session(id).import_with(file, quirelog_client::EngineState::Drop).await
+        });
         let result = import.await;
         self.check_copy("import", copy_id, interval, result.map(drop)).await
     }

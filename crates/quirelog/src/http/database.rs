@@ -18,11 +18,29 @@ use super::snapshots::TemporaryPin;
 use super::{Response, SessionRequest, build_json_response};
 use crate::engine::Engine;
 use crate::error::{Error, Result};
+use crate::security::SessionPrefix;
+use crate::session::EngineState;
 use crate::task::run_to_completion;
 
 const CHUNK_BYTES: usize = 1 << 20;
 
+#[derive(Deserialize, schemars::JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ImportQuery {
+    /// Required if the file is an export that holds idempotency keys or unfinished workflows.
+    engine_state: Option<EngineState>,
+}
+
+/// A restored outbox can start a workflow in any session, so a token with a prefix may not supply one.
+pub fn authorize_import(request: &SessionRequest, prefix: &SessionPrefix) -> Result<()> {
+    match request.parse_query::<ImportQuery>()?.engine_state {
+        Some(EngineState::Keep) => prefix.check_unrestricted("engine_state=keep"),
+        _ => Ok(()),
+    }
+}
+
 pub async fn import_database(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
+    let ImportQuery { engine_state } = request.parse_query()?;
     // A session that exists is refused before the upload, and again when the import commits.
     let open = async {
         let session = engine.open_bound_session(request, true).await?;
@@ -43,7 +61,7 @@ pub async fn import_database(engine: &Arc<Engine>, request: &SessionRequest) -> 
         session.stage_import(chunks).await
     };
     let import = staging.await.inspect_err(|_| discard_body(upload))?;
-    let lsn = run_to_completion(async move { session.commit_import(import).await }).await??;
+    let lsn = run_to_completion(async move { session.commit_import(import, engine_state).await }).await??;
     Ok(build_json_response(&json!({"lsn": lsn})))
 }
 

@@ -143,6 +143,10 @@ impl Service {
             bound_sequence: Default::default(),
         };
         if route == Route::ImportDatabase {
+            if let Err(error) = database::authorize_import(&request, &prefix) {
+                discard_body(body);
+                return Err(error);
+            }
             reservation.cover_body(self.limits.max_request_bytes / 4)?;
             *request.upload.get_mut() = Some(Body::new(body));
         } else {

@@ -17,6 +17,11 @@ impl SessionPrefix {
         if id.starts_with(&self.0) { Ok(()) } else { Err(self.reject(&format!("{id:?}"))) }
     }
 
+    /// Fails unless the token may use every session. `subject` names what needs that.
+    pub fn check_unrestricted(&self, subject: &str) -> Result<()> {
+        if self.0.is_empty() { Ok(()) } else { Err(self.reject(subject)) }
+    }
+
     /// Returns the prefix of the ids that match both this prefix and `requested_prefix`.
     pub fn restrict_listing(self, requested_prefix: String) -> Result<String> {
         if self.0.starts_with(&requested_prefix) {
@@ -67,8 +72,7 @@ impl Access {
             Self::Session(scope) => {
                 prefix.check_session(&route.decode_parameter(path, "{session}")?).map(|()| scope)?
             }
-            Self::Cluster(scope) if prefix.0.is_empty() => scope,
-            Self::Cluster(_) => return Err(prefix.reject("cluster-wide routes")),
+            Self::Cluster(scope) => prefix.check_unrestricted("cluster-wide routes").map(|()| scope)?,
             Self::Peer => {
                 return Err(Error::forbidden("this route or header is internal and needs a node certificate"));
             }

@@ -11,8 +11,9 @@ use quirelog_format::{Lsn, PageSource, WorkflowSummary};
 use quirelog_pages::{BlockingSource, OwnedSession, StagedImport, View};
 use quirelog_sqlite::{Error as SqliteError, FileSplitter, Limits};
 
-use super::Session;
+use super::engine_state::import_engine_state;
 use super::step_error::classify_result;
+use super::{EngineState, Session, Step};
 use crate::error::{Error, ErrorCode, Outcome, Result};
 use crate::journal::drop_engine_tables;
 
@@ -55,23 +56,32 @@ impl Session {
         writer.finish().await.map_err(|error| self.convert_error(error))
     }
 
-    /// Creates the session from `import`, without the engine's tables.
-    pub async fn commit_import(self: &Arc<Self>, import: StagedImport) -> Result<Lsn> {
+    /// Creates the session from `import`.
+    pub async fn commit_import(
+        self: &Arc<Self>,
+        import: StagedImport,
+        engine_state: Option<EngineState>,
+    ) -> Result<Lsn> {
         let pages = import.view().create_blocking_source();
-        let reset_tables = {
+        let prepare_tables = {
             let pages = pages.clone();
             move |session: &Self, limits: &Limits| {
                 let pool = &session.executor.runner.pool;
-                pool.import(pages, limits, |transaction| drop_engine_tables(transaction.engine()))
+                pool.import(pages, limits, |transaction| {
+                    let mut step =
+                        Step::new(transaction.reborrow(), &session.executor, Lsn(0), WorkflowSummary::default());
+                    import_engine_state(session, &mut step, engine_state).map(|lsn| (lsn, step.summary()))
+                })
             }
         };
-        let ((), write_set) = self.run_blocking(&pages, reset_tables).await.map_err(|error| match error.code {
-            ErrorCode::SqlError => Error { code: ErrorCode::InvalidDatabase, ..error },
-            _ => error,
-        })?;
+        let ((lsn, summary), write_set) =
+            self.run_blocking(&pages, prepare_tables).await.map_err(|error| match error.code {
+                ErrorCode::SqlError => Error { code: ErrorCode::InvalidDatabase, ..error },
+                _ => error,
+            })?;
         let _lock = self.admit_and_lock().await?;
         self.require_absent().await?;
-        let result = self.owned.commit_import(import, write_set, WorkflowSummary::default()).await;
+        let result = self.owned.commit_import(import.with_lsn(lsn), write_set, summary).await;
         result.map_err(|error| self.convert_error(error))
     }
 

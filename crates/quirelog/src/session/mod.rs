@@ -3,6 +3,7 @@
 //! Writes are serialized by the write lock, which is held while SQL runs but not while a short step waits for a page
 //! or for durability. Every future here may be dropped at any await without leaving half a step.
 
+mod engine_state;
 mod gate;
 mod lifecycle;
 mod runner;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+pub use engine_state::EngineState;
 pub use gate::Gated;
 use quirelog_format::{Lsn, PageSource, SessionId, WorkflowSummary, WriteSet, WrittenPages};
 use quirelog_pages::{CommitError, Gate, OwnedSession, View};

@@ -31,6 +31,7 @@ pub(crate) use runtime::{SessionState, wake_session};
 pub use schedule::Schedule;
 pub use status::{JournalEntry, Status, WorkflowInfo};
 pub(crate) use status::{JournalPage, WorkflowPage};
+pub(crate) use tables::restore;
 
 const MAX_NAME_BYTES: usize = 256;
 

@@ -44,7 +44,9 @@ async fn imported_file_takes_steps_and_exports_as_plain_sqlite() {
 
         api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
         let copy = format!("copy-{index}");
-        api.send("PUT", &format!("/v1/sessions/{copy}/database"), None, export.body).await.expect_ok();
+        api.send("PUT", &format!("/v1/sessions/{copy}/database?engine_state=drop"), None, export.body)
+            .await
+            .expect_ok();
         assert_eq!(api.get(&format!("/v1/sessions/{copy}/journal")).await.expect_ok()["entries"], json!([]));
         assert_eq!(api.transact_with_key(&copy, "k", &["SELECT 1"]).await.expect_ok()["lsn"], 2);
     }
@@ -62,7 +64,7 @@ async fn file_with_a_stale_page_count_grows_and_exports_intact() {
     api.transact("a", &["CREATE TABLE added AS SELECT * FROM items"]).await.expect_ok();
 
     let export = api.get("/v1/sessions/a/database").await;
-    api.send("PUT", "/v1/sessions/b/database", None, export.body).await.expect_ok();
+    api.send("PUT", "/v1/sessions/b/database?engine_state=drop", None, export.body).await.expect_ok();
     assert_eq!(api.query_value("b", "PRAGMA integrity_check").await, "ok");
     assert_eq!(api.query_value("b", &DIGEST.replace("items", "added")).await, digest);
 }

@@ -11,6 +11,7 @@ mod isolation;
 mod openapi;
 mod overload;
 mod request_forms;
+mod restore;
 mod security;
 mod snapshots;
 mod transactions;

@@ -330,3 +330,17 @@ async fn concurrent_first_requests_of_a_client_share_one_handshake() {
     }
     assert!(proxy.accept().now_or_never().is_none(), "the client opened a second connection");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prefixed_token_cannot_restore_workflows_that_could_message_any_session() {
+    let cluster = SecureCluster::start().await;
+    let (token, prefixed_token) = &cluster.tokens[1];
+    for (token, engine_state, status, code) in [
+        (prefixed_token, "keep", 403, "forbidden"),
+        (prefixed_token, "drop", 400, "invalid_database"),
+        (token, "keep", 400, "invalid_database"),
+    ] {
+        let request = cluster.build_request(0, "PUT", &format!("{BOOKS}/database?engine_state={engine_state}"), "");
+        send_request(request.bearer_auth(token)).await.expect_error(status, code);
+    }
+}

@@ -6,7 +6,7 @@ use serde_json::{Map, Value, json};
 
 use crate::http::Route;
 use crate::http::cluster::{HotBudget, NewStore};
-use crate::http::database::CloneOptions;
+use crate::http::database::{CloneOptions, ImportQuery};
 use crate::http::sessions::{ListQuery, MoveOptions};
 use crate::http::snapshots::SnapshotOptions;
 use crate::http::transactions::JournalQuery;
@@ -105,7 +105,7 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::ReleaseSnapshot => define_operation("Release a snapshot", EMPTY),
         Route::ImportDatabase => Operation {
             body: Some(Body::Database),
-            ..define_operation("Create the session from a SQLite file", LSN)
+            ..define_operation("Create the session from a SQLite file", LSN).with_query::<ImportQuery>(&["engine_state"])
         },
         Route::ExportDatabase => define_operation("Download one committed state", Body::Database),
         Route::CloneSession => define_operation("Create a copy", LSN).with_body::<CloneOptions>(),

@@ -10,6 +10,7 @@ pub mod journal;
 pub mod lifecycle;
 pub mod listing;
 pub mod outbox;
+pub mod restore;
 
 use quirelog_format::WorkflowSummary;
 use rusqlite::types::{Assign, FromSql, FromSqlError, FromSqlResult, ValueRef};
@@ -71,7 +72,7 @@ fn read_version(db: &Connection) -> Result<i64> {
 pub fn ensure_tables(db: &Connection) -> Result<()> {
     if !has_tables(db)? {
         db.execute_batch(SCHEMA)?;
-        let origin = quirelog_random::draw_uuid().simple().to_string();
+        let origin = outbox::generate_origin();
         execute(db, "INSERT INTO _quirelog_workflow_state VALUES (?1, ?2, 0, 0, 0, 0)", (SCHEMA_VERSION, origin))?;
     }
     Ok(())

@@ -1,7 +1,7 @@
 //! Both ends of messaging: the sender's unacknowledged messages, and the receiver's position in each outbox.
 
 use quirelog_format::{SessionId, get_generation_start};
-use rusqlite::Connection;
+use rusqlite::{Connection, OptionalExtension};
 
 use super::{Json, Millis, build_corruption_error, calls, execute, query_page, query_value};
 use crate::error::Result;
@@ -38,8 +38,40 @@ pub fn list_targets(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<Sess
 pub fn read_batch(db: &Connection, target: &SessionId) -> Result<MessageBatch> {
     let sql = "SELECT sequence, message FROM _quirelog_workflow_outbox WHERE target = ?1 ORDER BY sequence LIMIT ?2";
     let parameters = (target.as_str(), MAX_BATCH_MESSAGE_COUNT);
-    let messages = query_page(db, sql, parameters, |row| Ok((row.get(0)?, row.get::<_, Json<_>>(1)?.0)))?;
-    Ok(MessageBatch { origin: query_value(db, "SELECT origin FROM _quirelog_workflow_state", [])?, messages })
+    let mut messages = query_page(db, sql, parameters, |row| Ok((row.get(0)?, row.get::<_, Json<_>>(1)?.0)))?;
+    let origin = match find_former_origin(db, messages.first().map_or(i64::MAX, |(sequence, _)| *sequence))? {
+        Some((origin, last_sequence)) => {
+            messages.retain(|(sequence, _)| *sequence <= last_sequence);
+            origin
+        }
+        None => query_value(db, "SELECT origin FROM _quirelog_workflow_state", [])?,
+    };
+    Ok(MessageBatch { origin, messages })
+}
+
+/// Makes a restored session a new sender, because its source may have used the next sequence numbers. The messages in
+/// the outbox keep their origin, so those that had arrived are still recognized as duplicates. That origin is stored
+/// among the senders, with the prefix `own:` and its last sequence number.
+pub(super) fn replace_origin(db: &Connection) -> Result<()> {
+    let last_sequence: Option<i64> = query_value(db, "SELECT max(sequence) FROM _quirelog_workflow_outbox", [])?;
+    if let Some(last_sequence) = last_sequence
+        && find_former_origin(db, last_sequence)?.is_none()
+    {
+        let sql = "INSERT INTO _quirelog_workflow_senders SELECT 'own:' || origin, ?1 FROM _quirelog_workflow_state";
+        execute(db, sql, [last_sequence])?;
+    }
+    execute(db, "UPDATE _quirelog_workflow_state SET origin = ?1", [generate_origin()]).map(drop)
+}
+
+pub(super) fn generate_origin() -> String {
+    quirelog_random::draw_uuid().simple().to_string()
+}
+
+/// If message `sequence` was enqueued before a restore, returns its origin and that origin's last sequence number.
+fn find_former_origin(db: &Connection, sequence: i64) -> Result<Option<(String, i64)>> {
+    let sql = "SELECT substr(origin, 5), sequence FROM _quirelog_workflow_senders \
+        WHERE origin GLOB 'own:*' AND sequence >= ?1 ORDER BY sequence LIMIT 1";
+    Ok(db.prepare_cached(sql)?.query_row([sequence], |row| row.try_into()).optional()?)
 }
 
 pub fn delete_messages(db: &Connection, target: &SessionId, last_sequence: i64) -> Result<()> {

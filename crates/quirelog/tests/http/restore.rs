@@ -1,0 +1,183 @@
+//! Importing the export of a session with `engine_state`.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quirelog::{App, Context};
+use rusqlite::Connection;
+use serde_json::{Value, json};
+
+use crate::harness::{Api, Cluster, HttpReply, wait_until};
+
+const INSERT: &str = "INSERT INTO items VALUES ('posted') RETURNING rowid";
+const HOUR_MS: u64 = 3_600_000;
+
+async fn export_session(api: &Api, session: &str) -> Bytes {
+    let export = api.get(&format!("/v1/sessions/{session}/database")).await;
+    assert_eq!(export.status, 200);
+    export.body
+}
+
+async fn import_session(api: &Api, session: &str, query: &str, file: Bytes) -> HttpReply {
+    api.send("PUT", &format!("/v1/sessions/{session}/database{query}"), None, file).await
+}
+
+fn edit_file(file: &Bytes, sql: &str) -> Bytes {
+    let copy = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&copy, file).unwrap();
+    Connection::open(&copy).unwrap().execute_batch(&format!("PRAGMA synchronous = OFF; {sql}")).unwrap();
+    std::fs::read(&copy).unwrap().into()
+}
+
+async fn run_workflow(api: &Api, session: &str, id: &str, name: &str, input: Value, status: &str) {
+    let path = format!("/v1/sessions/{session}/workflows/{id}");
+    api.send("PUT", &path, None, json!({"name": name, "input": input}).to_string()).await.expect_ok();
+    wait_until(async || api.get(&path).await.json()["status"] == status).await;
+}
+
+/// Creates the session `a` with a keyed step and a sleeping workflow, and returns the step's reply and an export.
+async fn create_export(cluster: &Cluster) -> (Value, Bytes) {
+    let api = cluster.api(0);
+    cluster.create_ledger("a", 0).await;
+    let reply = api.transact_with_key("a", "k", &[INSERT]).await.expect_ok();
+    let steps =
+        json!({"steps": [{"statements": [{"sql": INSERT}]}, {"sleep_ms": HOUR_MS, "statements": [{"sql": INSERT}]}]});
+    run_workflow(&api, "a", "w", "sql_script", steps, "waiting").await;
+    (reply, export_session(&api, "a").await)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_keys_commit_once_and_restored_timers_fire_without_a_request() {
+    let mut cluster = Cluster::start(2).await;
+    let (first_reply, file) = create_export(&cluster).await;
+    let api = cluster.api(1);
+    let journal = api.get("/v1/sessions/a/journal").await.expect_ok();
+    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+
+    let lsn = import_session(&api, "a", "?engine_state=keep", file).await.expect_ok()["lsn"].as_u64().unwrap();
+    assert_eq!(api.get("/v1/sessions/a/journal").await.expect_ok(), journal);
+    assert_eq!(api.transact_with_key("a", "k", &[INSERT]).await.expect_ok(), first_reply);
+    for offset in 1..=3 {
+        assert_eq!(api.transact("a", &["SELECT 1"]).await.expect_ok()["lsn"], lsn + offset);
+    }
+
+    cluster.crash_node(0);
+    cluster.clock.offset_ms.store(HOUR_MS as _, Ordering::Relaxed);
+    // The status route does not open the session.
+    wait_until(async || api.get("/v1/sessions/a").await.json()["lsn"] == lsn + 5).await;
+    assert_eq!(api.query_value("a", "SELECT count(*) FROM items").await, 3);
+    assert_eq!(api.run_maintenance("a", "verify").await["ok"], true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn file_with_keys_or_unfinished_workflows_needs_a_choice() {
+    let cluster = Cluster::start(1).await;
+    let (api, (_, file)) = (cluster.api(0), create_export(&cluster).await);
+    let (delete_keys, finish_workflows) =
+        ("DELETE FROM _quirelog_journal;", "UPDATE _quirelog_workflows SET status = 'completed';");
+    for (sql, expected_text) in [(finish_workflows, "idempotency keys"), (delete_keys, "unfinished workflows")] {
+        let problem = import_session(&api, "b", "", edit_file(&file, sql)).await.expect_error(400, "invalid_request");
+        let detail = problem["detail"].as_str().unwrap();
+        assert!([expected_text, "engine_state=keep", "engine_state=drop"].iter().all(|text| detail.contains(text)));
+    }
+    import_session(&api, "b", "?engine_state=yes", file.clone()).await.expect_error(400, "invalid_request");
+    api.get("/v1/sessions/b").await.expect_error(404, "not_found");
+
+    let finished_file = edit_file(&file, &format!("{delete_keys} {finish_workflows}"));
+    for (session, query, file) in [("b", "", finished_file), ("c", "?engine_state=drop", file)] {
+        assert_eq!(import_session(&api, session, query, file).await.expect_ok()["lsn"], 1);
+        assert_eq!(api.query_value(session, "SELECT group_concat(name) FROM sqlite_schema").await, "items");
+    }
+    let plain_file = export_session(&api, "c").await;
+    assert_eq!(import_session(&api, "d", "?engine_state=keep", plain_file).await.expect_ok()["lsn"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edited_engine_tables_are_refused() {
+    let cluster = Cluster::start(1).await;
+    let (api, (_, file)) = (cluster.api(0), create_export(&cluster).await);
+    for (sql, expected_text) in [
+        ("DROP TABLE _quirelog_keys", "_quirelog_keys is missing"),
+        ("CREATE TABLE _Quirelog_extra(a)", "_Quirelog_extra"),
+        ("CREATE UNIQUE INDEX blocker ON _quirelog_journal(lsn)", "blocker"),
+        ("ALTER TABLE _quirelog_journal ADD COLUMN extra", "_quirelog_journal"),
+        ("CREATE TRIGGER g AFTER INSERT ON _quirelog_journal BEGIN SELECT 1; END", "depends on engine table"),
+        ("UPDATE _quirelog_journal SET lsn = 9223372036854775807 WHERE name = 'k'", "invalid row"),
+        ("UPDATE _quirelog_journal SET reply = NULL", "invalid row"),
+        ("DELETE FROM _quirelog_workflow_state", "engine_state=keep"),
+        ("UPDATE _quirelog_workflow_state SET version = 9", "version 9"),
+        ("UPDATE _quirelog_workflow_state SET last_key = 0", "last_key"),
+        ("UPDATE _quirelog_workflow_state SET failed_count = -1", "failed_count"),
+        ("UPDATE _quirelog_workflows SET status = 'unknown'", "status"),
+        ("UPDATE _quirelog_workflows SET wake_at_ms = 'soon'", "wake_at_ms"),
+        ("DELETE FROM _quirelog_workflow_inputs", "input"),
+        ("UPDATE _quirelog_workflow_journal SET position = position + 100", "gap"),
+        ("UPDATE _quirelog_workflow_journal SET output = '{'", "_quirelog_workflow_journal"),
+        ("INSERT INTO _quirelog_workflow_outbox VALUES (0, 'b', 0, '{}')", "_quirelog_workflow_outbox"),
+    ] {
+        let reply = import_session(&api, "b", "?engine_state=keep", edit_file(&file, sql)).await;
+        let problem = reply.expect_error(400, "invalid_database");
+        assert!(problem["detail"].as_str().unwrap().contains(expected_text), "{sql}: {problem}");
+    }
+    api.get("/v1/sessions/b").await.expect_error(404, "not_found");
+}
+
+fn create_messaging_app() -> App {
+    let record = |context: Context, text: String| async move {
+        context.transact("record", move |db| Ok(db.execute("INSERT INTO items VALUES (?1)", [&text])?)).await
+    };
+    let send = |context: Context, text: String| async move { context.send("target", "record", &text).await.map(drop) };
+    let call = |context: Context, text: String| async move { context.call::<usize>("target", "record", &text).await };
+    App::new().workflow("record", record).workflow("send", send).workflow("call", call)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_outbox_is_delivered_once_and_later_messages_of_every_copy_arrive() {
+    let cluster = Cluster::start_app(1, create_messaging_app, |_| {}).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("target", 0).await;
+    run_workflow(&api, "a", "first", "call", json!("first"), "completed").await;
+    // Message 1 was delivered but not acknowledged when the export was made, and message 2 was not delivered.
+    let build_row = |sequence| {
+        let start = json!({"start": {"workflow_id": format!("m{sequence}"), "name": "record", "input": format!("\"m{sequence}\"")}});
+        format!("REPLACE INTO _quirelog_workflow_outbox VALUES ({sequence}, 'target', 0, '{start}');")
+    };
+    let sql = format!("{} {} UPDATE _quirelog_workflow_state SET last_sequence = 2", build_row(1), build_row(2));
+    let file = edit_file(&export_session(&api, "a").await, &sql);
+
+    for session in ["b", "c"] {
+        import_session(&api, session, "?engine_state=keep", file.clone()).await.expect_ok();
+        run_workflow(&api, session, "second", "send", json!(session), "completed").await;
+    }
+    let sql = "SELECT group_concat(value ORDER BY value) FROM items";
+    wait_until(async || api.query_value("target", "SELECT count(*) >= 4 FROM items").await == 1).await;
+    assert_eq!(api.query_value("target", sql).await, "b,c,first,m2");
+    let received_sql = "SELECT count(*) FROM _quirelog_workflows";
+    assert_eq!(api.query_value("target", received_sql).await, 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn call_within_the_session_survives_its_deletion_and_restore() {
+    let create_app = || {
+        let sleep =
+            |context: Context, (): ()| async move { context.sleep("wait", Duration::from_millis(HOUR_MS)).await };
+        let call = |context: Context, (): ()| async move { context.call::<()>("a", "sleep", &()).await };
+        App::new().workflow("sleep", sleep).workflow("call", call)
+    };
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    run_workflow(&api, "a", "w", "call", Value::Null, "waiting").await;
+    let waiting_sql = "SELECT count(*) FROM _quirelog_workflows WHERE status = 'waiting'";
+    wait_until(async || api.query_value("a", waiting_sql).await == 2).await;
+    let file = export_session(&api, "a").await;
+    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+    import_session(&api, "a", "?engine_state=keep", file).await.expect_ok();
+
+    // A check of the call either postpones the next one or ends the call.
+    cluster.clock.offset_ms.store((HOUR_MS / 2) as _, Ordering::Relaxed);
+    let due_sql = "SELECT count(*) FROM _quirelog_workflow_calls WHERE check_at_ms - created_at_ms < 600000";
+    wait_until(async || api.query_value("a", due_sql).await == 0).await;
+    cluster.clock.offset_ms.store((2 * HOUR_MS) as _, Ordering::Relaxed);
+    assert_eq!(api.get("/v1/sessions/a/workflows/w?wait_ms=50000").await.expect_ok()["status"], "completed");
+}
