@@ -142,3 +142,88 @@ Not solved: two lost nodes that return together are a quorum of the old history.
 
 After these changes, 6,000 simulator seeds passed, as did 2,500 seeds of each of the store's two random schedules. The
 simulator has no group of two voters, so the second schedule was added for that: a third node joins two during the faults.
+
+## Evidence of a loss
+
+Three runs on real processes returned 1 row of about 20, with `/readyz` at 200: one disk rolled back beside its witness,
+one empty and one lagging; the same with a zeroed log sector in place of the rollback; and a single store with a zeroed
+sector after a reboot.
+
+The vote floor needs one surviving copy, and `verification` refused only when most voters were *empty*. A witness ahead of
+the log proved a loss, but was then treated like a missing witness, and overwritten. The checks missed it because both
+random schedules, on purpose, let only one node lose data, and the documentation listed the rest as a limit. One scenario
+even expected a group to continue after a removed log plus an empty disk.
+
+A replica's log record now holds the evidence until its log reaches a vote floor, and any majority of such replicas
+blocks verification. Looking for the kind found four more instances:
+
+- An empty replica stopped counting as empty once it had a snapshot, which can be 10 s older than the entries it had lost.
+- An unloadable replica's last entries set the floor beside an empty disk, but not beside a rolled-back one.
+- A single store exited, but kept the evidence only in the witness, so a reboot made it serve. It now stores the evidence
+  and stays up without a leader, which also gives the operator a metric and `/status`.
+- Running `init-store` again gave a disk that looked intact.
+
+For the last one, two rules were rejected. "An entry of term T proves that most voters reached T" shows only that *one* of
+two low voters lost data, since the other may lag. "A formatted disk is lost once a peer has entries" misjudges a founder
+that died in its first 100 ms. The [incarnations](#two-processes-with-one-node-id) settle it without a guess: peers know
+whether the node was ever verified. They also expose any backup that predates a reboot.
+
+Storing evidence has a price: a false one stays. A node that starts on an unmounted volume would overwrite its witness, and
+its real disk would then look rolled back. So the witness keeps its stamp until a replica has been verified.
+
+`two_lost_disks_of_any_kind_elect_no_leader_also_after_a_power_loss` runs all 36 pairs of six faults, and the defect
+`IgnoreEvidenceOfLoss` restores the old rule.
+
+### Damage or a torn tail
+
+raft-engine cuts the newest file at its first bad batch, and cuts after every crash, because the file is padded.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse every cut | No node would restart after a crash |
+| An intact sector after a bad one means damage | Wrong: the sectors of one torn write reach the disk in any order |
+| Search for a later stamp | Stamps skip a number at each start, so a torn first write would look like a loss |
+| Parse the engine's batches past the cut | Copies a private format, and a user's blob could imitate a batch |
+| Sync a second file with every write | Also covers the last write, for a second fsync on every commit |
+| A salted count in every batch, plus a file that trails by a second | Chosen |
+
+A batch is written only after the previous one is synced, so finding count N anywhere in the file proves N - 1. That result
+goes into `log-mark` before the engine cuts, or a crash during the start would erase the evidence. The file is also
+written once a second and at exit, which covers the last write and a missing or shortened file. What remains is damage to
+the last write within a second of a crash, which no reader can tell from a torn one. A commit pays about 35 bytes per fsync.
+
+## Objects that a survivor still names
+
+After a forced recovery, one lost step and a compaction made a ledger unreadable: the lost majority had deleted the objects
+that the survivor's manifest named. "Dead" meant committed, and a forced recovery takes back committed entries. The only
+test of a recovery never compacted in the lost history.
+
+| Option | Verdict |
+| --- | --- |
+| A grace time | Safety would depend on a clock, and a node can be down for longer |
+| Store the releasing index with each dead pack | Exact, but changes a stored value for what only a leader needs |
+| Hold the reply until all members have caught up | Delays the other queries of its batch |
+| The leader notes its applied index when it first lists a pack, and withholds it until all members have synced that | Chosen |
+
+The sweeper needs no record of its own: a dead pack that may have an object is on the garbage list until the collector,
+which passed the same check, removes it. A new leader starts with no notes, which only delays deletion. Learners count too,
+since a recovery can continue from one.
+
+## Two processes with one node id
+
+The suspicion was right. A second process on an empty disk is verified like any replaced disk, and nothing told the first,
+which still had its witness. The second acknowledged five records with the leader, and the first then elected the lagging
+voter: `two_voting_processes_with_one_node_id_are_detected` shows the loss. No test had two processes for one node.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse a second address while the first answers | Not safe alone, since a paused process does not answer. Kept, so that a mistake displaces nobody |
+| Each voter remembers the process that asked last | Two processes can ask two voters in opposite orders, and each gets a quorum |
+| Register the process in the control group | That group has the same problem, and may have no leader |
+| An ordered incarnation that each voter stores before it reports | Chosen |
+
+It is the first phase of Paxos, and verification already asks every voter. Messages also name the recipient's incarnation:
+otherwise an acknowledgement meant for one process could reach the other while both lead in one term. That is also how a
+replaced process learns of it. It then counts as lost and is verified again.
+
+Not covered: a copy of a whole machine with its witness, which has the same incarnation, and which the manual forbids.

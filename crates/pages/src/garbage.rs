@@ -1,13 +1,16 @@
 //! Deletes the objects of dead packs.
 //!
-//! Only the shard declares a pack dead. That is final and no key is used twice, so any process may delete such an
-//! object, at any later time and any number of times. Nothing here depends on a clock or on a complete listing.
+//! Only the shard declares a pack dead, once all of its replicas agree. That is final and no key is used twice, so any
+//! process may delete such an object, at any later time and any number of times. Nothing here depends on a clock or on a
+//! complete listing.
+
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use quirelog_format::{ObjectKey, ShardId};
 use quirelog_protocol::StoreError;
-use quirelog_protocol::shard::{Command, PackStatus, Query, Reply};
+use quirelog_protocol::shard::{Command, GarbageObject, PackStatus, Query, Rejection, Reply};
 
 use crate::read::{PackError, PackStore};
 
@@ -15,17 +18,18 @@ const GARBAGE_BATCH_SIZE: u32 = 256;
 /// Bounds one call while other processes keep producing garbage.
 const MAX_GARBAGE_BATCHES: u32 = 4096;
 const MAX_CONCURRENT_DELETES: usize = 16;
+const LAG_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_LAG_RETRY_COUNT: u32 = 100;
 
 impl PackStore {
     /// Empties the garbage list of `shard`, and returns the number of objects deleted.
     pub async fn collect_garbage(&self, shard: ShardId) -> Result<u64, PackError> {
         let mut deleted_count = 0;
         for _ in 0..MAX_GARBAGE_BATCHES {
-            let objects = match self.0.store.query(shard, Query::ListGarbage { limit: GARBAGE_BATCH_SIZE }).await {
-                Ok(Reply::Garbage(objects)) if objects.is_empty() => break,
-                Ok(Reply::Garbage(objects)) => objects,
-                other => return Err(describe_store_failure("ListGarbage", other)),
-            };
+            let objects = self.list_garbage(shard).await?;
+            if objects.is_empty() {
+                break;
+            }
             quirelog_faults::reach("cleanup.listed");
             let keys = objects.iter().map(|object| self.get_object_key(object.uid, object.pack)).collect();
             deleted_count += self.delete_objects(keys, "garbage").await?;
@@ -37,6 +41,18 @@ impl PackStore {
             }
         }
         Ok(deleted_count)
+    }
+
+    /// Waits briefly for a replica that has yet to sync the latest releases. A later call gets what it still lacks.
+    async fn list_garbage(&self, shard: ShardId) -> Result<Vec<GarbageObject>, PackError> {
+        for _ in 0..MAX_LAG_RETRY_COUNT {
+            match self.0.store.query(shard, Query::ListGarbage { limit: GARBAGE_BATCH_SIZE }).await {
+                Ok(Reply::Garbage(objects)) => return Ok(objects),
+                Err(StoreError::Rejected(Rejection::ReplicaLagging)) => tokio::time::sleep(LAG_RETRY_DELAY).await,
+                other => return Err(describe_store_failure("ListGarbage", other)),
+            }
+        }
+        Ok(Vec::new())
     }
 
     /// Lists the objects of `shard` and deletes those of dead packs, which a PUT that arrived after the garbage

@@ -17,6 +17,7 @@ use crate::storage::{
 #[derive(Clone, Default)]
 pub struct DiskImage {
     stamp: Option<WriteStamp>,
+    has_lost_writes: bool,
     records: BTreeMap<GroupId, Bytes>,
     /// A removed entry reads as corrupt.
     pub entries: BTreeMap<GroupId, BTreeMap<u64, Entry>>,
@@ -31,6 +32,12 @@ impl DiskImage {
     /// As after the quarantine of a log that cannot be opened.
     pub fn remove_log(&mut self) {
         (self.stamp, self.records, self.entries) = Default::default();
+    }
+
+    /// As after damage that cuts the log back to its state in `earlier_image`. The applied state stays.
+    pub fn cut_log(&mut self, earlier_image: Self) {
+        self.has_lost_writes |= self.stamp != earlier_image.stamp;
+        (self.stamp, self.records, self.entries) = (earlier_image.stamp, earlier_image.records, earlier_image.entries);
     }
 }
 
@@ -89,6 +96,10 @@ impl LogStorage for MemoryDisk {
         Ok(self.image.lock().stamp)
     }
 
+    fn has_lost_writes(&self) -> bool {
+        self.image.lock().has_lost_writes
+    }
+
     fn read_records(&self) -> DiskResult<Vec<(GroupId, Bytes)>> {
         Ok(self.image.lock().records.clone().into_iter().collect())
     }
@@ -124,7 +135,7 @@ impl LogStorage for MemoryDisk {
                 }
                 image.records.insert(write.group, write.record.clone());
             }
-            image.stamp = Some(stamp);
+            (image.stamp, image.has_lost_writes) = (Some(stamp), false);
         })
     }
 

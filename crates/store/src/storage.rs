@@ -81,6 +81,9 @@ pub trait LogStorage: Send + Sync {
     /// The stamp of the last write, or `None` for an empty log.
     fn read_stamp(&self) -> DiskResult<Option<WriteStamp>>;
 
+    /// Whether damage has removed a write that had been synced. It stays set, across restarts, until the next `write`.
+    fn has_lost_writes(&self) -> bool;
+
     /// The record of every group that has one, in group order.
     fn read_records(&self) -> DiskResult<Vec<(GroupId, Bytes)>>;
 

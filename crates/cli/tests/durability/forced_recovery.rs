@@ -81,12 +81,19 @@ async fn restored_backup_of_a_single_store_resumes_without_reusing_an_id() {
     replace_directory(&backup_directory, &data_directory);
 
     cluster.start_node("store-0").unwrap();
-    wait_until("the store node has refused its disk", async || cluster.take_exited_nodes().pop()).await;
-    let log = std::fs::read_to_string(&cluster.find_node("store-0").unwrap().log_file).unwrap();
-    assert!(log.contains("run `quirelog recover-store`"), "{log}");
+    let is_refusing = |replica: &serde_json::Value| {
+        replica["loss"] == "behind_witness"
+            && replica["no_leader_cause"].as_str().is_some_and(|cause| cause.contains("run recover-store"))
+    };
+    wait_until("the store node has refused its disk", async || {
+        list_replicas(&cluster, "store-0")
+            .await
+            .filter(|replicas| !replicas.is_empty() && replicas.iter().all(is_refusing))
+    })
+    .await;
+    cluster.kill_node("store-0").unwrap();
     let output = recover_store(&cluster, &["--accept-data-loss"]);
     assert!(output.status.success(), "{output:?}");
-    remove_witness(&cluster, "store-0");
     resume_cluster(&mut cluster).await;
 
     // The serving process still caches the pages of the lost session by pack id.

@@ -26,6 +26,8 @@ pub struct MockShard {
     pub query_count: Mutex<usize>,
     pub statuses: Mutex<BTreeMap<PackId, PackStatus>>,
     pub garbage: Mutex<Vec<GarbageObject>>,
+    /// The garbage list is withheld from this many of the first queries.
+    pub lagging_query_count: Mutex<usize>,
 }
 
 impl Store for MockShard {
@@ -41,6 +43,9 @@ impl Store for MockShard {
             Query::ReadBlob { pack, offset, size_bytes } => (self.blobs.lock().get(&pack))
                 .map(|blob| Reply::Blob(blob.slice(offset as usize..(offset + size_bytes) as usize)))
                 .ok_or(Rejection::PackMissing(pack).into()),
+            Query::ListGarbage { .. } if *self.query_count.lock() <= *self.lagging_query_count.lock() => {
+                Err(Rejection::ReplicaLagging.into())
+            }
             Query::ListGarbage { limit } => {
                 Ok(Reply::Garbage(self.garbage.lock().iter().take(limit as usize).copied().collect()))
             }

@@ -38,6 +38,16 @@ async fn garbage_is_forgotten_only_after_its_deletion() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn collector_waits_briefly_for_a_lagging_replica() {
+    for (lagging_query_count, expected_count) in [(3, 1), (usize::MAX, 0)] {
+        let fixture = Fixture::new(build_config());
+        fixture.shard.garbage.lock().push(GarbageObject { uid: UID, pack: PackId(1) });
+        *fixture.shard.lagging_query_count.lock() = lagging_query_count;
+        assert_eq!(fixture.store.collect_garbage(UID.shard()).await, Ok(expected_count));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn sweep_deletes_only_the_dead_packs_of_this_cluster() {
     let fixture = Fixture::new(build_config());
     let mut expected_keys = BTreeSet::from([

@@ -139,6 +139,11 @@ impl ShardMachine {
         }
     }
 
+    /// Whether `id` is a dead pack whose object has yet to be deleted.
+    pub fn is_garbage(&self, id: PackId) -> bool {
+        self.garbage.contains_key(&id)
+    }
+
     pub(super) fn forget_garbage(&mut self, ids: &[PackId]) {
         self.unflushed.changed_garbage.extend(ids.iter().filter(|id| self.garbage.remove(id).is_some()));
     }

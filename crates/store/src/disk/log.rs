@@ -1,25 +1,29 @@
 //! The Raft logs of all groups in one raft-engine. Each write is one checksummed batch and one fdatasync.
 //!
-//! Recovery cuts the newest file at its first bad batch and cannot tell a torn write from damage there. The stamp is
-//! in every batch, so a cut that loses acknowledged writes shows as a stamp behind the witness.
+//! Recovery cuts the newest file at its first bad batch. `sync_mark` tells whether that was damage or a torn write.
 
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quirelog_protocol::codec::{decode_message, encode_message};
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize, RecoveryMode};
 
 use super::DiskConfig;
 use super::directory::{DataDirectory, describe_io_error};
 use super::log_file::DirectFileSystem;
+use super::sync_mark::{SyncMark, SyncMarkFile};
 use crate::storage::{DiskError, DiskResult, Entry, GroupId, LogStorage, LogWrite, WriteStamp};
 
 /// The engine's id for data of the whole node. It is outside the range of `GroupId`.
 const NODE_REGION: u64 = 1 << 32;
 const STAMP_KEY: &[u8] = b"stamp";
-const OPEN_KEY: &[u8] = b"open";
+const MARK_KEY: &[u8] = b"mark";
+/// Present from the start that finds a loss until the next write.
+const LOSS_KEY: &[u8] = b"loss";
 const RECORD_KEY: &[u8] = b"record";
 /// The engine allocates an index for the whole requested range.
 const MAX_ENTRIES_PER_READ: u64 = 16_384;
@@ -38,6 +42,10 @@ pub(super) struct EngineLog {
     engine: Engine<DirectFileSystem>,
     /// The kernel drops dirty pages after a failed fsync, so a later success would prove nothing.
     write_failure: OnceLock<DiskError>,
+    /// The mark of the last synced batch.
+    mark: Mutex<SyncMark>,
+    mark_file: Mutex<SyncMarkFile>,
+    is_loss_stored: AtomicBool,
     _directory: Arc<DataDirectory>,
 }
 
@@ -53,12 +61,29 @@ impl EngineLog {
             enable_log_recycle: true,
             ..Config::default()
         };
+        let mark_file = SyncMarkFile::open(path)?;
         let open_engine = || Engine::open_with_file_system(config, Arc::new(DirectFileSystem));
         let engine = catch_panic(|| open_engine().map_err(classify_read_error))?;
-        let log = Self { engine, write_failure: OnceLock::new(), _directory: directory };
-        // Recovery may have read batches that a killed process never synced. `Engine::sync` does nothing, because
-        // the engine skips an empty batch, so write one key.
-        log.write_batch(|batch| batch.put(NODE_REGION, OPEN_KEY.to_vec(), Vec::new()))?;
+        let last_mark = engine.get(NODE_REGION, MARK_KEY).and_then(|bytes| SyncMark::decode(&bytes));
+        let [batch_count, synced_count] =
+            [last_mark, mark_file.mark].map(|mark| mark.map_or(0, |mark| mark.batch_count));
+        if batch_count < synced_count {
+            tracing::error!(path = %path.display(), batch_count, synced_count, "the log lacks writes that were synced");
+        }
+        let is_loss_stored = batch_count < synced_count || engine.get(NODE_REGION, LOSS_KEY).is_some();
+        let log = Self {
+            engine,
+            write_failure: OnceLock::new(),
+            mark: Mutex::new(SyncMark::generate(batch_count)),
+            mark_file: Mutex::new(mark_file),
+            is_loss_stored: is_loss_stored.into(),
+            _directory: directory,
+        };
+        // This also syncs the batches that recovery has read but that a killed process never synced.
+        log.write_batch(
+            |batch| if is_loss_stored { batch.put(NODE_REGION, LOSS_KEY.to_vec(), Vec::new()) } else { Ok(()) },
+        )?;
+        log.store_mark()?;
         Ok(log)
     }
 
@@ -66,12 +91,33 @@ impl EngineLog {
         if let Some(failure) = self.write_failure.get() {
             return Err(failure.clone());
         }
-        let mut batch = LogBatch::default();
+        let (mut batch, mark) = (LogBatch::default(), self.mark.lock().get_next());
         catch_panic(|| {
-            let result = fill_batch(&mut batch).and_then(|()| self.engine.write(&mut batch, true));
+            let result = fill_batch(&mut batch)
+                .and_then(|()| batch.put(NODE_REGION, MARK_KEY.to_vec(), mark.encode()))
+                .and_then(|()| self.engine.write(&mut batch, true));
             result.map(drop).map_err(|error| DiskError::Io(format!("Raft log write: {error}")))
         })
-        .map_err(|error| self.write_failure.get_or_init(|| error).clone())
+        .map_err(|error| self.write_failure.get_or_init(|| error).clone())?;
+        *self.mark.lock() = mark;
+        Ok(())
+    }
+
+    fn store_mark(&self) -> DiskResult<()> {
+        let mut mark_file = self.mark_file.lock();
+        let mark = *self.mark.lock();
+        mark_file.write_mark(mark)
+    }
+}
+
+impl Drop for EngineLog {
+    fn drop(&mut self) {
+        // After a failed first write, the file is the only evidence of a loss.
+        if self.write_failure.get().is_none()
+            && let Err(error) = self.store_mark()
+        {
+            tracing::warn!(%error, "cannot store the mark of the log's last write");
+        }
     }
 }
 
@@ -79,6 +125,10 @@ impl LogStorage for EngineLog {
     fn read_stamp(&self) -> DiskResult<Option<WriteStamp>> {
         let stamp = self.engine.get(NODE_REGION, STAMP_KEY).map(|value| decode_message(&value));
         stamp.transpose().map_err(|error| DiskError::Corrupt(format!("Raft log stamp: {error}")))
+    }
+
+    fn has_lost_writes(&self) -> bool {
+        self.is_loss_stored.load(Ordering::Relaxed)
     }
 
     fn read_records(&self) -> DiskResult<Vec<(GroupId, Bytes)>> {
@@ -117,11 +167,15 @@ impl LogStorage for EngineLog {
                 }
                 batch.put(region, RECORD_KEY.to_vec(), write.record.to_vec())?;
             }
+            if self.is_loss_stored.swap(false, Ordering::Relaxed) {
+                batch.delete(NODE_REGION, LOSS_KEY.to_vec());
+            }
             batch.put(NODE_REGION, STAMP_KEY.to_vec(), encode_message(&stamp))
         })
     }
 
     fn reclaim_space(&self) -> DiskResult<Vec<GroupId>> {
+        self.store_mark()?;
         let regions = catch_panic(|| self.engine.purge_expired_files().map_err(classify_read_error))?;
         metrics::gauge!("quirelog_store_log_disk_bytes").set(self.engine.get_used_size() as f64);
         Ok(regions.into_iter().filter_map(convert_region).collect())

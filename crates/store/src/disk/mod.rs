@@ -1,6 +1,6 @@
 //! The `storage` traits on files.
 //!
-//! A data directory holds `format-version`, `lock`, `log/` and `applied/`. A store that is too corrupt to open is
+//! A data directory holds `format-version`, `lock`, `log/`, `log-mark` and `applied/`. A store that is too corrupt to open is
 //! renamed to `*.corrupt` and replaced with an empty one, which the node refills from its peers. The other stores stay.
 
 mod applied;
@@ -12,6 +12,7 @@ mod log_file;
 pub mod parity;
 mod scrub;
 pub mod sector;
+mod sync_mark;
 mod value_file;
 mod value_map;
 mod witness;

@@ -66,6 +66,11 @@ impl NodeConfig {
         }
     }
 
+    /// A node that has been silent for longer is no longer assumed to run.
+    pub fn get_liveness_ticks(&self) -> u64 {
+        3 * self.heartbeat_ticks
+    }
+
     /// The partition that runs `group`. Partition 0 runs the control group.
     pub fn get_partition(&self, group: GroupId) -> usize {
         group.0 as usize % self.partition_count

@@ -10,6 +10,7 @@ use super::message::PeerMessage;
 
 /// An address that the map does not list is forgotten after this much silence.
 const ADDRESS_TIMEOUT_TICKS: u64 = to_ticks(10_000);
+const CONFLICT_LOG_INTERVAL_TICKS: u64 = to_ticks(60_000);
 
 pub struct Discovery {
     /// Whether this node asks to be added. A node that has been a member does not, so that a removal lasts.
@@ -17,6 +18,9 @@ pub struct Discovery {
     /// Addresses that nodes gave themselves, with the tick at which they did. They override the map.
     announced_addresses: BTreeMap<NodeId, (String, u64)>,
     addresses: BTreeMap<NodeId, String>,
+    /// The address in each node's last admitted announcement, and its tick.
+    announcements: BTreeMap<NodeId, (String, u64)>,
+    next_conflict_log_tick: u64,
     /// The last map version sent to each node, and the tick at which it was.
     sent_maps: BTreeMap<NodeId, (u64, u64)>,
 }
@@ -27,12 +31,32 @@ impl Discovery {
             is_joining,
             announced_addresses: BTreeMap::new(),
             addresses: BTreeMap::new(),
+            announcements: BTreeMap::new(),
+            next_conflict_log_tick: 0,
             sent_maps: BTreeMap::new(),
         }
     }
 
     pub fn record_address(&mut self, context: &Context, node: NodeId, address: String) {
         self.announced_addresses.insert(node, (address, context.tick));
+    }
+
+    /// Refuses `address` while another address keeps announcing `node`, so that messages go on reaching that process.
+    pub fn admit_announcement(&mut self, context: &Context, node: NodeId, address: &str) -> bool {
+        if let Some((used_address, tick)) = self.announcements.get(&node)
+            && used_address != address
+            && context.tick - tick <= context.config.get_liveness_ticks()
+        {
+            metrics::counter!("quirelog_store_duplicate_announcements_total").increment(1);
+            if context.tick >= self.next_conflict_log_tick {
+                self.next_conflict_log_tick = context.tick + CONFLICT_LOG_INTERVAL_TICKS;
+                tracing::warn!(node = node.0, used_address, address, "ignoring a second process with one --node-id");
+            }
+            return false;
+        }
+        self.announcements.insert(node, (address.to_owned(), context.tick));
+        self.record_address(context, node, address.to_owned());
+        true
     }
 
     /// Sends the map to `node` if its `map_version` is older.

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use super::record::{AppliedRecord, LogPosition, LogRecord, Membership, encode_record};
+use super::record::{AppliedRecord, LogPosition, LogRecord, Membership};
 use crate::storage::{Entry, GroupId, LogWrite};
 
 /// Charged for each entry on top of its data, so that byte limits also bound empty entries.
@@ -55,7 +55,7 @@ impl LogRecord {
 
     /// The write that stores this record and changes no entry.
     pub fn to_write(&self, group: GroupId) -> LogWrite {
-        LogWrite { group, clear: false, entries: Vec::new(), truncate_before: None, record: encode_record(self) }
+        LogWrite { group, clear: false, entries: Vec::new(), truncate_before: None, record: self.encode() }
     }
 }
 

@@ -9,6 +9,7 @@ use quirelog_state::MissingValue;
 use raft::eraftpb::{EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
+use super::incarnation::Incarnation;
 use super::verification::ReplicaReport;
 use crate::storage::{Entry, GroupId};
 
@@ -36,17 +37,11 @@ impl PeerMessage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum GroupMessage {
-    Raft(RaftMessage),
-    /// The leader of `term` credits the sender with entries that the sender may no longer have.
-    ResetProgress {
-        term: u64,
-    },
-    ReportRequest {
-        generation: u64,
-    },
-    Report {
-        generation: u64,
-        report: ReplicaReport,
+    /// `recipient` is the highest incarnation of the receiving node that the sender knows.
+    Member {
+        sender: Incarnation,
+        recipient: Incarnation,
+        message: MemberMessage,
     },
     SnapshotOffer(SnapshotId),
     ChunkRequest {
@@ -64,6 +59,25 @@ pub enum GroupMessage {
         values: Vec<MissingValue>,
     },
     Copies(Copies),
+}
+
+/// A message on which a quorum depends, so that only one process per node may send it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MemberMessage {
+    Raft(RaftMessage),
+    /// The leader of `term` credits the sender with entries that the sender may no longer have.
+    ResetProgress {
+        term: u64,
+    },
+    ReportRequest {
+        generation: u64,
+    },
+    Report {
+        generation: u64,
+        report: Box<ReplicaReport>,
+    },
+    /// Sent by a verified replica to the other members at every heartbeat.
+    Presence,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 mod config;
 mod context;
 mod discovery;
+mod incarnation;
 mod job;
 mod log;
 mod machine;
@@ -30,7 +31,7 @@ use self::discovery::Discovery;
 pub use self::job::{Completion, Job, JobKind};
 pub use self::machine::format_disks;
 pub use self::message::{GroupMessage, PeerMessage};
-pub use self::record::APPLIED_RECORD_KEY;
+pub use self::record::{APPLIED_RECORD_KEY, Loss};
 pub use self::recovery::{RecoveryOutcome, force_recovery};
 use self::replica::Replica;
 pub use self::replica::ReplicaStatus;
@@ -221,7 +222,9 @@ impl Node {
         let context = &mut self.context;
         match message {
             PeerMessage::Announcement { info, map_version, is_joining } => {
-                self.discovery.record_address(context, from, info.address.clone());
+                if !self.discovery.admit_announcement(context, from, &info.address) {
+                    return;
+                }
                 self.discovery.share_map(context, from, map_version);
                 self.update_replica(GroupId::CONTROL, |replica, context| {
                     replica.handle_announcement(context, from, info, is_joining);

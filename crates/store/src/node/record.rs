@@ -9,9 +9,14 @@ use raft::eraftpb::ConfState;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::context::Context;
+use super::incarnation::Incarnations;
 use crate::storage::{DiskError, DiskResult};
 
 const FORMAT_VERSION: u8 = 1;
+const LOG_RECORD_VERSION: u8 = 2;
+/// The fields at the end of a [`LogRecord`] that version 1 lacks. The default of each is encoded as one zero byte.
+const APPENDED_FIELD_COUNT: usize = 3;
 
 /// Key of the [`AppliedRecord`] in a group's applied state. No state machine key starts with this byte.
 pub const APPLIED_RECORD_KEY: Bytes = Bytes::from_static(b"\xffraft");
@@ -60,6 +65,28 @@ impl Membership {
     }
 }
 
+/// Evidence that a replica lacks entries which its node may have acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Loss {
+    Empty,
+    BehindWitness,
+    DamagedLog,
+    /// Another member has seen the node verified under a later incarnation than this disk knows.
+    Superseded,
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Empty => "it started without a replica",
+            Self::BehindWitness => "its log is older than its witness",
+            Self::DamagedLog => "its log was damaged or missing",
+            Self::Superseded => "its disk is older than what the other members have seen of the node",
+        })
+    }
+}
+
 /// Rewritten with every change to a group's log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LogRecord {
@@ -80,6 +107,11 @@ pub struct LogRecord {
     pub known_membership: Membership,
     /// The entries on disk while the replica cannot be loaded. The fields above then describe an empty log.
     pub retained_log: Option<RetainedLog>,
+    /// Set until the log reaches a vote floor.
+    pub loss: Option<Loss>,
+    /// Set from a forced recovery until the replica is verified. The operator has accepted any loss.
+    pub is_loss_accepted: bool,
+    pub incarnations: Incarnations,
 }
 
 /// The fields of the same names in [`LogRecord`].
@@ -101,6 +133,34 @@ impl RetainedLog {
 }
 
 impl LogRecord {
+    pub fn create_lost(loss: Loss) -> Self {
+        Self { loss: Some(loss), ..Self::default() }
+    }
+
+    pub fn record_loss(&mut self, loss: Loss) {
+        if !self.is_loss_accepted {
+            self.loss.get_or_insert(loss);
+        }
+    }
+
+    pub fn begin_incarnation(&mut self, context: &mut Context) {
+        let node = context.config.node;
+        let incarnation = self.incarnations.get(node).to_successor(context.generate_random() as u32);
+        self.incarnations.merge(node, incarnation);
+    }
+
+    pub fn encode(&self) -> Bytes {
+        encode_message(&(LOG_RECORD_VERSION, self)).into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> DiskResult<Self> {
+        match bytes.split_first() {
+            Some((&LOG_RECORD_VERSION, body)) => decode_body(body),
+            Some((&FORMAT_VERSION, body)) => decode_body(&[body, &[0; APPENDED_FIELD_COUNT]].concat()),
+            _ => decode_record(bytes),
+        }
+    }
+
     /// Makes the log appear empty until `resume_log`.
     pub fn retain_log(&mut self) {
         self.resume_log();
@@ -137,13 +197,15 @@ pub fn encode_record(record: &impl Serialize) -> Bytes {
     encode_message(&(FORMAT_VERSION, record)).into()
 }
 
+fn decode_body<T: DeserializeOwned>(body: &[u8]) -> DiskResult<T> {
+    decode_message(body).map_err(|error| DiskError::Corrupt(format!("Raft record: {error}")))
+}
+
 pub fn decode_record<T: DeserializeOwned>(bytes: &[u8]) -> DiskResult<T> {
     match bytes.split_first() {
-        Some((&FORMAT_VERSION, body)) => {
-            decode_message(body).map_err(|error| DiskError::Corrupt(format!("Raft record: {error}")))
-        }
+        Some((&FORMAT_VERSION, body)) => decode_body(body),
         other => Err(DiskError::Incompatible(format!(
-            "Raft record has format version {:?}, but this release reads version {FORMAT_VERSION}",
+            "Raft record has format version {:?}, which this release cannot read",
             other.map(|(version, _)| version)
         ))),
     }

@@ -39,8 +39,8 @@ pub fn force_recovery(
     node: NodeId,
     lost_nodes: &[NodeId],
 ) -> DiskResult<Vec<(GroupId, RecoveryOutcome)>> {
-    let mut outcomes = Vec::new();
-    for (group, mut record) in read_log_records(disks)?.into_iter().filter(|(_, record)| !record.is_discarded) {
+    let (mut outcomes, mut records) = (Vec::new(), read_log_records(disks)?);
+    for (group, mut record) in records.clone().into_iter().filter(|(_, record)| !record.is_discarded) {
         record.resume_log();
         let (applied, machine) = match LoadedState::load(disks, group) {
             Ok(LoadedState { applied, contents: Some((machine, _)), .. }) => (applied, machine),
@@ -65,10 +65,11 @@ pub fn force_recovery(
         };
         outcomes.push((group, outcome));
     }
-    // A sole voter refuses to start without a log.
-    if disks.log.read_stamp()?.is_none() && outcomes.iter().any(|(_, outcome)| outcome.is_recovered()) {
-        disks.log.write(FORMATTED_STAMP, &[])?;
+    for (group, _) in outcomes.iter().filter(|(_, outcome)| outcome.is_recovered()) {
+        records.entry(*group).and_modify(|record| (record.loss, record.is_loss_accepted) = (None, true));
     }
+    let writes: Vec<_> = records.iter().map(|(&group, record)| record.to_write(group)).collect();
+    disks.log.write(disks.log.read_stamp()?.unwrap_or(FORMATTED_STAMP), &writes)?;
     Ok(outcomes)
 }
 

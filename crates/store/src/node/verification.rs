@@ -4,15 +4,17 @@
 //! stores its term before it asks for votes, and a committed entry is on a majority. So the replica asks all other
 //! voters for their status, and takes no part in Raft until they have answered. It then adopts the highest term, with
 //! its vote spent, and treats the voters' most advanced log as a *vote floor*: it votes only for logs that reach the
-//! floor, and campaigns only when its own does. That argument needs one surviving copy, so with most voters
-//! empty nobody is verified, and the group waits for a forced recovery.
+//! floor, and campaigns only when its own does. That argument needs one surviving copy, so while most voters
+//! have evidence of a [`Loss`] nobody is verified, and the group waits for a current disk or a forced recovery.
 
 use std::collections::BTreeMap;
 
+use quirelog_faults::{Defect, has_defect};
 use quirelog_protocol::control::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::record::{LogPosition, Membership};
+use super::incarnation::Incarnations;
+use super::record::{LogPosition, Loss, Membership};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaReport {
@@ -28,7 +30,11 @@ pub struct ReplicaReport {
     pub has_state: bool,
     /// The end of the log of a replica that cannot be loaded. Its `last_position` covers only committed entries.
     pub retained_position: Option<LogPosition>,
+    pub loss: Option<Loss>,
+    pub incarnations: Incarnations,
 }
+
+pub type Reports = BTreeMap<NodeId, ReplicaReport>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Verification {
@@ -38,18 +44,43 @@ pub struct Verification {
     pub is_sole_voter: bool,
 }
 
-/// Whether a whole quorum has lost its data. The remaining voter may then lack acknowledged entries, and would allocate
+pub fn find_newest_membership(reports: &Reports) -> Option<&Membership> {
+    reports.values().map(|report| &report.membership).max_by_key(|membership| membership.index)
+}
+
+/// The evidence that `node` itself has reported, or that another report holds before `node` has learned of it.
+pub fn find_loss(node: NodeId, reports: &Reports) -> Option<Loss> {
+    let report = reports.get(&node)?;
+    let empty_loss = (!report.has_state && report.retained_position.is_none()).then_some(Loss::Empty);
+    if has_defect(Defect::IgnoreEvidenceOfLoss) {
+        return empty_loss;
+    }
+    let stored = report.incarnations.get(node);
+    let is_superseded = reports.values().any(|other| other.incarnations.get(node).is_verified_after(stored));
+    empty_loss.or(report.loss).or(is_superseded.then_some(Loss::Superseded))
+}
+
+/// Whether a whole quorum has lost data. The remaining voter may then lack acknowledged entries, and would allocate
 /// their epochs and pack ids again.
-pub fn has_empty_majority<'a>(voters: &[NodeId], get_report: impl Fn(&NodeId) -> Option<&'a ReplicaReport>) -> bool {
-    let is_empty = |report: &&ReplicaReport| !report.has_state && report.retained_position.is_none();
-    voters.iter().filter_map(get_report).filter(is_empty).count() > voters.len() / 2
+pub fn has_lost_majority(reports: &Reports) -> bool {
+    find_newest_membership(reports).is_some_and(|Membership { voters, .. }| {
+        voters.iter().filter_map(|&voter| find_loss(voter, reports)).count() > voters.len() / 2
+    })
+}
+
+/// The report of a fenced process lacks what its successor has acknowledged.
+fn has_current_report(node: NodeId, reports: &Reports) -> bool {
+    reports.get(&node).is_some_and(|report| {
+        let reporter = report.incarnations.get(node);
+        !reports.values().any(|other| other.incarnations.get(node).is_after(reporter))
+    })
 }
 
 /// Returns `None` until enough replicas have answered. `reports` holds the report of `node` itself, and answers to
 /// requests that it sent after it last lost its memory or its data.
-pub fn verify_replica(node: NodeId, reports: &BTreeMap<NodeId, ReplicaReport>) -> Option<Verification> {
-    let membership = reports.values().map(|report| &report.membership).max_by_key(|membership| membership.index)?;
-    if has_empty_majority(&membership.voters, |voter| reports.get(voter)) {
+pub fn verify_replica(node: NodeId, reports: &Reports) -> Option<Verification> {
+    let membership = find_newest_membership(reports)?;
+    if has_lost_majority(reports) {
         return None;
     }
     let is_changing =
@@ -57,7 +88,7 @@ pub fn verify_replica(node: NodeId, reports: &BTreeMap<NodeId, ReplicaReport>) -
     // A learner may already have been promoted by a change that these replicas have yet to apply.
     let possible_voters: Vec<_> =
         if is_changing { membership.list_nodes().collect() } else { membership.voters.clone() };
-    let have_all_answered = possible_voters.iter().all(|voter| reports.contains_key(voter));
+    let have_all_answered = possible_voters.iter().all(|&voter| has_current_report(voter, reports));
     // No quorum depends on a node that is not a voter, so a majority suffices, and a dead voter can be replaced.
     let intact_count =
         membership.voters.iter().filter(|voter| reports.get(voter).is_some_and(|report| report.is_caught_up)).count();
@@ -72,12 +103,13 @@ pub fn verify_replica(node: NodeId, reports: &BTreeMap<NodeId, ReplicaReport>) -
             || report.has_committed_change
     });
     // A replica that cannot be loaded cannot campaign either, so its last entries count only if it may have committed
-    // them with other voters that have no state.
-    let stateless_reports =
-        membership.voters.iter().filter_map(|voter| reports.get(voter)).filter(|report| !report.has_state);
-    let has_stateless_majority = stateless_reports.clone().count() > membership.voters.len() / 2;
+    // them with other voters that cannot be loaded or are lost.
+    let impaired_reports = (membership.voters.iter()).filter_map(|&voter| {
+        reports.get(&voter).filter(|report| !report.has_state || find_loss(voter, reports).is_some())
+    });
+    let has_impaired_majority = impaired_reports.clone().count() > membership.voters.len() / 2;
     let retained_positions =
-        stateless_reports.filter_map(|report| report.retained_position).filter(|_| has_stateless_majority);
+        impaired_reports.filter_map(|report| report.retained_position).filter(|_| has_impaired_majority);
     (membership.index > 0 && (have_all_answered || has_majority_without_node)).then(|| Verification {
         term: reports.values().map(|report| report.term).max().unwrap_or_default(),
         vote_floor: voter_reports

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::record::{APPLIED_RECORD_KEY, AppliedRecord, LogRecord, decode_record};
-use crate::storage::{DiskError, DiskResult, Disks, GroupId, LogWrite, WriteStamp};
+use super::record::{LogRecord, Loss};
+use crate::storage::{DiskResult, Disks, GroupId, LogWrite, WriteStamp};
 
 pub(super) const FORMATTED_STAMP: WriteStamp = WriteStamp { lineage: 0, sequence: 0 };
 
@@ -11,33 +11,33 @@ pub(super) const FORMATTED_STAMP: WriteStamp = WriteStamp { lineage: 0, sequence
 pub struct LogWriter {
     disks: Disks,
     stamp: WriteStamp,
+    /// Unset while no replica has been verified. Such a node has promised nothing, so the witness keeps its stamp, and
+    /// the current disk still passes the check if it replaces a wrong one.
+    is_witnessed: bool,
 }
 
 impl LogWriter {
-    /// Compares the log with the witness. Unless they agree, marks every replica as unverified and starts the lineage
-    /// `new_lineage`, which must be random. Call it once per start, before [`Node::open`](super::Node::open).
+    /// Compares the log with the witness. Unless they agree, marks every replica as unverified, stores any evidence of a
+    /// loss, and starts the lineage `new_lineage`, which must be random. Call it once per start, before
+    /// [`Node::open`](super::Node::open).
     pub fn open(disks: Disks, new_lineage: u64) -> DiskResult<Self> {
         let witnessed_stamp = disks.witness.read();
         let stored_stamp = disks.log.read_stamp()?;
+        let is_damaged = disks.log.has_lost_writes();
         let intact_stamp = stored_stamp.filter(|stamp| {
-            witnessed_stamp
-                .is_some_and(|witnessed| witnessed.lineage == stamp.lineage && witnessed.sequence <= stamp.sequence)
+            !is_damaged
+                && witnessed_stamp
+                    .is_some_and(|witnessed| witnessed.lineage == stamp.lineage && witnessed.sequence <= stamp.sequence)
         });
-        // A witness left by an earlier cluster says nothing about a freshly formatted directory.
-        let is_rolled_back = stored_stamp.is_none_or(|stamp| witnessed_stamp.is_some() && stamp != FORMATTED_STAMP);
         let mut writes = Vec::new();
         if intact_stamp.is_none() {
             tracing::info!(
                 "no witness vouches for the log: each replica waits for the other voters, a sole voter for --peers"
             );
-            for (group, record) in read_log_records(&disks)? {
-                if is_rolled_back && is_only_voter(&disks, group) {
-                    return Err(DiskError::Corrupt(format!(
-                        "the log lacks acknowledged writes, and {group} has no other voter to recover them from. If \
-                         the cluster has other store nodes, empty the data directory to rejoin it. Otherwise restore a \
-                         newer copy, or accept the loss: run `quirelog recover-store`, so that no id is used twice, \
-                         and then empty the runtime directory"
-                    )));
+            for (group, mut record) in read_log_records(&disks)? {
+                // A witness left by an earlier cluster says nothing about a freshly formatted directory.
+                if witnessed_stamp.is_some() && stored_stamp != Some(FORMATTED_STAMP) {
+                    record.record_loss(Loss::BehindWitness);
                 }
                 writes.push(LogRecord { vote_floor: None, ..record }.to_write(group));
             }
@@ -47,7 +47,9 @@ impl LogWriter {
             Some(stamp) => WriteStamp { sequence: stamp.sequence + 1, ..stamp },
             None => WriteStamp { lineage: new_lineage, sequence: 0 },
         };
-        let mut writer = Self { disks, stamp };
+        // Otherwise the next start would take the earlier cluster's witness for evidence.
+        let is_witnessed = intact_stamp.is_some() || stored_stamp == Some(FORMATTED_STAMP);
+        let mut writer = Self { disks, stamp, is_witnessed };
         // Also makes durable whatever a killed process wrote but did not fsync.
         writer.write(&writes)?;
         Ok(writer)
@@ -57,22 +59,23 @@ impl LogWriter {
     pub fn write(&mut self, writes: &[LogWrite]) -> DiskResult<()> {
         self.stamp.sequence += 1;
         self.disks.log.write(self.stamp, writes)?;
-        self.disks.witness.write(self.stamp)
+        let is_verified =
+            |write: &LogWrite| LogRecord::decode(&write.record).is_ok_and(|record| record.vote_floor.is_some());
+        self.is_witnessed = self.is_witnessed || writes.iter().any(is_verified);
+        if self.is_witnessed { self.disks.witness.write(self.stamp) } else { Ok(()) }
     }
 }
 
-/// A read error is left for the replica to handle when it opens.
-fn is_only_voter(disks: &Disks, group: GroupId) -> bool {
-    let Ok(Some(bytes)) = disks.applied.open_view(group).get(&APPLIED_RECORD_KEY) else { return false };
-    decode_record(&bytes).is_ok_and(|applied: AppliedRecord| applied.membership.voters.len() == 1)
-}
-
-/// An applied state that has outlived its log gets the default record, so it is loaded as an old disk would be.
+/// Includes a record for each applied state that has outlived its log, and the loss that the log itself reports.
 pub(super) fn read_log_records(disks: &Disks) -> DiskResult<BTreeMap<GroupId, LogRecord>> {
-    let mut records =
-        BTreeMap::from_iter(disks.applied.list_groups().into_iter().map(|group| (group, LogRecord::default())));
+    let groups = disks.applied.list_groups().into_iter();
+    let mut records = BTreeMap::from_iter(groups.map(|group| (group, LogRecord::create_lost(Loss::DamagedLog))));
     for (group, bytes) in disks.log.read_records()? {
-        records.insert(group, decode_record(&bytes)?);
+        let mut record = LogRecord::decode(&bytes)?;
+        if disks.log.has_lost_writes() {
+            (record.vote_floor, record.loss, record.is_loss_accepted) = (None, Some(Loss::DamagedLog), false);
+        }
+        records.insert(group, record);
     }
     Ok(records)
 }

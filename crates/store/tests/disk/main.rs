@@ -4,6 +4,7 @@
 //! inherit the locks and hold them until its `exec`.
 
 mod correction;
+mod log_damage;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -426,5 +427,5 @@ fn unsafe_directories_are_refused() {
     drop(disks);
     assert_refusal("data", "data/runtime", "inside the data directory");
     fs::write(root.path().join("data/format-version"), "1").unwrap();
-    assert_refusal("data", "runtime", "version is \"1\", expected 4");
+    assert_refusal("data", "runtime", "version is \"1\", expected 5");
 }

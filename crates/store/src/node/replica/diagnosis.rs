@@ -1,13 +1,11 @@
 //! Tells the operator why a replica has no leader.
 
-use std::collections::BTreeMap;
-
 use quirelog_protocol::control::NodeId;
 
 use super::Replica;
 use crate::node::config::to_ticks;
 use crate::node::context::Context;
-use crate::node::verification::has_empty_majority;
+use crate::node::verification::{find_loss, find_newest_membership, has_lost_majority};
 
 /// Longer than an election.
 const FIRST_WARNING_TICKS: u64 = to_ticks(5_000);
@@ -18,11 +16,8 @@ impl Replica {
         if self.get_leader().is_some() {
             return None;
         }
-        let own_report = self.create_report();
-        let mut reports: BTreeMap<_, _> = self.reports.iter().map(|(&node, report)| (node, report)).collect();
-        reports.insert(self.get_node(), &own_report);
-        let memberships = reports.values().map(|report| &report.membership);
-        let voters = &memberships.max_by_key(|membership| membership.index)?.voters;
+        let reports = self.list_reports();
+        let voters = &find_newest_membership(&reports)?.voters;
         let describe_voter = |voter: &NodeId| {
             let description = match reports.get(voter) {
                 None => "has not answered".to_owned(),
@@ -32,11 +27,12 @@ impl Replica {
                     (None, true) => format!("has a log that ends at {}", report.last_position),
                 },
             };
-            format!("node {} {description}", voter.0)
+            let loss = find_loss(*voter, &reports).map(|loss| format!(", and counts as lost because {loss}"));
+            format!("node {} {description}{}", voter.0, loss.unwrap_or_default())
         };
         let cause = match self.get_vote_floor() {
-            _ if has_empty_majority(voters, |voter| reports.get(voter).copied()) => {
-                "most voters have empty disks, so acknowledged steps may be lost; restore a disk, or run recover-store"
+            _ if has_lost_majority(&reports) => {
+                "most voters have lost data, so acknowledged steps may be missing; restore a current disk, or run recover-store"
                     .to_owned()
             }
             None => "this replica votes only after every other voter has answered".to_owned(),
@@ -57,7 +53,12 @@ impl Replica {
             && (self.get_newest_membership().contains(self.get_node())
                 || context.get_placement(self.group).contains(&self.get_node()))
         {
-            tracing::warn!(group = %self.group, cause = self.explain_missing_leader(), "the group has no leader");
+            let (group, cause) = (self.group, self.explain_missing_leader());
+            if has_lost_majority(&self.list_reports()) {
+                tracing::error!(%group, cause, "the group refuses to elect a leader");
+            } else {
+                tracing::warn!(%group, cause, "the group has no leader");
+            }
         }
     }
 }

@@ -13,9 +13,9 @@ use raft::eraftpb::EntryType;
 use super::Replica;
 use crate::node::config::to_ticks;
 use crate::node::context::Context;
-use crate::node::message::GroupMessage;
+use crate::node::message::MemberMessage;
 use crate::node::record::{LogPosition, Membership, RetainedLog};
-use crate::node::verification::{ReplicaReport, verify_replica};
+use crate::node::verification::{ReplicaReport, Reports, verify_replica};
 
 /// The delay between the campaigns of successive voters once the leader is known to be gone.
 const CAMPAIGN_STAGGER_TICKS: u64 = to_ticks(60);
@@ -131,6 +131,29 @@ impl Replica {
             is_caught_up: self.is_caught_up(),
             has_state: self.state.is_some(),
             retained_position: log.record.retained_log.as_ref().map(RetainedLog::get_last_position),
+            loss: log.record.loss,
+            incarnations: log.record.incarnations.clone(),
+        }
+    }
+
+    pub(super) fn send_report(&self, context: &mut Context, to: NodeId, generation: u64) {
+        self.send_to_member(context, 0, to, MemberMessage::Report { generation, report: self.create_report().into() });
+    }
+
+    /// The other replicas' last reports, and a current one of this replica.
+    pub(super) fn list_reports(&self) -> Reports {
+        let mut reports = self.reports.clone();
+        reports.insert(self.get_node(), self.create_report());
+        reports
+    }
+
+    /// Call it after the writes of new entries are queued, so that the disk holds them before it forgets the loss.
+    pub(super) fn clear_loss_if_caught_up(&mut self, context: &mut Context) {
+        let record = &self.raft.store().record;
+        if (record.loss.is_some() || record.is_loss_accepted) && self.is_caught_up() {
+            let record = &mut self.raft.mut_store().record;
+            (record.loss, record.is_loss_accepted) = (None, false);
+            self.write_sequence = context.write_log(record.to_write(self.group));
         }
     }
 
@@ -151,7 +174,7 @@ impl Replica {
         nodes.extend(&context.seed_nodes);
         nodes.remove(&self.get_node());
         for node in nodes {
-            context.send(node, self.group, GroupMessage::ReportRequest { generation: self.generation });
+            self.send_to_member(context, 0, node, MemberMessage::ReportRequest { generation: self.generation });
         }
         self.update_vote_floor(context);
     }
@@ -165,7 +188,8 @@ impl Replica {
             && !placement.contains(&node);
         if is_removed && self.has_data() {
             self.remove_data(context, report.membership);
-        } else {
+        } else if !self.get_incarnation(node).is_after(report.incarnations.get(node)) {
+            // Otherwise the reporter has not fenced this node's previous process.
             self.reports.insert(from, report);
             self.update_vote_floor(context);
         }
@@ -195,6 +219,13 @@ impl Replica {
         }
         if previous_floor.is_none() {
             tracing::debug!(group = %self.group, ?verification, "verified the replica");
+            let incarnations = &mut self.raft.mut_store().record.incarnations;
+            for report in self.reports.values() {
+                for member in report.membership.list_nodes().filter(|&member| member != node) {
+                    incarnations.merge(member, report.incarnations.get(member));
+                }
+            }
+            incarnations.merge(node, incarnations.get(node).to_verified());
             self.raft.raft.become_follower(verification.term, raft::INVALID_ID);
             if self.raft.raft.vote == raft::INVALID_ID {
                 self.raft.raft.vote = node.0;
@@ -203,7 +234,8 @@ impl Replica {
         let (term, vote) = (self.raft.raft.term, self.raft.raft.vote);
         let record = &mut self.raft.mut_store().record;
         (record.term, record.vote) = (term, vote);
-        self.write_sequence = context.write_log(record.to_write(self.group));
+        self.write_record(context);
+        self.send_presence(context);
         self.schedule_campaign(context);
     }
 }

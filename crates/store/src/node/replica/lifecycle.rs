@@ -13,7 +13,7 @@ use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
 use crate::node::log::GroupLog;
 use crate::node::machine::LoadedState;
-use crate::node::record::{LogPosition, LogRecord, Membership};
+use crate::node::record::{LogPosition, LogRecord, Loss, Membership};
 use crate::node::state_view::StateView;
 use crate::storage::{DiskError, DiskResult, Disks, Entry, GroupId, LogWrite};
 
@@ -58,7 +58,7 @@ impl Replica {
     }
 
     pub fn create_empty(context: &mut Context, group: GroupId) -> Self {
-        Self::create(context, group, LogRecord::default(), LoadedState::default(), Vec::new(), false)
+        Self::create(context, group, LogRecord::create_lost(Loss::Empty), LoadedState::default(), Vec::new(), false)
     }
 
     /// `unapplied_entries` are the entries of `record` after `state`, if the log contains that position. Otherwise the
@@ -80,6 +80,9 @@ impl Replica {
         record.update_membership(&state.applied.membership);
         if record.term < applied.term {
             (record.term, record.vote) = (applied.term, context.config.node.0);
+        }
+        if record.vote_floor.is_none() {
+            record.begin_incarnation(context);
         }
         let write_sequence =
             if is_stored { context.write_log(LogWrite { clear, ..record.to_write(group) }) } else { 0 };
@@ -109,6 +112,7 @@ impl Replica {
             applied,
             write_sequence,
             term_write_sequence: write_sequence,
+            record_write_sequence: write_sequence,
             unpersisted_readies: Default::default(),
             acknowledged: LogPosition::default(),
             log_reads: Default::default(),
@@ -116,6 +120,7 @@ impl Replica {
             reply_read_count: 0,
             reports: Default::default(),
             last_contact_ticks: Default::default(),
+            last_message_ticks: Default::default(),
             election_timeout_ticks: context.config.election_ticks,
             leaderless_ticks: 0,
             flush: FlushState::new(context, applied.index),
@@ -141,6 +146,7 @@ impl Replica {
         let (index, term) = self.raft.raft.raft_log.commit_info();
         let (group, mut record) = (self.group, self.raft.store().record.clone());
         (record.vote_floor, record.is_discarded, record.retained_log) = (None, true, None);
+        record.record_loss(Loss::Empty);
         record.discarded_position = record.discarded_position.max(LogPosition { term, index });
         record.update_membership(&membership);
         record.reset_log(LogPosition::default());

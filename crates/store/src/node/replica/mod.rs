@@ -6,7 +6,9 @@
 mod control;
 mod diagnosis;
 mod election;
+mod fencing;
 mod flush;
+mod garbage;
 mod lifecycle;
 mod map_history;
 mod placement;
@@ -32,10 +34,10 @@ use super::context::Context;
 use super::job::{Completion, Job, JobKind, Outcome};
 use super::log::GroupLog;
 use super::machine::Machine;
-use super::message::GroupMessage;
-use super::record::{LogPosition, Membership};
+use super::message::{GroupMessage, MemberMessage};
+use super::record::{LogPosition, Loss, Membership};
 use super::state_view::StateView;
-use super::verification::ReplicaReport;
+use super::verification::{Reports, has_lost_majority};
 use crate::storage::{DiskError, DiskResult, Disks, GroupId};
 
 pub struct Replica {
@@ -51,6 +53,8 @@ pub struct Replica {
     /// The sequence number of the last log write, and of the last one that changed the term or vote.
     write_sequence: u64,
     term_write_sequence: u64,
+    /// Likewise, of the last one that changed an incarnation.
+    record_write_sequence: u64,
     /// The log sequence number that each unpersisted `Ready` waits for, and its own number.
     unpersisted_readies: VecDeque<(u64, u64)>,
     /// The highest index that this generation has acknowledged, and the term in which it did.
@@ -60,9 +64,11 @@ pub struct Replica {
     last_log_read_tick: u64,
     /// The number of replies that wait for disk reads.
     reply_read_count: usize,
-    reports: BTreeMap<NodeId, ReplicaReport>,
+    reports: Reports,
     /// The tick of the last Raft message from each node.
     last_contact_ticks: BTreeMap<NodeId, u64>,
+    /// The tick of the last admitted [`MemberMessage`] from each node.
+    last_message_ticks: BTreeMap<NodeId, u64>,
     election_timeout_ticks: u64,
     leaderless_ticks: u64,
     flush: FlushState,
@@ -78,6 +84,10 @@ pub struct ReplicaStatus {
     pub leader: Option<NodeId>,
     pub no_leader_cause: Option<String>,
     pub load_error: Option<String>,
+    /// Why the replica counts as lost, until it has caught up.
+    pub loss: Option<Loss>,
+    /// Whether the group refuses to elect a leader, because acknowledged entries may be on no disk.
+    pub has_lost_majority: bool,
     #[serde(flatten)]
     pub repair: RepairStatus,
     pub membership: Membership,
@@ -101,6 +111,8 @@ impl Replica {
             leader: self.get_leader(),
             no_leader_cause: self.explain_missing_leader(),
             load_error: self.load_error.as_ref().map(DiskError::to_string),
+            loss: log.record.loss,
+            has_lost_majority: self.get_leader().is_none() && has_lost_majority(&self.list_reports()),
             repair: self.get_repair_status(),
             membership: log.membership.clone(),
             is_caught_up: self.is_caught_up(),
@@ -131,21 +143,31 @@ impl Replica {
 
     pub fn handle_message(&mut self, context: &mut Context, from: NodeId, message: GroupMessage) {
         match message {
-            GroupMessage::Raft(message) => self.handle_raft_message(context, from, message),
-            GroupMessage::ResetProgress { term } => self.reset_progress(from, term),
-            GroupMessage::ReportRequest { generation } => {
-                let report = GroupMessage::Report { generation, report: self.create_report() };
-                context.send(from, self.group, report);
+            GroupMessage::Member { sender, recipient, message } => {
+                if self.admit_message(context, from, sender, recipient, &message) {
+                    self.handle_member_message(context, from, message);
+                } else if let MemberMessage::ReportRequest { generation } = message {
+                    // The answer names the incarnation that the sender has to exceed.
+                    self.send_report(context, from, generation);
+                }
             }
-            GroupMessage::Report { generation, report } if generation == self.generation => {
-                self.handle_report(context, from, report);
-            }
-            GroupMessage::Report { .. } => {}
             GroupMessage::SnapshotOffer(snapshot) => self.handle_snapshot_offer(context, from, snapshot),
             GroupMessage::ChunkRequest { snapshot, after } => self.read_chunk(context, from, snapshot, after),
             GroupMessage::Chunk { snapshot, after, pairs } => self.stage_chunk(context, snapshot, after, pairs),
             GroupMessage::CopyRequest { min_index, values } => self.read_copies(context, from, min_index, values),
             GroupMessage::Copies(copies) => self.restore_values(from, copies),
+        }
+    }
+
+    fn handle_member_message(&mut self, context: &mut Context, from: NodeId, message: MemberMessage) {
+        match message {
+            MemberMessage::Raft(message) => self.handle_raft_message(context, from, message),
+            MemberMessage::ResetProgress { term } => self.reset_progress(from, term),
+            MemberMessage::ReportRequest { generation } => self.send_report(context, from, generation),
+            MemberMessage::Report { generation, report } if generation == self.generation => {
+                self.handle_report(context, from, *report);
+            }
+            MemberMessage::Report { .. } | MemberMessage::Presence => {}
         }
     }
 
@@ -165,6 +187,7 @@ impl Replica {
         self.supervise_cluster(context);
         if context.is_heartbeat_tick() {
             self.raft.ping();
+            self.send_presence(context);
             self.supervise_shard(context);
             self.expire_uploads(context);
             self.reconcile_placement(context);

@@ -65,7 +65,7 @@ impl Replica {
             .is_some_and(|tick| context.tick - tick <= context.config.election_ticks)
     }
 
-    fn is_responsive(&self, context: &Context, node: NodeId) -> bool {
+    pub(super) fn is_responsive(&self, context: &Context, node: NodeId) -> bool {
         let last_contact_tick = self.last_contact_ticks.get(&node);
         node == self.get_node()
             || last_contact_tick.is_some_and(|tick| context.tick - tick <= 2 * context.config.heartbeat_ticks)

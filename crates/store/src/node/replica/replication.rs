@@ -3,13 +3,13 @@
 use protobuf::Message as _;
 use quirelog_faults::{Defect, has_defect};
 use quirelog_protocol::control::NodeId;
-use raft::eraftpb::{ConfChange, EntryType, Message, MessageType};
+use raft::eraftpb::{ConfChange, ConfChangeType, EntryType, Message, MessageType};
 use raft::{GetEntriesContext, ProgressState, StateRole};
 
 use super::Replica;
 use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
-use crate::node::message::{GroupMessage, RaftMessage};
+use crate::node::message::{MemberMessage, RaftMessage};
 use crate::node::record::{LogPosition, Membership};
 use crate::storage::{DiskError, DiskResult, Entry};
 
@@ -59,7 +59,12 @@ impl Replica {
         let is_acknowledged = self.acknowledged.term == heartbeat.term && self.acknowledged.index >= heartbeat.commit;
         if !is_acknowledged && heartbeat.commit > self.raft.raft.raft_log.committed {
             heartbeat.commit = 0;
-            context.send(NodeId(heartbeat.from), self.group, GroupMessage::ResetProgress { term: heartbeat.term });
+            self.send_to_member(
+                context,
+                0,
+                NodeId(heartbeat.from),
+                MemberMessage::ResetProgress { term: heartbeat.term },
+            );
         }
     }
 
@@ -93,6 +98,7 @@ impl Replica {
             }
             self.process_ready(context)?;
         }
+        self.clear_loss_if_caught_up(context);
         self.start_log_reads(context);
         self.start_scrub_if_due(context);
         self.start_flush_if_due(context);
@@ -156,7 +162,7 @@ impl Replica {
         if message.msg_type == MessageType::MsgAppendResponse && !message.reject {
             self.acknowledged = self.acknowledged.max(LogPosition { term: message.term, index: message.index });
         }
-        context.send_after(sequence, to, self.group, GroupMessage::Raft(message.into()));
+        self.send_to_member(context, sequence, to, MemberMessage::Raft(message.into()));
     }
 
     fn apply_entry(&mut self, context: &mut Context, entry: &Entry) -> DiskResult<()> {
@@ -165,6 +171,9 @@ impl Replica {
             let change = ConfChange::parse_from_bytes(&entry.data)
                 .map_err(|error| DiskError::Corrupt(format!("membership change at index {}: {error}", entry.index)))?;
             let state = self.raft.apply_conf_change(&change).expect("a leader never removes the last voter");
+            if change.change_type == ConfChangeType::RemoveNode && change.node_id != self.get_node().0 {
+                self.raft.mut_store().record.incarnations.remove(NodeId(change.node_id));
+            }
             let membership = Membership::new(entry.index, &state);
             tracing::debug!(group = %self.group, ?membership, "membership changed");
             self.raft.mut_store().record.update_membership(&membership);

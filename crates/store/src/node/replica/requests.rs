@@ -15,6 +15,7 @@ use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
 use super::control::ControlLeadership;
+use super::garbage::{ReleaseIndexes, is_deletion_query};
 use super::placement::ProgressMonitor;
 use super::snapshot::Upload;
 use crate::node::Responder;
@@ -34,6 +35,7 @@ pub struct Leadership {
     pub(super) monitor: ProgressMonitor,
     pub(super) control: Option<ControlLeadership>,
     shard_supervisor: ShardSupervisor,
+    release_indexes: ReleaseIndexes,
     /// Not yet in the log.
     queued_entries: Vec<(Bytes, Option<Responder>)>,
     /// In the log but not yet applied, by index.
@@ -87,6 +89,7 @@ impl Replica {
                 monitor: ProgressMonitor::default(),
                 control: (self.group == GroupId::CONTROL).then(|| ControlLeadership::new(context.config.supervisor)),
                 shard_supervisor: ShardSupervisor::default(),
+                release_indexes: ReleaseIndexes::default(),
                 queued_entries: Vec::new(),
                 proposed_entries: VecDeque::new(),
                 proposal_bytes: 0,
@@ -219,8 +222,17 @@ impl Replica {
     }
 
     fn answer_queries(&mut self, context: &mut Context, queries: &[Query], responder: Responder) {
-        let Some((Machine::Shard(machine), _)) = &self.state else { return };
-        let answers = queries.iter().map(|query| machine.query(query)).collect();
+        let replication = queries.iter().any(is_deletion_query).then(|| self.get_replication(context));
+        let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else {
+            return;
+        };
+        let answer_query = |query| match (machine.query(query)?, &replication) {
+            (answer, Some(replication)) => {
+                leadership.release_indexes.filter_answer(machine, replication, query, answer)
+            }
+            (answer, None) => Ok(answer),
+        };
+        let answers = queries.iter().map(answer_query).collect();
         self.send_answers(context, answers, responder);
     }
 

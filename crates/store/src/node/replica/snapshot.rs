@@ -17,7 +17,7 @@ use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
 use crate::node::machine::LoadedState;
 use crate::node::message::{GroupMessage, SnapshotId};
-use crate::node::record::LogRecord;
+use crate::node::record::{LogRecord, Loss};
 use crate::storage::{AppliedView, DiskError, DiskResult, Disks, Entry, GroupId};
 
 const RETRY_TICKS: u64 = to_ticks(1_000);
@@ -194,6 +194,9 @@ impl Replica {
         let (log, position) = (self.raft.store(), state.applied.position);
         assert_eq!(position.index, snapshot.index, "the snapshot of {} has the offered index", self.group);
         let mut record = log.record.clone();
+        if record.retained_log.is_some() && retained_entries.is_none() {
+            record.record_loss(Loss::DamagedLog);
+        }
         let unapplied_entries = if let Some(entries) = retained_entries {
             record.resume_log();
             entries

@@ -1,4 +1,4 @@
-//! Flipped bits in the files of a store node.
+//! Flipped bits and lost sectors in the files of a store node.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::Load;
-use super::cluster::{ProcessCluster, TIMEOUT};
+use super::cluster::{ProcessCluster, SHARD_COUNT, TIMEOUT};
 
 fn list_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
@@ -68,4 +68,23 @@ async fn idle_node_finds_and_rewrites_a_damaged_file() {
     };
     tokio::time::timeout(TIMEOUT, wait_until_removed).await.unwrap();
     Load::start(&cluster).await.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn single_store_with_a_zeroed_log_sector_refuses_to_serve_after_every_reboot() {
+    let mut cluster = ProcessCluster::start(1).await;
+    Load::start(&cluster).await.assert_nothing_lost().await;
+    cluster.kill_node(1).await;
+    let log_file = list_files(&cluster.get_data_directory(1), "raftlog").pop().unwrap();
+    let written_bytes = fs::read(&log_file).unwrap().iter().rposition(|&byte| byte != 0).unwrap() as u64;
+    let offset = (written_bytes / 2).next_multiple_of(4096);
+    File::options().write(true).open(log_file).unwrap().write_all_at(&[0; 4096], offset).unwrap();
+    for _ in 0..2 {
+        fs::remove_dir_all(cluster.get_runtime_directory(1)).unwrap();
+        cluster.start_node(1);
+        cluster.wait_for_page(1, "/metrics", &format!("quirelog_store_lost_quorums {}\n", SHARD_COUNT + 1)).await;
+        cluster.wait_for_page(1, "/status", "its log was damaged").await;
+        assert!(cluster.fetch_page(1, "/readyz").await.contains("503"));
+        cluster.kill_node(1).await;
+    }
 }

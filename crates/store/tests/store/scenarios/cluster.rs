@@ -24,6 +24,19 @@ pub const CONNECTION: ConnectionId = ConnectionId(1);
 /// Five election timeouts.
 pub const LONG_WAIT_TICKS: u64 = 200;
 const TIMEOUT_TICKS: u64 = 3_000;
+pub const SETTINGS: ClusterSettings = ClusterSettings {
+    cluster_id: ClusterId(7),
+    shard_count: 1,
+    hot_budget_bytes: 1 << 30,
+    promotion_threshold_bytes: 8 << 20,
+};
+
+/// A disk and the process that runs on it, if any. The default is a new machine.
+#[derive(Default)]
+pub struct Machine {
+    pub disk: Arc<MemoryDisk>,
+    process: Option<Process>,
+}
 
 struct Process {
     node: Node,
@@ -70,6 +83,10 @@ fn create_store_info(node: u64) -> StoreInfo {
     StoreInfo { name: format!("store-{node}"), address: format!("{node}:1"), zone: String::new(), is_draining: false }
 }
 
+pub fn list_founders(node_count: u64) -> BTreeMap<NodeId, StoreInfo> {
+    (1..=node_count).map(|node| (NodeId(node), create_store_info(node))).collect()
+}
+
 pub fn wrap_command(command: &Command) -> RequestBody {
     RequestBody::Commands { shard: ShardId(0), batch: CommandBatch::encode([command]) }
 }
@@ -84,15 +101,9 @@ impl Cluster {
     /// Starts nodes `1..=node_count` and opens the ledger.
     pub fn create(node_count: u64) -> Self {
         let mut cluster = Self::default();
-        let settings = ClusterSettings {
-            cluster_id: ClusterId(7),
-            shard_count: 1,
-            hot_budget_bytes: 1 << 30,
-            promotion_threshold_bytes: 8 << 20,
-        };
-        let stores: BTreeMap<_, _> = (1..=node_count).map(|node| (NodeId(node), create_store_info(node))).collect();
         for node in 1..=node_count {
-            format_disks(&cluster.get_disk(node).to_disks(), NodeId(node), settings, stores.clone()).unwrap();
+            format_disks(&cluster.get_disk(node).to_disks(), NodeId(node), SETTINGS, list_founders(node_count))
+                .unwrap();
             cluster.start_node(node);
         }
         let response = cluster.call_leader(wrap_command(&Ledger::create_open_command(ShardId(0), 1)));
@@ -143,6 +154,14 @@ impl Cluster {
         self.kill_node(node);
         *self.get_disk(node).image.lock() = image;
         self.start_node(node);
+    }
+
+    /// Gives the address of `node` to `machine`, and returns the previous one, whose process keeps its memory.
+    pub fn swap_machine(&mut self, node: u64, machine: Machine) -> Machine {
+        let previous = Machine { disk: self.get_disk(node), process: self.processes.remove(&node) };
+        self.disks.insert(node, machine.disk);
+        self.processes.extend(machine.process.map(|process| (node, process)));
+        previous
     }
 
     pub fn cut_power(&mut self, node: u64) {

@@ -232,17 +232,27 @@ fn replicas_that_all_start_with_different_damaged_values_lose_nothing() {
 #[test]
 fn applied_state_that_outlives_its_log_is_not_replaced_by_a_stale_one() {
     let mut cluster = Cluster::create(3);
+    let [leader, ..] = cluster.get_roles();
+    let mut hot_bytes = 0;
     lose_both_followers(&mut cluster, |cluster, leader| {
         cluster.run_ticks(FLUSH_TICKS);
+        hot_bytes = get_status(cluster, leader).usage.unwrap().hot_bytes;
         let mut image = cluster.copy_disk(leader);
         image.remove_log();
         cluster.restore_node(leader, image);
     });
-    (1..=3).for_each(|node| cluster.assert_replica_complete(node));
+    // Nothing shows that the lost log held no further record.
+    cluster.assert_no_leader();
+    (1..=3).for_each(|node| cluster.kill_node(node));
+    assert!(recover_shard(&mut cluster, leader).is_recovered());
+    cluster.start_node(leader);
+    (1..=3).filter(|&node| node != leader).for_each(|node| cluster.restore_node(node, DiskImage::default()));
+    cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(leader));
+    assert_eq!(get_status(&cluster, leader).usage.unwrap().hot_bytes, hot_bytes);
 }
 
 #[test]
-fn sole_voter_without_its_log_starts_only_after_a_forced_recovery() {
+fn sole_voter_without_its_log_leads_only_after_a_forced_recovery() {
     let mut cluster = Cluster::create(1);
     cluster.commit_records(30);
     cluster.run_ticks(FLUSH_TICKS);
@@ -250,7 +260,8 @@ fn sole_voter_without_its_log_starts_only_after_a_forced_recovery() {
     cluster.cut_power(1);
     cluster.get_disk(1).image.lock().remove_log();
     cluster.start_node(1);
-    assert!(matches!(cluster.fatal_errors[&1], DiskError::Corrupt(_)));
+    cluster.assert_no_leader();
+    cluster.kill_node(1);
     assert!(recover_shard(&mut cluster, 1).is_recovered());
     cluster.start_node(1);
     cluster.wait_until_settled();

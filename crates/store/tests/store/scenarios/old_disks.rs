@@ -69,12 +69,12 @@ fn verified_replica_that_has_not_caught_up_does_not_elect_a_lagging_replica() {
     cluster.stalled_jobs.insert(wiped);
     cluster.start_node(lagging);
     cluster.start_node(leader);
-    // The leader cannot store its vote, so it answers the status request but replicates nothing.
-    cluster.stalled_logs.insert(leader);
-    cluster.run_ticks(LONG_WAIT_TICKS);
+    // The leader answers the status request but replicates nothing, and the wiped node cannot stage a snapshot.
+    cluster.partitioned_pairs = [[leader, lagging]].into();
+    cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(leader));
     cluster.kill_node(leader);
     cluster.assert_no_leader();
-    cluster.stalled_jobs.clear();
+    (cluster.stalled_jobs, cluster.partitioned_pairs) = Default::default();
     cluster.start_node(leader);
     cluster.assert_replica_complete(wiped);
 }
@@ -169,7 +169,7 @@ fn two_empty_disks_do_not_elect_a_lagging_replica() {
     cluster.start_node(lagging);
     cluster.assert_no_leader();
     let cause = cluster.get_replica(lagging, SHARD).unwrap().no_leader_cause.unwrap();
-    assert!(cause.contains("most voters have empty disks"), "{cause}");
+    assert!(cause.contains("most voters have lost data"), "{cause}");
     cluster.restore_node(follower, follower_image);
     cluster.assert_replica_complete(leader);
 }
@@ -218,18 +218,6 @@ fn empty_disks_never_form_a_cluster() {
     cluster.assert_no_leader();
 }
 
-#[test]
-fn single_store_refuses_a_disk_that_provably_lost_writes() {
-    let mut cluster = Cluster::create(1);
-    let backup = cluster.copy_disk(1);
-    cluster.commit_records(1);
-    let current_image = cluster.copy_disk(1);
-    cluster.restore_node(1, backup);
-    assert!(cluster.fatal_errors[&1].to_string().contains("lacks acknowledged writes"));
-    cluster.restore_node(1, current_image);
-    cluster.assert_nothing_lost();
-}
-
 /// The leader commits with an acknowledgement that its sender has forgotten and one that arrives after the report of
 /// its sender, and then loses its own unsynced copy. No report shows the entry, so no replica may have applied it.
 #[test]
@@ -246,7 +234,8 @@ fn entry_that_no_report_shows_is_never_applied() {
 
     cluster.partitioned_pairs.insert([leader, restored]);
     cluster.restore_node(restored, backup);
-    cluster.run_ticks(6);
+    // `late` reports only once the previous process of `restored` has been silent for three heartbeats.
+    cluster.run_ticks(21);
     cluster.partitioned_pairs = [[leader, restored], [restored, late]].into();
     cluster.run_ticks(15);
     let late_replica = cluster.get_replica(late, SHARD).unwrap();

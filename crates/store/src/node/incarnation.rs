@@ -1,0 +1,78 @@
+//! Keeps two processes with one node id from both taking part in a group.
+//!
+//! A replica that has to be verified takes a new [`Incarnation`], ordered like a Paxos ballot. Each voter stores it
+//! before it reports, and from then on ignores lower ones. Verification needs the report of every voter that could form
+//! a quorum with the replica, so by then the previous process is fenced.
+
+use std::collections::BTreeMap;
+
+use quirelog_protocol::control::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// The default is lower than any that a process takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incarnation {
+    number: u32,
+    /// Random, so that two processes that take the same number differ.
+    nonce: u32,
+    /// The highest `number` under which the node has been verified.
+    verified_number: u32,
+}
+
+impl Incarnation {
+    pub fn is_verified(self) -> bool {
+        self.number == self.verified_number
+    }
+
+    pub fn to_verified(self) -> Self {
+        Self { verified_number: self.number, ..self }
+    }
+
+    pub fn to_successor(self, nonce: u32) -> Self {
+        Self { number: self.number + 1, nonce, ..self }
+    }
+
+    pub fn is_after(self, other: Self) -> bool {
+        (self.number, self.nonce) > (other.number, other.nonce)
+    }
+
+    /// Whether the node was verified, and so may have acknowledged entries, after its disk last held `stored`.
+    pub fn is_verified_after(self, stored: Self) -> bool {
+        self.verified_number > stored.verified_number
+    }
+
+    /// Whether a process whose own incarnation is `own` must take a new one.
+    pub fn supersedes(self, own: Self) -> bool {
+        self.is_after(own) || self.is_verified_after(own)
+    }
+
+    pub fn merge(self, other: Self) -> Self {
+        let verified_number = self.verified_number.max(other.verified_number);
+        Self { verified_number, ..if other.is_after(self) { other } else { self } }
+    }
+}
+
+/// The highest incarnation of each node that a replica knows, with its own.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Incarnations(BTreeMap<NodeId, Incarnation>);
+
+impl Incarnations {
+    pub fn get(&self, node: NodeId) -> Incarnation {
+        self.0.get(&node).copied().unwrap_or_default()
+    }
+
+    /// Returns whether anything changed.
+    pub fn merge(&mut self, node: NodeId, incarnation: Incarnation) -> bool {
+        let known = self.get(node);
+        let merged = known.merge(incarnation);
+        merged != known && {
+            self.0.insert(node, merged);
+            true
+        }
+    }
+
+    /// Every log write repeats the table, so a replica forgets a node that has left its group.
+    pub fn remove(&mut self, node: NodeId) {
+        self.0.remove(&node);
+    }
+}

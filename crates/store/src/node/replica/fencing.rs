@@ -1,0 +1,102 @@
+//! Sends and admits the messages on which a quorum depends; see `incarnation`.
+
+use quirelog_faults::{Defect, has_defect};
+use quirelog_protocol::control::NodeId;
+
+use super::Replica;
+use crate::node::context::Context;
+use crate::node::incarnation::Incarnation;
+use crate::node::message::{GroupMessage, MemberMessage};
+use crate::node::record::Loss;
+use crate::node::verification::find_newest_membership;
+
+impl Replica {
+    pub(super) fn get_incarnation(&self, node: NodeId) -> Incarnation {
+        self.raft.store().record.incarnations.get(node)
+    }
+
+    /// Sends `message` once the log write numbered `sequence` is durable, and the incarnations that it names are.
+    pub(super) fn send_to_member(&self, context: &mut Context, sequence: u64, to: NodeId, message: MemberMessage) {
+        let (sender, recipient) = (self.get_incarnation(self.get_node()), self.get_incarnation(to));
+        let message = GroupMessage::Member { sender, recipient, message };
+        context.send_after(sequence.max(self.record_write_sequence), to, self.group, message);
+    }
+
+    /// Every later message to a member waits for this write. A replica that has never held anything stores nothing.
+    pub(super) fn write_record(&mut self, context: &mut Context) {
+        if self.has_data() || self.get_vote_floor().is_some() {
+            self.write_sequence = context.write_log(self.raft.store().record.to_write(self.group));
+            self.record_write_sequence = self.write_sequence;
+        }
+    }
+
+    /// Returns whether `message`, from the incarnation `sender` of `from` to `recipient` of this node, may be handled.
+    pub(super) fn admit_message(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        sender: Incarnation,
+        recipient: Incarnation,
+        message: &MemberMessage,
+    ) -> bool {
+        let known = self.get_incarnation(from);
+        if !has_defect(Defect::NoIncarnationCheck) {
+            if recipient.supersedes(self.get_incarnation(self.get_node())) {
+                self.renew_incarnation(context, recipient);
+            }
+            // A process that was started by mistake does not displace one that works.
+            let is_duplicate = sender.is_after(known)
+                && !sender.is_verified()
+                && known.is_verified()
+                && self.is_member_live(context, from);
+            if known.is_after(sender) || is_duplicate {
+                metrics::counter!("quirelog_store_fenced_messages_total").increment(1);
+                return false;
+            }
+        }
+        // Every seed node answers a request for reports, also one that never had a replica.
+        let is_from_outside =
+            matches!(message, MemberMessage::Report { .. }) && !self.get_newest_membership().contains(from);
+        if sender != known && !is_from_outside && self.raft.mut_store().record.incarnations.merge(from, sender) {
+            self.write_record(context);
+        }
+        self.last_message_ticks.insert(from, context.tick);
+        true
+    }
+
+    /// Members exchange a message at every heartbeat.
+    pub(super) fn is_member_live(&self, context: &Context, node: NodeId) -> bool {
+        self.last_message_ticks
+            .get(&node)
+            .is_some_and(|tick| context.tick - tick <= context.config.get_liveness_ticks())
+    }
+
+    /// Leaves Raft until the replica is verified again, under an incarnation after `known`.
+    fn renew_incarnation(&mut self, context: &mut Context, known: Incarnation) {
+        let (node, has_data) = (self.get_node(), self.has_data());
+        let record = &mut self.raft.mut_store().record;
+        if known.is_verified_after(record.incarnations.get(node)) {
+            record.record_loss(Loss::Superseded);
+        }
+        if record.vote_floor.take().is_some() && has_data {
+            tracing::error!(group = %self.group, "another process has used this --node-id; verifying the replica again");
+        }
+        record.incarnations.merge(node, known);
+        self.raft.mut_store().record.begin_incarnation(context);
+        self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+        self.update_leadership(context);
+        self.reports.clear();
+        self.write_record(context);
+    }
+
+    /// Followers do not hear each other through Raft.
+    pub(super) fn send_presence(&self, context: &mut Context) {
+        if self.get_vote_floor().is_some() {
+            // A replica without a snapshot knows the members only from their reports.
+            let membership = find_newest_membership(&self.reports).unwrap_or(self.get_newest_membership());
+            for member in membership.list_nodes().filter(|&member| member != self.get_node()) {
+                self.send_to_member(context, 0, member, MemberMessage::Presence);
+            }
+        }
+    }
+}

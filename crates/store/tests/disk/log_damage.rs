@@ -1,0 +1,62 @@
+//! Telling a log that damage has cut short from one whose last write was torn.
+
+use std::os::unix::fs::FileExt;
+
+use super::*;
+
+/// Writes five entries to one file, and returns the directory as a crash would leave it.
+fn create_crashed_log(is_mark_stored: bool) -> TempDir {
+    let root = tempdir().unwrap();
+    let disks = open_node(root.path()).unwrap();
+    for index in 1..=5 {
+        disks.log.write(create_stamp(index), &[create_append(GROUP, vec![create_entry(index, 1)])]).unwrap();
+    }
+    if is_mark_stored {
+        disks.log.reclaim_space().unwrap();
+    }
+    copy_directory(root.path())
+}
+
+/// Zeroes each sector of the newest file in turn. Returns for each the last surviving write, and whether a loss shows.
+fn zero_each_sector(original: &TempDir) -> Vec<(u64, bool)> {
+    let zero_sector = |index: u64| {
+        let root = copy_directory(original.path());
+        let file = fs::File::options().write(true).open(list_append_files(&root).pop().unwrap()).unwrap();
+        file.write_all_at(&[0; SECTOR_BYTES], index * SECTOR_BYTES as u64).unwrap();
+        let log = open_node(root.path()).unwrap().log;
+        (log.read_stamp().unwrap().map_or(0, |stamp| stamp.sequence), log.has_lost_writes())
+    };
+    (0..14).map(zero_sector).collect()
+}
+
+#[test]
+fn cut_before_the_last_write_is_a_loss_and_a_torn_last_write_is_not() {
+    let outcomes = zero_each_sector(&create_crashed_log(false));
+    assert!(
+        [0, 1, 2, 4, 5].iter().all(|sequence| outcomes.iter().any(|outcome| outcome.0 == *sequence)),
+        "{outcomes:?}"
+    );
+    for (sequence, has_lost_writes) in outcomes {
+        assert_eq!(has_lost_writes, sequence < 4, "the log ends at write {sequence}");
+    }
+}
+
+#[test]
+fn damage_to_the_last_write_is_a_loss_once_its_mark_is_stored() {
+    for root in [create_crashed_log(true), create_log(5)] {
+        for (sequence, has_lost_writes) in zero_each_sector(&root) {
+            assert_eq!(has_lost_writes, sequence < 5, "the log ends at write {sequence}");
+        }
+    }
+}
+
+#[test]
+fn missing_newest_file_is_a_loss_until_the_next_write() {
+    let root = create_log(40);
+    fs::remove_file(list_append_files(&root).pop().unwrap()).unwrap();
+    for _ in 0..3 {
+        assert!(open_node(root.path()).unwrap().log.has_lost_writes());
+    }
+    open_node(root.path()).unwrap().log.write(create_stamp(41), &[]).unwrap();
+    assert!(!open_node(root.path()).unwrap().log.has_lost_writes());
+}
