@@ -36,6 +36,8 @@ struct Effect {
     operation: OperationId,
     session: String,
     is_observed: bool,
+    /// Whether its caller was told that the call did not run.
+    is_reported_absent: bool,
     /// The idempotency key of the external call that follows it.
     external_key: Option<String>,
 }
@@ -51,6 +53,12 @@ struct Delete {
     session: String,
     start_ms: u64,
     outcome: DeleteOutcome,
+}
+
+impl Delete {
+    fn is_acknowledged_before(&self, limit_ms: u64) -> bool {
+        matches!(self.outcome, DeleteOutcome::Acknowledged { time_ms } if time_ms < limit_ms)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -93,7 +101,13 @@ impl EffectHistory {
 
     pub fn create_effect(&self, operation: OperationId, session: &str) -> EffectId {
         let effects = &mut self.state.lock().effects;
-        effects.push(Effect { operation, session: session.into(), is_observed: false, external_key: None });
+        effects.push(Effect {
+            operation,
+            session: session.into(),
+            is_observed: false,
+            is_reported_absent: false,
+            external_key: None,
+        });
         effects.len() as EffectId - 1
     }
 
@@ -167,6 +181,16 @@ impl EffectHistory {
         });
     }
 
+    /// `effect` is the first of the called workflow.
+    pub fn record_call_not_run(&self, effect: EffectId) {
+        self.world.count_event("workflows.calls_not_run");
+        self.update_state(|state| {
+            state.effects[effect as usize].is_reported_absent = true;
+            let is_absent = !state.effects[effect as usize].is_observed || state.may_repeat(effect);
+            ensure_condition(is_absent, Check::NotCommittedIsAbsent, || format!("the call with effect {effect} ran"))
+        });
+    }
+
     /// `list` was read after all workflows had finished.
     pub fn check_completeness(&self, session: &str, list: &[EffectId]) {
         self.update_state(|state| {
@@ -209,6 +233,7 @@ impl State {
 
     fn add_observation(&mut self, session: &str, observation: Observation) -> Verdict {
         self.check_list(session, &observation.list)?;
+        self.check_recreation(session, &observation)?;
         for earlier in self.observations.get(session).into_iter().flatten() {
             self.compare_observations(session, earlier, &observation)?;
         }
@@ -227,11 +252,24 @@ impl State {
             if self.operations[effect.operation].attempt_count == 0 {
                 return fail(Check::NotCommittedIsAbsent, "failed as not_committed");
             }
+            if effect.is_reported_absent && !self.may_repeat(id) {
+                return fail(Check::NotCommittedIsAbsent, "belongs to a call that did not run");
+            }
             if last_effects.insert(effect.operation, id) >= Some(id) && !self.may_repeat(id) {
                 return fail(Check::ExactlyOnce, "is repeated or out of order");
             }
         }
         Ok(())
+    }
+
+    /// A message may create a session, but only a client's write may create it again after a delete.
+    fn check_recreation(&self, session: &str, observation: &Observation) -> Verdict {
+        let is_deleted = self.list_deletes(session).any(|delete| delete.is_acknowledged_before(observation.start_ms));
+        let is_written = |operation: &Operation| operation.session == session && operation.attempt_count > 0;
+        let is_allowed = !is_deleted || observation.list.is_empty() || self.operations.iter().any(is_written);
+        ensure_condition(is_allowed, Check::DeletesAreFinal, || {
+            format!("a message recreated {session}: {observation:?}")
+        })
     }
 
     /// `later` ended last, but may have started first.
@@ -248,10 +286,8 @@ impl State {
                 ),
             };
         }
-        let is_between = |delete: &Delete| {
-            earlier.end_ms < delete.start_ms
-                && matches!(delete.outcome, DeleteOutcome::Acknowledged { time_ms } if time_ms < later.start_ms)
-        };
+        let is_between =
+            |delete: &Delete| earlier.end_ms < delete.start_ms && delete.is_acknowledged_before(later.start_ms);
         if !self.list_deletes(session).any(is_between) {
             return Ok(());
         }

@@ -5,10 +5,11 @@ use std::collections::btree_map::Entry;
 
 use bytes::Bytes;
 use quirelog_protocol::shard::ShardUsage;
-use quirelog_store::memory::DiskImage;
+use quirelog_state::{MemoryStorage, ShardMachine};
+use quirelog_store::memory::{DiskImage, MemoryMap};
 use quirelog_store::node::{APPLIED_RECORD_KEY, NodeStatus};
 use quirelog_store::storage::{AppliedView, GroupId};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Check;
 use crate::environment::{Host, World};
@@ -23,6 +24,16 @@ pub struct ReplicaChecker {
     hashed_records: BTreeMap<(Host, GroupId), Bytes>,
 }
 
+/// `None` if a value is damaged.
+fn compute_state_hash(group: GroupId, map: &MemoryMap) -> Option<u64> {
+    let pairs = map.scan(&[], None, usize::MAX).ok()?;
+    if group == GroupId::CONTROL {
+        return Some(xxh3_64(&pairs.into_iter().flat_map(|(key, value)| [key, value]).collect::<Vec<_>>().concat()));
+    }
+    let storage = MemoryStorage(pairs.into_iter().map(|(key, value)| (key.into(), value)).collect());
+    Some(ShardMachine::load(&storage).expect("a stored state without damage loads")?.compute_state_hash())
+}
+
 impl ReplicaChecker {
     pub fn check_status(&mut self, world: &World, status: NodeStatus) {
         for replica in status.replicas {
@@ -35,25 +46,17 @@ impl ReplicaChecker {
         }
     }
 
-    /// Hashes each state that `host` has flushed since the last call. A state with a damaged value has no hash.
+    /// Hashes each state that `host` has flushed since the last call.
     pub fn check_disk(&mut self, world: &World, host: Host, image: &DiskImage) {
         for (&group, map) in &image.maps {
-            // The bytes of a shard depend on when it was flushed.
-            if group != GroupId::CONTROL {
-                continue;
-            }
             let Ok(Some(record)) = map.get(&APPLIED_RECORD_KEY) else { continue };
             if self.hashed_records.insert((host, group), record.clone()).as_ref() == Some(&record) {
                 continue;
             }
-            let Ok(pairs) = map.scan(&[], None, usize::MAX) else { continue };
-            let mut hasher = Xxh3::new();
-            std::hash::Hash::hash(&pairs, &mut hasher);
+            let Some(hash) = compute_state_hash(group, map) else { continue };
             match self.state_hashes.entry((group, record)) {
-                Entry::Vacant(entry) => drop(entry.insert((host, hasher.digest()))),
-                Entry::Occupied(entry) if entry.get().1 == hasher.digest() => {
-                    world.count_event("replicas.equal_hashes")
-                }
+                Entry::Vacant(entry) => drop(entry.insert((host, hash))),
+                Entry::Occupied(entry) if entry.get().1 == hash => world.count_event("replicas.equal_hashes"),
                 Entry::Occupied(entry) => {
                     let ((_, record), (other_host, _)) = (entry.key(), entry.get());
                     let detail = format!("{host:?} and {other_host:?} store different states of {group} at {record:?}");

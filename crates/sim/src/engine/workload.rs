@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::{join, join_all};
 use http::Method;
+use quirelog_format::SessionId;
 use serde_json::{Value, json};
 
 use super::client::Client;
@@ -19,7 +20,10 @@ const MAX_SIGNAL_ATTEMPT_COUNT: u64 = 10;
 /// Returns once the fault phase is over and every operation has ended.
 pub async fn run_workload(scenario: Arc<Scenario>) {
     let client = Client { scenario, host: Host::Client };
-    join(join_all((0..CLIENT_COUNT).map(|_| client.run_operations())), client.delete_sessions()).await;
+    // In some runs the last of three sessions gets only messages.
+    let written_session_count = client.scenario.world.draw_item(&[2, client.scenario.sessions.len()]);
+    let written_sessions = &client.scenario.sessions[..written_session_count];
+    join(join_all((0..CLIENT_COUNT).map(|_| client.run_operations(written_sessions))), client.delete_sessions()).await;
 }
 
 impl Client {
@@ -31,15 +35,16 @@ impl Client {
         self.scenario.world.draw_item(&self.scenario.sessions).to_string()
     }
 
-    async fn run_operations(&self) {
+    async fn run_operations(&self, written_sessions: &[SessionId]) {
         let world = &self.scenario.world;
         while self.is_fault_phase() {
             let (session, max_attempt_count) = (self.draw_session(), world.draw_item(&[1, 4]));
+            let written_session = world.draw_item(written_sessions).to_string();
             match world.draw_number(0..100) {
-                0..35 => drop(self.insert_effect(&session, max_attempt_count).await),
+                0..35 => drop(self.insert_effect(&written_session, max_attempt_count).await),
                 35..55 => drop(self.read_effects(&session).await),
                 55..60 => self.read_snapshot(&session).await,
-                60..90 => self.run_workflow(&session, max_attempt_count).await,
+                60..90 => self.run_workflow(&written_session, max_attempt_count).await,
                 90..98 => {
                     let route = world.draw_item(&["checkpoint", "promote", "compact", "cleanup"]);
                     drop(self.send_request(Method::POST, &format!("/{session}/{route}"), None, &Value::Null).await);

@@ -94,6 +94,12 @@ fn engine_seeds_pass_and_reach_every_kind_of_event() {
 }
 
 #[test]
+fn seeds_with_deletes_pass_and_reach_both_outcomes_of_a_call() {
+    let events = ["sessions.deleted", "workflows.calls_not_run", "workflows.calls_with_unknown_outcome"];
+    assert_seeds_pass(Suite::Deletes, 20, &events);
+}
+
+#[test]
 fn seed_repeats_exactly_on_another_thread() {
     assert_seeds_repeat(Suite::Pages, 100..108);
 }

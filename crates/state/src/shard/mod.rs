@@ -19,6 +19,7 @@ mod read;
 mod repair;
 mod session;
 mod snapshots;
+mod state_hash;
 mod supervisor;
 mod tail;
 

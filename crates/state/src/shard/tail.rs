@@ -90,6 +90,11 @@ pub struct Tail {
 }
 
 impl Tail {
+    /// Unlike the segments, they do not depend on when the shard was flushed.
+    pub fn get_entries(&self) -> &impl Serialize {
+        &self.entries
+    }
+
     pub fn append_record(&mut self, record: CommitRecord, unflushed: &mut UnflushedSegments) {
         let (uid, lsn, size_bytes) = (record.uid, record.state.lsn, get_record_charge(&record));
         self.entries.push(Entry::new(&record));

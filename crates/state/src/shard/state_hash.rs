@@ -1,0 +1,31 @@
+//! A hash by which replicas are compared. Their stored bytes differ, because each one flushes at its own times.
+
+use std::collections::BTreeMap;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::ShardMachine;
+use crate::storage::serialize_value;
+
+impl ShardMachine {
+    /// Equal on replicas that have applied the same commands. Records and blobs count only by their checksums.
+    pub fn compute_state_hash(&self) -> u64 {
+        let Self {
+            header,
+            sessions,
+            slot_versions,
+            removed_epochs,
+            tombstones,
+            garbage,
+            missing_keys: _,
+            uids_by_id: _,
+            uids_by_pack: _,
+            uids_by_pin: _,
+            index: _,
+            unflushed: _,
+        } = self;
+        let sessions: BTreeMap<_, _> =
+            sessions.iter().map(|(uid, session)| (uid, (session, session.tail.get_entries()))).collect();
+        xxh3_64(&serialize_value(&(header, sessions, slot_versions, removed_epochs, tombstones, garbage)))
+    }
+}
