@@ -38,6 +38,41 @@ A memory cache hit through nine packs took 305 ns of real time in the developmen
 - The disk cache is a ring file that starts empty, not a cache library. The pack index already has a hash for every
   block, so the cache needs no format or recovery. The cost is a cold cache after a restart.
 
+## SlowDown
+
+S3 answers 503 `SlowDown` for minutes while it repartitions a prefix. The scheduler treated it as any error: ten attempts in
+about 5 s, at an unchanged rate. The stand-in refuses a fixed share of requests whatever their rate, so ten attempts were
+always enough in tests.
+
+Such an attempt, or a 429, no longer counts, so only the operation's timeout ends the retries: 15 s for a demand read, ten
+minutes for maintenance. A limit on the rate applies after admission, so priorities still decide the order.
+
+| Option | Result |
+| --- | --- |
+| Halve the rate at each refusal, and raise it linearly | Not built. Refusals that do not depend on the rate, such as those of one hot prefix, would drive it to the minimum |
+| Lower the limit on requests in flight | Not built. A refusal returns quickly, so few requests in flight can still be a high rate |
+| Twice the rate that was accepted in the last 250 ms | Chosen |
+
+In simulated time, with 64 senders that offer 3,200 requests a second (the tests in `bulk/rate_limit.rs`):
+
+| Bulk storage | Sent a second | Accepted a second |
+| --- | --- | --- |
+| Accepts 200 a second | 400 | 200 |
+| Refuses everything | 20 | 0 |
+| Has recovered from that | 3,200 | 3,200 |
+| Refuses every third request | 3,200 | Two thirds |
+
+This was not run against S3. The limit is for the whole process, while S3's is for a prefix.
+
+## Other mismatches with S3
+
+- `BulkStorageFailing` divided retries by requests. A 403 is not retried, so expired credentials gave 0. The rule now
+  counts failed attempts. No test had read the rules; one now takes the metric names from the rule itself.
+- The index is appended to the last part, which made it larger than the others for some pack sizes. Cloudflare R2's
+  documentation forbids that, and S3 and the stand-in accept it. The last part is now split.
+- `object_store` loads the system's CA certificates when it builds its client, and fails if there are none. It is now
+  told not to when neither the endpoint nor the source of credentials uses TLS.
+
 ## Known gaps
 
 - An object truncated to before the requested range is reported as unavailable rather than corrupt.

@@ -45,9 +45,13 @@ impl CheckedClock {
     async fn check_against_stores(&self, transport: &dyn Transport, map: &watch::Receiver<Arc<ClusterMap>>) {
         let map = map.borrow().clone();
         let identity = Identity { cluster_id: Some(map.settings.cluster_id), node: None };
-        let mut fetches: FuturesUnordered<_> = (map.stores.values().take(MAX_QUERIED_NODE_COUNT))
-            .map(|store| fetch_node_time_ms(transport, &store.address, identity))
-            .collect();
+        let addresses: Vec<_> = map.stores.values().take(MAX_QUERIED_NODE_COUNT).map(|store| &*store.address).collect();
+        self.check_against_nodes(transport, &addresses, identity).await;
+    }
+
+    async fn check_against_nodes(&self, transport: &dyn Transport, addresses: &[&str], identity: Identity) {
+        let mut fetches: FuturesUnordered<_> =
+            addresses.iter().map(|address| fetch_node_time_ms(transport, address, identity)).collect();
         let mut store_origins_ms = Vec::new();
         while store_origins_ms.len() < 2
             && let Some(result) = fetches.next().await
@@ -102,7 +106,44 @@ impl Clock for CheckedClock {
 
 #[cfg(test)]
 mod tests {
+    use std::io;
+
+    use quirelog_protocol::control::NodeId;
+    use quirelog_protocol::envelope::RequestBody;
+    use quirelog_protocol::net::{Connection, ConnectionHandler, ConnectionId, Listener, Responder, TcpTransport};
+
     use super::*;
+
+    /// The listener answers a ping by itself.
+    struct IdleNode;
+
+    impl ConnectionHandler for IdleNode {
+        fn get_identity(&self) -> Identity {
+            Identity::default()
+        }
+
+        async fn handle_request(&self, _: RequestBody, _: Responder) {}
+
+        async fn handle_peer_message(&self, _: NodeId, _: bytes::Bytes) {}
+
+        async fn connect_relay_target(&self, _: NodeId) -> io::Result<Connection> {
+            Err(io::ErrorKind::Unsupported.into())
+        }
+
+        async fn handle_close(&self, _: ConnectionId, _: Option<NodeId>) {}
+    }
+
+    #[tokio::test]
+    async fn check_takes_the_reference_from_a_store_node() {
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &Default::default()).await.unwrap();
+        let address = listener.get_local_address().unwrap().to_string();
+        tokio::spawn(listener.serve(Arc::new(IdleNode)));
+        let clock = CheckedClock { created_at: Instant::now(), origin_ms: 0.into() };
+        assert_ne!(clock.read_time().lead_ms, 0);
+        let transport = TcpTransport::new(&Default::default()).unwrap();
+        clock.check_against_nodes(&transport, &[&address], Identity::default()).await;
+        assert_eq!(clock.read_time().lead_ms, 0);
+    }
 
     #[test]
     fn one_wrong_clock_of_three_does_not_move_the_reference() {
