@@ -72,6 +72,8 @@ pub enum Defect {
     NoEpochCheckOnRead,
     VoteFromOldDisk,
     NoErrorCorrection,
+    /// A shard answers although it lacks a batch that it acknowledged.
+    NoHistoryCheck,
     IgnoreEvidenceOfLoss,
     DeleteBeforeAllReplicas,
     NoIncarnationCheck,

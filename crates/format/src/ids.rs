@@ -51,8 +51,12 @@ macro_rules! define_shard_scoped_id {
 }
 
 define_id!(
-    /// Random identity of a cluster, chosen at creation and part of every bulk object key.
+    /// Names a cluster in handshakes and in every bulk object key. It is fixed at creation, and may not be unique.
     ClusterId(u64)
+);
+define_id!(
+    /// A random number that ties a cluster to its location in bulk storage. No operator chooses it.
+    ClusterIdentity(u64)
 );
 define_id!(
     /// A Raft group that is the authority on the sessions of its slots. Shards are numbered from 0.

@@ -15,8 +15,8 @@ pub use commit_record::{CommitRecord, DatabaseState, WorkflowSummary};
 pub use delta::{PageDelta, apply_deltas, encode_deltas, split_deltas};
 pub use encoding::FormatError;
 pub use ids::{
-    ClusterId, Epoch, InvalidSessionId, Lsn, PackId, PageNumber, PinId, SLOT_COUNT, SessionId, SessionUid, ShardId,
-    SlotId, get_generation, get_generation_start, skip_to_next_generation,
+    ClusterId, ClusterIdentity, Epoch, InvalidSessionId, Lsn, PackId, PageNumber, PinId, SLOT_COUNT, SessionId,
+    SessionUid, ShardId, SlotId, get_generation, get_generation_start, skip_to_next_generation,
 };
 pub use manifest::{Manifest, PackInfo, Tier};
 pub use object_key::ObjectKey;

@@ -17,9 +17,14 @@ pub struct ObjectKey {
 }
 
 impl ObjectKey {
+    /// The path segments that start the key of every object of `cluster`.
+    pub fn format_cluster_prefix(cluster: ClusterId) -> String {
+        format!("v1/{:016x}", cluster.0)
+    }
+
     /// The path segments that start the key of every pack of `shard`.
     pub fn format_shard_prefix(cluster: ClusterId, shard: ShardId) -> String {
-        format!("v1/{:016x}/{:04x}", cluster.0, shard.0)
+        format!("{}/{:04x}", Self::format_cluster_prefix(cluster), shard.0)
     }
 }
 

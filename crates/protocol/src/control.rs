@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quirelog_format::{ClusterId, SlotId};
+use quirelog_format::{ClusterId, ClusterIdentity, SlotId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::map_update::MapUpdate;
@@ -57,7 +57,7 @@ pub enum ControlCommand {
     SetHotBudget {
         hot_budget_bytes: u64,
     },
-    /// The variants from here on are proposed by the control group's leader. A move is skipped if its source no longer
+    /// This variant and the next three are proposed by the control group's leader. A move is skipped if its source no longer
     /// has the slot, its target takes no slots, or the slot is pinned.
     RebalanceSlots(Vec<SlotMove>),
     /// Ends the effect of the `MoveSlot` that produced map version `version`.
@@ -72,6 +72,8 @@ pub enum ControlCommand {
         node: NodeId,
         is_lost: bool,
     },
+    /// From a serving process: sets the cluster's identity if it has none. Replies `Identity`, so `None` reads it.
+    RecordIdentity(Option<ClusterIdentity>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +89,7 @@ pub enum ControlReply {
     Map(Arc<ClusterMap>),
     /// Consecutive, starting at the watcher's `known_version`.
     MapUpdates(Vec<Arc<MapUpdate>>),
+    Identity(Option<ClusterIdentity>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use futures::future::BoxFuture;
 use quirelog_format::ShardId;
 
 use crate::control::{ControlReply, ControlRequest};
-use crate::shard::{Command, Query, Rejection, Reply};
+use crate::shard::{Command, Query, Receipt, Rejection, Reply};
 
 pub type StoreFuture<T> = BoxFuture<'static, Result<T, StoreError>>;
 
@@ -31,6 +31,10 @@ pub trait Store: Send + Sync + 'static {
     fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply>;
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply>;
+
+    /// Makes `shard` refuse every later call unless its history includes `receipt`, as it does for the receipts of
+    /// this store's own commands. The default is for a store that cannot be rolled back.
+    fn require_receipt(&self, _shard: ShardId, _receipt: Receipt) {}
 
     /// Asks the store node at `address` how many replicas it holds. The map has only the intended placement, which a
     /// drain changes before any data has moved. The default is for a store without nodes.

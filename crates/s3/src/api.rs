@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use s3s::dto::{self, ETag, StreamingBlob};
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
-use crate::catalog::{Object, Record};
+use crate::catalog::{Object, Record, is_counted_key};
 use crate::faults::{Faults, sleep_ms};
 use crate::listing::list_objects;
 use crate::storage::{PendingFile, Storage};
@@ -93,7 +93,7 @@ impl Api {
     }
 
     /// Holds no blocking thread between chunks, or a few hundred slow uploads would stop every read.
-    async fn receive_body(&self, body: Option<StreamingBlob>) -> S3Result<PendingFile> {
+    async fn receive_body(&self, key: &str, body: Option<StreamingBlob>) -> S3Result<PendingFile> {
         let mut writer = self.run_detached(0.0, Storage::create_file).await?;
         let mut chunks = stream::iter(body).flatten().map_err(io::Error::other);
         while let Some(chunk) = chunks.try_next().await.map_err(convert_io_error)? {
@@ -101,9 +101,11 @@ impl Api {
             writer = self.run_detached(0.0, move |_| writer.append_bytes(&chunk).map(|()| writer)).await?;
         }
         let file = writer.finish();
-        let mut stats = self.storage.request_stats.lock();
-        stats.put_count += 1;
-        stats.put_bytes += file.object.size_bytes;
+        if is_counted_key(key) {
+            let mut stats = self.storage.request_stats.lock();
+            stats.put_count += 1;
+            stats.put_bytes += file.object.size_bytes;
+        }
         Ok(file)
     }
 
@@ -219,10 +221,12 @@ impl S3 for Api {
         let object = self.find_object(&input.bucket, &input.key)?;
         let range = input.range.map_or(Ok(0..object.size_bytes), |range| range.check(object.size_bytes))?;
         let file = self.storage.open_file(&object).map_err(convert_io_error)?;
-        *self.storage.get_bytes_by_key.lock().entry(input.key).or_default() += range.end - range.start;
-        let mut stats = self.storage.request_stats.lock();
-        stats.get_count += 1;
-        stats.get_bytes += range.end - range.start;
+        if is_counted_key(&input.key) {
+            *self.storage.get_bytes_by_key.lock().entry(input.key).or_default() += range.end - range.start;
+            let mut stats = self.storage.request_stats.lock();
+            stats.get_count += 1;
+            stats.get_bytes += range.end - range.start;
+        }
         respond(dto::GetObjectOutput {
             content_length: Some((range.end - range.start) as i64),
             content_range: input
@@ -240,7 +244,7 @@ impl S3 for Api {
         if input.if_match.is_some() || input.if_none_match.is_some() {
             return Err(s3_error!(NotImplemented, "conditional writes are not supported"));
         }
-        let file = self.receive_body(input.body).await?;
+        let file = self.receive_body(&input.key, input.body).await?;
         let object = self.publish_object(input.bucket, input.key, file).await?;
         respond(dto::PutObjectOutput { e_tag: Some(format_etag(&object)), ..Default::default() })
     }
@@ -310,7 +314,7 @@ impl S3 for Api {
         request: S3Request<dto::UploadPartInput>,
     ) -> S3Result<S3Response<dto::UploadPartOutput>> {
         let input = request.input;
-        let file = self.receive_body(input.body).await?;
+        let file = self.receive_body(&input.key, input.body).await?;
         let e_tag = Some(format_etag(&file.object));
         let mut uploads = self.uploads.lock();
         let upload = uploads.get_mut(&input.upload_id).ok_or_else(|| s3_error!(NoSuchUpload))?;

@@ -13,6 +13,11 @@ use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;
 
+/// The statistics are about packs. They leave out the marker, which every serving process polls and one rewrites.
+pub fn is_counted_key(key: &str) -> bool {
+    !key.contains("/meta/")
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Object {
     pub file_name: String,
@@ -86,6 +91,10 @@ impl Catalog {
         self.buckets.values().flat_map(BTreeMap::values)
     }
 
+    pub fn iterate_counted_objects(&self) -> impl Iterator<Item = &Object> {
+        self.buckets.values().flatten().filter(|(key, _)| is_counted_key(key)).map(|(_, object)| object)
+    }
+
     fn apply(&mut self, record: Record) -> Option<Object> {
         match record {
             Record::Version(_) => None,
@@ -95,7 +104,8 @@ impl Catalog {
             }
             Record::Put { bucket, key, object } => {
                 let previous_hash = self.last_content_hashes.insert((bucket.clone(), key.clone()), object.content_hash);
-                self.overwrite_count += u64::from(previous_hash.is_some_and(|hash| hash != object.content_hash));
+                let is_overwrite = previous_hash.is_some_and(|hash| hash != object.content_hash);
+                self.overwrite_count += u64::from(is_overwrite && is_counted_key(&key));
                 self.buckets.entry(bucket).or_default().insert(key, object)
             }
             Record::Delete { bucket, key } => self.buckets.get_mut(&bucket)?.remove(&key),

@@ -15,7 +15,8 @@ use crate::catalog::{Catalog, Object, Record};
 
 const COPY_BUFFER_BYTES: usize = 1 << 20;
 
-/// The reply of `GET /_stats`. Request counts start at 0 with the process; the others are durable.
+/// The reply of `GET /_stats`. Request counts start at 0 with the process; the others are durable. Keys under
+/// `meta/` are not counted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stats {
     pub get_count: u64,
@@ -100,8 +101,8 @@ impl Storage {
     pub fn get_stats(&self) -> Stats {
         let catalog = self.catalog.lock();
         Stats {
-            object_count: catalog.objects().count() as u64,
-            stored_bytes: catalog.objects().map(|object| object.size_bytes).sum(),
+            object_count: catalog.iterate_counted_objects().count() as u64,
+            stored_bytes: catalog.iterate_counted_objects().map(|object| object.size_bytes).sum(),
             overwrite_count: catalog.overwrite_count,
             ..*self.request_stats.lock()
         }

@@ -51,7 +51,7 @@ fn start_store(directory: &Path, members: &[FoundingMember], index: usize, optio
     initialize_store(InitOptions {
         data_dir: data_dir.clone(),
         node_id,
-        cluster_id: 1,
+        cluster_id: None,
         members: members.to_vec(),
         shard_count: SHARD_COUNT,
         hot_budget_bytes: 1 << 40,

@@ -61,9 +61,9 @@ pub struct InitOptions {
     /// This node's id, one of `--members`.
     #[arg(long, env = "QUIRELOG_NODE_ID", value_parser = clap::value_parser!(u64).range(1..))]
     pub node_id: u64,
-    /// Random number that no other cluster uses.
+    /// Number that names the cluster in handshakes and object keys [default: a hash of --members]
     #[arg(long, env = "QUIRELOG_CLUSTER_ID")]
-    pub cluster_id: u64,
+    pub cluster_id: Option<u64>,
     /// The founding members as `id=host:port` or `id=host:port@zone`, separated by commas.
     #[arg(long, env = "QUIRELOG_MEMBERS", value_delimiter = ',', required = true, value_parser = parse_member)]
     pub members: Vec<FoundingMember>,

@@ -12,11 +12,16 @@ use crate::nodes::*;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-pub async fn list_object_keys(cluster: &TestCluster) -> Vec<String> {
+pub async fn list_all_keys(cluster: &TestCluster) -> Vec<String> {
     let client = create_single_attempt_client(cluster, "s3", REQUEST_TIMEOUT);
     let response = client.send(Request::new(Method::GET, "/quirelog?list-type=2")).await.unwrap();
     let listing = response.text().await.unwrap();
     listing.split("<Key>").skip(1).map(|rest| rest.split_once("</Key>").unwrap().0.to_owned()).collect()
+}
+
+/// The keys of packs.
+pub async fn list_object_keys(cluster: &TestCluster) -> Vec<String> {
+    list_all_keys(cluster).await.into_iter().filter(|key| !key.contains("/meta/")).collect()
 }
 
 /// Requests no cleanup. A verification reads every object of the manifest, so equal counts mean equal sets.

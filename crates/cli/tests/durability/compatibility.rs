@@ -10,6 +10,7 @@ use serde_json::json;
 
 use crate::bucket::assert_bucket_is_exact;
 use crate::files::{find_text, replace_directory};
+use crate::identity::assert_start_is_refused;
 use crate::ledger::Ledger;
 use crate::nodes::*;
 
@@ -42,6 +43,10 @@ async fn data_of_format_version_4_opens_and_takes_steps() {
     remove_witness(&cluster, "store-0");
     STORED_NODES.iter().for_each(|name| cluster.start_node(name).unwrap());
     cluster.wait_until_ready().await.unwrap();
+    // The cluster has no identity yet, and must not claim a prefix that lacks its objects.
+    set_option(&mut cluster, "server-0", "bulk-prefix", Some("typo"));
+    assert_start_is_refused(&mut cluster, "server-0", "bulk objects, but none is there").await;
+    set_option(&mut cluster, "server-0", "bulk-prefix", None);
     resume_cluster(&mut cluster).await;
 
     let mut ledger = Ledger { session: cluster.client.session("acme"), row_count: ROW_COUNT };

@@ -11,7 +11,7 @@ use crate::membership::{add_store, wait_until_replicated_on};
 use crate::nodes::*;
 
 /// Runs the command on the directory of `store-0`, which is node 1.
-fn recover_store(cluster: &TestCluster, arguments: &[&str]) -> Output {
+pub fn recover_store(cluster: &TestCluster, arguments: &[&str]) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_quirelog"));
     command.args(["recover-store", "--node-id=1", "--data-dir"]).arg(get_data_directory(cluster, "store-0"));
     command.args(arguments).output().unwrap()

@@ -8,6 +8,7 @@ mod descriptors;
 mod exposure;
 mod files;
 mod forced_recovery;
+mod identity;
 mod ledger;
 mod membership;
 mod nodes;

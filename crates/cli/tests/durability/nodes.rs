@@ -72,3 +72,17 @@ pub async fn recover_from_crash(cluster: &mut TestCluster, point: &str) {
     wait_until(&description, async || (!cluster.is_running("server-0")).then_some(())).await;
     restart_servers(cluster).await;
 }
+
+/// Replaces the option `name` of a node for its next start, or removes it.
+pub fn set_option(cluster: &mut TestCluster, node_name: &str, name: &str, value: Option<&str>) {
+    let mut node = cluster.find_node(node_name).unwrap().clone();
+    node.command.retain(|argument| !argument.starts_with(&format!("--{name}=")));
+    node.command.extend(value.map(|value| format!("--{name}={value}")));
+    cluster.define_node(node);
+}
+
+pub async fn wait_until_node_ready(cluster: &TestCluster, name: &str) {
+    let client = create_single_attempt_client(cluster, name, Duration::from_secs(10));
+    wait_until(&format!("{name} is ready"), async || client.send(Request::new(Method::GET, "/readyz")).await.ok())
+        .await;
+}

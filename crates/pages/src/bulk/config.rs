@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use super::BulkGate;
+
 #[derive(Clone, Debug)]
 pub struct BulkConfig {
     /// Seeds the jitter of retry delays. Give each process its own.
     pub seed: u64,
+    pub gate: BulkGate,
     /// Limit on requests in flight. A quarter is set aside for maintenance.
     pub max_requests: u64,
     /// Limit on the payload bytes in flight, divided in the same way.
@@ -33,6 +36,7 @@ impl Default for BulkConfig {
     fn default() -> Self {
         Self {
             seed: 0,
+            gate: BulkGate::default(),
             max_requests: 256,
             max_bytes: 128 << 20,
             part_size_bytes: 5 << 20,

@@ -1,8 +1,9 @@
-//! All of a process's traffic to bulk storage. Nothing else calls `object_store`.
+//! All of a process's requests for packs in bulk storage.
 
 mod admission;
 mod config;
 mod error;
+mod gate;
 mod hedge;
 mod options;
 mod rate_limit;
@@ -13,6 +14,7 @@ mod upload;
 pub use admission::Priority;
 pub use config::BulkConfig;
 pub use error::PackError;
+pub use gate::BulkGate;
 pub use options::BulkOptions;
 pub(crate) use scheduler::BulkScheduler;
 pub(crate) use upload::Upload;

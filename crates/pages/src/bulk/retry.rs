@@ -99,6 +99,7 @@ impl RequestRunner {
         let mut retry_delay = self.config.first_retry_delay;
         let (mut attempt_count, mut corrupt_count, mut slow_down_count) = (0, 0, 0);
         loop {
+            self.config.gate.check()?;
             let permit = self.admission.acquire(request.uid, request.priority, request.size_bytes).await;
             self.rate_limit.wait_for_turn().await;
             let error = match timeout(attempt_timeout, self.send_hedged(request, &send)).await {

@@ -14,6 +14,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 use super::StoreClientConfig;
 use super::call::Call;
 use super::congestion::Congestion;
+use super::history::Histories;
 use super::lane::{Lane, LaneKey, LaneKind};
 use super::link::{Destination, Link, LinkKey, Purpose, TrafficClass};
 use crate::control::{ClusterMap, NodeId};
@@ -47,6 +48,7 @@ pub(super) struct Driver {
     map: watch::Receiver<Arc<ClusterMap>>,
     routes: BTreeMap<GroupId, Route>,
     lanes: BTreeMap<LaneKey, Lane>,
+    histories: Histories,
     links: Links,
     /// Lanes that may have become able to send during this turn.
     ready_lanes: BTreeSet<LaneKey>,
@@ -89,6 +91,7 @@ impl Driver {
     pub fn new(
         transport: Arc<dyn Transport>,
         congestion: Congestion,
+        histories: Histories,
         config: StoreClientConfig,
         map: watch::Receiver<Arc<ClusterMap>>,
         events: mpsc::UnboundedSender<Event>,
@@ -103,6 +106,7 @@ impl Driver {
             config,
             routes,
             lanes: BTreeMap::new(),
+            histories,
             links: Links {
                 transport,
                 congestion,
@@ -143,7 +147,11 @@ impl Driver {
     fn handle_event(&mut self, event: Event, now: Instant) {
         match event {
             Event::Call(key, call) if self.routes.contains_key(&key.group) => {
-                self.lanes.entry(key).or_insert_with(|| Lane::new(key)).push_call(call, now, &self.config);
+                self.lanes.entry(key).or_insert_with(|| Lane::new(key, self.histories.clone())).push_call(
+                    call,
+                    now,
+                    &self.config,
+                );
                 self.ready_lanes.insert(key);
             }
             Event::Call(key, call) => call.fail(Rejection::Invalid(format!("{} does not exist", key.group)).into()),

@@ -3,13 +3,17 @@
 
 use std::collections::VecDeque;
 
+use quirelog_format::ShardId;
 use tokio::time::Instant;
 
 use super::StoreClientConfig;
 use super::call::{Call, create_mismatch_error};
+use super::history::Histories;
 use super::link::TrafficClass;
 use crate::StoreError;
+use crate::codec::encode_message;
 use crate::envelope::{CommandBatch, GroupId, RequestBody, ResponseBody};
+use crate::shard::{Query, Rejection, Reply};
 
 /// A lane with many commits sends further batches, so that a commit does not first wait for another's round trip. Each
 /// needs this many more calls than the one before, so batches still grow when a shard slows down.
@@ -40,6 +44,10 @@ impl LaneKind {
             // Replies to heartbeats spare a pending watch the pings that a silent connection gets.
             Self::Control | Self::MapWatch => TrafficClass::Control,
         }
+    }
+
+    fn has_commands(self) -> bool {
+        matches!(self, Self::Commit | Self::Open | Self::Stage)
     }
 
     fn get_window(self, config: &StoreClientConfig) -> usize {
@@ -74,6 +82,7 @@ struct Batch {
 
 pub(super) struct Lane {
     key: LaneKey,
+    histories: Histories,
     queue: VecDeque<QueuedCall>,
     in_flight: VecDeque<Batch>,
     /// Of `queue` and `in_flight` together.
@@ -81,8 +90,8 @@ pub(super) struct Lane {
 }
 
 impl Lane {
-    pub fn new(key: LaneKey) -> Self {
-        Self { key, queue: VecDeque::new(), in_flight: VecDeque::new(), size_bytes: 0 }
+    pub fn new(key: LaneKey, histories: Histories) -> Self {
+        Self { key, histories, queue: VecDeque::new(), in_flight: VecDeque::new(), size_bytes: 0 }
     }
 
     pub fn push_call(&mut self, call: Call, now: Instant, config: &StoreClientConfig) {
@@ -127,7 +136,7 @@ impl Lane {
         });
         let call_count = fitting_calls.count().max(1);
         let calls: Vec<_> = self.queue.drain(..call_count).collect();
-        let body = build_request(self.key.group, &calls);
+        let body = build_request(self.key.group, &calls, &self.histories);
         self.in_flight.push_back(Batch { request_id, sent_at: now, calls, response: None });
         (body, call_count)
     }
@@ -171,9 +180,19 @@ impl Lane {
     fn deliver_response(&mut self, index: usize, response: ResponseBody) {
         let Some(batch) = self.in_flight.remove(index) else { return };
         self.size_bytes -= batch.calls.iter().map(|queued| queued.call.get_size_bytes()).sum::<usize>();
+        let check_count = usize::from(needs_history_check(&batch.calls));
         let calls = batch.calls.into_iter().map(|queued| queued.call);
         match response {
-            ResponseBody::Replies(results) if results.len() == calls.len() => {
+            ResponseBody::Replies(results) if results.len() == check_count + calls.len() => {
+                let GroupId::Shard(shard) = self.key.group else { return };
+                match results.first().filter(|_| check_count > 0) {
+                    Some(Ok(Reply::Receipt(receipt))) if self.key.kind.has_commands() => {
+                        self.histories.record_acknowledgement(shard, *receipt);
+                    }
+                    Some(Err(rejection)) => return calls.for_each(|call| refuse_call(call, shard, rejection)),
+                    _ => {}
+                }
+                let results = results.into_iter().skip(check_count);
                 calls.zip(results).for_each(|(call, result)| call.complete_shard_call(result));
             }
             ResponseBody::Control(result) => calls.for_each(|call| call.complete_control_call(result.clone())),
@@ -183,8 +202,22 @@ impl Lane {
     }
 }
 
+/// A reader checks a blob against its hash, and a leader answers a batch of blob reads without asking its followers.
+fn needs_history_check(calls: &[QueuedCall]) -> bool {
+    calls.iter().any(|queued| !matches!(queued.call, Call::Query { query: Query::ReadBlob { .. }, .. }))
+}
+
+/// An earlier copy of a command may be in the lost history, so only a call that asks about the history gets `rejection`.
+fn refuse_call(call: Call, shard: ShardId, rejection: &Rejection) {
+    let error = match call {
+        Call::Query { query: Query::CheckHistory(_), .. } => rejection.clone().into(),
+        _ => StoreError::Unavailable(format!("shard {shard}: {rejection}")),
+    };
+    call.fail(error);
+}
+
 /// All calls of a lane are of the same variant.
-fn build_request(group: GroupId, calls: &[QueuedCall]) -> RequestBody {
+fn build_request(group: GroupId, calls: &[QueuedCall], histories: &Histories) -> RequestBody {
     let (mut commands, mut queries) = (Vec::new(), Vec::new());
     for queued in calls {
         match &queued.call {
@@ -195,8 +228,12 @@ fn build_request(group: GroupId, calls: &[QueuedCall]) -> RequestBody {
     }
     let GroupId::Shard(shard) = group else { unreachable!("the control group has only control calls") };
     if queries.is_empty() {
-        RequestBody::Commands { shard, batch: CommandBatch(commands.concat().into()) }
-    } else {
-        RequestBody::Queries { shard, queries }
+        let history_command = encode_message(&histories.create_command(shard));
+        commands.insert(0, &history_command);
+        return RequestBody::Commands { shard, batch: CommandBatch(commands.concat().into()) };
     }
+    if needs_history_check(calls) {
+        queries.insert(0, histories.create_query(shard));
+    }
+    RequestBody::Queries { shard, queries }
 }

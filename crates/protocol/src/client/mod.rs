@@ -4,6 +4,7 @@
 mod call;
 mod congestion;
 mod driver;
+mod history;
 mod lane;
 mod link;
 mod map_watcher;
@@ -18,10 +19,11 @@ use tokio::task::JoinSet;
 use self::call::Caller;
 use self::congestion::Congestion;
 use self::driver::Driver;
+use self::history::Histories;
 use crate::control::{ClusterMap, ControlReply, ControlRequest};
 use crate::envelope::{RequestBody, ResponseBody};
 use crate::net::Transport;
-use crate::shard::{Command, Query, Reply};
+use crate::shard::{Command, Query, Receipt, Reply};
 use crate::{Store, StoreError, StoreFuture};
 
 #[derive(Clone, Debug)]
@@ -68,6 +70,7 @@ pub struct StoreClient {
     caller: Caller,
     transport: Arc<dyn Transport>,
     congestion: Congestion,
+    histories: Histories,
     config: StoreClientConfig,
     map: watch::Receiver<Arc<ClusterMap>>,
     /// Includes the tasks of the client that keeps `map` current.
@@ -79,22 +82,30 @@ impl StoreClient {
     pub async fn connect(transport: Arc<dyn Transport>, config: StoreClientConfig) -> Result<Self, StoreError> {
         let congestion = Congestion::new();
         let initial_map = map_watcher::fetch_initial_map(&*transport, &config, &congestion).await?;
+        let histories = Histories::new(initial_map.settings.shard_count);
         let (map_sender, map) = watch::channel(initial_map);
         let (event_sender, events) = mpsc::unbounded_channel();
         let caller = Caller::new(event_sender.clone());
-        let driver = Driver::new(transport.clone(), congestion.clone(), config.clone(), map.clone(), event_sender);
+        let driver = Driver::new(
+            transport.clone(),
+            congestion.clone(),
+            histories.clone(),
+            config.clone(),
+            map.clone(),
+            event_sender,
+        );
         let mut tasks = JoinSet::new();
         tasks.spawn(driver.run(events));
         tasks.spawn(map_watcher::follow_map(transport.clone(), config.clone(), caller.clone(), map_sender));
-        Ok(Self { caller, transport, congestion, config, map, tasks: vec![Arc::new(tasks)] })
+        Ok(Self { caller, transport, congestion, histories, config, map, tasks: vec![Arc::new(tasks)] })
     }
 
     /// Returns a client that shares this one's map, but has its own connections and runs on the current runtime.
     pub fn fork_client(&self) -> Self {
-        let Self { transport, congestion, config, map, .. } = self.clone();
+        let Self { transport, congestion, histories, config, map, .. } = self.clone();
         let (event_sender, events) = mpsc::unbounded_channel();
         let mut client = Self { caller: Caller::new(event_sender.clone()), ..self.clone() };
-        let driver = Driver::new(transport, congestion, config, map, event_sender);
+        let driver = Driver::new(transport, congestion, histories, config, map, event_sender);
         client.tasks.push(Arc::new(JoinSet::from_iter([driver.run(events)])));
         client
     }
@@ -121,6 +132,10 @@ impl Store for StoreClient {
             }
             request => self.caller.call_control(request),
         }
+    }
+
+    fn require_receipt(&self, shard: ShardId, receipt: Receipt) {
+        self.histories.require_receipt(shard, receipt);
     }
 
     fn count_replicas(&self, address: String) -> StoreFuture<u32> {

@@ -6,7 +6,7 @@ use quirelog_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::CreditClass;
+use super::{CreditClass, KnownHistory, WriterId};
 use crate::control::ServerId;
 
 /// Upper bound on one commit record's deltas, on one hot blob, and on the inline blobs of one edit together.
@@ -58,6 +58,9 @@ pub enum Command {
     Delete(Ownership),
     /// As `Pin`, within the limits on a session's snapshots.
     Snapshot { session: SessionId, ttl_ms: u64 },
+    /// Starts every batch of a `StoreClient`. Replies `Receipt`. If the shard lacks a receipt of `known`, it rejects
+    /// this and every later request with `RolledBack`, until a forced recovery.
+    ExtendHistory { writer: WriterId, known: KnownHistory },
 }
 
 /// A leader's decision that depends on time or on the cluster map. `sequence` identifies the last renewal that the

@@ -2,12 +2,14 @@
 
 mod command;
 mod credit;
+mod history;
 mod query;
 mod reply;
 mod tombstone;
 
 pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
 pub use credit::{CREDIT_VALIDITY_MS, CreditClass, get_reclaimable_bytes, get_record_charge};
+pub use history::{KnownHistory, Receipt, WriterId};
 pub use query::{Query, SessionFilter};
 pub use reply::{
     CreditGrant, DueSession, GarbageObject, PackStatus, PinList, PinStatus, Rejection, Reply, SessionImage,

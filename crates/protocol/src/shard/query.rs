@@ -3,7 +3,7 @@
 use quirelog_format::{PackId, PinId, SessionId, SlotId};
 use serde::{Deserialize, Serialize};
 
-use super::Ownership;
+use super::{KnownHistory, Ownership};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
@@ -33,6 +33,9 @@ pub enum Query {
     GetTombstone(SessionId),
     /// Lists the pins of the id's current and deleted sessions. Replies `Pins`.
     ListPins(SessionId),
+    /// Replies `Receipt` with that of the last batch, unless the shard lacks one of these. It starts every batch of
+    /// queries that is not verified by a hash, and its rejection counts for the whole batch.
+    CheckHistory(KnownHistory),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use quirelog_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ShardSequence, Tombstone};
+use super::{Receipt, ShardSequence, Tombstone};
 use crate::control::ServerId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +28,7 @@ pub enum Reply {
     Tombstone(Option<Tombstone>),
     PinRenewed { ttl_ms: u64 },
     Pins(PinList),
+    Receipt(Receipt),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -67,6 +68,11 @@ pub enum Rejection {
         "the session's snapshots retain {retained_bytes} bytes in the hot tier, above the limit of {limit_bytes} bytes"
     )]
     SnapshotsTooLarge { retained_bytes: u64, limit_bytes: u64 },
+    #[error(
+        "the shard was rolled back and lacks steps that it acknowledged: start the store nodes that hold them, or \
+         accept the loss with `quirelog recover-store`"
+    )]
+    RolledBack,
 }
 
 /// One complete state of a session.

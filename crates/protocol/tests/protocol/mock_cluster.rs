@@ -13,7 +13,7 @@ use quirelog_protocol::envelope::{RequestBody, ResponseBody};
 use quirelog_protocol::net::{
     Connection, ConnectionHandler, ConnectionId, Identity, Responder, Stream, Transport, serve_connection,
 };
-use quirelog_protocol::shard::{Command, Rejection, Reply};
+use quirelog_protocol::shard::{Command, Query, Rejection, Reply};
 use quirelog_protocol::{StoreClient, StoreClientConfig};
 use tokio::task::JoinSet;
 
@@ -166,12 +166,17 @@ impl ClusterState {
             }
             RequestBody::Commands { batch, .. } => {
                 let commands = batch.decode().unwrap();
-                self.batch_sizes.push(commands.len());
+                // The first command carries the receipts.
+                self.batch_sizes.push(commands.len() - 1);
                 ResponseBody::Replies(commands.into_iter().map(|command| self.apply_command(command)).collect())
             }
             RequestBody::Queries { queries, .. } if self.missing_value_count > 0 => {
                 self.missing_value_count -= 1;
-                ResponseBody::Replies(vec![Err(Rejection::ValueMissing); queries.len()])
+                let answer_query = |query: &Query| match query {
+                    Query::CheckHistory(_) => Ok(Reply::Done),
+                    _ => Err(Rejection::ValueMissing),
+                };
+                ResponseBody::Replies(queries.iter().map(answer_query).collect())
             }
             RequestBody::Queries { queries, .. } => ResponseBody::Replies(vec![Ok(Reply::Done); queries.len()]),
             RequestBody::Control(ControlRequest::WatchMap { known_version }) => {
@@ -196,7 +201,7 @@ impl ConnectionHandler for MockNode {
     async fn handle_request(&self, request: RequestBody, responder: Responder) {
         // Staging never completes, and blocks its connection.
         if let RequestBody::Commands { batch, .. } = &request
-            && matches!(batch.decode().unwrap()[0], Command::Stage { .. })
+            && matches!(batch.decode().unwrap()[1], Command::Stage { .. })
         {
             std::future::pending::<()>().await;
         }

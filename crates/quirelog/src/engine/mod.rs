@@ -2,6 +2,7 @@
 
 mod background;
 mod config;
+mod history;
 mod load_meter;
 mod membership;
 mod session_table;
@@ -14,10 +15,11 @@ use anyhow::Context;
 pub use config::{EngineConfig, Limits};
 use futures::StreamExt;
 use futures::{FutureExt, TryFutureExt};
+use history::History;
 use membership::Membership;
 use quirelog_format::{SLOT_COUNT, SessionId, ShardId};
 use quirelog_pages::Pages;
-use quirelog_pages::bulk::BulkStore;
+use quirelog_pages::bulk::{BulkGate, BulkStore};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ServerInfo;
 use quirelog_sqlite::ConnectionPool;
@@ -44,6 +46,7 @@ pub struct Engine {
     pub store: Arc<dyn Store>,
     pub pages: Pages,
     pub membership: Membership,
+    pub history: History,
     pub runner: Arc<Runner>,
     pub forwarder: Forwarder,
     pub snapshot_executors: SnapshotExecutors,
@@ -60,11 +63,14 @@ impl Engine {
         bulk: Arc<dyn BulkStore>,
         clock: Arc<dyn Clock>,
         registry: Arc<Registry>,
-        config: EngineConfig,
+        mut config: EngineConfig,
     ) -> anyhow::Result<Arc<Self>> {
         let info = ServerInfo { name: config.name.clone(), url: config.url.clone(), is_draining: false };
         let membership = Membership::connect(&*store, info).await;
         let settings = membership.get_routes().map.settings;
+        let gate = BulkGate::default();
+        let history = History::start(store.clone(), bulk.clone(), gate.clone(), settings, membership.server).await?;
+        config.pages.read.bulk.gate = gate;
         let pages = Pages::new(store.clone(), bulk, settings, membership.server, config.pages.clone())
             .context("cannot create the page cache")?;
         let runner = Runner::new(ConnectionPool::new(config.pool.clone()), config.limits.clone(), clock.clone());
@@ -76,6 +82,7 @@ impl Engine {
             store,
             pages,
             membership,
+            history,
             runner: Arc::new(runner),
             forwarder,
             snapshot_executors: SnapshotExecutors::default(),
@@ -108,11 +115,14 @@ impl Engine {
                 let detail = format!("earlier opens of the session failed for {OPEN_QUEUE_TIMEOUT:?}");
                 return Err(Error::unavailable(detail));
             }
+            let shard = self.find_shard(id);
+            self.history.check_shard(shard)?;
             let owned = self.pages.open_session(id.clone(), version, create).await.map_err(|error| match error {
                 quirelog_pages::Error::NotFound => Error::session_not_found(id),
                 quirelog_pages::Error::StoreUnavailable(_) => Error::ownership_lost(error.to_string()),
                 error => error.into(),
             })?;
+            self.history.wait_for_generation(shard, owned.epoch()).await?;
             Ok(Arc::new(Session::new(owned, &self.runner, version)))
         };
         // Opens are rare, and their future would enlarge that of every step.
@@ -190,12 +200,14 @@ impl Engine {
             engine.membership.send_heartbeats(&*heartbeat_store, load_meter).await
         });
         self.spawn_task(&runtime, |engine| async move { engine.membership.watch_map(&*engine.store).await });
+        self.spawn_task(&runtime, |engine| async move { engine.history.watch_bucket(&engine.membership).await });
         self.spawn_task(&runtime, background::close_unused_sessions);
         quirelog_allocator::start_release_thread(background::MEMORY_RELEASE_INTERVAL);
         let started_at = Instant::now();
         for shard in self.list_shards() {
             self.spawn_task(&runtime, |engine| background::poll_due_sessions(engine, shard, started_at));
             self.spawn_task(&runtime, |engine| background::collect_garbage(engine, shard));
+            self.spawn_task(&runtime, |engine| async move { engine.history.watch_shard(shard).await });
         }
     }
 

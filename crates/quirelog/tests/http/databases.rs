@@ -79,7 +79,7 @@ async fn invalid_file_leaves_nothing_behind() {
             node.api.get("/v1/sessions/a").await.expect_error(404, "not_found");
         }
     }
-    assert_eq!(cluster.bulk.list(None).count().await, 0);
+    assert_eq!(count_packs(&cluster).await, 0);
     cluster.api(0).send("PUT", "/v1/sessions/a/database", None, file).await.expect_ok();
 }
 
@@ -95,11 +95,11 @@ async fn large_file_is_uploaded_in_packs_that_are_deleted_if_it_is_invalid() {
         api.send("PUT", "/v1/sessions/a/database", None, body).await.expect_error(400, "invalid_database");
         api.get("/v1/sessions/a").await.expect_error(404, "not_found");
     }
-    wait_until(async || cluster.bulk.list(None).count().await == 0).await;
+    wait_until(async || count_packs(&cluster).await == 0).await;
     wait_until(async || api.get("/v1/cluster").await.expect_ok()["hot_bytes"] == 0).await;
 
     api.send("PUT", "/v1/sessions/a/database", None, file).await.expect_ok();
-    assert!(cluster.bulk.list(None).count().await > 10);
+    assert!(count_packs(&cluster).await > 10);
     assert_eq!(api.query_value("a", DIGEST).await, digest);
     assert_eq!(api.query_value("a", "SELECT count(*) FROM sqlite_schema").await, 1);
     assert_eq!(api.run_maintenance("a", "verify").await["ok"], true);
@@ -127,9 +127,9 @@ async fn clone_is_independent_and_delete_reclaims_bulk_storage() {
     assert_eq!(api.query_value("b", DIGEST).await, digest);
     assert_eq!(api.transact_with_key("b", "k", &["SELECT 1"]).await.expect_ok()["lsn"], 2);
     assert_eq!(api.run_maintenance("b", "verify").await["ok"], true);
-    assert!(cluster.bulk.list(None).count().await > 0);
+    assert!(count_packs(&cluster).await > 0);
     api.send("DELETE", "/v1/sessions/b", None, "").await.expect_ok();
-    wait_until(async || cluster.bulk.list(None).count().await == 0).await;
+    wait_until(async || count_packs(&cluster).await == 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -198,4 +198,9 @@ async fn table_that_was_imported_malformed_is_not_reported_as_damage() {
     api.send("PUT", "/v1/sessions/a/database", None, file).await.expect_ok();
     api.query("a", "SELECT value FROM items").await.expect_error(400, "invalid_database");
     assert_eq!(api.run_maintenance("a", "verify").await["ok"], true);
+}
+
+async fn count_packs(cluster: &Cluster) -> usize {
+    let objects: Vec<_> = cluster.bulk.list(None).collect().await;
+    objects.iter().filter(|object| object.as_ref().unwrap().location.extension() == Some("pack")).count()
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use quirelog_format::{ObjectKey, PackInfo, ShardId, Tier};
 use quirelog_protocol::control::{ControlReply, ControlRequest, FULL_LOAD};
-use quirelog_protocol::shard::{Command, CreditGrant, Edit, EditKind, NewPack, Query, Rejection, Reply};
+use quirelog_protocol::shard::{Command, CreditGrant, Edit, EditKind, NewPack, Query, Receipt, Rejection, Reply};
 use quirelog_protocol::{Store, StoreClient, StoreError, StoreFuture};
 
 use crate::Check;
@@ -86,6 +86,10 @@ impl Store for ObservedStore {
             Command::Edit(edit) => self.submit_edit(shard, edit),
             command => self.observe_reply(self.client.submit(shard, command), is_commit),
         }
+    }
+
+    fn require_receipt(&self, shard: ShardId, receipt: Receipt) {
+        self.client.require_receipt(shard, receipt);
     }
 
     fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {

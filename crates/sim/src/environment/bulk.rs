@@ -44,6 +44,11 @@ struct State {
     last_request_time_ms: u64,
 }
 
+/// The other objects are the marker, which is rewritten, and the claims.
+fn is_pack(path: &Path) -> bool {
+    !path.as_ref().contains("/meta/")
+}
+
 fn create_unavailable_error() -> Error {
     Error::Generic { store: "simulation", source: "503 SlowDown".into() }
 }
@@ -75,8 +80,10 @@ impl Bucket {
         self.state.lock().written_objects.get(&Path::from(key)).map(|bytes| bytes.len() as u64)
     }
 
+    /// The keys of packs.
     pub fn list_keys(&self) -> BTreeSet<String> {
-        let keys = self.objects.list(None).map_ok(|object| object.location.to_string());
+        let packs = self.objects.list(None).try_filter(|object| std::future::ready(is_pack(&object.location)));
+        let keys = packs.map_ok(|object| object.location.to_string());
         complete_now(keys.try_collect()).expect("InMemory can list")
     }
 
@@ -85,6 +92,9 @@ impl Bucket {
     }
 
     fn apply_request<T>(&self, path: &Path, request: impl Future<Output = T>) -> T {
+        if !is_pack(path) {
+            return complete_now(request);
+        }
         let had_object = self.read_object(path).is_some();
         let result = complete_now(request);
         match self.read_object(path) {

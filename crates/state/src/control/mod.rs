@@ -1,7 +1,7 @@
 //! The control group: membership, slot assignment and replica placement.
 //!
 //! The map's version rises exactly when the map changes, and a slot's version is the map version at which it last
-//! moved. Nothing here is needed for safety: a wrong decision only makes a session change its owner.
+//! moved. Only the identity is needed for safety: a wrong decision only makes a session change its owner.
 
 mod load;
 mod placement;
@@ -11,7 +11,7 @@ mod supervisor;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quirelog_format::{SLOT_COUNT, SlotId, skip_to_next_generation};
+use quirelog_format::{ClusterIdentity, SLOT_COUNT, SlotId, skip_to_next_generation};
 use quirelog_protocol::control::{
     ClusterMap, ClusterSettings, ControlCommand, ControlReply, NodeId, ServerId, ServerInfo, SlotAssignment, SlotMove,
     StoreInfo,
@@ -26,6 +26,7 @@ use crate::shard::ensure_valid;
 use crate::storage::{StateChanges, StateStorage, StorageError, decode_value, encode_value};
 
 const STATE_KEY: &[u8] = b"c";
+const IDENTITY_KEY: &[u8] = b"i";
 const MIN_SHARD_BUDGET_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +38,9 @@ pub struct ControlMachine {
     /// Set from the time that no server takes slots until servers stop joining. No cache is warm then, so a server
     /// that joins gets its whole share at once.
     is_starting: bool,
+    /// Stored under its own key, which directory version 4 lacks.
+    #[serde(skip)]
+    identity: Option<ClusterIdentity>,
     #[serde(skip)]
     is_dirty: bool,
 }
@@ -55,12 +59,21 @@ impl ControlMachine {
         };
         let lost_stores = BTreeSet::new();
         place_replicas(&mut map, &lost_stores);
-        Self { map: Arc::new(map), pinned_slots: BTreeMap::new(), lost_stores, is_starting: true, is_dirty: true }
+        Self {
+            map: Arc::new(map),
+            pinned_slots: BTreeMap::new(),
+            lost_stores,
+            is_starting: true,
+            identity: None,
+            is_dirty: true,
+        }
     }
 
     /// Returns `None` if `storage` holds no flush.
     pub fn load(storage: &dyn StateStorage) -> Result<Option<Self>, StorageError> {
-        storage.get(STATE_KEY)?.map(|value| decode_value(STATE_KEY, value)).transpose()
+        let Some(value) = storage.get(STATE_KEY)? else { return Ok(None) };
+        let identity = storage.get(IDENTITY_KEY)?.map(|value| decode_value(IDENTITY_KEY, value)).transpose()?;
+        Ok(Some(Self { identity, ..decode_value(STATE_KEY, value)? }))
     }
 
     /// Makes the next flush rewrite the stored state.
@@ -71,19 +84,26 @@ impl ControlMachine {
     /// Returns everything that changed since the last flush.
     pub fn flush(&mut self) -> StateChanges {
         let snapshot = std::mem::take(&mut self.is_dirty).then(|| self.clone());
-        Box::new(snapshot.into_iter().map(|machine| encode_value(STATE_KEY.to_vec(), &machine)))
+        Box::new(snapshot.into_iter().flat_map(|machine| {
+            let identity = machine.identity.map(|identity| encode_value(IDENTITY_KEY.to_vec(), &identity));
+            std::iter::once(encode_value(STATE_KEY.to_vec(), &machine)).chain(identity)
+        }))
     }
 
     pub fn get_map(&self) -> &Arc<ClusterMap> {
         &self.map
     }
 
-    /// Replies `Map` with the result.
+    /// Replies `Map` with the result, except to `RecordIdentity`.
     pub fn apply(&mut self, command: ControlCommand) -> Result<ControlReply, Rejection> {
         let mut map = ClusterMap { version: self.map.version + 1, ..ClusterMap::clone(&self.map) };
         let is_operator_move = matches!(command, ControlCommand::MoveSlot { .. });
+        let is_identity_command = matches!(command, ControlCommand::RecordIdentity(_));
         self.change_map(&mut map, command)?;
         self.is_dirty = true;
+        if is_identity_command {
+            return Ok(ControlReply::Identity(self.identity));
+        }
 
         // An operator's move needs a version of its own even if the slot stays, because that identifies its pin.
         map.version -= 1;
@@ -132,6 +152,7 @@ impl ControlMachine {
                     self.pinned_slots.remove(&slot);
                 }
             }
+            ControlCommand::RecordIdentity(proposal) => self.identity = self.identity.or(proposal),
             ControlCommand::FinishStartup => self.is_starting = map.servers.values().all(|info| info.is_draining),
             ControlCommand::SetHotBudget { hot_budget_bytes } => {
                 let minimum_bytes = MIN_SHARD_BUDGET_BYTES * u64::from(map.settings.shard_count);

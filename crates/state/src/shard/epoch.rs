@@ -5,7 +5,9 @@
 
 use std::collections::VecDeque;
 
-use quirelog_format::{DatabaseState, Epoch, Lsn, Manifest, SessionUid, WorkflowSummary, skip_to_next_generation};
+use quirelog_format::{
+    DatabaseState, Epoch, Lsn, Manifest, SessionUid, WorkflowSummary, get_generation, skip_to_next_generation,
+};
 use quirelog_protocol::shard::{OpenRequest, Ownership, Rejection, ShardSequence};
 use serde::{Deserialize, Serialize};
 
@@ -105,8 +107,11 @@ impl ShardMachine {
         let ownerships: Vec<_> =
             owned_sessions.map(|session| Ownership { uid: session.uid, epoch: session.epoch }).collect();
         ownerships.into_iter().for_each(|ownership| self.close_session(ownership));
-        self.header.last_sequence = skip_to_next_generation(self.header.last_sequence);
-        self.header.last_pack_sequence = skip_to_next_generation(self.header.last_pack_sequence);
+        let lost_generation = self.accept_rollback();
+        while get_generation(self.header.last_sequence) <= lost_generation {
+            self.header.last_sequence = skip_to_next_generation(self.header.last_sequence);
+            self.header.last_pack_sequence = skip_to_next_generation(self.header.last_pack_sequence);
+        }
     }
 
     pub(super) fn expire_epoch(&mut self, ownership: Ownership, sequence: u64) {

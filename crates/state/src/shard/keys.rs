@@ -5,6 +5,7 @@ use quirelog_protocol::shard::ShardSequence;
 
 pub const HEADER: &[u8] = b"h";
 pub const REMOVED_EPOCHS: &[u8] = b"e";
+pub const HISTORY: &[u8] = b"r";
 pub const MISSING_VALUES: &[u8] = b"m";
 pub const SLOT_VERSION_PREFIX: &[u8] = b"v";
 pub const SESSION_PREFIX: &[u8] = b"s";
@@ -19,6 +20,7 @@ pub const BLOB_CHUNK_BYTES: usize = 256 << 10;
 /// Any key but the header's.
 pub enum Key {
     RemovedEpochs,
+    History,
     MissingValues,
     SlotVersion(SlotId),
     Session(SessionUid),
@@ -35,6 +37,7 @@ impl Key {
         let parse_u16 = |offset: usize| Some(u16::from_be_bytes(*fields.get(offset..)?.first_chunk()?));
         Some(match prefix {
             REMOVED_EPOCHS => Self::RemovedEpochs,
+            HISTORY => Self::History,
             MISSING_VALUES => Self::MissingValues,
             SLOT_VERSION_PREFIX => Self::SlotVersion(SlotId(parse_u16(0)?)),
             SESSION_PREFIX => Self::Session(SessionUid(parse_u64(0)?)),

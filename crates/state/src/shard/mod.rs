@@ -7,6 +7,7 @@ mod budget;
 mod commit;
 mod edit;
 mod epoch;
+mod history;
 mod index;
 mod keys;
 mod merge_order;
@@ -33,6 +34,7 @@ use serde::{Deserialize, Serialize};
 
 use self::budget::Budget;
 use self::epoch::EndedEpochs;
+use self::history::History;
 use self::index::SessionIndex;
 use self::persistence::Unflushed;
 pub use self::read::PendingRead;
@@ -74,6 +76,7 @@ impl Header {
 #[derive(Debug, PartialEq, Eq)]
 pub struct ShardMachine {
     header: Header,
+    history: History,
     /// Includes deleted sessions that still have pins.
     sessions: FxHashMap<SessionUid, Box<Session>>,
     /// The highest assignment version that an open has carried.
@@ -103,6 +106,7 @@ impl ShardMachine {
     fn from_header(header: Header) -> Self {
         Self {
             header,
+            history: History::default(),
             sessions: FxHashMap::default(),
             slot_versions: BTreeMap::new(),
             removed_epochs: EndedEpochs::default(),
@@ -119,7 +123,14 @@ impl ShardMachine {
 
     /// A log entry may hold any number of commands: epochs come from the machine's own counter.
     pub fn apply(&mut self, command: Command) -> Result<Answer, Rejection> {
+        // A leader would propose a rejected decision again and again.
+        if !matches!(command, Command::ExtendHistory { .. } | Command::Leader(_)) {
+            self.require_current_history()?;
+        }
         match command {
+            Command::ExtendHistory { writer, known } => {
+                return Ok(Answer::Ready(Reply::Receipt(self.extend_history(writer, known)?)));
+            }
             Command::Commit(record) => self.commit_record(record)?,
             Command::Open(request) => return self.open_session(request),
             Command::Close(ownership) => self.close_session(ownership),

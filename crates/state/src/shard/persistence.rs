@@ -34,6 +34,7 @@ pub struct Unflushed {
     /// `None` for one that a later delete of the same id has replaced.
     pub changed_tombstones: BTreeMap<ShardSequence, Option<SessionId>>,
     pub has_removed_epochs: bool,
+    pub has_history: bool,
     /// Segments and blob chunks.
     pub deleted_keys: Vec<Vec<u8>>,
     pub has_missing_values: bool,
@@ -54,6 +55,9 @@ impl ShardMachine {
         writes.push(encode_value(keys::HEADER.to_vec(), &(&self.header, self.get_totals())));
         if unflushed.has_removed_epochs {
             writes.push(encode_value(keys::REMOVED_EPOCHS.to_vec(), &self.removed_epochs));
+        }
+        if unflushed.has_history {
+            writes.push(encode_value(keys::HISTORY.to_vec(), &self.history));
         }
         for slot in unflushed.changed_slots {
             writes.push(encode_value(keys::get_slot_version_key(slot), &(slot, self.slot_versions[&slot])));
@@ -107,6 +111,9 @@ impl ShardMachine {
         let mut machine = Self::from_header(header);
         if let Some(value) = storage.get(keys::REMOVED_EPOCHS)? {
             machine.removed_epochs = decode_value(keys::REMOVED_EPOCHS, value)?;
+        }
+        if let Some(value) = storage.get(keys::HISTORY)? {
+            machine.history = decode_value(keys::HISTORY, value)?;
         }
         storage.scan_prefix(keys::SLOT_VERSION_PREFIX, &mut |key, value| {
             machine.slot_versions.extend([decode_value::<(SlotId, u64)>(key, value)?]);

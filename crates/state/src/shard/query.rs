@@ -15,7 +15,9 @@ use super::{Answer, ShardMachine};
 
 impl ShardMachine {
     pub fn query(&self, query: &Query) -> Result<Answer, Rejection> {
+        self.require_current_history()?;
         Ok(Answer::Ready(match query {
+            Query::CheckHistory(known) => Reply::Receipt(self.check_history(*known)?),
             Query::CheckEpoch(ownership) => self.find_owned_session(*ownership).map(|_| Reply::Done)?,
             Query::LoadSession { ownership, preload_bytes } => {
                 return Ok(self.read_current_image(

@@ -12,6 +12,7 @@ impl ShardMachine {
     pub fn compute_state_hash(&self) -> u64 {
         let Self {
             header,
+            history,
             sessions,
             slot_versions,
             removed_epochs,
@@ -26,6 +27,6 @@ impl ShardMachine {
         } = self;
         let sessions: BTreeMap<_, _> =
             sessions.iter().map(|(uid, session)| (uid, (session, session.tail.get_entries()))).collect();
-        xxh3_64(&serialize_value(&(header, sessions, slot_versions, removed_epochs, tombstones, garbage)))
+        xxh3_64(&serialize_value(&(header, history, sessions, slot_versions, removed_epochs, tombstones, garbage)))
     }
 }

@@ -5,6 +5,7 @@ mod due;
 mod edits;
 mod fencing;
 mod fixture;
+mod history;
 mod invariants;
 mod memory_store;
 mod persistence;

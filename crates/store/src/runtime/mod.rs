@@ -31,6 +31,12 @@ fn get_default_name(node: NodeId) -> String {
     format!("store-{}", node.0)
 }
 
+/// The founding members are formatted one by one, so their common id cannot be random.
+fn derive_cluster_id(stores: &BTreeMap<NodeId, StoreInfo>) -> ClusterId {
+    let members: Vec<_> = stores.iter().map(|(node, info)| format!("{}={}", node.0, info.address)).collect();
+    ClusterId(xxhash_rust::xxh3::xxh3_64(members.join(",").as_bytes()))
+}
+
 /// Formats the data directory of a founding member of a new cluster.
 pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
     let InitOptions {
@@ -48,7 +54,7 @@ pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
         let info = StoreInfo { name, address: member.address, zone: member.zone, is_draining: false };
         ensure!(stores.insert(member.node, info).is_none(), "--members lists node {} twice", member.node.0);
     }
-    let (node, cluster_id) = (NodeId(node_id), ClusterId(cluster_id));
+    let (node, cluster_id) = (NodeId(node_id), cluster_id.map_or_else(|| derive_cluster_id(&stores), ClusterId));
     ensure!(stores.contains_key(&node), "--members does not list --node-id {node_id}");
     let describe_directory = || format!("cannot format {}", data_dir.display());
     std::fs::create_dir_all(&data_dir).with_context(describe_directory)?;

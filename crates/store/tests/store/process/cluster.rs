@@ -87,7 +87,7 @@ impl ProcessCluster {
         InitOptions {
             data_dir: self.get_data_directory(node_id),
             node_id,
-            cluster_id: self.addresses[&1][0].port().into(),
+            cluster_id: None,
             members: members.collect(),
             shard_count: SHARD_COUNT,
             hot_budget_bytes: 1 << 30,

@@ -1,0 +1,81 @@
+//! A serving process uses only the bucket and prefix that belong to its cluster.
+
+use std::process::Command;
+use std::time::Duration;
+
+use quirelog_client::{Method, Request};
+use quirelog_testkit::{TestCluster, wait_until};
+
+use crate::bucket::{list_all_keys, list_object_keys};
+use crate::ledger::Ledger;
+use crate::nodes::*;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Starts the serving process, and asserts that it exits with `expected_message`.
+pub async fn assert_start_is_refused(cluster: &mut TestCluster, name: &str, expected_message: &str) {
+    cluster.start_node(name).unwrap();
+    let (_, status) = wait_until("the serving process has exited", async || cluster.take_exited_nodes().pop()).await;
+    let log = cluster.find_node(name).unwrap().read_log_tail();
+    assert!(!status.success() && log.contains(expected_message), "{log}");
+}
+
+/// Formats the only store node again. The cluster id is the default, which is the same each time.
+async fn recreate_cluster(cluster: &mut TestCluster) {
+    ["server-0", "store-0"].iter().for_each(|name| cluster.kill_node(name).unwrap());
+    let store = cluster.find_node("store-0").unwrap();
+    let address = store.command.iter().find_map(|argument| argument.strip_prefix("--listen=")).unwrap();
+    let data_directory = get_data_directory(cluster, "store-0");
+    std::fs::remove_dir_all(&data_directory).unwrap();
+    remove_witness(cluster, "store-0");
+    let mut command = Command::new(env!("CARGO_BIN_EXE_quirelog"));
+    command.args(["init-store", "--node-id=1", "--shard-count=1", &format!("--members=1={address}"), "--data-dir"]);
+    let output = command.arg(data_directory).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    cluster.start_node("store-0").unwrap();
+    wait_until_node_ready(cluster, "store-0").await;
+}
+
+async fn delete_objects(cluster: &TestCluster, key_part: &str) {
+    let client = create_single_attempt_client(cluster, "s3", REQUEST_TIMEOUT);
+    for key in list_all_keys(cluster).await.iter().filter(|key| key.contains(key_part)) {
+        client.send(Request::new(Method::DELETE, format!("/quirelog/{key}"))).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn second_cluster_with_the_same_id_and_prefix_is_refused() {
+    let mut cluster = start_cluster(1, |_| {}).await;
+    recreate_cluster(&mut cluster).await;
+    resume_cluster(&mut cluster).await;
+    Ledger::create(&cluster.client, "acme", 20).await.promote_packs().await;
+    let keys = list_object_keys(&cluster).await;
+
+    recreate_cluster(&mut cluster).await;
+    assert_start_is_refused(&mut cluster, "server-0", "marker belongs to another cluster").await;
+    // As if the first cluster still ran a release without markers.
+    delete_objects(&cluster, "/meta/").await;
+    assert_start_is_refused(&mut cluster, "server-0", ".pack belongs to another cluster").await;
+    assert_eq!(list_all_keys(&cluster).await, keys);
+
+    set_option(&mut cluster, "server-0", "bulk-prefix", Some("second"));
+    resume_cluster(&mut cluster).await;
+    Ledger::create(&cluster.client, "acme", 20).await.promote_packs().await;
+}
+
+#[tokio::test]
+async fn server_with_another_prefix_is_refused_and_a_deleted_marker_is_written_again() {
+    let mut cluster = start_cluster(1, |_| {}).await;
+    cluster.kill_node("server-0").unwrap();
+    delete_objects(&cluster, "/meta/marker").await;
+    set_option(&mut cluster, "server-0", "bulk-prefix", Some("typo"));
+    assert_start_is_refused(&mut cluster, "server-0", "do not name this cluster's location").await;
+
+    set_option(&mut cluster, "server-0", "bulk-prefix", None);
+    resume_cluster(&mut cluster).await;
+    let keys = list_all_keys(&cluster).await;
+    assert!(
+        keys.iter().all(|key| key.starts_with("v1/")) && keys.iter().any(|key| key.ends_with("/marker")),
+        "{keys:?}"
+    );
+}

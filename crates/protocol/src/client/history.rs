@@ -1,0 +1,46 @@
+//! Starts each batch with what this process knows of the shard's history, so that a shard that lacks any of it refuses
+//! the batch instead of answering from an earlier state.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use quirelog_format::ShardId;
+
+use crate::shard::{Command, KnownHistory, Query, Receipt, WriterId};
+
+/// Shared by a client and its forks.
+#[derive(Clone)]
+pub(super) struct Histories {
+    writer: WriterId,
+    /// By `ShardId`.
+    known: Arc<Mutex<Vec<KnownHistory>>>,
+}
+
+impl Histories {
+    pub fn new(shard_count: u16) -> Self {
+        let writer = WriterId::from_random(quirelog_random::draw_value());
+        Self { writer, known: Arc::new(Mutex::new(vec![KnownHistory::default(); shard_count.into()])) }
+    }
+
+    pub fn create_command(&self, shard: ShardId) -> Command {
+        Command::ExtendHistory { writer: self.writer, known: self.lock()[usize::from(shard.0)] }
+    }
+
+    pub fn create_query(&self, shard: ShardId) -> Query {
+        Query::CheckHistory(self.lock()[usize::from(shard.0)])
+    }
+
+    pub fn record_acknowledgement(&self, shard: ShardId, receipt: Receipt) {
+        let known = &mut self.lock()[usize::from(shard.0)];
+        known.acknowledged = known.acknowledged.max(receipt);
+    }
+
+    pub fn require_receipt(&self, shard: ShardId, receipt: Receipt) {
+        if let Some(known) = self.lock().get_mut(usize::from(shard.0)) {
+            known.recorded = known.recorded.max(receipt);
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Vec<KnownHistory>> {
+        self.known.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,34 @@
+//! Evidence of what a shard has acknowledged, by which it learns that it was rolled back.
+//!
+//! A log index or a term is no such evidence: a shard that was restored from a backup reaches the same ones again.
+
+use serde::{Deserialize, Serialize};
+
+/// One run of a store client. A collision can only hide a rollback, never report a false one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WriterId([u8; 4]);
+
+impl WriterId {
+    pub fn from_random(random: u64) -> Self {
+        Self((random as u32).to_le_bytes())
+    }
+}
+
+/// States that the shard's batch number `sequence` came from `writer`. Of two receipts of one history, the greater
+/// implies the other. Every history includes the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The number of forced recoveries of the shard. Each one voids the earlier receipts.
+    pub generation: u64,
+    pub sequence: u64,
+    pub writer: WriterId,
+}
+
+/// The receipts that a shard's history must include.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownHistory {
+    /// The greatest that the sender got for its own commands.
+    pub acknowledged: Receipt,
+    /// From the marker object in bulk storage.
+    pub recorded: Receipt,
+}

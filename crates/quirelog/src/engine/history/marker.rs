@@ -1,0 +1,136 @@
+//! The objects that tie a bucket and prefix to one cluster and one history. See docs/formats.md.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use quirelog_format::{ClusterId, ClusterIdentity, ObjectKey};
+use quirelog_pages::bulk::BulkStore;
+use quirelog_protocol::shard::Receipt;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64;
+
+const FORMAT_VERSION: u32 = 1;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// One page of a listing.
+const SAMPLED_OBJECT_COUNT: usize = 1000;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BucketError {
+    /// The check did not finish. Try again later.
+    #[error("cannot check that the bucket belongs to this cluster: {0}")]
+    Unavailable(String),
+    #[error("--bulk-bucket and --bulk-prefix do not name this cluster's location: {0}")]
+    Mismatch(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marker {
+    version: u32,
+    pub identity: ClusterIdentity,
+    /// By `ShardId`.
+    pub shards: Vec<ShardRecord>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardRecord {
+    pub receipt: Receipt,
+    /// The highest generation whose sessions may be opened. It follows that of `receipt` once the serving processes of
+    /// an earlier generation have had time to read the marker.
+    pub open_generation: u64,
+}
+
+impl Marker {
+    pub fn new(identity: ClusterIdentity, shard_count: u16) -> Self {
+        Self { version: FORMAT_VERSION, identity, shards: vec![ShardRecord::default(); shard_count.into()] }
+    }
+
+    /// A line of JSON and a line with its hash. A flipped bit in a receipt would otherwise stop a healthy shard.
+    fn encode(&self) -> String {
+        let json = serde_json::to_string(self).expect("a marker has only string keys");
+        format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes()))
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, String> {
+        let lines = str::from_utf8(bytes).ok().and_then(|text| text.trim_end().split_once('\n'));
+        let (json, _) = lines
+            .filter(|(json, hash)| u64::from_str_radix(hash, 16) == Ok(xxh3_64(json.as_bytes())))
+            .ok_or("it fails its checksum; if that lasts, delete it, and it is written again")?;
+        let marker: Self = serde_json::from_str(json).map_err(|error| error.to_string())?;
+        if marker.version != FORMAT_VERSION {
+            return Err(format!("it has version {}, expected {FORMAT_VERSION}", marker.version));
+        }
+        Ok(marker)
+    }
+}
+
+/// Sends each request once, past the bulk scheduler, which refuses all requests until the marker has been checked.
+pub struct Bucket {
+    pub store: Arc<dyn BulkStore>,
+    pub cluster: ClusterId,
+}
+
+impl Bucket {
+    pub fn get_marker_path(&self) -> Path {
+        self.get_metadata_path("marker")
+    }
+
+    pub fn get_claim_path(&self, identity: ClusterIdentity) -> Path {
+        self.get_metadata_path(&format!("claim-{:016x}", identity.0))
+    }
+
+    pub async fn read_marker(&self) -> Result<Option<Marker>, BucketError> {
+        let path = self.get_marker_path();
+        let read = async { self.store.get(&path).await?.bytes().await };
+        let bytes = send_request(&path, read.map(allow_absence)).await?;
+        let describe_error = |error| BucketError::Unavailable(format!("cannot decode {path}: {error}"));
+        bytes.map(|bytes| Marker::decode(&bytes).map_err(describe_error)).transpose()
+    }
+
+    pub async fn write_marker(&self, marker: &Marker) -> Result<(), BucketError> {
+        let path = self.get_marker_path();
+        send_request(&path, self.store.put(&path, marker.encode().into())).await.map(drop)
+    }
+
+    pub async fn has_claim(&self, identity: ClusterIdentity) -> Result<bool, BucketError> {
+        let path = self.get_claim_path(identity);
+        Ok(send_request(&path, self.store.head(&path).map(allow_absence)).await?.is_some())
+    }
+
+    pub async fn write_claim(&self, identity: ClusterIdentity) -> Result<(), BucketError> {
+        let path = self.get_claim_path(identity);
+        send_request(&path, self.store.put(&path, format!("{:016x}\n", identity.0).into())).await.map(drop)
+    }
+
+    /// Returns the first packs that are stored under this cluster's id.
+    pub async fn sample_packs(&self) -> Result<Vec<ObjectKey>, BucketError> {
+        let prefix = Path::from(ObjectKey::format_cluster_prefix(self.cluster));
+        let listing = self.store.list(Some(&prefix)).take(SAMPLED_OBJECT_COUNT).try_collect::<Vec<_>>();
+        let objects = send_request(&prefix, listing).await?;
+        Ok(objects.iter().filter_map(|object| object.location.as_ref().parse().ok()).collect())
+    }
+
+    fn get_metadata_path(&self, name: &str) -> Path {
+        Path::from(format!("{}/meta/{name}", ObjectKey::format_cluster_prefix(self.cluster)))
+    }
+}
+
+fn allow_absence<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> {
+    match result {
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+async fn send_request<T>(
+    path: &Path,
+    request: impl Future<Output = object_store::Result<T>>,
+) -> Result<T, BucketError> {
+    match timeout(REQUEST_TIMEOUT, request).await {
+        Ok(result) => result.map_err(|error| BucketError::Unavailable(error.to_string())),
+        Err(_) => Err(BucketError::Unavailable(format!("no response for {path} within {REQUEST_TIMEOUT:?}"))),
+    }
+}

@@ -1,0 +1,129 @@
+//! The background tasks: one polls the shards, and one reads the marker and keeps it current.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use quirelog_format::ShardId;
+use quirelog_protocol::StoreError;
+use quirelog_protocol::control::NodeId;
+use quirelog_protocol::shard::{Command, KnownHistory, Query, Receipt, Rejection, Reply, WriterId};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::History;
+use super::marker::{BucketError, Marker, ShardRecord};
+use crate::engine::Membership;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// Large sessions wait for the first successful check of the bucket.
+const FIRST_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A shard without a leader must not keep the receipts of the others out of the marker.
+const SHARD_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the marker names a new generation before its sessions open. In this time every serving process that
+/// reaches the bucket reads it, and stops acknowledging steps on the nodes that the recovery declared lost.
+const FENCE_DELAY: Duration = Duration::from_secs(2 * POLL_INTERVAL.as_secs());
+
+/// What a process remembers between its updates of the marker.
+#[derive(Default)]
+struct MarkerWriter {
+    /// The placement at the last update that reached every shard.
+    shard_replicas: Vec<Vec<NodeId>>,
+    /// The generations in the marker, and since when this process has seen them there.
+    generations: Option<(Vec<u64>, Instant)>,
+}
+
+impl MarkerWriter {
+    fn open_fenced_generations(&mut self, marker: &mut Marker, now: Instant) {
+        let generations: Vec<_> = marker.shards.iter().map(|record| record.receipt.generation).collect();
+        self.generations.take_if(|(known_generations, _)| *known_generations != generations);
+        let (_, first_seen_at) = self.generations.get_or_insert((generations, now));
+        if now - *first_seen_at >= FENCE_DELAY {
+            marker.shards.iter_mut().for_each(|record| record.open_generation = record.receipt.generation);
+        }
+    }
+}
+
+impl History {
+    pub async fn watch_shard(&self, shard: ShardId) {
+        loop {
+            self.fetch_receipt(shard, Receipt::default(), false).await;
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub async fn watch_bucket(&self, membership: &Membership) {
+        let mut writer = MarkerWriter::default();
+        let mut is_verified = self.gate.check().is_ok();
+        loop {
+            let map = membership.get_routes().map.clone();
+            let marker = self.read_current_marker().await;
+            is_verified |= marker.is_ok();
+            if !is_verified && matches!(marker, Err(BucketError::Mismatch(_))) {
+                // The options of this process are wrong, so the others can serve its sessions.
+                membership.start_draining();
+            }
+            let is_designated_writer = map.slots[0].server == Some(self.server);
+            let marker = match marker {
+                Ok(marker) if is_designated_writer || self.has_unopened_generation(&marker) => {
+                    self.update_marker(marker, &mut writer, &map.shard_replicas).await
+                }
+                marker => marker,
+            };
+            self.publish_marker(marker);
+            let placement_change = membership.wait_for_routes(|routes| routes.map.shard_replicas != map.shard_replicas);
+            let _ = timeout(if is_verified { POLL_INTERVAL } else { FIRST_CHECK_INTERVAL }, placement_change).await;
+        }
+    }
+
+    fn has_unopened_generation(&self, marker: &Marker) -> bool {
+        let status = self.status.borrow();
+        status.shards.iter().zip(&marker.shards).any(|(shard, record)| shard.generation > record.open_generation)
+    }
+
+    async fn update_marker(
+        &self,
+        stored_marker: Marker,
+        writer: &mut MarkerWriter,
+        shard_replicas: &[Vec<NodeId>],
+    ) -> Result<Marker, BucketError> {
+        // A backup from before a change of replicas names the wrong voters, so even an idle shard gets a new receipt.
+        let should_extend = writer.shard_replicas != shard_replicas;
+        let mut marker = stored_marker.clone();
+        writer.open_fenced_generations(&mut marker, Instant::now());
+        let update_record = async |(shard, record): (ShardId, &mut ShardRecord)| {
+            let receipt = timeout(SHARD_TIMEOUT, self.fetch_receipt(shard, record.receipt, should_extend)).await;
+            receipt.ok().flatten().map(|receipt| record.receipt = receipt)
+        };
+        let updates = join_all(self.list_shards().zip(&mut marker.shards).map(update_record)).await;
+        if marker != stored_marker {
+            self.bucket.write_marker(&marker).await?;
+        }
+        if updates.iter().all(Option::is_some) {
+            writer.shard_replicas = shard_replicas.to_vec();
+        }
+        Ok(marker)
+    }
+
+    /// Returns the shard's last receipt, if it answers and its history includes `recorded`.
+    async fn fetch_receipt(&self, shard: ShardId, recorded: Receipt, should_extend: bool) -> Option<Receipt> {
+        let known = KnownHistory { recorded, ..KnownHistory::default() };
+        let command = Command::ExtendHistory { writer: WriterId::from_random(self.server.0), known };
+        let reply = if should_extend {
+            self.store.submit(shard, command.clone())
+        } else {
+            self.store.query(shard, Query::CheckHistory(known))
+        };
+        match reply.await {
+            Ok(Reply::Receipt(receipt)) => {
+                self.publish_shard(shard, Some(receipt));
+                return Some(receipt);
+            }
+            Err(StoreError::Rejected(Rejection::RolledBack)) => {
+                self.publish_shard(shard, None);
+                // A query cannot change the shard. The command makes it refuse the processes without evidence too.
+                let _ = self.store.submit(shard, command).await;
+            }
+            Ok(_) | Err(_) => {}
+        }
+        None
+    }
+}

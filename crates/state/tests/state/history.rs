@@ -1,0 +1,67 @@
+//! A shard notices that it lacks a batch that it once acknowledged.
+
+use quirelog_format::ShardId;
+use quirelog_protocol::shard::*;
+use quirelog_state::{MemoryStorage, ShardMachine};
+
+use crate::expect_reply;
+use crate::fixture::{SETTINGS, create_open_command};
+
+fn extend_history(machine: &mut ShardMachine, writer: u64, acknowledged: Receipt) -> Result<Receipt, Rejection> {
+    let known = KnownHistory { acknowledged, ..KnownHistory::default() };
+    let answer = machine.apply(Command::ExtendHistory { writer: WriterId::from_random(writer), known })?;
+    Ok(expect_reply!(answer.resolve(&MemoryStorage::default()), Reply::Receipt(receipt) => receipt))
+}
+
+fn includes_receipt(machine: &ShardMachine, recorded: Receipt) -> bool {
+    machine.query(&Query::CheckHistory(KnownHistory { recorded, ..KnownHistory::default() })).is_ok()
+}
+
+/// Requires that `machine` has never been flushed.
+fn copy_machine(machine: &mut ShardMachine) -> ShardMachine {
+    let mut storage = MemoryStorage::default();
+    storage.write_changes(machine.flush());
+    ShardMachine::load(&storage).unwrap().unwrap()
+}
+
+#[test]
+fn batches_of_other_writers_do_not_hide_a_rollback() {
+    let mut original = ShardMachine::create(ShardId(0), SETTINGS);
+    let kept = extend_history(&mut original, 1, Receipt::default()).unwrap();
+    let mut restored = copy_machine(&mut original);
+    let lost = extend_history(&mut original, 1, kept).unwrap();
+    for _ in 0..10 {
+        extend_history(&mut restored, 2, Receipt::default()).unwrap();
+    }
+    assert!(includes_receipt(&restored, kept) && !includes_receipt(&restored, lost));
+
+    assert_eq!(extend_history(&mut restored, 1, lost), Err(Rejection::RolledBack));
+    let mut restarted = copy_machine(&mut restored);
+    assert_eq!(extend_history(&mut restarted, 2, Receipt::default()), Err(Rejection::RolledBack));
+    assert_eq!(restarted.apply(create_open_command("a", 1, 1, true)).err(), Some(Rejection::RolledBack));
+    assert_eq!(restarted.query(&Query::ListGarbage { limit: 1 }).err(), Some(Rejection::RolledBack));
+}
+
+#[test]
+fn forced_recovery_voids_the_receipts_of_every_generation_that_the_shard_has_met() {
+    let mut recovered = ShardMachine::create(ShardId(0), SETTINGS);
+    let mut stale = copy_machine(&mut recovered);
+    let first_receipt = extend_history(&mut recovered, 1, Receipt::default()).unwrap();
+    recovered.start_generation();
+    recovered.start_generation();
+    let receipt = extend_history(&mut recovered, 1, first_receipt).unwrap();
+
+    assert_eq!(extend_history(&mut stale, 1, receipt), Err(Rejection::RolledBack));
+    stale.start_generation();
+    assert_eq!(extend_history(&mut stale, 1, receipt).unwrap().generation, 3);
+}
+
+#[test]
+fn evicted_writer_causes_no_false_report_and_a_recent_one_is_still_checked() {
+    let mut machine = ShardMachine::create(ShardId(0), SETTINGS);
+    let receipts: Vec<_> =
+        (0..3000).map(|writer| extend_history(&mut machine, writer, Receipt::default()).unwrap()).collect();
+    assert!(receipts.iter().all(|receipt| includes_receipt(&machine, *receipt)));
+    let unknown_writer = WriterId::from_random(3000);
+    assert!(!includes_receipt(&machine, Receipt { writer: unknown_writer, ..receipts[2999] }));
+}

@@ -1,0 +1,81 @@
+# One cluster and one history
+
+## The problems
+
+Each was reproduced on real processes.
+
+| Input | Result |
+| --- | --- |
+| All three store disks restored from one backup while the serving processes run | Acknowledged steps were gone with `/readyz` 200, and one session returned 2,232 rows of another |
+| A one-node cluster grows to three, and its founder reboots on a backup from before | It served alone, without the later steps |
+| The nodes that a forced recovery declared lost start again | Both sides acknowledged the same primary key |
+| A second cluster with the same id and prefix | Its sweeper deleted the first one's objects |
+| A serving process with a mistyped prefix | Its promotions were `corrupt_data` after a failover |
+
+The common cause: "no id is used twice" and "the shard is the authority" hold only within one history of one cluster, and
+nothing outside the store's disks said which one that was. The cluster id was typed, and the manual had a literal one.
+
+The checks missed it because they shared the assumption. The simulator and the fault tests rolled back only as many disks
+as Raft tolerates, ran one cluster per bucket, and gave every process the same options. The manual listed these cases as
+limits, so no test expected anything of them.
+
+## Caches
+
+Pages, blocks, the disk cache and merged reads are keyed by pack id and index hash. The index covers the page numbers and
+every block's hash. The hash alone would let a clone share its source's entries, but it is 64 bits of XXH3, which a user
+who imports a file could make collide with another session's. Tail pages and SQLite connections were already keyed by
+checksum, and a snapshot executor holds no page. The disk cache was safe already, since it verifies each read.
+
+One cost: a bulk pack's hash is known only at its end, so the pages that its writer caches now wait until then. They are
+outside the cache's budget meanwhile, hence the bound of 16 MiB per pack.
+
+## Detecting a rollback
+
+These options were worked through on paper, and only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Remember each session's last LSN | Covers only open sessions, and not the garbage list |
+| Remember the highest log index | Other processes' traffic carries the restored shard past it |
+| Term and index | The restored group elects the same terms again, and compaction forgets an index's term |
+| A random id per leadership, with its first index | Exact, but adds a log entry to every election, and a new leader cannot check until it has applied that |
+| **The shard numbers its batches and keeps each writer's last number** | A writer's number rises only through a batch that passes the check, so no traffic hides the loss |
+
+The check is the first command or query of each batch, so it is decided at apply time or after a read index. A check at
+admission was the first idea, and is wrong: a deposed or new leader's applied state is legitimately behind. Checking
+replies instead of requests is too late, because the command has then changed the restored state.
+
+A failed check is stored in the shard. Otherwise a process without evidence would keep serving, and restarting the one
+with evidence would silence the alarm. It also stops `Reserve`, `ListGarbage` and `GetPackStatuses`, so nothing is
+overwritten or deleted on the word of such a shard.
+
+A false report would stop a healthy shard, so every doubt resolves to "included": an evicted writer (the shard keeps
+1,024), and a collision of writer ids. The marker has a checksum for the same reason.
+
+## The marker
+
+Receipts in memory die with their process, so the owner of slot 0 copies each shard's last receipt to the marker every
+2 s, and every process reads it at its start and every 2 s. An idle shard has no new receipt to record, which is exactly
+the founder's case, so a change of replicas makes the writer append an empty batch to each shard.
+
+Writing the marker before each acknowledgement would be exact, but puts S3 on the commit path and stops small sessions in
+an outage. What remains undetected is a restore to within the marker's last 2 s while no process with a receipt survives.
+
+After a forced recovery, sessions open only 4 s after the marker names the new generation, so that running processes of
+the other side have read it. That is a clock, and so a second line of defence; the first is still to erase the lost disks.
+
+## The identity
+
+The founding members are formatted one by one and must write equal states, so `init-store` cannot draw a random number.
+The first serving process does. Putting the identity in the marker and then recording "marker written" was the first
+design. With two first processes on different prefixes it leaves two valid markers. Adding a nonce fixes that, but then
+two processes on the same prefix overwrite each other's nonce. A claim object whose *name* is the proposed identity has
+neither race and needs no conditional write: the control group keeps the first proposal, and only one location has it.
+
+An upgraded cluster has packs and no claim. Before claiming, a process lists one page: the location must hold packs if the
+cluster has any, and none that the cluster never allocated.
+
+Two new clusters with one id that claim an empty prefix in the same instant both start. The later marker wins, and the
+other cluster stops using the bucket at its next read.
+
+The gate and the claim concern only the cluster's own prefix, so a cluster with a new id can read another's objects.
