@@ -58,6 +58,28 @@ def test_workflow_waits_for_its_signal(client: Client) -> None:
     assert session.get_workflow("w", wait_s=60).output["results"][0][0]["rows"] == [[7]]
 
 
+def test_retry_does_not_recreate_a_deleted_session(
+    client: Client, servers: list[dict[str, Any]], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    session = client.get_session("deleted")
+    session_url = f"{servers[0]['url']}/v1/sessions/deleted"
+    send_request = httpx.Client.request
+
+    def delete_session_and_lose_reply(*arguments: Any, **options: Any) -> httpx.Response:
+        monkeypatch.undo()
+        send_request(*arguments, **options).raise_for_status()
+        httpx.delete(session_url).raise_for_status()
+        raise httpx.ReadError("the connection was reset")
+
+    monkeypatch.setattr(httpx.Client, "request", delete_session_and_lose_reply)
+    with pytest.raises(QuirelogError) as failure:
+        session.transact("CREATE TABLE t (a)")
+    assert (failure.value.code, failure.value.outcome) == ("session_deleted", "unknown")
+    assert httpx.get(session_url).status_code == 404
+    with Client(servers[0]["url"]) as new_client:
+        assert new_client.get_session("deleted").transact("CREATE TABLE t (a)").lsn == 1
+
+
 def count_forwarded_requests(servers: list[dict[str, Any]]) -> int:
     lines = [line for server in servers for line in httpx.get(server["url"] + "/metrics").text.splitlines()]
     return sum(int(line.split()[1]) for line in lines if line.startswith("quirelog_forwarded_requests_total "))

@@ -17,7 +17,8 @@ use crate::resolver::SharedResolver;
 use crate::throttle::Throttle;
 use crate::{Error, Outcome, Problem, Session};
 
-const OWNER_CACHE_CAPACITY: usize = 100_000;
+const SESSION_CACHE_CAPACITY: usize = 100_000;
+const BOUND_SEQUENCE_HEADER: &str = "quirelog-bound-sequence";
 const URL_CACHE_CAPACITY: usize = 1_000;
 /// How long all requests avoid a process that did not reply, unless another process names it as an owner.
 const FAILED_URL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -116,6 +117,8 @@ struct ClientState {
     urls: Vec<Arc<str>>,
     next_url_index: AtomicUsize,
     owner_urls: Cache<String, Arc<str>>,
+    /// Only sessions that were once deleted have an entry.
+    bound_sequences: Cache<String, u64>,
     failure_times: Cache<Arc<str>, Instant>,
     /// The HTTPS URLs for which `wait_for_shared_connection` has run since their last broken connection.
     connected_urls: Cache<Arc<str>, ()>,
@@ -160,7 +163,8 @@ impl Client {
             options,
             urls,
             next_url_index: 0.into(),
-            owner_urls: Cache::new(OWNER_CACHE_CAPACITY),
+            owner_urls: Cache::new(SESSION_CACHE_CAPACITY),
+            bound_sequences: Cache::new(SESSION_CACHE_CAPACITY),
             failure_times: Cache::new(URL_CACHE_CAPACITY),
             connected_urls: Cache::new(URL_CACHE_CAPACITY),
             url_throttle: Throttle::new(),
@@ -189,7 +193,9 @@ impl Client {
     /// Sends a streamed body, once: a stream cannot be read again.
     pub(crate) async fn upload(&self, request: Request, content_type: &str, body: Body) -> Result<Response, Error> {
         let attach_body = |builder: RequestBuilder| builder.header(CONTENT_TYPE, content_type).body(body);
-        self.send_attempt(&request, &self.choose_url(&request), attach_body).await.map_err(|(error, _)| error)
+        self.send_attempt(&request, &self.choose_url(&request), &mut None, attach_body)
+            .await
+            .map_err(|(error, _)| error)
     }
 
     async fn send_with_retries<T, F: Future<Output = reqwest::Result<T>>>(
@@ -201,15 +207,17 @@ impl Client {
         let mut attempt_timeout = self.0.options.attempt_timeout;
         let mut backoff = INITIAL_BACKOFF;
         let mut may_have_committed = false;
+        let mut bound_sequence = self.find_bound_sequence(&request);
         loop {
             let url = self.choose_url(&request);
             if !request.is_long_running {
                 self.wait_for_shared_connection(&url).await;
             }
+            let sent_sequence = bound_sequence;
             let set_timeout = |builder: RequestBuilder| {
                 if request.is_long_running { builder } else { builder.timeout(attempt_timeout) }
             };
-            let (error, retry_after) = match self.send_attempt(&request, &url, set_timeout).await {
+            let (error, retry_after) = match self.send_attempt(&request, &url, &mut bound_sequence, set_timeout).await {
                 Ok(response) => match read_response(response).await {
                     Ok(value) => return Ok(value),
                     Err(error) => (error.into(), None),
@@ -217,6 +225,9 @@ impl Client {
                 Err(failure) => failure,
             };
             may_have_committed |= error.outcome() == Outcome::Unknown;
+            if bound_sequence != sent_sequence && !may_have_committed {
+                continue;
+            }
             if let Error::Transport { source, .. } = &error {
                 if source.is_timeout() {
                     attempt_timeout *= 2;
@@ -235,6 +246,13 @@ impl Client {
             tokio::time::sleep(delay).await;
             backoff = (backoff * 2).min(MAX_BACKOFF);
         }
+    }
+
+    /// All attempts of a write carry one sequence, so that none runs in a session that was deleted after another.
+    fn find_bound_sequence(&self, request: &Request) -> Option<u64> {
+        let is_repeatable_write = request.idempotency_key.is_some() || request.method == Method::PUT;
+        let session = request.session.as_ref().filter(|_| is_repeatable_write)?;
+        Some(self.0.bound_sequences.get(session).unwrap_or(0))
     }
 
     /// Avoids failed processes while there is another choice: a paused one costs a whole timeout on every attempt.
@@ -281,11 +299,12 @@ impl Client {
         }
     }
 
-    /// A failure comes with the server's `Retry-After`, if any.
+    /// A failure comes with the server's `Retry-After`, if any. A refusal for an outdated `bound_sequence` updates it.
     async fn send_attempt(
         &self,
         request: &Request,
         url: &str,
+        bound_sequence: &mut Option<u64>,
         configure: impl FnOnce(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response, (Error, Option<Duration>)> {
         let acquire_permits = |session| {
@@ -295,8 +314,11 @@ impl Client {
         // A long poll or a transfer would occupy the window without loading the server.
         let permits =
             request.session.as_deref().filter(|_| !request.is_long_running).map(acquire_permits).transpose()?;
-        let response =
-            configure(self.build_attempt(request, url)).send().await.map_err(|error| (error.into(), None))?;
+        let mut builder = configure(self.build_attempt(request, url));
+        if let Some(sequence) = *bound_sequence {
+            builder = builder.header(BOUND_SEQUENCE_HEADER, sequence);
+        }
+        let response = builder.send().await.map_err(|error| (error.into(), None))?;
         let get_header = |name: &str| response.headers().get(name).and_then(|value| value.to_str().ok());
         if let Some((session_permit, url_permit)) = permits {
             let is_process_refusal = get_header("quirelog-overload-scope") == Some("process");
@@ -317,6 +339,12 @@ impl Client {
         }
         if response.status().is_success() {
             return Ok(response);
+        }
+        if let (Some(session), Some(Ok(sequence))) =
+            (&request.session, get_header(BOUND_SEQUENCE_HEADER).map(str::parse))
+        {
+            self.0.bound_sequences.insert(session.clone(), sequence);
+            *bound_sequence = Some(sequence);
         }
         let retry_after = get_header(RETRY_AFTER.as_str()).and_then(|s| s.parse().ok()).map(Duration::from_secs);
         let status = response.status().as_u16();

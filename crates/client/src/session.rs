@@ -172,7 +172,9 @@ impl Session {
     }
 
     pub async fn cancel_workflow(&self, workflow_id: &str) -> Result<Workflow, Error> {
-        self.client.call(self.build_workflow_request(Method::POST, workflow_id, "/cancel")?).await
+        self.client
+            .call(self.build_workflow_request(Method::POST, workflow_id, "/cancel")?.with_key(&generate_key()))
+            .await
     }
 
     pub async fn resume_workflow(&self, workflow_id: &str) -> Result<Workflow, Error> {

@@ -81,6 +81,8 @@ pub enum Defect {
     WallClockStepTimeout,
     /// A scan takes the loss of its read-ahead task for the end of the pages.
     LostReadAheadEndsScan,
+    /// A retry or a message reaches whichever incarnation its session has, and recreates a deleted one.
+    NoSessionIncarnationCheck,
 }
 
 static PROCESS_DEFECT: LazyLock<Option<Defect>> = LazyLock::new(|| {

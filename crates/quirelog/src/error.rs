@@ -2,6 +2,7 @@
 
 use quirelog_format::SessionId;
 use quirelog_protocol::StoreError;
+use quirelog_protocol::shard::ShardSequence;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
@@ -49,6 +50,9 @@ pub struct Error {
     /// The session's epoch ended, or this process does not own its slot. The request can be routed again at once.
     #[serde(default)]
     pub is_ownership_lost: bool,
+    /// Set if the client bound its request to a sequence that was out of date on arrival. It may send it again with this.
+    #[serde(skip)]
+    pub(crate) current_sequence: Option<ShardSequence>,
 }
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -56,7 +60,14 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 impl Error {
     pub fn new(code: ErrorCode, detail: impl Into<String>) -> Self {
         let outcome = Outcome::NotCommitted;
-        Self { code, detail: detail.into(), outcome, statement_index: None, is_ownership_lost: false }
+        Self {
+            code,
+            detail: detail.into(),
+            outcome,
+            statement_index: None,
+            is_ownership_lost: false,
+            current_sequence: None,
+        }
     }
 
     pub fn invalid_request(detail: impl Into<String>) -> Self {

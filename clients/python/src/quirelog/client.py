@@ -79,7 +79,8 @@ class Session:
         self._send_request("POST", path, payload, generate_key() if key is None else key)
 
     def cancel_workflow(self, workflow_id: str) -> Workflow:
-        return decode_workflow(self._send_request("POST", f"/workflows/{encode_id(workflow_id)}/cancel"))
+        path = f"/workflows/{encode_id(workflow_id)}/cancel"
+        return decode_workflow(self._send_request("POST", path, key=generate_key()))
 
     def resume_workflow(self, workflow_id: str) -> Workflow:
         return decode_workflow(self._send_request("POST", f"/workflows/{encode_id(workflow_id)}/resume"))

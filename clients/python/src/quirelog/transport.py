@@ -12,7 +12,8 @@ Outcome = Literal["not_committed", "unknown"]
 
 INITIAL_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 1.0
-OWNER_CACHE_CAPACITY = 100_000
+SESSION_CACHE_CAPACITY = 100_000
+BOUND_SEQUENCE_HEADER = "Quirelog-Bound-Sequence"
 
 
 class QuirelogError(Exception):
@@ -42,6 +43,12 @@ def parse_problem(response: httpx.Response) -> QuirelogError:
     return QuirelogError(problem["code"], problem["detail"], problem["retryable"], outcome)
 
 
+def store_entry(cache: dict[str, str], session_id: str, value: str) -> None:
+    if len(cache) >= SESSION_CACHE_CAPACITY:
+        cache.clear()
+    cache[session_id] = value
+
+
 class Transport:
     def __init__(self, http: httpx.Client, urls: Sequence[str], timeout_s: float, retry_timeout_s: float) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
@@ -51,6 +58,8 @@ class Transport:
         self._timeout_s = timeout_s
         self._retry_timeout_s = retry_timeout_s
         self._owner_urls: dict[str, str] = {}
+        # Only sessions that were once deleted have an entry.
+        self._bound_sequences: dict[str, str] = {}
 
     def send_request(
         self, method: str, session_id: str, path: str, body: Any = None, key: str | None = None, wait_s: float = 0
@@ -61,6 +70,9 @@ class Transport:
         may_have_committed = False
         # The server ignores surrounding whitespace, and httpx refuses to send it.
         headers = {} if key is None else {b"Idempotency-Key": key.strip(" \t").encode()}
+        # All attempts of a write carry one sequence, so that none runs in a session that was deleted after another.
+        if key is not None or method == "PUT":
+            headers[BOUND_SEQUENCE_HEADER.encode()] = self._bound_sequences.get(session_id, "0").encode()
         while True:
             url = self._owner_urls.get(session_id) or next(self._urls)
             delay_s = backoff_s
@@ -79,6 +91,11 @@ class Transport:
                 self._record_owner(session_id, response)
                 if response.is_success:
                     return response.json(parse_float=parse_real)
+                if sequence := response.headers.get(BOUND_SEQUENCE_HEADER):
+                    store_entry(self._bound_sequences, session_id, sequence)
+                    if not may_have_committed:
+                        headers[BOUND_SEQUENCE_HEADER.encode()] = sequence.encode()
+                        continue
                 error = parse_problem(response)
                 if (retry_after := response.headers.get("retry-after", "")).isdecimal():
                     delay_s = max(delay_s, int(retry_after))
@@ -94,6 +111,4 @@ class Transport:
         owner_url = response.headers.get("quirelog-owner", "")
         # Following an owner from HTTPS to HTTP would expose the token.
         if owner_url.startswith(f"{response.url.scheme}://"):
-            if len(self._owner_urls) >= OWNER_CACHE_CAPACITY:
-                self._owner_urls.clear()
-            self._owner_urls[session_id] = owner_url
+            store_entry(self._owner_urls, session_id, owner_url)

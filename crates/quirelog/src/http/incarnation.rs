@@ -2,37 +2,51 @@
 //!
 //! The process that receives a request binds it to the highest sequence of the shard that it has seen, which costs no
 //! round trip. The owner refuses every attempt if the session has a tombstone above that sequence. So all attempts
-//! that run do so in one incarnation, whose journal deduplicates them. See journal/incarnations.md.
+//! that run do so in one incarnation, whose journal deduplicates them. A client that retries by itself
+//! chooses the sequence instead, and keeps it for all of its attempts. See journal/incarnations.md.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use quirelog_faults::{Defect, has_defect};
 use quirelog_format::SessionId;
 use quirelog_protocol::shard::{Query, Reply, ShardSequence, Tombstone};
 
 use super::SessionRequest;
 use crate::engine::Engine;
-use crate::error::{Error, ErrorCode, Result};
+use crate::error::{Error, ErrorCode, Outcome, Result};
 use crate::session::Session;
 
 /// The sequence that a request is bound to.
 #[derive(Default)]
-pub struct BoundSequence(AtomicU64);
+pub struct BoundSequence {
+    sequence: AtomicU64,
+    /// Whether the sender chose it, in which case this process never changes it.
+    is_fixed: bool,
+}
 
 impl BoundSequence {
-    pub fn get(&self) -> ShardSequence {
-        ShardSequence(self.0.load(Ordering::Relaxed))
+    pub fn from_header(sequence: Option<u64>) -> Self {
+        Self { sequence: sequence.unwrap_or(0).into(), is_fixed: sequence.is_some() }
     }
 
-    pub fn set(&self, sequence: ShardSequence) {
-        self.0.store(sequence.0, Ordering::Relaxed);
+    pub fn get(&self) -> ShardSequence {
+        ShardSequence(self.sequence.load(Ordering::Relaxed))
+    }
+
+    fn set(&self, sequence: ShardSequence) {
+        if !self.is_fixed {
+            self.sequence.store(sequence.0, Ordering::Relaxed);
+        }
     }
 }
 
 impl SessionRequest {
     /// Fails if `last_delete` came after the sequence that the request is bound to.
     pub(super) fn check_incarnation(&self, last_delete: Option<ShardSequence>) -> Result<()> {
-        if last_delete.is_none_or(|sequence| sequence <= self.bound_sequence.get()) {
+        if last_delete.is_none_or(|sequence| sequence <= self.bound_sequence.get())
+            || has_defect(Defect::NoSessionIncarnationCheck)
+        {
             return Ok(());
         }
         let detail = format!("session {:?} was deleted while the request was in progress", self.session.as_str());
@@ -46,6 +60,39 @@ impl Engine {
         let session = self.open_session(&request.session, create).await?;
         request.check_incarnation(session.pages().last_delete())?;
         Ok(session)
+    }
+
+    /// Returns the highest sequence that this process knows, to which `request` is now bound unless its sender chose one.
+    pub(super) fn bind_request(&self, request: &SessionRequest) -> ShardSequence {
+        let sequence = self.membership.get_known_sequence(&request.session);
+        request.bound_sequence.set(sequence);
+        sequence
+    }
+
+    /// Handles the `refusal` of an attempt for its sequence. If the delete may have preceded the request and no attempt
+    /// ran, the request may be bound again: here, which returns `Ok`, or by the client that chose the sequence.
+    pub(super) async fn rebind_request(
+        &self,
+        request: &SessionRequest,
+        refusal: Error,
+        is_first_attempt: bool,
+        sequence_on_arrival: ShardSequence,
+    ) -> Result<()> {
+        let Ok(tombstone) = self.fetch_tombstone(&request.session).await else {
+            return Err(if is_first_attempt {
+                Error::unavailable("cannot read the session's tombstone")
+            } else {
+                refusal
+            });
+        };
+        if !is_first_attempt && tombstone.is_none_or(|tombstone| tombstone.sequence > sequence_on_arrival) {
+            return Err(refusal);
+        }
+        let current_sequence = Some(self.bind_request(request));
+        if !request.bound_sequence.is_fixed {
+            return Ok(());
+        }
+        Err(Error { current_sequence, ..refusal.with_outcome(Outcome::NotCommitted) })
     }
 
     /// Afterwards this process binds requests to a sequence that covers the tombstone.

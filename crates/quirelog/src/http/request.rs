@@ -31,7 +31,6 @@ pub struct SessionRequest {
     pub body: Bytes,
     /// The streamed body of an import. The attempt that takes it is the last.
     pub upload: Mutex<Option<Body>>,
-    /// Set when the request is routed, or from the header of a forwarded copy.
     pub(super) bound_sequence: BoundSequence,
 }
 

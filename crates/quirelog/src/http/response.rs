@@ -8,6 +8,7 @@ use metrics::{Counter, counter};
 use serde::Serialize;
 use serde_json::json;
 
+use super::forward::BOUND_SEQUENCE;
 use crate::error::{Error, ErrorCode, Outcome};
 
 pub type Response = http::Response<Body>;
@@ -68,6 +69,9 @@ pub fn build_encoded_problem_response(error: &Error, body: Bytes) -> Response {
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
     if error.code == ErrorCode::Unauthenticated {
         response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+    }
+    if let Some(sequence) = error.current_sequence {
+        response.headers_mut().insert(BOUND_SEQUENCE, sequence.0.into());
     }
     if error.is_retryable() {
         response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));

@@ -69,8 +69,7 @@ impl Engine {
     }
 
     async fn route_to_owner(self: &Arc<Self>, request: &SessionRequest) -> Result<Response> {
-        let bind_request = || request.bound_sequence.set(self.membership.get_known_sequence(&request.session));
-        bind_request();
+        let sequence_on_arrival = self.bind_request(request);
         let mut outcome = Outcome::NotCommitted;
         let mut retry_delay = FIRST_RETRY_DELAY;
         let mut deadline = None;
@@ -87,10 +86,10 @@ impl Engine {
             }
             let is_first_attempt = deadline.is_none();
             let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.config.failover_timeout);
-            // The delete may precede the request, unknown to this process. No other copy exists, so none can have run.
-            if is_first_attempt && error.code == ErrorCode::SessionDeleted && can_retry(request, outcome) {
-                self.fetch_tombstone(&request.session).boxed().await?;
-                bind_request();
+            if error.code == ErrorCode::SessionDeleted && can_retry(request, outcome) {
+                self.rebind_request(request, error.with_outcome(outcome), is_first_attempt, sequence_on_arrival)
+                    .boxed()
+                    .await?;
                 continue;
             }
             if !error.is_ownership_lost || !can_retry(request, outcome) || Instant::now() >= deadline {

@@ -12,13 +12,13 @@ use hyper::body::Incoming;
 use metrics::{Histogram, histogram};
 use parking_lot::Mutex;
 use quirelog_format::{SessionId, SlotId};
-use quirelog_protocol::shard::ShardSequence;
 use serde_json::json;
 
 use super::admission::AdmissionControl;
 use super::body::{discard_body, read_body, reserve_parsed_memory, skip_body};
 use super::budget::{RequestBudget, Reservation};
 use super::forward::{ASSIGNMENT_VERSION, BOUND_SEQUENCE, IDEMPOTENCY_KEY};
+use super::incarnation::BoundSequence;
 use super::openapi::build_document;
 use super::query::check_query_names;
 use super::refusal::RefusalReplies;
@@ -140,7 +140,7 @@ impl Service {
             uri: parts.uri,
             body: Bytes::new(),
             upload: Mutex::default(),
-            bound_sequence: Default::default(),
+            bound_sequence: BoundSequence::from_header(read_integer_header(&parts.headers, BOUND_SEQUENCE)?),
         };
         if route == Route::ImportDatabase {
             if let Err(error) = database::authorize_import(&request, &prefix) {
@@ -154,8 +154,6 @@ impl Service {
             reserve_parsed_memory(&request.body, &mut reservation)?;
         }
         if let Some(version) = read_integer_header(&parts.headers, ASSIGNMENT_VERSION)? {
-            let sequence = read_integer_header(&parts.headers, BOUND_SEQUENCE)?;
-            request.bound_sequence.set(sequence.map(ShardSequence).unwrap_or_default());
             return engine.serve_forwarded(&request, version).await;
         }
         if route == Route::CloneSession {

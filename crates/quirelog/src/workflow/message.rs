@@ -1,5 +1,6 @@
 //! Messages between sessions, as the outbox stores them and as they travel.
 
+use quirelog_faults::{Defect, has_defect};
 use quirelog_format::SessionId;
 use quirelog_protocol::shard::{ShardSequence, Tombstone};
 use serde::{Deserialize, Serialize};
@@ -45,7 +46,7 @@ impl Default for Binding {
 impl Binding {
     /// The binding of a message that is sent now to a session with this tombstone.
     pub fn from_tombstone(tombstone: Option<Tombstone>) -> Self {
-        match tombstone {
+        match tombstone.filter(|_| !has_defect(Defect::NoSessionIncarnationCheck)) {
             None => Self::default(),
             Some(Tombstone { sequence, is_recreated: true }) => Self::After(sequence),
             Some(_) => Self::Deleted,

@@ -36,6 +36,8 @@ pub struct StoreLink {
     pub is_throttled: AtomicBool,
     /// While true, heartbeats are lost and new maps wait.
     pub is_control_cut: watch::Sender<bool>,
+    /// While true, lookups of tombstones wait.
+    pub are_tombstones_held: watch::Sender<bool>,
 }
 
 fn hold_reply<T: Send + 'static>(is_held: &watch::Sender<bool>, reply: StoreFuture<T>) -> StoreFuture<T> {
@@ -61,7 +63,9 @@ impl Store for StoreLink {
     }
 
     fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
-        self.store.query(shard, query)
+        let is_tombstone = matches!(query, Query::GetTombstone(_));
+        let reply = self.store.query(shard, query);
+        if is_tombstone { hold_reply(&self.are_tombstones_held, reply) } else { reply }
     }
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
@@ -136,6 +140,7 @@ impl Cluster {
                 are_replies_held: watch::Sender::new(false),
                 is_throttled: AtomicBool::new(false),
                 is_control_cut: watch::Sender::new(false),
+                are_tombstones_held: watch::Sender::new(false),
             });
             let mut server = Server::listen(listener, &config.limits, Security::default()).unwrap();
             let join =

@@ -1,5 +1,9 @@
 //! Requests that are in progress while their session is deleted, and perhaps created again.
 
+use std::time::Duration;
+
+use quirelog::{App, Context};
+use quirelog_client::{Client, ClientOptions, Statement};
 use serde_json::json;
 
 use crate::harness::{Api, Cluster, HttpReply, build_statements, wait_until};
@@ -98,4 +102,53 @@ async fn new_write_recreates_a_session_through_a_server_that_missed_the_delete()
     delete_session(&owner).await;
     other.send("PUT", "/v1/sessions/a/database", None, file).await.expect_ok();
     delete_session(&cluster.api(2)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_retry_does_not_reach_a_later_incarnation() {
+    let cluster = start_cluster().await;
+    let api = cluster.api(0);
+    // The second round starts on a recreated session, whose sequence the new client has to learn first.
+    for _ in 0..2 {
+        let options = ClientOptions { attempt_timeout: Duration::from_millis(500), ..ClientOptions::default() };
+        let session = Client::with_options([&api.url], options).unwrap().session("a");
+        cluster.move_session("a", 1).await;
+        session.transact(&[Statement::new(CREATE)]).await.unwrap();
+        let lsn = api.get_status("a").await["lsn"].clone();
+        cluster.nodes[1].link.are_replies_held.send_replace(true);
+        let statements = [Statement::new(CREATE), Statement::new(INSERT)];
+        let mut insert = std::pin::pin!(session.transact(&statements));
+        // The owner never replies. The client can time out and retry only once it is polled again, below.
+        tokio::select! {
+            result = &mut insert => panic!("the reply is held, but the result is {result:?}"),
+            () = wait_until(async || api.get_status("a").await["lsn"] != lsn) => {}
+        }
+        cluster.move_session("a", 2).await;
+        delete_session(&api).await;
+        api.transact("a", &[CREATE]).await.expect_ok();
+
+        let error = insert.await.unwrap_err();
+        assert_eq!((error.code(), error.outcome()), (Some("session_deleted"), quirelog_client::Outcome::Unknown));
+        assert_eq!(api.query_value("a", COUNT).await, 0);
+        cluster.nodes[1].link.are_replies_held.send_replace(false);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workflow_goes_on_while_the_shard_of_its_target_does_not_answer() {
+    async fn send_insert(context: Context, (): ()) -> quirelog::Result<String> {
+        context.send("b", "sql_script", &json!({"steps": [build_statements(&[INSERT])]})).await
+    }
+    let cluster = Cluster::start_app(1, || App::new().workflow("send_insert", send_insert), |_| {}).await;
+    let (api, link) = (cluster.api(0), &cluster.nodes[0].link);
+    api.transact("b", &[CREATE]).await.expect_ok();
+    api.send("DELETE", "/v1/sessions/b", None, "").await.expect_ok();
+    api.transact("b", &[CREATE]).await.expect_ok();
+
+    link.are_tombstones_held.send_replace(true);
+    let start = api.send("PUT", "/v1/sessions/a/workflows/w?wait_ms=30000", None, r#"{"name": "send_insert"}"#);
+    assert_eq!(start.await.expect_ok()["status"], "completed");
+    assert_eq!(api.query_value("b", COUNT).await, 0);
+    link.are_tombstones_held.send_replace(false);
+    wait_until(async || api.query_value("b", COUNT).await == 1).await;
 }

@@ -73,6 +73,8 @@ fn list_parameters(route: Route, operation: &Operation, generator: &mut SchemaGe
     }
     if operation.has_idempotency_key {
         parameters.push(json!({"name": "Idempotency-Key", "in": "header", "schema": id_schema}));
+        let sequence_schema = json!({"type": "integer", "minimum": 0, "maximum": i64::MAX});
+        parameters.push(json!({"name": "Quirelog-Bound-Sequence", "in": "header", "schema": sequence_schema}));
     }
     parameters
 }
