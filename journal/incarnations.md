@@ -1,0 +1,103 @@
+# A request or message belongs to one incarnation of its session
+
+## Problem
+
+Independent checks of 0.1.0 brought deleted ledgers back in four ways:
+
+1. With no fault at all. A client waits in `PUT /workflows/x?wait_ms=`, and another deletes the session. The delete ends the
+   epoch, routing takes that for a failover and serves the request again, and the workflow's first step runs a second time.
+2. A forwarded transaction commits, its owner dies, the session is deleted, and the forwarding process retries.
+3. The receiver of a message runs it and is deleted. The sender fails over before it has recorded the acknowledgement, and
+   sends it again. In the example the second run failed for lack of tables, so the transfer was deposited and also refunded.
+4. Any new `send` or `call` created a deleted ledger again.
+
+## Cause
+
+Every record that deduplicates (idempotency keys, workflow ids, each sender's last sequence number) is in the session's
+database, and is deleted with it. Every retry named only the session's id, and opened it with `create`. The shard forgot a
+deleted id altogether, so nobody could tell "deleted" from "never existed".
+
+The checks missed it because no workload deleted a session that had work in flight, and the simulator did not run the
+engine's routing or workflows. [request-forwarding.md](request-forwarding.md) saw the hazard for a late forwarded copy and
+closed that one case. [workflow-outbox.md](workflow-outbox.md) reasoned about a deleted sender and a deleted caller, but not
+about a deleted receiver.
+
+## Options for requests
+
+Only the last was built. The constraint is that a step on an open session pays no round trip, and that a forwarding process
+knows nothing about the session when its first attempt is lost.
+
+| Binding | Why not |
+| --- | --- |
+| Retries never create | The first write of a session would fail on a failover, and a retry would still run in a recreated session |
+| The session's uid, read before the first attempt | A round trip, or a cache of every session in every process. An absent session has no uid, and a placeholder's is lost in a failover, so it needs tombstones anyway |
+| The slot's assignment version, compared with that of the delete | An assignment lasts for days. Every failover after a delete and a recreation would be refused |
+| A count of deletes for each id, guessed as 0 | Free for most sessions, but a process's guess stays wrong until it next touches the session |
+| The time of receipt | Depends on clocks |
+| A value of the shard's counter that the process has already seen | Chosen |
+
+A delete takes a new value of the counter and stores it as the id's tombstone. The reply to an open carries the tombstone, so
+the owner's check is one comparison. Each process learns the counter from the poll for due sessions that it already makes
+every second. An old value is always safe: it can only refuse too much. If the very first attempt is refused, no copy has run,
+so the process reads the tombstone and binds the request again. What remains is a request that arrives within a second
+after a delete and also loses its first attempt to a failover. It gets `session_deleted` although it could have run.
+
+Binding again after any `not_committed` failure would be linearizable too. It was rejected because a write that queued behind the
+DELETE on the owner would then recreate the session.
+
+Tombstones are never pruned, for the same reason as the senders' sequence numbers: no time bounds how late a copy can be, and
+"never existed" must stay distinct from "deleted". A cap would turn into refused messages for new ids. Each costs its id and 8 bytes on disk.
+
+`Delete` is a new log command. Had the old one started to take a counter value, a replica that applied an entry before its
+upgrade and one that applied it after would allocate different uids and epochs from then on.
+
+The first version put the tombstone in every session image. The state machine's property test failed at once: the image
+of a pin changed when its session was deleted. Only the reply to an open has it now.
+
+## Clients
+
+Marking only the retries is not enough. The first attempt may be the late one: it sits in a paused process's socket while
+the retry commits and the session is deleted. So the clients put one sequence on every attempt. They start with 0, which is right
+for a session that was never deleted, and learn a better one from a refusal that says no attempt ran. The price is that a client
+which has not written to a recreated session yet, and loses the reply to that first write, gets `session_deleted` with an
+unknown outcome instead of a transparent retry.
+
+## Messages
+
+A message is bound exactly, by a lookup of the target's tombstone before the `send` or `call` is committed. The counter that
+requests use would drop a message sent just after a recreation, and no client is there to notice. Lookups of one transaction run
+concurrently, one for each target. If the target's shard does not answer in 1 s, the workflow goes on and the sender task binds
+the message later, durably, before its first copy leaves. Without that, an outage of one shard would stop workflows on all others.
+
+A wrong first idea was to let the receiver answer "not run" when it finds the session absent. That answer is not final: a
+fenced owner's copy can arrive after a client has recreated the session, and run although the caller has refunded. So "not
+run" is decided only by the sender, before any copy exists. Every other deleted target is "outcome unknown". That is more
+cautious than necessary when the delete falls between the call and its first delivery.
+
+A caller whose callee was deleted used to wait for ever. Having the DELETE notify its callers was rejected: it cannot be atomic
+with the delete, and it would make a delete depend on other shards and on a readable database. Instead the caller keeps a row for
+each pending call and reads the target's tombstone at doubling intervals. A call that ends within 2 s is never checked, and one
+that waits for a day is checked 17 times.
+
+A message from a session that is then deleted may still arrive. Stopping it would need a transaction across two shards, and
+in the example it would destroy money that was already withdrawn.
+
+## Other places that repeat work
+
+| Place | Finding |
+| --- | --- |
+| Signals, cancel, resume, queries, long polls, maintenance, DELETE | Bound like a transaction |
+| Import and clone | Bound to their target. An import reads the tombstone first, because a refusal would consume its upload |
+| Delete of an unreadable session | It read the current uid and could have deleted a successor. It now checks the tombstone too |
+| Replies to calls | Accepted only if the call's row exists, which a recreated caller lacks |
+| Wake-ups, timers, schedules, background maintenance | They never create, and read their work from the database that they open |
+| Commands that the store client sends again | They name a uid and an epoch. A repeated open leaves only a placeholder |
+
+## Three workflow faults found with it
+
+- Replies to calls that lost a race stayed in the inbox, survived `continue_as_new`, and counted against the limit of 10,000
+  signals. Now only signals count, and the end of a run deletes its replies and its pending calls. Tests had raced calls only a few times.
+- A cancellation was idempotent through the workflow's row, which `continue_as_new` resets. A retry then cancelled the next run.
+  It is now recorded under its idempotency key. No test had combined the two.
+- croner takes a list of hours for an interval unless told otherwise, so `0 2,14 * * *` skipped 02:00 in spring and fired it twice
+  in autumn. The only test used a single time.
