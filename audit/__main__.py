@@ -1,7 +1,8 @@
-"""The command line: `python3 -m audit record`, `mark-healthy` and `check`."""
+"""The command line: `python3 -m audit record`, `mark-healthy`, `check` and `run-local`."""
 
 import argparse
 import gc
+import signal
 import ssl
 import sys
 import uuid
@@ -12,6 +13,8 @@ from audit.bank import BankServer
 from audit.checker import check_record
 from audit.client import Cluster
 from audit.healthy_period import record_healthy_period
+from audit.local.cluster import Binaries
+from audit.local.driver import SCENARIO_NAMES, LocalRun, run_scenarios
 from audit.record import RecordWriter, read_record
 from audit.recorder import RunOptions, record_run
 
@@ -43,6 +46,16 @@ def parse_arguments() -> argparse.Namespace:
     check = commands.add_parser("check", help="check a record; the exit code is 1 if a promise is violated")
     check.add_argument("record_file", type=Path)
     check.set_defaults(run_command=run_checker)
+    local = commands.add_parser("run-local", help="start local clusters, inject faults, record and check; needs Linux")
+    local.add_argument("output_directory", type=Path, help="directory to create, for the records and the nodes' logs")
+    local.add_argument("--binary", type=Path, required=True, help="the `quirelog` binary")
+    local.add_argument("--server-binary", type=Path, required=True, help="the `audit_server` binary")
+    local.add_argument("--duration", type=float, default=240, help="seconds of load with recoverable faults")
+    local.add_argument("--seed", type=int, default=0, help="fixes the order, targets and lengths of the faults")
+    local.add_argument(
+        "--scenario", action="append", choices=SCENARIO_NAMES, help="run only this scenario; may be repeated"
+    )
+    local.set_defaults(run_command=run_local)
     return parser.parse_args()
 
 
@@ -69,13 +82,35 @@ def run_marker(arguments: argparse.Namespace) -> int:
     return 0
 
 
+def run_local(arguments: argparse.Namespace) -> int:
+    # The exception stops the processes that the run has started.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("the run was aborted"))
+    binaries = Binaries(arguments.binary.resolve(strict=True), arguments.server_binary.resolve(strict=True))
+    arguments.output_directory.mkdir(parents=True)
+    names = list(dict.fromkeys(arguments.scenario or SCENARIO_NAMES))
+    run = LocalRun(binaries, arguments.output_directory.resolve(), names, arguments.duration, arguments.seed)
+    violation_counts = {}
+    for record_path in run_scenarios(run):
+        print(f"\n{record_path}", flush=True)
+        violation_counts[record_path.parent.name] = report_violations(record_path)
+    print(f"\nseed {run.seed}")
+    for name, counts in violation_counts.items():
+        print(f"{name}: {dict(counts) or 'no violation'}")
+    return 1 if any(violation_counts.values()) else 0
+
+
 def run_checker(arguments: argparse.Namespace) -> int:
     # A record is millions of objects without cycles, which the collector would scan repeatedly.
     gc.disable()
-    attempts = read_record(arguments.record_file)
+    return 1 if report_violations(arguments.record_file) else 0
+
+
+def report_violations(record_path: Path) -> Counter[str]:
+    """Prints counts of the record's replies and examples of its violations. Returns their count for each rule."""
+    attempts = read_record(record_path)
     replies: dict[str, Counter[str]] = {}
     for attempt in attempts:
-        result = "ok" if attempt.is_success else f"{attempt.error_code or 'no_reply'}"
+        result = "ok" if attempt.is_success else f"{attempt.error_code or attempt.status or 'no_reply'}"
         outcome = f"/{attempt.reply['outcome']}" if "outcome" in attempt.reply else ""
         replies.setdefault(attempt.operation, Counter())[result + outcome] += 1
     for operation, counts in sorted(replies.items()):
@@ -85,8 +120,8 @@ def run_checker(arguments: argparse.Namespace) -> int:
         violation_counts[rule] += 1
         if violation_counts[rule] <= PRINTED_VIOLATIONS_PER_RULE:
             print(f"VIOLATION {rule}: {detail}")
-    print(f"{len(attempts)} attempts, {violation_counts.total()} violations {dict(violation_counts)}")
-    return 1 if violation_counts else 0
+    print(f"{len(attempts)} attempts, {violation_counts.total()} violations {dict(violation_counts)}", flush=True)
+    return violation_counts
 
 
 if __name__ == "__main__":

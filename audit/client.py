@@ -29,6 +29,7 @@ class Cluster:
     writer: RecordWriter
     owner_urls: dict[str, str] = field(default_factory=dict)
     failure_times: dict[str, float] = field(default_factory=dict)
+    retry_timeout_s: float = RETRY_TIMEOUT_S
 
 
 @dataclass
@@ -52,7 +53,7 @@ class Client:
 
     def send_once(self, request: Request) -> Attempt:
         """Sends `request` exactly once. A failure to connect sends nothing, so another server is tried."""
-        deadline = time.monotonic() + RETRY_TIMEOUT_S
+        deadline = time.monotonic() + self.cluster.retry_timeout_s
         while time.monotonic() < deadline:
             url = request.url or self.choose_url(request.session)
             try:
@@ -62,11 +63,11 @@ class Client:
                 time.sleep(0.1)
             else:
                 return self.exchange_messages(url, connection, request)
-        raise TimeoutError(f"no server accepted a connection for {RETRY_TIMEOUT_S} s")
+        raise TimeoutError(f"no server accepted a connection for {self.cluster.retry_timeout_s} s")
 
     def send_until_definite(self, request: Request) -> Attempt:
-        """Repeats `request` until its reply is not retryable, or for `RETRY_TIMEOUT_S`."""
-        deadline = time.monotonic() + RETRY_TIMEOUT_S
+        """Repeats `request` until its reply is not retryable, or for `retry_timeout_s`."""
+        deadline = time.monotonic() + self.cluster.retry_timeout_s
         while (attempt := self.send_once(request)).is_retryable and time.monotonic() < deadline:
             time.sleep(0.3)
         return attempt

@@ -10,7 +10,7 @@ from functools import partial
 
 from audit.bank import BankServer
 from audit.client import Client, Cluster, Request
-from audit.workloads import copies, ledgers, payments, schedules, small_sessions, workflows
+from audit.workloads import copies, deletions, ledgers, payments, schedules, small_sessions, workflows
 from audit.workloads.ledgers import Ledger
 
 Workload = Callable[[Client], None]
@@ -66,6 +66,7 @@ def list_workloads(options: RunOptions) -> list[Workload]:
         partial(workflows.run_transfer, companies=companies),
         partial(payments.run_payments, companies=companies, bank_address=options.bank.address),
         partial(small_sessions.run_small_session, prefix=options.prefix),
+        *[partial(deletions.run_deletion_race, prefix=options.prefix)] * 3,
         sample_cluster,
     ]
 

@@ -39,7 +39,7 @@ From run 11 on, the audit also checks progress and schedules:
   the deadline, so they would hide a timer that really expired early. The third is therefore checked too, in the part of a healthy
   period after its first 20 s.
 
-`audit/tests` corrupts a real record in 82 ways, and expects the matching rule each time. Every rule has such a case. Runs 8
+`audit/tests` corrupts a real record, or a minimal one for the rules that need faults, and expects the matching rule each time. Every rule has such a case. Runs 8
 and 14 are controls with a real loss and a real hang. Checking takes 60 to 120 s for a million attempts.
 
 | Promise | Rules |
@@ -166,9 +166,63 @@ blocks three sessions stops that workload. That could explain runs 9 and 10, but
 
 After runs 1 to 3, 6, 9, 10, 13 and 15 the stand-in held exactly the objects and bytes that the cluster listed as live, so no object had leaked.
 
+## What fifteen runs missed, and the local fault driver
+
+Independent checks of 0b37a27 found wrong answers of four kinds, and the audit had reported one request of one kind. Its fault
+scripts were not in the repository either, so nobody could repeat a run. `run-local` now injects the faults on local clusters.
+
+| Kind | Why the audit missed it | New rules |
+| --- | --- | --- |
+| A write, message or call runs again after a DELETE | Only a session with a single client was ever deleted, and its id was abandoned after any unknown outcome, which is exactly when the engine retries. No deleted session had a workflow or received a message. Conservation was summed over ledgers that were never deleted | `write_after_deletion`, `session_resurrection`, `recreation`, `deletion_conservation`, `call_outcome` |
+| An older history, or another session's rows, after disk faults | A guard started a disk fault only while all stores were ready, so an intact copy always existed. The audit took the manual's list of limits for permission, and its checker had no notion of a correct refusal: a missing final export was a violation | `older_history`, `foreign_rows`, `silent_refusal` |
+| A pause becomes a step's recorded failure | The step timeout kept its default of 30 s, the steps ran for milliseconds, and a paused owner's successor redid the work. A failure is recorded only if the pause falls within SQL, outlasts the timeout and causes no failover | `step_failure` |
+| A shutdown is reported as damage | `error_code` could see it, and did once in 15 runs. A random SIGTERM rarely meets a cold scan that is still waiting when the process exits, 5 s later | `false_damage` |
+
+**What a client can prove about a DELETE.** A request that was sent before a DELETE may still be in a socket, and is then a new write
+that may create the session. So the rules count a write as received only if its reply or its effect was seen before the DELETE began. Each
+write is sent once, because a client's retry is a new write too. A message or call never counts as a client's write.
+
+**Random faults were not enough.** Three clients now race deletes with writes throughout the load. At 0b37a27 they caught the long poll
+(69 times in the run below) and messages that create a deleted session, but never a repeated transaction or message. Those need a fault
+between a commit and its acknowledgement. The driver makes that window by pausing the receiver, sending, pausing the sender and resuming the receiver.
+
+**A disk loss needs evidence to be fair.** If all disks and all processes go back together, no node can know. So each scenario leaves a
+witness, a damaged sector, an empty disk or a serving process that acknowledged the lost steps. A founder restored from before the
+cluster grew, forced recovery and two clusters on one prefix are not covered.
+
+Release build of 0b37a27, `--duration 300 --seed 1`, 123,878 attempts under load and 566 deletions:
+
+| Scenario | Times run | Violations |
+| --- | --- | --- |
+| The load's own deletions | | 69 `write_after_deletion`, 137 `session_resurrection`, 4 `call_outcome` |
+| `delete_during_retries` | 3 | 14 `write_after_deletion` among 18 writes, 7 `session_resurrection` |
+| `delete_and_kill_sender` | 3 | 9 `write_after_deletion`, 6 `session_resurrection`, 3 `deletion_conservation` (deposited and refunded) |
+| `delete_and_resume_sender` | 3 | 6 `session_resurrection`, 4 `call_outcome` (still waiting after 60 s) |
+| `pause_all_servers`, `pause_all_nodes` | 3 each | 30 `step_failure`: all 18 workflows and 12 requests |
+| `pause_one_server` | 3 | 3 `step_failure`, all of requests. The workflows completed on the next owner |
+| `stop_during_transfers` | 2 | 1 `false_damage`. A run of this scenario alone had 10, in 3 of 9 stops |
+| `replace_one_disk` | 3 | None |
+| `restore_all` | 1 | 140 `older_history`, 12 `foreign_rows` |
+| `restore_all_with_servers`, `restore_all_and_reboot`, `restore_two`, `restore_and_wipe`, `restore_and_damage`, `damage_and_wipe`, `damage_two_and_reboot`, `damage_sole_store_and_reboot` | 1 each | 64 to 120 `older_history` each |
+| `wipe_two`, `restore_sole_store` | 1 each | None: that version already refused |
+
+No import got `invalid_database` and no export was wrong, so only corrupted records show that those rules can fire. The same holds for
+`silent_refusal` and `recreation`.
+
+What went wrong on the way:
+
+- The first shutdown scenario found nothing in nine stops. It limited servers to 4 threads and used a bulk outage, in which over half of the
+  scans failed with `bulk_unavailable` just before the exit. With the default threads, half as many scans again, and slow bulk storage as well as
+  outages, it fires. The three changes were not measured apart. It stays a race: repeat the scenario to be sure.
+- `recreation` first reported 17 false violations. A repeated write had created the table before the workflow that re-creates the
+  ledger, which then failed. A re-creation now counts only once that workflow has completed.
+- `damage_two_and_reboot` ended in a refusal with one seed and an older history with another. The seed chooses the sector.
+- The first run on the fixed code hung for minutes: all three stores had exited, because the tombstone of a deleted session with an id
+  over 22 bytes exceeded the disk's limit on keys. The driver now aborts with `node_crash` and the node's last log line.
+
 ## Findings
 
-### Open: a snapshot query got `corrupt_data` during a planned stop
+### Fixed: a snapshot query got `corrupt_data` during a planned stop
 
 One request of run 15 got status 500, which is not retryable: `no pack in manifest version 1 of session ... holds page 2081`. It
 queried a live snapshot of an imported session of 24 MiB that had been deleted. That state had been exported correctly 3 s before.

@@ -12,9 +12,15 @@ EXPECTED_ERRORS = {
     "copy_export": (404, "not_found"),
     "deleted_query": (404, "not_found"),
     "delete": (404, "not_found"),
+    "race_delete": (404, "not_found"),
+    "race_outcome": (404, "not_found"),
+    "race_read": (404, "not_found"),
+    "race_write": (404, "not_found"),
 }
+# These may create a session during or shortly after a DELETE of the same id.
+RACING_OPERATIONS = {"race_write", "race_open", "clone", "import", "copy_step"}
 WRITE_OPERATIONS = {"step", "conflict", "copy_step", "clone", "import", "delete", "start_workflow", "signal", "cancel"}
-WRITE_OPERATIONS |= {"small_step"}
+WRITE_OPERATIONS |= {"small_step", "race_write", "race_delete"}
 
 
 def check_reply(attempt: Attempt) -> Violations:
@@ -41,7 +47,16 @@ def check_error(attempt: Attempt) -> Violations:
     expected_error = EXPECTED_ERRORS.get(attempt.operation)
     if attempt.arguments.get("kind") == "fail":
         expected_error = (400, "sql_error")
-    if RETRYABLE_STATUSES.get(code or "") != attempt.status and (attempt.status, code) != expected_error:
+    if attempt.operation in RACING_OPERATIONS and code == "session_deleted":
+        expected_error = (404, "session_deleted")
+    # A racing start of a workflow creates the session before its first step creates the table.
+    if attempt.operation == "race_read" and code == "sql_error":
+        expected_error = (400, "sql_error")
+    if code in ("corrupt_data", "invalid_database"):
+        yield "false_damage", f"intact data was reported as damaged: {attempt}"
+    elif code == "step_timeout":
+        yield "step_failure", f"a valid request of at most a second of CPU time timed out: {attempt}"
+    elif RETRYABLE_STATUSES.get(code or "") != attempt.status and (attempt.status, code) != expected_error:
         yield "error_code", f"a valid request got an error that is not retryable: {attempt}"
     elif reply.get("retryable") != attempt.is_retryable or (attempt.is_retryable and not reply["retry_after"]):
         yield "error_format", f"`retryable` or Retry-After does not match the status: {attempt}"

@@ -13,11 +13,12 @@ from audit.workloads.ledgers import SNAPSHOT_TTL_MS, Ledger
 def run_copy_cycles(client: Client, ledgers: list[Ledger], prefix: str, max_delay_s: float) -> None:
     session = f"{prefix}-copy-{uuid.uuid4().hex[:12]}"
     # A request with an unknown outcome may take effect at any later time, so its session id is not used again.
-    if run_copy_cycle(client, random.choice(ledgers), session, max_delay_s):
-        run_copy_cycle(client, random.choice(ledgers), session, max_delay_s)
+    for _ in range(2):
+        if not run_copy_cycle(client, random.choice(ledgers), session, max_delay_s, random.random() < 0.5):
+            return
 
 
-def run_copy_cycle(client: Client, source: Ledger, session: str, max_delay_s: float) -> bool:
+def run_copy_cycle(client: Client, source: Ledger, session: str, max_delay_s: float, is_imported: bool) -> bool:
     """Returns whether the creation and the deletion were both acknowledged at their first attempt."""
     cycle = uuid.uuid4().hex[:12]
     arguments: dict[str, Json] = {"cycle": cycle, "row_count": source.row_count}
@@ -25,7 +26,7 @@ def run_copy_cycle(client: Client, source: Ledger, session: str, max_delay_s: fl
     def send_request(operation: str, method: str, path: str, body: Json = None) -> Attempt:
         return client.send_until_definite(Request(operation, session, method, path, body, arguments))
 
-    if random.random() < 0.5:
+    if not is_imported:
         request = Request("clone", source.session, "POST", "/clone", {"target": session}, arguments)
     else:
         request = Request("import", session, "PUT", "/database", build_file(cycle, source.row_count), arguments)

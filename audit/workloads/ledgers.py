@@ -30,12 +30,12 @@ def choose_ledger(ledgers: list[Ledger]) -> Ledger:
     return ledgers[int(len(ledgers) * random.random() ** 2)]
 
 
-def create_ledger(client: Client, ledger: Ledger, is_imported: bool) -> None:
+def create_ledger(client: Client, ledger: Ledger, is_imported: bool, operation: str = "create") -> None:
     if is_imported:
-        request = Request("create", ledger.session, "PUT", "/database", build_file(ledger.session, ledger.row_count))
+        request = Request(operation, ledger.session, "PUT", "/database", build_file(ledger.session, ledger.row_count))
     else:
         body = {"statements": [{"sql": sql} for sql in SCHEMA]}
-        request = Request("create", ledger.session, "POST", "/transactions", body, key="schema")
+        request = Request(operation, ledger.session, "POST", "/transactions", body, key="schema")
     request.arguments = {"row_count": ledger.row_count if is_imported else 0}
     if not (attempt := client.send_until_definite(request)).is_success:
         raise RuntimeError(f"cannot create a ledger: {attempt}")

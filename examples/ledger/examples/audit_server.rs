@@ -80,6 +80,11 @@ async fn record_notice(context: Context, notice: (String, u32, u32, String)) -> 
     context.transact("record", |db| Ok(db.execute(insert, notice.clone())?)).await
 }
 
+/// Starts `sql_script` with the input `script` in the session `target`, without waiting for it.
+async fn send_script(context: Context, (target, script): (String, Value)) -> Result<()> {
+    context.send(&target, "sql_script", &script).await.map(drop)
+}
+
 #[derive(Serialize, Deserialize)]
 struct Occurrences {
     cron_expression: String,
@@ -108,6 +113,7 @@ fn main() -> ExitCode {
     ledger::create_app(Arc::new(FlakyBank::default()), Arc::new(LogMailer))
         .workflow("make_payments", make_payments)
         .workflow("record_notice", record_notice)
+        .workflow("send_script", send_script)
         .workflow("record_occurrences", record_occurrences)
         .serve()
 }
