@@ -95,6 +95,19 @@ groups:
           or (quirelog_request_errors_total{code="corrupt_data"} unless quirelog_request_errors_total offset 1h)
         labels: { severity: page }
         annotations: { summary: "A request on {{ $labels.instance }} needed a page that has no valid copy" }
+      - alert: ShardRolledBack
+        expr: max(quirelog_rolled_back_shards) > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} shards lack steps that they acknowledged, and refuse to serve" }
+      - alert: BucketMismatch
+        expr: quirelog_bucket_mismatch > 0
+        labels: { severity: page }
+        annotations: { summary: "The bucket and prefix of {{ $labels.instance }} are not those of its cluster" }
+      - alert: MarkerUnavailable
+        expr: rate(quirelog_marker_failures_total[5m]) > 0.02
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot read or write the marker object in the bucket" }
       - alert: BulkStorageFailing
         expr: sum(rate(quirelog_bulk_request_errors_total[5m])) / sum(rate(quirelog_bulk_requests_total[5m])) > 0.1
         for: 5m

@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use quirelog_client::{Method, Request};
-use quirelog_testkit::{TestCluster, wait_until};
+use quirelog_testkit::{TestCluster, read_metric, wait_until};
 
 use crate::bucket::{list_all_keys, list_object_keys};
 use crate::ledger::Ledger;
@@ -78,4 +78,28 @@ async fn server_with_another_prefix_is_refused_and_a_deleted_marker_is_written_a
         keys.iter().all(|key| key.starts_with("v1/")) && keys.iter().any(|key| key.ends_with("/marker")),
         "{keys:?}"
     );
+}
+
+#[tokio::test]
+async fn server_that_starts_during_an_outage_serves_small_sessions_and_never_writes_to_another_prefix() {
+    let mut cluster = start_cluster(1, |options| options.servers = 2).await;
+    let mut ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    ["server-0", "server-1", "s3"].iter().for_each(|name| cluster.kill_node(name).unwrap());
+    set_option(&mut cluster, "server-1", "bulk-prefix", Some("typo"));
+    cluster.start_node("server-1").unwrap();
+    wait_until_node_ready(&cluster, "server-1").await;
+    ledger.append_rows(1).await;
+
+    cluster.start_node("s3").unwrap();
+    wait_until_unready(&cluster, "server-1", "do not name this cluster's location").await;
+    let url = &cluster.find_node("server-1").unwrap().url;
+    assert_eq!(read_metric(url, "quirelog_bucket_mismatch").await.unwrap(), 1.0);
+    let session = create_single_attempt_client(&cluster, "server-1", REQUEST_TIMEOUT).session("acme");
+    assert!(session.run_maintenance("promote").await.is_err());
+
+    cluster.start_node("server-0").unwrap();
+    ledger.promote_packs().await;
+    ledger.assert_intact().await;
+    let keys = list_all_keys(&cluster).await;
+    assert!(keys.iter().all(|key| key.starts_with("v1/")), "{keys:?}");
 }

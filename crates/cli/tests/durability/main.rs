@@ -8,6 +8,7 @@ mod descriptors;
 mod exposure;
 mod files;
 mod forced_recovery;
+mod history;
 mod identity;
 mod ledger;
 mod membership;

@@ -81,6 +81,16 @@ pub fn set_option(cluster: &mut TestCluster, node_name: &str, name: &str, value:
     cluster.define_node(node);
 }
 
+/// Waits until the node's `/readyz` fails with a detail that contains `expected_detail`.
+pub async fn wait_until_unready(cluster: &TestCluster, name: &str, expected_detail: &str) {
+    let client = create_single_attempt_client(cluster, name, Duration::from_secs(10));
+    wait_until(&format!("{name} is not ready because of {expected_detail:?}"), async || {
+        let error = client.send(Request::new(Method::GET, "/readyz")).await.err()?;
+        (error.code() == Some("unavailable") && error.to_string().contains(expected_detail)).then_some(())
+    })
+    .await;
+}
+
 pub async fn wait_until_node_ready(cluster: &TestCluster, name: &str) {
     let client = create_single_attempt_client(cluster, name, Duration::from_secs(10));
     wait_until(&format!("{name} is ready"), async || client.send(Request::new(Method::GET, "/readyz")).await.ok())

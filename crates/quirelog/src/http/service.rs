@@ -180,7 +180,9 @@ impl Service {
         match route {
             Route::CheckHealth => Ok(build_json_response(&json!({"status": "ok"}))),
             Route::CheckReadiness => {
-                self.require_engine()?.membership.check_readiness().map_err(Error::unavailable)?;
+                let engine = self.require_engine()?;
+                engine.history.check_readiness()?;
+                engine.membership.check_readiness().map_err(Error::unavailable)?;
                 Ok(build_json_response(&json!({"status": "ready"})))
             }
             Route::GetMetrics => {

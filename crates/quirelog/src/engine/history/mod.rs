@@ -89,6 +89,14 @@ impl History {
         Ok(history)
     }
 
+    /// Returns why this process should get no requests, if there is a reason.
+    pub fn check_readiness(&self) -> Result<()> {
+        if let Err(error @ BucketError::Mismatch(_)) = &self.status.borrow().marker {
+            return Err(Error::unavailable(error.to_string()));
+        }
+        self.list_shards().try_for_each(|shard| self.check_shard(shard))
+    }
+
     /// Fails if `shard` was rolled back when it last answered.
     pub fn check_shard(&self, shard: ShardId) -> Result<()> {
         if self.status.borrow().shards[usize::from(shard.0)].is_rolled_back {

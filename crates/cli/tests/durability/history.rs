@@ -1,0 +1,138 @@
+//! Shards that return to an earlier state, with no evidence of it on the store nodes.
+
+use std::time::Duration;
+
+use quirelog_client::{Method, Request, Statement};
+use quirelog_testkit::{Role, Signal, TestCluster, read_metric, wait_until};
+use serde_json::Value;
+
+use crate::bucket::{list_all_keys, list_object_keys};
+use crate::files::replace_directory;
+use crate::forced_recovery::recover_store;
+use crate::ledger::Ledger;
+use crate::membership::{add_store, wait_until_replicated_on};
+use crate::nodes::*;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Leaves the store nodes stopped.
+fn back_up_stores(cluster: &mut TestCluster) {
+    let stores = cluster.list_nodes(Role::Store);
+    stores.iter().for_each(|store| cluster.kill_node(&store.name).unwrap());
+    for store in stores {
+        replace_directory(&store.data_dir.unwrap(), &cluster.directory().join("backup").join(store.name));
+    }
+}
+
+/// Restores and starts the nodes as new machines would: without a witness.
+fn restore_stores(cluster: &mut TestCluster, names: &[&str]) {
+    names.iter().for_each(|name| cluster.kill_node(name).unwrap());
+    for name in names {
+        replace_directory(&cluster.directory().join("backup").join(name), &get_data_directory(cluster, name));
+        remove_witness(cluster, name);
+        cluster.start_node(name).unwrap();
+    }
+}
+
+/// The batch number of each shard in the marker.
+async fn read_marker_sequences(cluster: &TestCluster) -> Vec<u64> {
+    let key = list_all_keys(cluster).await.into_iter().find(|key| key.ends_with("/meta/marker")).unwrap();
+    let client = create_single_attempt_client(cluster, "s3", REQUEST_TIMEOUT);
+    let read =
+        async || client.send(Request::new(Method::GET, format!("/quirelog/{key}"))).await.ok()?.text().await.ok();
+    let text = wait_until("the marker was read between two writes", read).await;
+    let marker: Value = serde_json::from_str(text.lines().next().unwrap()).unwrap();
+    marker["shards"].as_array().unwrap().iter().map(|shard| shard["receipt"]["sequence"].as_u64().unwrap()).collect()
+}
+
+async fn assert_refused_as_rolled_back(cluster: &TestCluster, server: &str, ledger: &Ledger) {
+    wait_until_unready(cluster, server, "rolled back").await;
+    let mut ledger = ledger.with_client(&create_single_attempt_client(cluster, server, REQUEST_TIMEOUT));
+    let snapshot = ledger.session.create_snapshot(REQUEST_TIMEOUT).await.map(drop);
+    for result in [snapshot, ledger.check_rows().await, ledger.try_append_rows(1).await] {
+        assert_eq!(result.unwrap_err().code(), Some("unavailable"));
+    }
+    let url = &cluster.find_node(server).unwrap().url;
+    assert!(read_metric(url, "quirelog_rolled_back_shards").await.unwrap() > 0.0);
+}
+
+#[tokio::test]
+async fn restored_stores_are_refused_until_a_forced_recovery() {
+    let mut cluster = start_cluster(3, |options| options.shard_count = Some(1)).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    back_up_stores(&mut cluster);
+    resume_cluster(&mut cluster).await;
+    ledger.clone().append_rows(1).await;
+    Ledger::create(&cluster.client, "lost", 20).await.promote_packs().await;
+    let lost_keys = list_object_keys(&cluster).await;
+
+    // Without the bucket, the only evidence is what the serving process remembers.
+    cluster.kill_node("s3").unwrap();
+    restore_stores(&mut cluster, &["store-0", "store-1", "store-2"]);
+    assert_refused_as_rolled_back(&cluster, "server-0", &ledger).await;
+    // The shard keeps the evidence.
+    cluster.kill_node("server-0").unwrap();
+    cluster.start_node("server-0").unwrap();
+    assert_refused_as_rolled_back(&cluster, "server-0", &ledger).await;
+
+    cluster.start_node("s3").unwrap();
+    ["store-0", "store-1", "store-2"].iter().for_each(|name| cluster.kill_node(name).unwrap());
+    let output = recover_store(&cluster, &["--lost-nodes=2,3", "--accept-data-loss"]);
+    assert!(output.status.success(), "{output:?}");
+    set_option(&mut cluster, "store-0", "peers", None);
+    cluster.start_node("store-0").unwrap();
+    wait_until_node_ready(&cluster, "server-0").await;
+    ledger.assert_intact().await;
+    let new_ledger = Ledger::create(&cluster.client, "new", 20).await;
+    new_ledger.promote_packs().await;
+    new_ledger.assert_intact().await;
+    let keys = list_object_keys(&cluster).await;
+    assert!(!lost_keys.is_empty() && lost_keys.iter().all(|key| keys.contains(key)), "{lost_keys:?} {keys:?}");
+    assert_eq!(cluster.get_bulk_probe().unwrap().get_stats().await.unwrap().overwrite_count, 0);
+}
+
+#[tokio::test]
+async fn founder_restored_from_before_the_growth_does_not_serve_alone() {
+    let mut cluster = start_cluster(1, |_| {}).await;
+    let mut ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    back_up_stores(&mut cluster);
+    resume_cluster(&mut cluster).await;
+    let initial_sequences = read_marker_sequences(&cluster).await;
+    add_store(&mut cluster, 1).await;
+    add_store(&mut cluster, 2).await;
+    wait_until_replicated_on(&cluster, &[0, 1, 2]).await;
+    // The shards are idle, so only the growth itself gives them new receipts.
+    wait_until("the marker has a new receipt of every shard", async || {
+        let sequences = read_marker_sequences(&cluster).await;
+        sequences.iter().zip(&initial_sequences).all(|(sequence, initial)| sequence > initial).then_some(())
+    })
+    .await;
+    ledger.append_rows(1).await;
+
+    ["server-0", "store-1", "store-2"].iter().for_each(|name| cluster.kill_node(name).unwrap());
+    set_option(&mut cluster, "store-0", "peers", None);
+    restore_stores(&mut cluster, &["store-0"]);
+    cluster.start_node("server-0").unwrap();
+    assert_refused_as_rolled_back(&cluster, "server-0", &ledger).await;
+}
+
+#[tokio::test]
+async fn nodes_that_a_forced_recovery_declared_lost_acknowledge_nothing() {
+    let mut cluster = start_cluster(3, |options| (options.servers, options.shard_count) = (2, Some(1))).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    // The last step is on both remaining nodes, so `store-0` has the ledger.
+    cluster.kill_node("store-1").unwrap();
+    cluster.client.session("other").transact(&[Statement::new("CREATE TABLE t (value)")]).await.unwrap();
+    ["server-0", "server-1", "store-0", "store-2"].iter().for_each(|name| cluster.kill_node(name).unwrap());
+    let output = recover_store(&cluster, &["--lost-nodes=2,3", "--accept-data-loss"]);
+    assert!(output.status.success(), "{output:?}");
+    set_option(&mut cluster, "store-0", "peers", None);
+    ["store-0", "server-0"].iter().for_each(|name| cluster.start_node(name).unwrap());
+    wait_until_node_ready(&cluster, "server-0").await;
+    ledger.clone().append_rows(1).await;
+
+    // The pause acts as a partition between the two histories.
+    ["store-0", "server-0"].iter().for_each(|name| cluster.signal_node(name, Signal::STOP).unwrap());
+    ["store-1", "store-2", "server-1"].iter().for_each(|name| cluster.start_node(name).unwrap());
+    assert_refused_as_rolled_back(&cluster, "server-1", &ledger).await;
+}
