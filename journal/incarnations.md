@@ -54,6 +54,10 @@ upgrade and one that applied it after would allocate different uids and epochs f
 The first version put the tombstone in every session image. The state machine's property test failed at once: the image
 of a pin changed when its session was deleted. Only the reply to an open has it now.
 
+It also used the session's id as the storage key. The disk takes keys of at most 23 bytes, so deleting a longer id stopped every
+store node at its next flush. The fault harness and the audit found that. The state machine's tests had not, because storage in
+memory had no limit. It has the same one now, and a tombstone's key is its sequence.
+
 ## Clients
 
 Marking only the retries is not enough. The first attempt may be the late one: it sits in a paused process's socket while
@@ -101,3 +105,10 @@ in the example it would destroy money that was already withdrawn.
   It is now recorded under its idempotency key. No test had combined the two.
 - croner takes a list of hours for an interval unless told otherwise, so `0 2,14 * * *` skipped 02:00 in spring and fired it twice
   in autumn. The only test used a single time.
+
+## Checks
+
+- The simulator's `deletes` suite passes seeds 0 to 59. With `QUIRELOG_DEFECT=no_session_incarnation_check`, 58 of them fail.
+- A 0.1.0 cluster was killed under a load of transfers and started on this version. It delivered the 25 messages that were left,
+  every workflow completed, and the cash added up.
+- Not measured: the cost of the lookup, which adds one read of the target's shard to each transaction that sends.

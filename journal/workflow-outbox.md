@@ -31,6 +31,8 @@ lock. So a started workflow holds back the next from the same outbox until it en
 ends would deadlock two ledgers that call each other. The price is that a message naming a workflow that no process
 has blocks its successors until an operator acts.
 
+A deleted receiver loses its rows too, which this design overlooked. See [incarnations.md](incarnations.md).
+
 ## Checks
 
 The message tests run with a crash before and after every commit. Removing the gate before a send passed all of them:

@@ -181,3 +181,23 @@ async fn call_within_the_session_survives_its_deletion_and_restore() {
     cluster.clock.offset_ms.store((2 * HOUR_MS) as _, Ordering::Relaxed);
     assert_eq!(api.get("/v1/sessions/a/workflows/w?wait_ms=50000").await.expect_ok()["status"], "completed");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn undelivered_call_in_the_tables_of_the_first_release_completes() {
+    let cluster = Cluster::start_app(1, create_messaging_app, |_| {}).await;
+    let (api, link) = (cluster.api(0), &cluster.nodes[0].link);
+    cluster.create_ledger("target", 0).await;
+    link.are_tombstones_held.send_replace(true);
+    run_workflow(&api, "a", "w", "call", json!("old"), "waiting").await;
+    let downgrade = "DROP TABLE _quirelog_workflow_calls; UPDATE _quirelog_workflow_state SET version = 1; \
+        UPDATE _quirelog_workflow_outbox SET message = json_remove(message, '$.start.binding', '$.start.caller.is_tracked')";
+    let file = edit_file(&export_session(&api, "a").await, downgrade);
+    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+    link.are_tombstones_held.send_replace(false);
+    assert_eq!(api.get_status("target").await["lsn"], 1);
+
+    import_session(&api, "a", "?engine_state=keep", file).await.expect_ok();
+    let workflow = api.get("/v1/sessions/a/workflows/w?wait_ms=30000").await.expect_ok();
+    assert_eq!(workflow["status"], "completed");
+    assert_eq!(api.query_value("target", "SELECT count(*) FROM items").await, 1);
+}
