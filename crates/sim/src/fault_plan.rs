@@ -36,6 +36,8 @@ pub enum Fault {
     DiskWipe(Host),
     /// A crash after which the disk has the applied state but no log.
     LogLoss(Host),
+    /// A crash after which damage has cut the log back to that of the last backup.
+    LogCut(Host),
     /// Damages some stored values and log entries, without stopping the process.
     DiskDamage(Host),
     /// A crash after which the disk has a few flipped bits, which the node can correct alone.
@@ -48,7 +50,14 @@ impl Fault {
         use Fault::*;
         matches!(
             self,
-            PowerLoss(_) | DiskBackup(_) | DiskRollback(_) | DiskWipe(_) | LogLoss(_) | DiskDamage(_) | BitFlips(_)
+            PowerLoss(_)
+                | DiskBackup(_)
+                | DiskRollback(_)
+                | DiskWipe(_)
+                | LogLoss(_)
+                | LogCut(_)
+                | DiskDamage(_)
+                | BitFlips(_)
         )
     }
 }
@@ -106,16 +115,19 @@ fn generate_server_faults(scenario: &Scenario) -> Vec<PlannedFault> {
 fn generate_disk_losses(scenario: &Scenario) -> Vec<PlannedFault> {
     let (world, stores) = (&scenario.world, scenario.list_stores());
     let (start_ms, lag_ms) = (world.draw_number(500..3_000), world.draw_number(500..2_500));
-    let stale_store = (stores.len() > 1).then(|| world.draw_item(&stores));
     let mut faults = Vec::new();
     for store in stores {
-        if Some(store) == stale_store {
+        if store == Host::Store(scenario.surviving_node) && scenario.store_count > 1 {
             let lag = world.draw_item(&[Fault::Isolation, Fault::Crash])(store);
             faults.push(plan_fault(lag, start_ms, lag_ms + world.draw_number(0..300)));
             continue;
         }
-        let loss = world.draw_item(&[Fault::DiskRollback, Fault::DiskRollback, Fault::DiskWipe, Fault::LogLoss])(store);
+        let loss = world.draw_item(&[Fault::DiskRollback, Fault::LogCut, Fault::DiskWipe, Fault::LogLoss])(store);
         faults.push(plan_fault(Fault::DiskBackup(store), start_ms + world.draw_number(0..lag_ms / 2), 0));
+        // Only a rollback needs the witness as evidence.
+        if !matches!(loss, Fault::DiskRollback(_)) && world.draw_chance(50) {
+            faults.push(plan_fault(Fault::PowerLoss(store), start_ms + lag_ms, 1));
+        }
         faults.push(plan_fault(loss, start_ms + lag_ms, world.draw_number(1..400)));
     }
     faults
@@ -199,6 +211,12 @@ fn generate_tolerated_faults(scenario: &Scenario) -> Vec<PlannedFault> {
                 }
             }
         }
+    }
+    if world.draw_chance(15) {
+        let start_ms = world.draw_number(0..FAULT_PHASE_MS);
+        faults.push(plan_fault(Fault::DiskBackup(lossy_store), start_ms, 0));
+        let cut_ms = start_ms + world.draw_number(1..1_000);
+        faults.push(plan_fault(Fault::LogCut(lossy_store), cut_ms, world.draw_number(1..500)));
     }
     // One node falls behind and one forgets everything, so the only current copies are those with flipped bits.
     if world.draw_chance(15) {

@@ -1,6 +1,7 @@
 //! The cluster shape and the thresholds of one seed. All are tiny, so that seconds of load reach every code path.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -29,6 +30,10 @@ pub struct Scenario {
     pub effects: EffectHistory,
     pub settings: ClusterSettings,
     pub store_count: u64,
+    /// In the `LostDisks` suite, the store node that lags but keeps its disk, unless it is the only one.
+    pub surviving_node: u64,
+    /// As of the last sample.
+    pub has_unready_store: AtomicBool,
     pub server_count: u64,
     pub sessions: Vec<SessionId>,
     pub max_page_count: u64,
@@ -49,6 +54,7 @@ impl Scenario {
         let shard_count = world.draw_item(&[1, 1, 2]);
         // The engine's own tables take about 20 pages.
         let small_budget_bytes = if suite == Suite::Pages { 64 << 10 } else { 256 << 10 };
+        let store_count = world.draw_item(if suite == Suite::LostDisks { &[1, 3, 3, 3, 4] } else { &[3, 3, 3, 4] });
         let create_session_id = |index| SessionId::new(&format!("ledger-{index}")).expect("the id is short");
         Self {
             network: Arc::new(Network::new(world.clone())),
@@ -62,7 +68,9 @@ impl Scenario {
                     * world.draw_item(&[small_budget_bytes, small_budget_bytes, 1 << 30]),
                 promotion_threshold_bytes: world.draw_item(&[4 << 10, 8 << 10, 32 << 10]),
             },
-            store_count: world.draw_item(if suite == Suite::LostDisks { &[1, 3, 3, 3, 4] } else { &[3, 3, 3, 4] }),
+            store_count,
+            surviving_node: 1 + world.draw_number(0..store_count),
+            has_unready_store: AtomicBool::new(false),
             server_count: world.draw_item(if suite == Suite::Pages { &[2, 2, 3] } else { &[1, 2, 2, 3] }),
             sessions: (0..world.draw_number(2..4)).map(create_session_id).collect(),
             max_page_count: world.draw_item(&[12, 40, 64]),

@@ -6,7 +6,7 @@ use quirelog_protocol::control::NodeId;
 use quirelog_protocol::net::{ConnectionId, serve_connection};
 use quirelog_store::driver::{Driver, DriverParts};
 use quirelog_store::memory::{DiskImage, MemoryDisk};
-use quirelog_store::node::{NodeStatus, format_disks};
+use quirelog_store::node::{NodeStatus, force_recovery, format_disks};
 use quirelog_store::storage::LogStorage;
 
 use crate::Check;
@@ -17,6 +17,8 @@ pub struct StoreNode {
     node: u64,
     pub disk: Arc<MemoryDisk>,
     pub backup: DiskImage,
+    /// The addresses of `--peers`.
+    seeds: Vec<String>,
     running: Option<(Arc<Driver>, Arc<SimulatedDisk>)>,
 }
 
@@ -27,7 +29,7 @@ impl StoreNode {
         format_disks(&disk.to_disks(), NodeId(node), scenario.settings, stores)
             .expect("an empty disk can be formatted");
         let backup = disk.image.lock().clone();
-        Self { node, disk, backup, running: None }
+        Self { node, disk, backup, seeds: scenario.list_store_addresses(), running: None }
     }
 
     pub fn start_process(&mut self, scenario: &Scenario) -> Process {
@@ -37,7 +39,7 @@ impl StoreNode {
         let parts = DriverParts {
             config: scenario.generate_node_config(node),
             cluster_id: is_formatted.then_some(scenario.settings.cluster_id),
-            seeds: scenario.list_store_addresses(),
+            seeds: self.seeds.clone(),
             disks: self.disk.to_disks(),
             scheduler: scheduler.clone(),
             transport: scenario.create_transport(host),
@@ -55,6 +57,16 @@ impl StoreNode {
             let error = run.await;
             world.record_violation(Check::NoCrash, format!("store node {node} stopped: {error:#}"));
         })
+    }
+
+    /// Makes this stopped node the only voter of its groups, as an operator does once the others are lost for good.
+    pub fn force_recovery(&mut self, scenario: &Scenario) {
+        self.seeds = vec![create_store_info(self.node).address];
+        let lost_nodes: Vec<_> = (1..=scenario.store_count).filter(|&node| node != self.node).map(NodeId).collect();
+        let outcomes = force_recovery(&self.disk.to_disks(), NodeId(self.node), &lost_nodes);
+        if !outcomes.as_ref().is_ok_and(|outcomes| outcomes.iter().all(|(_, outcome)| outcome.is_recovered())) {
+            scenario.world.record_violation(Check::Progress, format!("a forced recovery ended with {outcomes:?}"));
+        }
     }
 
     pub fn stop_disk_tasks(&mut self) {

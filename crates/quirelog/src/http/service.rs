@@ -221,9 +221,8 @@ impl Service {
 /// A generated key deduplicates the engine's own retries. It is a version 7 UUID, which the journal indexes cheaply.
 fn read_or_generate_key(headers: &HeaderMap, engine: &Engine) -> Result<String> {
     let values = headers.get_all(IDEMPOTENCY_KEY).iter().map(HeaderValue::as_bytes);
-    Ok(parse_key_header(values, headers.contains_key(ASSIGNMENT_VERSION))?.unwrap_or_else(|| {
-        uuid::Builder::from_unix_timestamp_millis(engine.clock.now_ms(), &rand::random()).as_uuid().to_string()
-    }))
+    Ok(parse_key_header(values, headers.contains_key(ASSIGNMENT_VERSION))?
+        .unwrap_or_else(|| quirelog_random::draw_time_ordered_uuid(engine.clock.now_ms()).to_string()))
 }
 
 /// hyper omits the body of a reply to HEAD only over HTTP/1.1.

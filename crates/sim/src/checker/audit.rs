@@ -21,13 +21,19 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Longer than any pin's timeout and any bulk request's delay.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub async fn run_audit(scenario: Arc<Scenario>) {
+/// Reads every page of every session, and returns the process that did.
+pub async fn verify_sessions(scenario: Arc<Scenario>) -> Server {
     let auditor = Server::connect(scenario.clone(), Host::Auditor).await;
     for session in &scenario.sessions {
         while auditor.check_result(read_session(&auditor, session).await).is_none() {
             sleep(RETRY_DELAY).await;
         }
     }
+    auditor
+}
+
+pub async fn run_audit(scenario: Arc<Scenario>) {
+    let auditor = verify_sessions(scenario.clone()).await;
     let deadline = Instant::now() + CLEANUP_TIMEOUT;
     while let Err(error) = check_cleanup(&auditor).await {
         if Instant::now() > deadline {

@@ -8,7 +8,7 @@ mod observed_store;
 mod reads;
 mod replicas;
 
-pub use audit::run_audit;
+pub use audit::{run_audit, verify_sessions};
 pub use effects::{EffectHistory, EffectId, OperationId, parse_effects};
 pub use history::{History, Step};
 pub use observed_store::ObservedStore;

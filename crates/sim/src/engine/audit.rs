@@ -1,14 +1,16 @@
 //! What the clients check after the fault phase.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
+use axum::body::Body;
 use futures::future::join_all;
-use http::Method;
+use http::{Method, Request, Response, StatusCode};
 use serde_json::Value;
 
 use super::client::Client;
 use crate::Check;
-use crate::environment::Host;
+use crate::environment::{Host, format_server_url};
 use crate::scenario::Scenario;
 
 /// How long a cluster that may have lost data is asked for each session.
@@ -33,7 +35,8 @@ pub async fn wait_for_recovery(scenario: Arc<Scenario>) {
     }
 }
 
-/// Reads every session, and requires the effects of all runnable workflows unless the faults can lose data.
+/// Reads every session, which must hold the effects of all runnable workflows. If the faults can lose data, a refusal
+/// is accepted too, once a process reports that it is not ready.
 pub async fn read_sessions(scenario: Arc<Scenario>) {
     let client = Client { scenario: scenario.clone(), host: Host::Client };
     let Scenario { world, effects, suite, .. } = &*scenario;
@@ -42,7 +45,10 @@ pub async fn read_sessions(scenario: Arc<Scenario>) {
         match client.read_effects(session).await {
             Some(_) if suite.can_lose_data() => return world.count_event("sessions.served_after_data_loss"),
             Some(list) => return effects.check_completeness(session, &list),
-            None if suite.can_lose_data() && world.get_time_ms() > deadline_ms => {
+            None if suite.can_lose_data()
+                && world.get_time_ms() > deadline_ms
+                && client.is_refusal_reported().await =>
+            {
                 return world.count_event("sessions.refused_after_data_loss");
             }
             None => world.sleep_randomly(50..250).await,
@@ -71,6 +77,17 @@ impl Client {
             previous_states = states;
             self.scenario.world.sleep_randomly(100..300).await;
         }
+    }
+
+    async fn is_refusal_reported(&self) -> bool {
+        let transport = self.scenario.create_transport(self.host);
+        let checks = self.scenario.list_servers().into_iter().map(|server| {
+            let request = Request::get(format!("{}/readyz", format_server_url(server))).body(Body::empty());
+            transport.send_http_request(request.expect("the URL is valid"))
+        });
+        let is_unready = |response: Response<Body>| response.status() == StatusCode::SERVICE_UNAVAILABLE;
+        self.scenario.has_unready_store.load(Ordering::Relaxed)
+            || join_all(checks).await.into_iter().flatten().any(is_unready)
     }
 
     /// Returns `Null` for an error that is not retryable.

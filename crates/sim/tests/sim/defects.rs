@@ -61,6 +61,26 @@ fn pause_that_fails_a_step_is_caught() {
 }
 
 #[test]
-fn acknowledgement_before_fsync_is_caught_through_the_engine() {
-    assert_defect_caught(Suite::Engine, Defect::AcknowledgeBeforeFsync, Check::Durability);
+fn retry_that_runs_after_a_delete_is_caught() {
+    assert_defect_caught(Suite::Deletes, Defect::NoSessionIncarnationCheck, Check::DeletesAreFinal);
+}
+
+#[test]
+fn work_that_runs_twice_after_a_delete_is_caught() {
+    assert_defect_caught(Suite::Deletes, Defect::NoSessionIncarnationCheck, Check::ExactlyOnce);
+}
+
+#[test]
+fn election_by_disks_with_evidence_of_loss_is_caught() {
+    assert_defect_caught(Suite::LostDisks, Defect::IgnoreEvidenceOfLoss, Check::ReplicaAgreement);
+}
+
+#[test]
+fn deleted_object_that_a_lagging_replica_needs_is_caught() {
+    assert_defect_caught(Suite::LostDisks, Defect::DeleteBeforeAllReplicas, Check::ConsistentReads);
+}
+
+#[test]
+fn serving_a_restored_cluster_is_caught() {
+    assert_defect_caught(Suite::RestoredCluster, Defect::NoHistoryCheck, Check::Durability);
 }

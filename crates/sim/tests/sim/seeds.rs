@@ -21,6 +21,7 @@ const PAGES_EVENTS: &[&str] = &[
     "fault.exits_during_scans",
     "fault.frames_late_or_duplicated",
     "fault.frames_lost",
+    "fault.log_cuts",
     "fault.log_losses",
     "fault.one_way_partitions",
     "fault.pauses",
@@ -97,6 +98,24 @@ fn engine_seeds_pass_and_reach_every_kind_of_event() {
 fn seeds_with_deletes_pass_and_reach_both_outcomes_of_a_call() {
     let events = ["sessions.deleted", "workflows.calls_not_run", "workflows.calls_with_unknown_outcome"];
     assert_seeds_pass(Suite::Deletes, 20, &events);
+}
+
+#[test]
+fn lost_disks_yield_the_acknowledged_data_or_a_refusal() {
+    let events = [
+        "fault.disk_rollbacks",
+        "fault.disk_wipes",
+        "fault.forced_recoveries",
+        "fault.log_cuts",
+        "fault.log_losses",
+        "sessions.refused_after_data_loss",
+    ];
+    assert_seeds_pass(Suite::LostDisks, 20, &events);
+}
+
+#[test]
+fn restored_cluster_yields_the_acknowledged_data_or_a_refusal() {
+    assert_seeds_pass(Suite::RestoredCluster, 10, &["fault.machine_restores", "sessions.refused_after_data_loss"]);
 }
 
 #[test]

@@ -1,16 +1,17 @@
 //! Runs the processes through the three phases of a simulation: faults, recovery under load, and the audit.
 
+mod faults;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
-use quirelog_store::memory::DiskImage;
 use tokio::sync::oneshot;
 
-use crate::bit_flips::flip_disk_bits;
 use crate::checker::ReplicaChecker;
-use crate::environment::{BulkCondition, Host, Process, World};
-use crate::fault_plan::{Fault, PlannedFault, generate_faults};
+use crate::environment::{Host, Process, World};
+use crate::fault_plan::generate_faults;
 use crate::scenario::{FAULT_PHASE_MS, Scenario};
 use crate::store_node::StoreNode;
 use crate::{Check, Suite, checker, engine, server};
@@ -61,7 +62,8 @@ impl Cluster {
         } else {
             self.run_until("the clients' last operations", |_| workload.as_mut().is_some_and(is_finished));
             if self.scenario.suite.can_lose_data() {
-                return self.run_to_end(Host::Client, "the last reads", engine::read_sessions(self.scenario.clone()));
+                self.run_to_end(Host::Client, "the last reads", engine::read_sessions(self.scenario.clone()));
+                return self.check_forced_recovery();
             }
             self.run_to_end(Host::Client, "the workflows", engine::wait_for_recovery(self.scenario.clone()));
             // New processes have empty caches.
@@ -74,6 +76,21 @@ impl Cluster {
         }
         self.run_to_end(Host::Auditor, "the end of the audit", checker::run_audit(self.scenario.clone()));
         self.run_until("ready store nodes", |cluster| cluster.stores.values().all(|store| store.get_status().is_ready));
+    }
+
+    /// The survivor lacks the newest commits, but every page of the state that it has must still be readable.
+    fn check_forced_recovery(&mut self) {
+        // Of four nodes, the survivor may have no replica of a group.
+        if self.scenario.suite != Suite::LostDisks || self.scenario.store_count != 3 {
+            return;
+        }
+        self.scenario.list_hosts().into_iter().for_each(|host| self.crash_process(host, u64::MAX));
+        let survivor = Host::Store(self.scenario.surviving_node);
+        self.stores.entry(survivor).and_modify(|store| store.force_recovery(&self.scenario));
+        self.start_times_ms.insert(survivor, 0);
+        let audit = checker::verify_sessions(self.scenario.clone()).map(drop);
+        self.run_to_end(Host::Auditor, "the sessions after a forced recovery", audit);
+        self.world.count_event("fault.forced_recoveries");
     }
 
     /// Replaces the process of `host`. The result tells when `main` has returned.
@@ -135,7 +152,9 @@ impl Cluster {
             self.replica_checker.check_disk(&self.world, host, &store.disk.image.lock());
         }
         if time_ms.is_multiple_of(STATUS_INTERVAL_MS) {
-            self.stores.values().for_each(|store| self.replica_checker.check_status(&self.world, store.get_status()));
+            let statuses: Vec<_> = self.stores.values().map(StoreNode::get_status).collect();
+            self.scenario.has_unready_store.store(statuses.iter().any(|status| !status.is_ready), Ordering::Relaxed);
+            statuses.into_iter().for_each(|status| self.replica_checker.check_status(&self.world, status));
         }
     }
 
@@ -148,109 +167,6 @@ impl Cluster {
     fn crash_process(&mut self, host: Host, restart_time_ms: u64) {
         self.kill_process(host);
         self.start_times_ms.insert(host, restart_time_ms);
-    }
-
-    fn isolate_host(&self, host: Host, end_ms: u64) {
-        for other in self.scenario.list_hosts().into_iter().chain([Host::Client]) {
-            self.scenario.network.block_until(host, other, end_ms);
-            self.scenario.network.block_until(other, host, end_ms);
-        }
-    }
-
-    fn inject_fault(&mut self, planned: PlannedFault) {
-        tracing::info!(?planned, "injecting a fault");
-        let PlannedFault { fault, start_ms, end_ms } = planned;
-        let name = match fault {
-            Fault::Crash(host) => {
-                self.crash_process(host, end_ms);
-                "fault.crashes"
-            }
-            Fault::PowerLoss(host) => {
-                self.isolate_host(host, end_ms);
-                self.crash_process(host, end_ms);
-                self.stores.get(&host).into_iter().for_each(|store| *store.disk.witness.lock() = None);
-                "fault.power_losses"
-            }
-            Fault::Pause(host) => {
-                self.processes.get_mut(&host).into_iter().for_each(|process| process.pause_until(end_ms));
-                "fault.pauses"
-            }
-            Fault::LongPause(host, duration_ms) => {
-                self.processes
-                    .get_mut(&host)
-                    .into_iter()
-                    .for_each(|process| process.pause_until(start_ms + duration_ms));
-                "fault.long_pauses"
-            }
-            Fault::GracefulStop(host) => {
-                self.stop_signals.remove(&host).into_iter().for_each(|signal| _ = signal.send(()));
-                return;
-            }
-            Fault::ClockJump(host) => {
-                self.processes.get_mut(&host).into_iter().for_each(|process| process.jump_clock(end_ms - start_ms));
-                "fault.clock_jumps"
-            }
-            Fault::Isolation(host) => {
-                self.isolate_host(host, end_ms);
-                "fault.isolations"
-            }
-            Fault::OneWayPartition(source, destination) => {
-                self.scenario.network.block_until(source, destination, end_ms);
-                "fault.one_way_partitions"
-            }
-            Fault::ConnectionReset(host) => {
-                self.scenario.network.reset_connections(host);
-                "fault.connection_resets"
-            }
-            Fault::UnreliableNetwork => {
-                self.scenario.network.degrade_until(end_ms);
-                "fault.unreliable_networks"
-            }
-            Fault::DiskStall(host) => {
-                self.stores[&host].stall_disk_until(end_ms);
-                "fault.disk_stalls"
-            }
-            Fault::DiskBackup(host) => {
-                self.stores.entry(host).and_modify(|store| store.backup = store.disk.image.lock().clone());
-                return;
-            }
-            Fault::DiskRollback(host) => {
-                self.crash_process(host, end_ms);
-                *self.stores[&host].disk.image.lock() = self.stores[&host].backup.clone();
-                "fault.disk_rollbacks"
-            }
-            Fault::MachineRestore(host) => {
-                self.inject_fault(PlannedFault { fault: Fault::DiskRollback(host), ..planned });
-                *self.stores[&host].disk.witness.lock() = None;
-                // The new history reuses the log positions of the old one.
-                self.replica_checker = ReplicaChecker::default();
-                "fault.machine_restores"
-            }
-            Fault::DiskWipe(host) => {
-                self.crash_process(host, end_ms);
-                *self.stores[&host].disk.image.lock() = DiskImage::default();
-                "fault.disk_wipes"
-            }
-            Fault::LogLoss(host) => {
-                self.crash_process(host, end_ms);
-                self.stores[&host].disk.image.lock().remove_log();
-                "fault.log_losses"
-            }
-            Fault::DiskDamage(host) => {
-                self.stores[&host].damage_disk(&self.world);
-                "fault.disk_damages"
-            }
-            Fault::BitFlips(host) => {
-                self.crash_process(host, end_ms);
-                flip_disk_bits(&self.world, &mut self.stores[&host].disk.image.lock());
-                "fault.bit_flips"
-            }
-            Fault::Bulk(condition) => {
-                self.scenario.bucket.set_condition(condition, end_ms);
-                if condition == BulkCondition::Down { "fault.bulk_outages" } else { "fault.unreliable_bulk_periods" }
-            }
-        };
-        self.world.count_event(name);
     }
 }
 
