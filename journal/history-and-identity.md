@@ -79,3 +79,14 @@ Two new clusters with one id that claim an empty prefix in the same instant both
 other cluster stops using the bucket at its next read.
 
 The gate and the claim concern only the cluster's own prefix, so a cluster with a new id can read another's objects.
+
+## Checks
+
+With the defect `no_history_check`, the three tests of `durability/history.rs` fail, and the simulator's suite
+`restored-cluster` reports lost steps. Without it, 100 seeds of that suite pass. The cost on the commit path is one more
+command per batch, not per step, and was not timed.
+
+Two surprises. The check turned the defects `vote_from_old_disk` and `acknowledge_before_fsync` from lost steps into
+refusals, so the tests that prove the checkers can see such a loss would pass for the wrong reason or fail; those defects
+now disable it too. And many tests took "the bucket is empty" and "no key is written twice" to be about all objects. They
+now leave out `meta/`.
