@@ -77,6 +77,7 @@ pub enum Defect {
     IgnoreEvidenceOfLoss,
     DeleteBeforeAllReplicas,
     NoIncarnationCheck,
+    IgnoreQuorumRestriction,
     /// A step's timeout counts the time in which its process was paused.
     WallClockStepTimeout,
     /// A scan takes the loss of its read-ahead task for the end of the pages.
