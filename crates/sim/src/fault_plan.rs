@@ -103,6 +103,11 @@ fn generate_server_faults(scenario: &Scenario) -> Vec<PlannedFault> {
         let fault = world.draw_item(&[Fault::GracefulStop, Fault::Crash])(world.draw_item(&servers));
         faults.push(plan_fault(fault, world.draw_number(0..FAULT_PHASE_MS), world.draw_number(1..500)));
     }
+    // To the process this is a long pause, after which it still owns its sessions.
+    if world.draw_chance(40) {
+        let (fault, start_ms) = (Fault::ClockJump(world.draw_item(&servers)), world.draw_number(0..FAULT_PHASE_MS));
+        faults.push(PlannedFault { fault, start_ms, end_ms: start_ms + world.draw_number(6_000..120_000) });
+    }
     if world.draw_chance(20) {
         let (start_ms, duration_ms) = (world.draw_number(3_000..FAULT_PHASE_MS), world.draw_number(6_000..35_000));
         let paused_servers = servers.iter().filter(|_| world.draw_chance(70));
