@@ -84,6 +84,8 @@ pub enum Defect {
     LostReadAheadEndsScan,
     /// A retry or a message reaches whichever incarnation its session has, and recreates a deleted one.
     NoSessionIncarnationCheck,
+    /// A flush drops the last epochs of deleted sessions from memory, so replicas diverge with equal usage.
+    FlushForgetsRemovedEpochs,
 }
 
 static PROCESS_DEFECT: LazyLock<Option<Defect>> = LazyLock::new(|| {

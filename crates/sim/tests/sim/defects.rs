@@ -84,3 +84,8 @@ fn deleted_object_that_a_lagging_replica_needs_is_caught() {
 fn serving_a_restored_cluster_is_caught() {
     assert_defect_caught(Suite::RestoredCluster, Defect::NoHistoryCheck, Check::Durability);
 }
+
+#[test]
+fn replica_that_diverges_with_equal_usage_is_caught() {
+    assert_defect_caught(Suite::Pages, Defect::FlushForgetsRemovedEpochs, Check::ReplicaAgreement);
+}

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{CommitRecord, PackId, SessionId, SessionUid, SlotId};
 use quirelog_protocol::shard::ShardSequence;
 
@@ -55,6 +56,9 @@ impl ShardMachine {
         writes.push(encode_value(keys::HEADER.to_vec(), &(&self.header, self.get_totals())));
         if unflushed.has_removed_epochs {
             writes.push(encode_value(keys::REMOVED_EPOCHS.to_vec(), &self.removed_epochs));
+            if has_defect(Defect::FlushForgetsRemovedEpochs) {
+                self.removed_epochs = Default::default();
+            }
         }
         if unflushed.has_history {
             writes.push(encode_value(keys::HISTORY.to_vec(), &self.history));
