@@ -4,17 +4,19 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::Context as _;
+use quirelog_engine::clock::CheckedClock;
+use quirelog_http::security::Security;
 use quirelog_protocol::net::TcpTransport;
 use quirelog_protocol::{StoreClient, StoreClientConfig};
+use quirelog_workflow::{Context, Registry};
 use rand::seq::SliceRandom;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::runtime::{Builder, Handle};
 
-use crate::clock::CheckedClock;
 use crate::options::ServeOptions;
-use crate::security::Security;
 use crate::server::Server;
-use crate::workflow::Registry;
 
 const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// An idle thread keeps the allocator's pages that it owns. The pool hands out tasks in rotation, so with tokio's 10 s a
@@ -37,6 +39,25 @@ struct CommandLine {
 impl App {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Registers `function` as the workflow `name`. Its input and output travel as JSON.
+    ///
+    /// # Panics
+    ///
+    /// If `name` is already registered.
+    pub fn workflow<I, O, F>(
+        mut self,
+        name: &str,
+        function: impl Fn(Context, I) -> F + Clone + Send + Sync + 'static,
+    ) -> Self
+    where
+        I: DeserializeOwned + Send,
+        O: Serialize,
+        F: Future<Output = crate::Result<O>> + Send,
+    {
+        self.registry.add_workflow(name, function);
+        self
     }
 
     /// Serves until SIGINT or SIGTERM, with the options on the process's command line.

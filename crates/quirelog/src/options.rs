@@ -6,12 +6,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use quirelog_engine::EngineConfig;
 use quirelog_pages::bulk::BulkOptions;
 use quirelog_pages::read::DiskCacheConfig;
 use quirelog_process::{is_loopback_authority, parse_duration, parse_size_bytes};
 use quirelog_protocol::net::TlsOptions;
-
-use crate::engine::EngineConfig;
 
 /// The engine's own retries of a request must find its idempotency record.
 const MIN_RETENTION: Duration = Duration::from_secs(600);

@@ -2,6 +2,12 @@
 
 use std::sync::Arc;
 
+use quirelog_engine::Engine;
+pub use quirelog_engine::clock::{Clock, ClockReading, SystemClock};
+pub use quirelog_engine::{EngineConfig, Limits};
+use quirelog_http::security::Security;
+pub use quirelog_http::{Listener, Transport, TransportError};
+use quirelog_http::{Router, Service, create_tcp_transport, serve_connections};
 use quirelog_pages::bulk::BulkStore;
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ServerId;
@@ -9,18 +15,13 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::App;
-pub use crate::clock::{Clock, ClockReading, SystemClock};
-use crate::engine::Engine;
-pub use crate::engine::{EngineConfig, Limits};
-pub use crate::http::{Listener, Peer, PeerError};
-use crate::http::{Service, serve_connections};
-use crate::security::Security;
 
 /// The HTTP listener and the engine behind it. Dropping it stops both without a handover.
 pub struct Server {
     service: Arc<Service>,
     listener_task: JoinHandle<()>,
     listener_guard: Option<DropGuard>,
+    transport: Option<Arc<dyn Transport>>,
 }
 
 impl Server {
@@ -31,7 +32,13 @@ impl Server {
         let shutdown = CancellationToken::new();
         let listener_task =
             tokio::spawn(serve_connections(listener, service.clone(), shutdown.clone().cancelled_owned()));
-        Ok(Self { service, listener_task, listener_guard: Some(shutdown.drop_guard()) })
+        Ok(Self { service, listener_task, listener_guard: Some(shutdown.drop_guard()), transport: None })
+    }
+
+    /// Replaces TCP, and with it `EngineConfig::peer_tls`, on the way to other serving processes. It takes effect in
+    /// `join_cluster`.
+    pub fn set_transport(&mut self, transport: Arc<dyn Transport>) {
+        self.transport = Some(transport);
     }
 
     /// Starts the engine, and returns its identity once the control group has registered it.
@@ -43,14 +50,16 @@ impl Server {
         clock: Arc<dyn Clock>,
         config: EngineConfig,
     ) -> anyhow::Result<ServerId> {
-        anyhow::ensure!(self.service.engine.get().is_none(), "this server has already joined a cluster");
-        let engine = Engine::start(store, bulk, clock, Arc::new(app.registry), config).await?;
-        Ok(self.service.engine.get_or_init(|| engine).membership.server)
+        anyhow::ensure!(self.service.router.get().is_none(), "this server has already joined a cluster");
+        let transport = self.transport.clone().unwrap_or_else(|| create_tcp_transport(config.peer_tls.clone()));
+        let engine = Engine::connect(store, bulk, clock, config).await?;
+        let router = Router::start(engine, Arc::new(app.registry), transport).await;
+        Ok(self.service.router.get_or_init(|| router).engine.membership.server)
     }
 
     /// Hands the sessions over, finishes the requests in progress, and leaves the cluster.
     pub async fn stop(mut self) {
-        let Some(engine) = self.service.engine.get() else { return };
+        let Some(Router { engine, .. }) = self.service.router.get().map(Arc::as_ref) else { return };
         engine.drain().await;
         self.listener_guard = None;
         if let Err(error) = (&mut self.listener_task).await {
@@ -62,7 +71,7 @@ impl Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
-        if let Some(engine) = self.service.engine.get() {
+        if let Some(Router { engine, .. }) = self.service.router.get().map(Arc::as_ref) {
             engine.abort();
         }
     }

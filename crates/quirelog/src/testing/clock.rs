@@ -1,9 +1,8 @@
 //! A clock that moves only when the test moves it.
 
 use futures::future::BoxFuture;
+use quirelog_engine::clock::Clock;
 use tokio::sync::watch;
-
-use crate::clock::Clock;
 
 pub struct ManualClock {
     now_ms: watch::Sender<u64>,

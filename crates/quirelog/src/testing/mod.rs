@@ -37,18 +37,19 @@ pub use crash::CrashPlan;
 use crash::{DurableStore, StoreConnection};
 use jiff::Timestamp;
 use object_store::memory::InMemory;
+use quirelog_engine::clock::Clock;
+pub use quirelog_engine::error::{Error as RequestError, ErrorCode};
+use quirelog_engine::{Engine, EngineConfig};
 use quirelog_format::{ShardId, WorkflowSummary};
+use quirelog_http::{Router, create_tcp_transport};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{Query, Reply, SessionFilter};
 use quirelog_state::MemoryStore;
+use quirelog_workflow::{Registry, convert_to_ms, convert_to_timestamp};
+pub use requests::TestRequest;
 
 use crate::App;
-use crate::clock::Clock;
-use crate::engine::{Engine, EngineConfig};
-pub use crate::error::{Error as RequestError, ErrorCode};
-use crate::workflow::{Registry, convert_to_ms, convert_to_timestamp};
-pub use requests::TestRequest;
 
 /// 2030-01-01T00:00:00Z.
 const START_TIME_MS: u64 = 1_893_456_000_000;
@@ -67,14 +68,14 @@ pub struct TestEngine {
 }
 
 struct Process {
-    engine: Arc<Engine>,
+    router: Arc<Router>,
     connection: Arc<StoreConnection>,
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        self.engine.abort();
-        self.connection.close(self.engine.membership.server);
+        self.router.engine.abort();
+        self.connection.close(self.router.engine.membership.server);
     }
 }
 
@@ -128,7 +129,7 @@ impl TestEngine {
         let run = async {
             while self.find_next_wake_ms().await?.is_some_and(|wake_ms| wake_ms <= self.clock.now_ms()) {
                 let progress = durable.progress.notified();
-                self.call_process(async |engine| engine.wake_due_sessions().await).await??;
+                self.call_process(async |router| router.engine.wake_due_sessions().await).await??;
                 let _ = tokio::time::timeout(POLL_INTERVAL, progress).await;
             }
             Ok(())
@@ -175,13 +176,13 @@ impl TestEngine {
     }
 
     /// Runs `call` on the process, and again on its successor after each crash.
-    async fn call_process<T>(&mut self, call: impl AsyncFn(&Arc<Engine>) -> T) -> Result<T> {
+    async fn call_process<T>(&mut self, call: impl AsyncFn(&Router) -> T) -> Result<T> {
         loop {
             let process = self.ensure_process().await?;
             tokio::select! {
                 biased;
                 () = process.connection.wait_until_cut() => {}
-                value = call(&process.engine) => return Ok(value),
+                value = call(&process.router) => return Ok(value),
             }
         }
     }
@@ -193,8 +194,9 @@ impl TestEngine {
             }
             let connection = self.durable.connect();
             let (bulk, clock, registry) = (self.bulk.clone(), self.clock.clone(), self.registry.clone());
-            let engine = Engine::start(connection.clone(), bulk, clock, registry, EngineConfig::default()).await?;
-            self.process = Some(Process { engine, connection });
+            let engine = Engine::connect(connection.clone(), bulk, clock, EngineConfig::default()).await?;
+            let router = Router::start(engine, registry, create_tcp_transport(None)).await;
+            self.process = Some(Process { router, connection });
         }
     }
 }

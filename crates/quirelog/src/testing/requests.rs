@@ -3,14 +3,14 @@
 use anyhow::{Result, bail};
 use http::Method;
 use quirelog_format::SessionId;
+use quirelog_http::{SessionRequest, check_query_names};
+use quirelog_workflow::{JournalEntry, JournalPage, Status, WorkflowInfo, WorkflowPage};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use uuid::Uuid;
 
 use super::TestEngine;
-use crate::http::{SessionRequest, check_query_names};
-use crate::workflow::{JournalEntry, JournalPage, Status, WorkflowInfo, WorkflowPage};
 
 /// A request for a route under `/v1/sessions/{session}`, for [`TestEngine::send_request`].
 #[derive(Clone, Debug, Default)]
@@ -51,7 +51,7 @@ impl TestEngine {
         let mut session_request = SessionRequest::new(SessionId::new(session)?, method, request.segments, key, body)?;
         session_request.uri = format!("{}?{}", session_request.uri, request.query).parse()?;
         check_query_names(session_request.route, &session_request.uri)?;
-        let response = self.call_process(async |engine| engine.call_session(&session_request).await).await??;
+        let response = self.call_process(async |router| router.call_session(&session_request).await).await??;
         let body = axum::body::to_bytes(response.into_body(), usize::MAX).await?;
         Ok(serde_json::from_slice(if body.is_empty() { b"null" } else { &body })?)
     }

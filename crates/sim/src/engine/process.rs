@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use http::{Request, Response};
 use quirelog::security::Security;
-use quirelog::server::{Clock, EngineConfig, Listener, Peer, PeerError, Server};
+use quirelog::server::{Clock, EngineConfig, Listener, Server, Transport, TransportError};
 use quirelog_protocol::net::Stream;
 use tokio::sync::{mpsc, oneshot};
 
@@ -27,6 +27,7 @@ pub async fn run_engine(scenario: Arc<Scenario>, host: Host, stop_signal: onesho
     let config = generate_config(&scenario, host);
     let listener = SimulatedListener(scenario.network.bind_listener(host));
     let mut server = Server::listen(listener, &config.limits, Security::default()).expect("the address is loopback");
+    server.set_transport(scenario.create_transport(host));
     let serve = async {
         let store = ObservedStore::connect(scenario.clone(), host).await;
         let bulk = Arc::new(BulkClient { bucket: scenario.bucket.clone(), host });
@@ -53,7 +54,6 @@ fn generate_config(scenario: &Scenario, host: Host) -> EngineConfig {
     let mut config = EngineConfig {
         name: format!("{host:?}"),
         url: format_server_url(host),
-        peer: Some(scenario.create_transport(host)),
         pages: scenario.generate_pages_config(),
         failover_timeout: Duration::from_millis(world.draw_item(&[1_000, 10_000, 10_000])),
         garbage_collection_interval: Duration::from_millis(world.draw_item(&[200, 2_000])),
@@ -82,12 +82,12 @@ impl Listener for SimulatedListener {
     }
 }
 
-impl Peer for HostTransport {
-    fn send_request(&self, request: Request<Body>) -> BoxFuture<'static, Result<Response<Body>, PeerError>> {
+impl Transport for HostTransport {
+    fn send_request(&self, request: Request<Body>) -> BoxFuture<'static, Result<Response<Body>, TransportError>> {
         self.network.world.count_event("requests.between_servers");
         let convert_error = |error| match error {
-            HttpError::Refused => PeerError::NotSent("connection refused".to_owned()),
-            HttpError::NoReply => PeerError::NoReply("connection closed".to_owned()),
+            HttpError::Refused => TransportError::NotSent("connection refused".to_owned()),
+            HttpError::NoReply => TransportError::NoReply("connection closed".to_owned()),
         };
         self.send_http_request(request).map(move |result| result.map_err(convert_error)).boxed()
     }

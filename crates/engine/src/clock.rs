@@ -1,0 +1,73 @@
+//! The wall clock. It times wake-ups and retention, and retention also consults the store nodes' clocks.
+
+mod checked;
+
+use std::time::{Duration, SystemTime};
+
+pub use checked::CheckedClock;
+use futures::future::BoxFuture;
+
+/// The longest monotonic sleep between two readings of the wall clock, which bounds the effect of a clock step.
+const MAX_SLEEP_MS: u64 = 1_000;
+
+/// A clock's time, and how wrong it may be.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockReading {
+    /// Unix time in milliseconds.
+    pub now_ms: u64,
+    /// How far `now_ms` is ahead of an independent clock. Either of the two may be the wrong one.
+    pub lead_ms: i64,
+}
+
+impl ClockReading {
+    /// The time at which a retention period starts.
+    pub fn latest_ms(self) -> u64 {
+        self.now_ms.saturating_add_signed(-self.lead_ms.min(0))
+    }
+
+    /// The time that decides whether a retention period has ended.
+    pub fn earliest_ms(self) -> u64 {
+        self.now_ms.saturating_add_signed(-self.lead_ms.max(0))
+    }
+}
+
+pub trait Clock: Send + Sync + 'static {
+    /// Unix time in milliseconds.
+    fn now_ms(&self) -> u64;
+
+    /// `now_ms` rounded up instead of down. A duration measured from it cannot end early.
+    fn now_ceiling_ms(&self) -> u64 {
+        self.now_ms() + 1
+    }
+
+    /// The default is for a clock that has no other to compare with.
+    fn read_time(&self) -> ClockReading {
+        ClockReading { now_ms: self.now_ms(), lead_ms: 0 }
+    }
+
+    /// Resolves once `now_ms` is at least `time_ms`.
+    fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()>;
+}
+
+pub struct SystemClock;
+
+impl Clock for SystemClock {
+    fn now_ms(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+            + quirelog_faults::get_clock_offset_ms()
+    }
+
+    fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()> {
+        Box::pin(async move {
+            while let remaining_ms @ 1.. = time_ms.saturating_sub(SystemClock.now_ms()) {
+                tokio::time::sleep(Duration::from_millis(remaining_ms.min(MAX_SLEEP_MS))).await;
+            }
+        })
+    }
+}
+
+/// Formats Unix time as RFC 3339 in UTC. A time after the year 9999 saturates.
+pub fn format_time(time_ms: u64) -> String {
+    let timestamp = i64::try_from(time_ms).ok().and_then(|time_ms| jiff::Timestamp::from_millisecond(time_ms).ok());
+    format!("{:.3}", timestamp.unwrap_or(jiff::Timestamp::MAX))
+}

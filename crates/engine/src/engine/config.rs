@@ -1,0 +1,86 @@
+//! Settings of an engine.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quirelog_pages::PagesConfig;
+use quirelog_protocol::Store;
+use quirelog_sqlite::PoolOptions;
+use tokio::runtime::Handle;
+
+pub struct EngineConfig {
+    pub name: String,
+    /// Where other processes reach this one's HTTP API.
+    pub url: String,
+    /// Authenticates this process to the others when it forwards a request.
+    pub peer_tls: Option<rustls::ClientConfig>,
+    pub limits: Limits,
+    pub pages: PagesConfig,
+    pub pool: PoolOptions,
+    pub max_open_sessions: usize,
+    /// How long a request is routed again after its session lost its owner.
+    pub failover_timeout: Duration,
+    /// Time between two listings of a shard's due sessions, while any are due.
+    pub due_poll_interval: Duration,
+    pub garbage_collection_interval: Duration,
+    pub sweep_interval: Duration,
+    /// A runtime and a store client that SQL cannot starve. Without them, heartbeats share the engine's.
+    pub heartbeat_channel: Option<(Handle, Arc<dyn Store>)>,
+}
+
+impl Default for EngineConfig {
+    fn default() -> Self {
+        Self {
+            name: "local".to_owned(),
+            url: "http://127.0.0.1:0".to_owned(),
+            peer_tls: None,
+            limits: Limits::default(),
+            pages: PagesConfig::default(),
+            pool: PoolOptions::default(),
+            max_open_sessions: 65_536,
+            failover_timeout: Duration::from_secs(10),
+            due_poll_interval: Duration::from_millis(250),
+            garbage_collection_interval: Duration::from_secs(2),
+            sweep_interval: Duration::from_secs(900),
+            heartbeat_channel: None,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Limits {
+    /// HTTP connections, those of peers included. Further ones are closed at once.
+    pub max_connections: usize,
+    /// How long a connection may take to deliver its next request's headers, idle time included.
+    pub header_timeout: Duration,
+    pub max_request_bytes: usize,
+    pub max_result_bytes: usize,
+    /// Memory for all requests in progress. One slot's requests may use a quarter of it.
+    pub request_memory_bytes: usize,
+    /// Steps of one session that may be queued or running, and the same number of queries.
+    pub max_queued_steps: usize,
+    /// Transactions of all sessions that may run on blocking threads at once.
+    pub max_blocking_steps: usize,
+    /// How long a transaction may occupy an async worker.
+    pub inline_budget: Duration,
+    /// How long idempotency keys and finished workflows are kept.
+    pub retention: Duration,
+    pub sqlite: quirelog_sqlite::Limits,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_connections: 16_384,
+            header_timeout: Duration::from_secs(120),
+            max_request_bytes: 16 << 20,
+            max_result_bytes: 32 << 20,
+            request_memory_bytes: 256 << 20,
+            max_queued_steps: 2_048,
+            max_blocking_steps: 64,
+            inline_budget: Duration::from_millis(5),
+            retention: Duration::from_secs(45 * 86_400),
+            sqlite: quirelog_sqlite::Limits::default(),
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Refuses a request that is bound to an earlier incarnation of its session. See journal/incarnations.md.
+
+use std::sync::Arc;
+
+use quirelog_faults::{Defect, has_defect};
+use quirelog_format::SessionId;
+use quirelog_protocol::shard::{Query, Reply, ShardSequence, Tombstone};
+
+use super::Engine;
+use crate::error::{Error, ErrorCode, Result};
+use crate::session::Session;
+
+/// The incarnation that a session had, or was to get next, at one sequence of its shard.
+#[derive(Clone, Copy)]
+pub struct BoundSession<'a> {
+    pub id: &'a SessionId,
+    pub sequence: ShardSequence,
+}
+
+impl BoundSession<'_> {
+    /// Fails if `last_delete` came after the bound sequence.
+    pub fn check_incarnation(self, last_delete: Option<ShardSequence>) -> Result<()> {
+        if last_delete.is_none_or(|sequence| sequence <= self.sequence) || has_defect(Defect::NoSessionIncarnationCheck)
+        {
+            return Ok(());
+        }
+        let detail = format!("session {:?} was deleted while the request was in progress", self.id.as_str());
+        Err(Error::new(ErrorCode::SessionDeleted, detail))
+    }
+}
+
+impl Engine {
+    /// Like `open_session`, for one incarnation. Every handler of a client's request uses it.
+    pub async fn open_bound_session(self: &Arc<Self>, target: BoundSession<'_>, create: bool) -> Result<Arc<Session>> {
+        let session = self.open_session(target.id, create).await?;
+        target.check_incarnation(session.pages().last_delete())?;
+        Ok(session)
+    }
+
+    /// Afterwards this process binds requests to a sequence that covers the tombstone.
+    pub async fn fetch_tombstone(&self, session: &SessionId) -> Result<Option<Tombstone>> {
+        let shard = self.find_shard(session);
+        let Reply::Tombstone(tombstone) = self.store.query(shard, Query::GetTombstone(session.clone())).await? else {
+            return Err(Error::from_unexpected_reply("GetTombstone"));
+        };
+        Ok(tombstone.inspect(|tombstone| self.membership.observe_sequence(shard, tombstone.sequence)))
+    }
+}

@@ -1,0 +1,229 @@
+//! The serving process without its listener: membership, open sessions and background work.
+
+mod background;
+mod config;
+mod history;
+mod incarnation;
+mod load_meter;
+mod membership;
+mod session_table;
+
+use std::panic::AssertUnwindSafe;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use anyhow::Context;
+pub use config::{EngineConfig, Limits};
+use futures::StreamExt;
+use futures::{FutureExt, TryFutureExt};
+use history::History;
+pub use incarnation::BoundSession;
+use membership::Membership;
+use quirelog_format::{SLOT_COUNT, SessionId, ShardId};
+use quirelog_pages::Pages;
+use quirelog_pages::bulk::{BulkGate, BulkStore};
+use quirelog_protocol::Store;
+use quirelog_protocol::control::ServerInfo;
+use quirelog_sqlite::ConnectionPool;
+use session_table::SessionTable;
+use tokio::runtime::Handle;
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::clock::Clock;
+use crate::error::{Error, ErrorCode, Result};
+use crate::session::{Runner, Session};
+
+/// Bounds each stage of a graceful stop, since the store may be stopping too.
+const STOP_STAGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long an open may wait behind failing opens of the same session.
+const OPEN_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Runs the work that a session's summary has scheduled.
+pub trait SessionWaker: Send + Sync {
+    /// Called whenever the wake time of `session` has passed. It must not block, and a repeated call must be harmless.
+    fn wake_session(self: Arc<Self>, session: &Arc<Session>);
+}
+
+pub struct Engine {
+    pub config: EngineConfig,
+    pub clock: Arc<dyn Clock>,
+    pub store: Arc<dyn Store>,
+    pub pages: Pages,
+    pub membership: Membership,
+    pub history: History,
+    pub runner: Arc<Runner>,
+    waker: OnceLock<Weak<dyn SessionWaker>>,
+    sessions: SessionTable,
+    pacing: background::Pacing,
+    stopped: CancellationToken,
+}
+
+impl Engine {
+    /// Reads the cluster map and checks bulk storage. The process owns no slot until `start`.
+    pub async fn connect(
+        store: Arc<dyn Store>,
+        bulk: Arc<dyn BulkStore>,
+        clock: Arc<dyn Clock>,
+        mut config: EngineConfig,
+    ) -> anyhow::Result<Arc<Self>> {
+        let info = ServerInfo { name: config.name.clone(), url: config.url.clone(), is_draining: false };
+        let membership = Membership::connect(&*store, info).await;
+        let settings = membership.get_routes().map.settings;
+        let gate = BulkGate::default();
+        let history = History::start(store.clone(), bulk.clone(), gate.clone(), settings, membership.server).await?;
+        config.pages.read.bulk.gate = gate;
+        let pages = Pages::new(store.clone(), bulk, settings, membership.server, config.pages.clone())
+            .context("cannot create the page cache")?;
+        let runner = Runner::new(ConnectionPool::new(config.pool.clone()), config.limits.clone(), clock.clone());
+        let engine = Arc::new(Self {
+            config,
+            clock,
+            store,
+            pages,
+            membership,
+            history,
+            runner: Arc::new(runner),
+            waker: OnceLock::new(),
+            sessions: SessionTable::new(),
+            pacing: background::Pacing::new(),
+            stopped: CancellationToken::new(),
+        });
+        Ok(engine)
+    }
+
+    /// Starts the background tasks, and returns once the process has joined the cluster. On a current-thread runtime,
+    /// long steps block the thread. The tasks run until `stop` or `abort`.
+    pub async fn start(self: &Arc<Self>, waker: Weak<dyn SessionWaker>) {
+        assert!(self.waker.set(waker).is_ok(), "an engine starts once");
+        self.spawn_tasks();
+        self.membership.wait_until_registered().await;
+    }
+
+    /// Returns a session of a slot that this process owns. Without `create`, an absent session is `not_found`.
+    pub async fn open_session(self: &Arc<Self>, id: &SessionId, create: bool) -> Result<Arc<Session>> {
+        let version = self.require_assignment(id)?;
+        if let Some(session) = self.sessions.find(id, version) {
+            return Ok(session);
+        }
+        if self.stopped.is_cancelled() {
+            return Err(Error::unavailable("this process has stopped"));
+        }
+        // Eviction keeps the table near its capacity, unless that many sessions are in use.
+        if self.sessions.count_sessions() >= 2 * self.config.max_open_sessions {
+            return Err(Error::new(ErrorCode::Overloaded, "too many sessions are open in this process"));
+        }
+        let queued_at = Instant::now();
+        let open = async {
+            // Opens of one session run in turn. Without this, each waiter would add a store timeout to those behind it.
+            if queued_at.elapsed() >= OPEN_QUEUE_TIMEOUT {
+                let detail = format!("earlier opens of the session failed for {OPEN_QUEUE_TIMEOUT:?}");
+                return Err(Error::unavailable(detail));
+            }
+            let shard = self.find_shard(id);
+            self.history.check_shard(shard)?;
+            let owned = self.pages.open_session(id.clone(), version, create).await.map_err(|error| match error {
+                quirelog_pages::Error::NotFound => Error::session_not_found(id),
+                quirelog_pages::Error::StoreUnavailable(_) => Error::ownership_lost(error.to_string()),
+                error => error.into(),
+            })?;
+            self.history.wait_for_generation(shard, owned.epoch()).await?;
+            Ok(Arc::new(Session::new(owned, &self.runner, version)))
+        };
+        // Opens are rare, and their future would enlarge that of every step.
+        let session = Box::pin(self.sessions.find_or_open(id, version, open)).await?;
+        if self.require_assignment(id) != Ok(session.assignment_version) {
+            session.abandon();
+            return Err(Error::ownership_lost("the slot's assignment changed while the session was opened"));
+        }
+        self.wake_if_due(&session);
+        Ok(session)
+    }
+
+    /// Hands the slots to the other processes, if there are any.
+    pub async fn drain(&self) {
+        self.membership.start_draining();
+        let server = self.membership.server;
+        let handover = self.membership.wait_for_routes(|routes| {
+            let has_successor = routes.map.servers.iter().any(|(id, info)| *id != server && !info.is_draining);
+            !has_successor || routes.map.slots.iter().all(|slot| slot.server != Some(server))
+        });
+        if timeout(STOP_STAGE_TIMEOUT, handover).await.is_err() {
+            tracing::warn!("slots were not handed over within {STOP_STAGE_TIMEOUT:?}");
+        }
+    }
+
+    /// Closes every session and leaves the cluster.
+    pub async fn stop(&self) {
+        self.stopped.cancel();
+        let sessions = futures::stream::iter(self.sessions.remove_where(0..SLOT_COUNT, |_| true));
+        let leave = async {
+            sessions.for_each_concurrent(1_024, |session| async move { session.close().await }).await;
+            self.membership.leave(&*self.store).await;
+        };
+        if timeout(STOP_STAGE_TIMEOUT, leave).await.is_err() {
+            tracing::warn!("the store did not confirm the stop within {STOP_STAGE_TIMEOUT:?}");
+        }
+    }
+
+    /// Stops as a crash would: closes every session locally and ends the background tasks.
+    pub fn abort(&self) {
+        self.stopped.cancel();
+        self.sessions.remove_where(0..SLOT_COUNT, |_| true).iter().for_each(|session| session.abandon());
+    }
+
+    pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.membership.get_routes().map.settings.shard_count).map(ShardId)
+    }
+
+    pub fn find_shard(&self, session: &SessionId) -> ShardId {
+        session.slot().shard(self.membership.get_routes().map.settings.shard_count)
+    }
+
+    /// Returns the version of the assignment that gives this process the slot of `id`.
+    fn require_assignment(&self, id: &SessionId) -> Result<u64> {
+        let assignment = self.membership.get_routes().get_assignment(id);
+        if assignment.server != Some(self.membership.server) {
+            return Err(Error::ownership_lost("this process does not own the session's slot"));
+        }
+        Ok(assignment.version)
+    }
+
+    fn wake_if_due(&self, session: &Arc<Session>) {
+        if session.summary().wake_at_ms.is_some_and(|wake_at_ms| wake_at_ms <= self.clock.now_ms())
+            && let Some(waker) = self.waker.get().and_then(Weak::upgrade)
+        {
+            waker.wake_session(session);
+        }
+    }
+
+    fn spawn_tasks(self: &Arc<Self>) {
+        let runtime = Handle::current();
+        let (heartbeat_runtime, heartbeat_store) =
+            self.config.heartbeat_channel.clone().unwrap_or_else(|| (runtime.clone(), self.store.clone()));
+        let worker_metrics = runtime.metrics();
+        self.spawn_task(&heartbeat_runtime, |engine| async move {
+            let load_meter = load_meter::LoadMeter::new(worker_metrics, &engine.runner.step_counts);
+            engine.membership.send_heartbeats(&*heartbeat_store, load_meter).await
+        });
+        self.spawn_task(&runtime, |engine| async move { engine.membership.watch_map(&*engine.store).await });
+        self.spawn_task(&runtime, |engine| async move { engine.history.watch_bucket(&engine.membership).await });
+        self.spawn_task(&runtime, background::close_unused_sessions);
+        quirelog_allocator::start_release_thread(background::MEMORY_RELEASE_INTERVAL);
+        let started_at = Instant::now();
+        for shard in self.list_shards() {
+            self.spawn_task(&runtime, |engine| background::poll_due_sessions(engine, shard, started_at));
+            self.spawn_task(&runtime, |engine| background::collect_garbage(engine, shard));
+            self.spawn_task(&runtime, |engine| async move { engine.history.watch_shard(shard).await });
+        }
+    }
+
+    fn spawn_task<F>(self: &Arc<Self>, runtime: &Handle, create_task: impl FnOnce(Arc<Self>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let task = self.stopped.clone().run_until_cancelled_owned(create_task(self.clone()));
+        // Without one of these tasks the process would keep its slots but not serve them. After an exit they move.
+        runtime.spawn(AssertUnwindSafe(task).catch_unwind().map_err(|_| std::process::abort()));
+    }
+}

@@ -1,0 +1,186 @@
+//! The engine's error type, which is also the body of every HTTP error reply.
+
+use quirelog_format::SessionId;
+use quirelog_protocol::StoreError;
+use quirelog_protocol::shard::ShardSequence;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    InvalidRequest,
+    SqlError,
+    InvalidDatabase,
+    Unauthenticated,
+    Forbidden,
+    NotFound,
+    SessionDeleted,
+    MethodNotAllowed,
+    AlreadyExists,
+    IdempotencyConflict,
+    SnapshotExpired,
+    LimitExceeded,
+    StepTimeout,
+    Overloaded,
+    HotTierFull,
+    BulkUnavailable,
+    Unavailable,
+    CorruptData,
+    InternalError,
+}
+
+/// What is known about a write that failed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    #[default]
+    NotCommitted,
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Deserialize)]
+#[error("{detail}")]
+pub struct Error {
+    pub code: ErrorCode,
+    pub detail: String,
+    #[serde(default)]
+    pub outcome: Outcome,
+    /// For an error in a list of statements, the index of the one that failed.
+    pub statement_index: Option<usize>,
+    /// The session's epoch ended, or this process does not own its slot. The request can be routed again at once.
+    #[serde(default)]
+    pub is_ownership_lost: bool,
+    /// Set if the client bound its request to a sequence that was out of date on arrival. It may send it again with this.
+    #[serde(skip)]
+    pub current_sequence: Option<ShardSequence>,
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+impl Error {
+    pub fn new(code: ErrorCode, detail: impl Into<String>) -> Self {
+        let outcome = Outcome::NotCommitted;
+        Self {
+            code,
+            detail: detail.into(),
+            outcome,
+            statement_index: None,
+            is_ownership_lost: false,
+            current_sequence: None,
+        }
+    }
+
+    pub fn invalid_request(detail: impl Into<String>) -> Self {
+        Self::new(ErrorCode::InvalidRequest, detail)
+    }
+
+    pub fn forbidden(detail: impl Into<String>) -> Self {
+        Self::new(ErrorCode::Forbidden, detail)
+    }
+
+    pub fn not_found(detail: impl Into<String>) -> Self {
+        Self::new(ErrorCode::NotFound, detail)
+    }
+
+    pub fn session_not_found(session: &SessionId) -> Self {
+        Self::not_found(format!("session {:?} does not exist", session.as_str()))
+    }
+
+    pub fn limit_exceeded(detail: impl Into<String>) -> Self {
+        Self::new(ErrorCode::LimitExceeded, detail)
+    }
+
+    pub fn unavailable(detail: impl Into<String>) -> Self {
+        Self::new(ErrorCode::Unavailable, detail)
+    }
+
+    /// An invariant of the engine is broken.
+    pub fn internal(detail: impl Into<String>) -> Self {
+        Self::new(ErrorCode::InternalError, detail)
+    }
+
+    pub fn ownership_lost(detail: impl Into<String>) -> Self {
+        Self { is_ownership_lost: true, ..Self::unavailable(detail) }
+    }
+
+    pub fn with_outcome(self, outcome: Outcome) -> Self {
+        Self { outcome, ..self }
+    }
+
+    /// Whether the same request may succeed later.
+    pub fn is_retryable(&self) -> bool {
+        use ErrorCode::*;
+        matches!(self.code, Overloaded | HotTierFull | BulkUnavailable | Unavailable)
+    }
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        let code = match error.sqlite_error_code() {
+            Some(rusqlite::ErrorCode::TooBig | rusqlite::ErrorCode::DiskFull) => ErrorCode::LimitExceeded,
+            // SQLite reads only pages that passed their checksums, so it was imported or written this way.
+            Some(rusqlite::ErrorCode::DatabaseCorrupt) => ErrorCode::InvalidDatabase,
+            _ => ErrorCode::SqlError,
+        };
+        match error {
+            // The default text repeats the whole statement.
+            rusqlite::Error::SqlInputError { msg, .. } => Self::new(code, msg),
+            error => Self::new(code, error.to_string()),
+        }
+    }
+}
+
+impl From<quirelog_pages::Error> for Error {
+    fn from(error: quirelog_pages::Error) -> Self {
+        use quirelog_pages::Error::*;
+        let code = match error {
+            Fenced => return Self::ownership_lost(error.to_string()),
+            NotFound => ErrorCode::NotFound,
+            AlreadyExists => ErrorCode::AlreadyExists,
+            PinExpired => ErrorCode::SnapshotExpired,
+            SnapshotLimit(_) => {
+                return Self::limit_exceeded(format!("{error}; release some, which GET /snapshots lists"));
+            }
+            ShardOverloaded { .. } | PinLimit(_) => ErrorCode::Overloaded,
+            HotTierFull => ErrorCode::HotTierFull,
+            BulkUnavailable(_) => ErrorCode::BulkUnavailable,
+            StaleView | StoreUnavailable(_) | Input(_) | Interrupted => ErrorCode::Unavailable,
+            Internal(_) => ErrorCode::InternalError,
+            Corrupt(_) => ErrorCode::CorruptData,
+        };
+        Self::new(code, error.to_string())
+    }
+}
+
+impl From<quirelog_pages::CommitError> for Error {
+    fn from(error: quirelog_pages::CommitError) -> Self {
+        Self::from(error.cause).with_outcome(match error.outcome {
+            quirelog_pages::Outcome::NotCommitted => Outcome::NotCommitted,
+            quirelog_pages::Outcome::Unknown => Outcome::Unknown,
+        })
+    }
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        quirelog_pages::Error::from(error).into()
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::unavailable(format!("temporary file I/O failed: {error}"))
+    }
+}
+
+impl Error {
+    pub fn from_unexpected_reply(request_name: &str) -> Self {
+        Self::unavailable(format!("the store answered {request_name} with a reply of another type"))
+    }
+}
+
+impl From<std::convert::Infallible> for Error {
+    fn from(never: std::convert::Infallible) -> Self {
+        match never {}
+    }
+}

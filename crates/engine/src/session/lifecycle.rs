@@ -1,0 +1,169 @@
+//! Operations on a session as a whole: creation from a file or another session, vacuum, delete and close.
+//!
+//! Callers run each one in a task of its own, because dropping one halfway may end the epoch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use quirelog_format::{Lsn, PageSource, WorkflowSummary};
+use quirelog_pages::{BlockingSource, OwnedSession, StagedImport, View};
+use quirelog_sqlite::{Error as SqliteError, FileSplitter, Limits};
+
+use super::step_error::classify_result;
+use super::{Session, Step};
+use crate::error::{Error, ErrorCode, Outcome, Result};
+use crate::journal::drop_engine_tables;
+
+/// Execution timeout of an import, a clone and a vacuum, whose work is bounded by the size of the database.
+const REBUILD_TIMEOUT: Duration = Duration::from_secs(3_600);
+
+impl Session {
+    /// The page layer's handle, for maintenance.
+    pub fn pages(&self) -> &OwnedSession {
+        &self.owned
+    }
+
+    /// Returns the durable LSN, or `not_found`.
+    pub async fn require_present(&self) -> Result<Lsn> {
+        match self.confirm_lsn().await? {
+            Lsn(0) => Err(Error::session_not_found(self.id())),
+            lsn => Ok(lsn),
+        }
+    }
+
+    pub async fn require_absent(&self) -> Result<()> {
+        if !self.exists() {
+            return Ok(());
+        }
+        self.confirm_lsn().await?;
+        Err(Error::new(ErrorCode::AlreadyExists, format!("session {:?} already exists", self.id().as_str())))
+    }
+
+    /// Uploads the SQLite database in `chunks` as packs. Unlike the other operations, it may be dropped at any point.
+    pub async fn stage_import(&self, chunks: impl Stream<Item = Result<Bytes>>) -> Result<StagedImport> {
+        let runner = &self.executor.runner;
+        let _permit = runner.import_permits.acquire().await;
+        let mut chunks = std::pin::pin!(chunks);
+        let (mut splitter, mut writer) = (FileSplitter::new(&runner.limits.sqlite), self.owned.start_import());
+        while let Some(chunk) = chunks.try_next().await? {
+            let pages = self.convert_blocking_result(splitter.split_chunk::<Error>(&chunk), None)?;
+            writer.add_pages(pages).await.map_err(|error| self.convert_error(error))?;
+        }
+        self.convert_blocking_result(splitter.check_complete::<Error>(), None)?;
+        writer.finish().await.map_err(|error| self.convert_error(error))
+    }
+
+    /// Creates the session from `import`. `prepare_tables` runs on the file, and returns the LSN of the first commit.
+    pub async fn commit_import(
+        self: &Arc<Self>,
+        import: StagedImport,
+        prepare_tables: impl FnOnce(&Self, &mut Step<'_>) -> Result<Lsn> + Send + 'static,
+    ) -> Result<Lsn> {
+        let pages = import.view().create_blocking_source();
+        let import_file = {
+            let pages = pages.clone();
+            move |session: &Self, limits: &Limits| {
+                let pool = &session.executor.runner.pool;
+                pool.import(pages, limits, |transaction| {
+                    let mut step =
+                        Step::new(transaction.reborrow(), &session.executor, Lsn(0), WorkflowSummary::default());
+                    prepare_tables(session, &mut step).map(|lsn| (lsn, step.summary()))
+                })
+            }
+        };
+        let ((lsn, summary), write_set) =
+            self.run_blocking(&pages, import_file).await.map_err(|error| match error.code {
+                ErrorCode::SqlError => Error { code: ErrorCode::InvalidDatabase, ..error },
+                _ => error,
+            })?;
+        let _lock = self.admit_and_lock().await?;
+        self.require_absent().await?;
+        let result = self.owned.commit_import(import.with_lsn(lsn), write_set, summary).await;
+        result.map_err(|error| self.convert_error(error))
+    }
+
+    /// Creates the session as a copy of the pinned view `source`, without the engine's tables.
+    pub async fn copy_from(self: &Arc<Self>, source: &View) -> Result<Lsn> {
+        let pages = source.create_blocking_source();
+        // The engine's tables and indexes grew side by side, so dropping each one reads the same blocks.
+        pages.cache_read_ahead();
+        let reset_tables = {
+            let pages = pages.clone();
+            move |session: &Self, limits: &Limits| {
+                session.executor.database.write(pages, limits, |transaction| drop_engine_tables(transaction.engine()))
+            }
+        };
+        let ((), write_set) = self.run_blocking(&pages, reset_tables).await?;
+        let _lock = self.admit_and_lock().await?;
+        self.require_absent().await?;
+        let result = self.owned.commit_clone(source, write_set, WorkflowSummary::default()).await;
+        result.map_err(|error| self.convert_error(error))
+    }
+
+    pub async fn vacuum(self: &Arc<Self>) -> Result<Lsn> {
+        self.require_present().await?;
+        let lock = self.admit_and_lock().await?;
+        let view = self.get_view().await?;
+        let pages = view.create_blocking_source();
+        let vacuum = {
+            let pages = pages.clone();
+            move |session: &Self, limits: &Limits| session.executor.database.vacuum(pages, limits)
+        };
+        let Some(write_set) = self.run_blocking(&pages, vacuum).await? else {
+            return self.gate_on_view(view.state().lsn, &view).wait().await;
+        };
+        drop(pages);
+        let gate = self.commit(lock, view, write_set, self.summary()).await?;
+        super::Gated::new(gate.lsn(), gate).wait().await
+    }
+
+    pub async fn delete(&self) -> Result<()> {
+        let _lock = self.write_lock.lock().await;
+        self.require_present().await?;
+        self.owned.delete().await.map_err(|error| self.convert_error(error))
+    }
+
+    /// Refuses further transactions. The epoch stays open in the shard.
+    pub fn abandon(&self) {
+        self.closed.cancel();
+    }
+
+    /// Refuses further transactions, waits for the outstanding commits, and ends the epoch.
+    pub async fn close(&self) {
+        self.abandon();
+        let _lock = self.write_lock.lock().await;
+        if let Err(error) = self.owned.close().await {
+            // The next open ends the epoch anyway.
+            tracing::debug!(session = %self.id(), %error, "session was not closed in the shard");
+        }
+    }
+
+    async fn confirm_lsn(&self) -> Result<Lsn> {
+        self.confirm().await?.wait().await.map_err(|error| error.with_outcome(Outcome::NotCommitted))
+    }
+
+    async fn run_blocking<T: Send + 'static, E: Into<Error> + Send + 'static>(
+        self: &Arc<Self>,
+        source: &BlockingSource,
+        operation: impl FnOnce(&Self, &Limits) -> Result<T, SqliteError<E>> + Send + 'static,
+    ) -> Result<T> {
+        let runner = &self.executor.runner;
+        let _permit = runner.blocking_permits.acquire().await;
+        let limits = Limits { execution_timeout: REBUILD_TIMEOUT, ..runner.limits.sqlite };
+        let session = self.clone();
+        let result = tokio::task::spawn_blocking(move || operation(&session, &limits)).await;
+        let result = result.map_err(|error| Error::unavailable(format!("operation aborted: {error}")))?;
+        self.convert_blocking_result(result, Some(source))
+    }
+
+    fn convert_blocking_result<T, E: Into<Error>>(
+        &self,
+        result: Result<T, SqliteError<E>>,
+        source: Option<&BlockingSource>,
+    ) -> Result<T> {
+        let attempt = classify_result(result, source, Into::into).map_err(|error| self.convert_error(error))?;
+        attempt.unwrap_or_else(|_| Err(Error::unavailable("a blocking transaction asked to run again")))
+    }
+}

@@ -1,0 +1,239 @@
+//! An open session: one epoch of one database on its owner.
+//!
+//! Writes are serialized by the write lock, which is held while SQL runs but not while a short step waits for a page
+//! or for durability. Every future here may be dropped at any await without leaving half a step.
+
+mod gate;
+mod lifecycle;
+mod runner;
+mod step;
+mod step_error;
+
+use std::any::Any;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+pub use gate::Gated;
+use quirelog_format::{Lsn, PageSource, SessionId, WorkflowSummary, WriteSet, WrittenPages};
+use quirelog_pages::{CommitError, Gate, OwnedSession, View};
+use runner::{Execution, MAX_INLINE_MISS_COUNT};
+pub use runner::{Executor, Runner};
+pub use step::Step;
+use step_error::Rerun;
+pub use step_error::{BodyError, StepError};
+use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore};
+use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use crate::error::{Error, ErrorCode, Result};
+use crate::task::run_to_completion;
+
+/// Bounds the total wait for admission, so that a queue of steps on a throttled session fails together.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// It is never evicted while another `Arc` to it exists. Once closed it stays closed; a reopen makes a new one.
+pub struct Session {
+    /// The version of the slot's assignment under which the epoch was opened.
+    pub assignment_version: u64,
+    /// The session table's tick at the last lookup.
+    pub last_used_tick: AtomicU64,
+    owned: OwnedSession,
+    executor: Executor,
+    write_lock: Arc<Mutex<()>>,
+    write_queue: Semaphore,
+    closed: CancellationToken,
+    extension: OnceLock<Box<dyn Any + Send + Sync>>,
+}
+
+impl Session {
+    pub fn new(owned: OwnedSession, runner: &Arc<Runner>, assignment_version: u64) -> Self {
+        let closed = CancellationToken::new();
+        let closed_on_loss = closed.clone();
+        owned.set_loss_listener(move |_| closed_on_loss.cancel());
+        Self {
+            assignment_version,
+            last_used_tick: AtomicU64::new(0),
+            executor: Executor::new(runner, owned.epoch()),
+            owned,
+            write_lock: Arc::default(),
+            write_queue: Semaphore::new(runner.limits.max_queued_steps),
+            closed,
+            extension: OnceLock::new(),
+        }
+    }
+
+    pub fn id(&self) -> &SessionId {
+        self.owned.id()
+    }
+
+    /// The state that the layer above keeps for this epoch. It is created on first use, and has one type per process.
+    pub fn get_extension<T: Any + Default + Send + Sync>(&self) -> &T {
+        let extension = self.extension.get_or_init(|| Box::new(T::default()));
+        extension.downcast_ref().expect("a session has one type of extension")
+    }
+
+    /// The summary of the last step, durable or not.
+    pub fn summary(&self) -> WorkflowSummary {
+        self.owned.get_summary()
+    }
+
+    /// Whether a write has created the session, durably or not.
+    pub fn exists(&self) -> bool {
+        self.owned.get_state().lsn != Lsn(0)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.is_cancelled()
+    }
+
+    /// Resolves once the session is fenced, deleted or handed over.
+    pub async fn wait_until_closed(&self) {
+        self.closed.cancelled().await
+    }
+
+    pub fn mark_used(&self, tick: u64) {
+        self.last_used_tick.store(tick, Ordering::Relaxed);
+    }
+
+    /// Runs `body` as one transaction under the session lock, again after each page miss, and does not wait for
+    /// durability. The inner error is the step's own (`body`'s or a `StepError`) and
+    /// rolled it back. The outer error is the infrastructure's: never record it as the step's result.
+    pub fn write<T: Send, E: BodyError>(
+        &self,
+        body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
+    ) -> impl Future<Output = Result<Gated<Result<T, E>>>> {
+        self.write_with_rerun_listener(body, || {})
+    }
+
+    /// As `write`, and calls `on_rerun` after each run that missed a page or exceeded the inline budget.
+    pub async fn write_with_rerun_listener<T: Send, E: BodyError>(
+        &self,
+        mut body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
+        mut on_rerun: impl FnMut() + Send,
+    ) -> Result<Gated<Result<T, E>>> {
+        let _queue_permit = self
+            .write_queue
+            .try_acquire()
+            .map_err(|_| Error::new(ErrorCode::Overloaded, "the session's queue of steps is full"))?;
+        let mut execution = Execution::new(&self.executor);
+        loop {
+            let lock = self.admit_and_lock().await?;
+            let view = self.get_view().await?;
+            let permit = execution.acquire_blocking_permit().await;
+            let attempt = execution.write(&view, self.summary(), &mut body)?;
+            drop(permit);
+            match attempt {
+                Ok(Ok((value, Some(write_set), summary))) => {
+                    let gate = self.commit(lock, view, write_set, summary).await?;
+                    return Ok(Gated::new(Ok(value), gate));
+                }
+                Ok(result) => return Ok(self.gate_on_view(result.map(|(value, ..)| value), &view)),
+                Err(rerun) => {
+                    drop(lock);
+                    on_rerun();
+                    execution.prepare_rerun(rerun, view).await.map_err(|error| self.convert_error(error))?;
+                }
+            }
+        }
+    }
+
+    /// Runs `body` on a snapshot that includes every earlier `write`, without the session lock.
+    pub async fn read<T: Send, E: BodyError>(
+        &self,
+        body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
+    ) -> Result<Gated<Result<T, E>>> {
+        let view = self.get_view().await?;
+        // The epoch check overlaps the query.
+        let gate = self.owned.confirm_view(&view);
+        Ok(Gated::new(self.read_view(&view, body).await?, gate))
+    }
+
+    /// As `read`, without the epoch check. The result must not leave the session: a later gate covers it.
+    pub async fn read_ungated<T: Send>(&self, body: impl FnMut(&mut Step<'_>) -> Result<T> + Send) -> Result<T> {
+        self.read_view(&self.get_view().await?, body).await?
+    }
+
+    async fn read_view<T: Send, E: BodyError>(
+        &self,
+        view: &View,
+        body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
+    ) -> Result<Result<T, E>> {
+        match view.state().lsn {
+            Lsn(0) => Ok(Err(Error::session_not_found(self.id()).into())),
+            _ => self.executor.read(view, self.summary(), body).await.map_err(|error| self.convert_error(error)),
+        }
+    }
+
+    /// Runs `body` without the lock and discards its changes, only to bring the pages that it reads into memory.
+    pub async fn prefetch_pages(&self, mut body: impl FnMut(&mut Step<'_>) -> Result<()> + Send) -> Result<()> {
+        let execution = Execution::new(&self.executor);
+        for _ in 0..MAX_INLINE_MISS_COUNT {
+            let view = self.get_view().await?;
+            let Err(Rerun::PageMiss(page)) = execution.write(&view, self.summary(), &mut body)?.map(drop) else {
+                break;
+            };
+            view.into_page_fetch(page).await?;
+        }
+        Ok(())
+    }
+
+    /// A gate for everything written so far, with an epoch check.
+    pub async fn confirm(&self) -> Result<Gated<Lsn>> {
+        let view = self.get_view().await?;
+        Ok(self.gate_on_view(view.state().lsn, &view))
+    }
+
+    fn gate_on_view<T>(&self, value: T, view: &View) -> Gated<T> {
+        Gated::new(value, self.owned.confirm_view(view))
+    }
+
+    async fn admit_and_lock(&self) -> Result<OwnedMutexGuard<()>> {
+        let deadline = Instant::now() + ADMISSION_TIMEOUT;
+        self.owned.admit_step().await.map_err(|error| self.convert_error(error))?;
+        if let Ok(lock) = self.write_lock.clone().try_lock_owned() {
+            return Ok(lock);
+        }
+        let lock = self.write_lock.clone().lock_owned().await;
+        // The steps that were ahead in the queue may have used up the window or the credit.
+        match timeout_at(deadline, self.owned.admit_step()).await {
+            Ok(admission) => admission.map(|()| lock).map_err(|error| self.convert_error(error)),
+            Err(_) => Err(Error::new(ErrorCode::Overloaded, format!("no step was admitted in {ADMISSION_TIMEOUT:?}"))),
+        }
+    }
+
+    async fn get_view(&self) -> Result<View> {
+        if self.is_closed() {
+            return Err(Error::ownership_lost("the session's epoch has ended"));
+        }
+        self.owned.get_view().await.map_err(|error| self.convert_error(error))
+    }
+
+    async fn commit(
+        &self,
+        lock: OwnedMutexGuard<()>,
+        view: View,
+        write_set: WriteSet,
+        summary: WorkflowSummary,
+    ) -> Result<Gate> {
+        self.executor.runner.step_counts[usize::from(self.id().slot().0)].fetch_add(1, Ordering::Relaxed);
+        let result = if matches!(write_set.pages, WrittenPages::Memory(_)) {
+            self.owned.commit(view, write_set, summary).await
+        } else {
+            // A staged commit that is dropped halfway would end the epoch for every other client.
+            let owned = self.owned.clone();
+            run_to_completion(async move {
+                let _lock = lock;
+                owned.commit(view, write_set, summary).await
+            })
+            .await?
+        };
+        result.map_err(|error: CommitError| self.convert_error(error))
+    }
+
+    /// Whatever ended the epoch, a new one may succeed.
+    fn convert_error(&self, error: impl Into<Error>) -> Error {
+        let error = error.into();
+        Error { is_ownership_lost: error.is_ownership_lost || (error.is_retryable() && self.is_closed()), ..error }
+    }
+}

@@ -1,0 +1,102 @@
+//! Reads request bodies within a size limit and a timeout.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use http_body_util::BodyExt;
+use hyper::body::Body;
+use quirelog_engine::error::{Error, Result};
+use tokio::time::timeout;
+
+use super::budget::Reservation;
+
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_SKIPPED_BYTES: u64 = 8 << 10;
+/// A smaller body is not scanned, which keeps the scan off the path of a typical step.
+const MIN_SCANNED_BYTES: usize = 8 << 10;
+const PARSED_VALUE_BYTES: usize = 32;
+/// The mean of a statement and its map of named parameters.
+const PARSED_OBJECT_BYTES: usize = 320;
+const MAX_PARSED_BYTES: usize = 128 << 20;
+
+pub trait RequestBody: Body<Data = Bytes, Error: Display> + Unpin {}
+
+impl<B: Body<Data = Bytes, Error: Display> + Unpin> RequestBody for B {}
+
+pub async fn read_body(
+    body: &mut impl RequestBody,
+    max_bytes: usize,
+    reservation: &mut Reservation<'_>,
+) -> Result<Bytes> {
+    let declared_bytes = body.size_hint().lower();
+    check_body_size(declared_bytes, max_bytes as u64)?;
+    reservation.cover_body(declared_bytes as usize)?;
+    let mut buffer = BytesMut::new();
+    while let Some(chunk) = read_chunk(body).await? {
+        let size_bytes = buffer.len() + chunk.len();
+        check_body_size(size_bytes as u64, max_bytes as u64)?;
+        reservation.cover_body(size_bytes)?;
+        if buffer.is_empty() && body.is_end_stream() {
+            return Ok(chunk);
+        }
+        buffer.extend_from_slice(&chunk);
+    }
+    Ok(buffer.freeze())
+}
+
+/// Adds the memory of the parsed form of `json` to its reservation. That can be 16 times the size of the text.
+pub fn reserve_parsed_memory(json: &[u8], reservation: &mut Reservation<'_>) -> Result<()> {
+    if json.len() < MIN_SCANNED_BYTES {
+        return Ok(());
+    }
+    let (mut parsed_bytes, mut is_in_string, mut bytes) = (0, false, json.iter());
+    while let Some(byte) = bytes.next() {
+        match (byte, is_in_string) {
+            (b'"', _) => is_in_string = !is_in_string,
+            (b'\\', true) => _ = bytes.next(),
+            (b',', false) => parsed_bytes += PARSED_VALUE_BYTES,
+            (b'{', false) => parsed_bytes += PARSED_OBJECT_BYTES,
+            _ => {}
+        }
+    }
+    if parsed_bytes > MAX_PARSED_BYTES {
+        return Err(Error::limit_exceeded(format!(
+            "the request body has too many values: parsed, they would exceed the limit of {MAX_PARSED_BYTES} bytes"
+        )));
+    }
+    reservation.cover_body(json.len() + parsed_bytes)
+}
+
+pub async fn read_chunk(body: &mut impl RequestBody) -> Result<Option<Bytes>> {
+    match timeout(CHUNK_TIMEOUT, body.frame()).await {
+        Ok(None) => Ok(None),
+        Ok(Some(Ok(frame))) => Ok(frame.into_data().ok()),
+        Ok(Some(Err(error))) => Err(Error::invalid_request(format!("cannot read the request body: {error}"))),
+        Err(_) => Err(Error::invalid_request(format!("no byte of the request body arrived for {CHUNK_TIMEOUT:?}"))),
+    }
+}
+
+pub fn check_body_size(size_bytes: u64, max_bytes: u64) -> Result<()> {
+    if size_bytes > max_bytes {
+        return Err(Error::limit_exceeded(format!("the request body exceeds the limit of {max_bytes} bytes")));
+    }
+    Ok(())
+}
+
+/// As `discard_body`, but without the cost of a task for a small body that arrives as one chunk.
+pub async fn skip_body(mut body: impl RequestBody + Send + 'static) {
+    if body.size_hint().upper().is_some_and(|size_bytes| size_bytes <= MAX_SKIPPED_BYTES) {
+        _ = timeout(DISCARD_TIMEOUT, body.frame()).await;
+    }
+    discard_body(body);
+}
+
+/// Consumes the rest of a refused request in the background. Closing a socket with unread data resets it, and a client
+/// that is still sending would never see the error reply.
+pub fn discard_body(mut body: impl RequestBody + Send + 'static) {
+    if !body.is_end_stream() {
+        tokio::spawn(timeout(DISCARD_TIMEOUT, async move { while body.frame().await.is_some_and(|f| f.is_ok()) {} }));
+    }
+}

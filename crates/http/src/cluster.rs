@@ -1,0 +1,166 @@
+//! Cluster-wide routes: status, the session list, and the operator's changes to membership and to the hot budget.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use http::Uri;
+use quirelog_engine::Engine;
+use quirelog_engine::error::{Error, Outcome, Result};
+use quirelog_protocol::StoreError;
+use quirelog_protocol::control::{
+    ClusterMap, ControlCommand, ControlReply, ControlRequest, NodeId, ServerId, StoreInfo,
+};
+use quirelog_protocol::shard::{Query, Reply, ShardUsage};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use super::request::parse_body;
+use super::{Response, Route, build_json_response, sessions};
+use crate::security::SessionPrefix;
+
+/// The status is most useful while a shard is down, so it does not wait out the store client's timeout.
+const USAGE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Deserialize, schemars::JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewStore {
+    id: std::num::NonZeroU64,
+    address: String,
+    #[serde(default)]
+    zone: String,
+}
+
+#[derive(Deserialize, schemars::JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HotBudget {
+    hot_budget_bytes: std::num::NonZeroU64,
+}
+
+pub async fn handle_request(
+    engine: &Engine,
+    route: Route,
+    uri: &Uri,
+    body: &[u8],
+    prefix: SessionPrefix,
+) -> Result<Response> {
+    let decode_name = || route.decode_parameter(uri.path(), "{name}");
+    let command = match route {
+        Route::ListSessions => return sessions::list_sessions(engine, uri, prefix).await,
+        Route::GetCluster => return get_cluster_status(engine).await,
+        Route::GetStore => return get_store_status(engine, &decode_name()?).await,
+        Route::SetHotBudget => {
+            ControlCommand::SetHotBudget { hot_budget_bytes: parse_body::<HotBudget>(body)?.hot_budget_bytes.get() }
+        }
+        Route::AddStore => {
+            let NewStore { id, address, zone } = parse_body(body)?;
+            let info = StoreInfo { name: decode_name()?.into_owned(), address, zone, is_draining: false };
+            ControlCommand::AddStore { node: NodeId(id.get()), info }
+        }
+        Route::DrainStore => ControlCommand::DrainStore(find_store(engine, &decode_name()?)?),
+        Route::RemoveStore => ControlCommand::RemoveStore(find_store(engine, &decode_name()?)?),
+        Route::DrainServer => ControlCommand::DrainServer(find_server(engine, &decode_name()?)?),
+        Route::RemoveServer => ControlCommand::RemoveServer(find_server(engine, &decode_name()?)?),
+        _ => return Err(route.reject_dispatch()),
+    };
+    change_cluster(engine, command).await?;
+    Ok(build_json_response(&describe_map(&engine.membership.get_routes().map)))
+}
+
+/// On return, this process routes by the resulting map.
+pub async fn change_cluster(engine: &Engine, command: ControlCommand) -> Result<()> {
+    match engine.store.call_control(ControlRequest::Change(command)).await {
+        Ok(ControlReply::Map(map)) => engine.membership.update_map(map),
+        Ok(_) => return Err(Error::from_unexpected_reply("Change")),
+        Err(StoreError::Rejected(rejection)) => return Err(Error::invalid_request(rejection.to_string())),
+        Err(error) => return Err(Error::from(error).with_outcome(Outcome::Unknown)),
+    }
+    Ok(())
+}
+
+pub fn find_server(engine: &Engine, name: &str) -> Result<ServerId> {
+    let routes = engine.membership.get_routes();
+    let server = routes.map.servers.iter().find(|(_, info)| info.name == name);
+    server.map(|(id, _)| *id).ok_or_else(|| Error::not_found(format!("no serving process is named {name:?}")))
+}
+
+fn find_store(engine: &Engine, name: &str) -> Result<NodeId> {
+    let routes = engine.membership.get_routes();
+    let store = routes.map.stores.iter().find(|(_, info)| info.name == name);
+    store.map(|(id, _)| *id).ok_or_else(|| Error::not_found(format!("no store node is named {name:?}")))
+}
+
+async fn get_store_status(engine: &Engine, name: &str) -> Result<Response> {
+    let node = find_store(engine, name)?;
+    let address = engine.membership.get_routes().map.stores.get(&node).map(|info| info.address.clone());
+    let address = address.ok_or_else(|| Error::not_found(format!("store node {name:?} was removed")))?;
+    let held_replica_count = engine.store.count_replicas(address).await?;
+    Ok(build_json_response(&json!({"name": name, "held_replica_count": held_replica_count})))
+}
+
+async fn get_cluster_status(engine: &Engine) -> Result<Response> {
+    let queries = engine.list_shards().map(|shard| timeout(USAGE_TIMEOUT, engine.store.query(shard, Query::GetUsage)));
+    let (mut usages, mut shards, mut unavailable_shards) = (Vec::new(), Vec::new(), Vec::new());
+    for (shard, reply) in engine.list_shards().zip(join_all(queries).await) {
+        match reply {
+            Ok(Ok(Reply::Usage(usage))) => {
+                let ShardUsage { hot_bytes, hot_budget_bytes, promotion_backlog_bytes, .. } = usage;
+                shards.push(json!({
+                    "shard": shard,
+                    "hot_bytes": hot_bytes,
+                    "hot_budget_bytes": hot_budget_bytes,
+                    "promotion_backlog_bytes": promotion_backlog_bytes,
+                }));
+                usages.push(usage);
+            }
+            _ => unavailable_shards.push(shard),
+        }
+    }
+    let sum = |get_field: fn(&ShardUsage) -> u64| json!(usages.iter().map(get_field).sum::<u64>());
+    let mut status = describe_map(&engine.membership.get_routes().map);
+    status["session_count"] = sum(|usage| usage.session_count);
+    status["hot_bytes"] = sum(|usage| usage.hot_bytes);
+    status["enforced_hot_budget_bytes"] = sum(|usage| usage.hot_budget_bytes);
+    status["bulk_bytes"] = sum(|usage| usage.bulk_bytes);
+    status["bulk_object_count"] = sum(|usage| usage.bulk_object_count);
+    status["garbage_object_count"] = sum(|usage| usage.garbage_object_count);
+    status["promotion_backlog_bytes"] = sum(|usage| usage.promotion_backlog_bytes);
+    status["shards"] = json!(shards);
+    status["unavailable_shards"] = json!(unavailable_shards);
+    Ok(build_json_response(&status))
+}
+
+fn describe_map(map: &ClusterMap) -> Value {
+    let servers = map.servers.iter().map(|(id, info)| {
+        let slot_count = map.slots.iter().filter(|slot| slot.server == Some(*id)).count();
+        json!({
+            "name": info.name,
+            "role": "server",
+            "url": info.url,
+            "is_draining": info.is_draining,
+            "slot_count": slot_count,
+        })
+    });
+    let stores = map.stores.iter().map(|(id, info)| {
+        let replica_count = map.shard_replicas.iter().filter(|replicas| replicas.contains(id)).count();
+        json!({
+            "name": info.name,
+            "role": "store",
+            "id": id,
+            "address": info.address,
+            "zone": info.zone,
+            "is_draining": info.is_draining,
+            "replica_count": replica_count,
+        })
+    });
+    let mut nodes: Vec<_> = servers.chain(stores).collect();
+    nodes.sort_by_cached_key(|node| (node["role"].to_string(), node["name"].to_string()));
+    json!({
+        "cluster_id": format!("{:016x}", map.settings.cluster_id.0),
+        "map_version": map.version,
+        "shard_count": map.settings.shard_count,
+        "hot_budget_bytes": map.settings.hot_budget_bytes,
+        "promotion_threshold_bytes": map.settings.promotion_threshold_bytes,
+        "nodes": nodes,
+    })
+}

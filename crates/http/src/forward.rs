@@ -1,0 +1,122 @@
+//! Sends one attempt of a request to the session's owner.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use http::{HeaderName, Request};
+use metrics::{Counter, counter};
+use quirelog_engine::error::{Error, Outcome, Result};
+use quirelog_engine::idempotency_key::encode_forwarded_key;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Response, SessionRequest, Transport, TransportError};
+
+pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+/// Marks a forwarded request, and names the only assignment of the slot under which it may run.
+pub const ASSIGNMENT_VERSION: HeaderName = HeaderName::from_static("quirelog-assignment-version");
+/// The `BoundSequence` of a forwarded request.
+pub const BOUND_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-bound-sequence");
+
+/// A paused process's kernel still answers keepalive probes, so a request that waits this long checks its `/healthz`.
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Far above any reply that an owner builds.
+const MAX_REPLY_BYTES: usize = 1 << 30;
+
+pub struct Forwarder {
+    transport: Arc<dyn Transport>,
+    request_counter: Counter,
+}
+
+impl Forwarder {
+    pub fn new(transport: Arc<dyn Transport>) -> Self {
+        Self { transport, request_counter: counter!("quirelog_forwarded_requests_total") }
+    }
+
+    /// Resolves once the owner fails a health check. A request can take any time, so it has no timeout of its own.
+    pub async fn wait_until_unresponsive(&self, owner_url: &str) -> Error {
+        loop {
+            sleep(HEALTH_CHECK_INTERVAL).await;
+            let Ok(request) = Request::get(format!("{owner_url}/healthz")).body(Body::empty()) else { break };
+            // The check's own DNS lookup takes about as long as this one, which is seconds if a nameserver is dead.
+            let started_at = Instant::now();
+            self.transport.resolve_host(request.uri()).await;
+            // A process that is stopping refuses connections while it finishes its requests.
+            if timeout(HEALTH_CHECK_TIMEOUT + started_at.elapsed(), self.transport.send_request(request)).await.is_err()
+            {
+                break;
+            }
+        }
+        Error::unavailable(format!("the session's owner at {owner_url} did not respond for {HEALTH_CHECK_TIMEOUT:?}"))
+            .with_outcome(Outcome::Unknown)
+    }
+
+    pub async fn forward(
+        &self,
+        request: &SessionRequest,
+        owner_url: &str,
+        assignment_version: u64,
+    ) -> Result<Response> {
+        self.request_counter.increment(1);
+        let path = request.uri.path_and_query().map_or("", |path| path.as_str());
+        let forwarded = Request::builder()
+            .method(request.route.method())
+            .uri(format!("{owner_url}{path}"))
+            .header(IDEMPOTENCY_KEY, encode_forwarded_key(&request.idempotency_key))
+            .header(ASSIGNMENT_VERSION, assignment_version)
+            .header(BOUND_SEQUENCE, request.bound_sequence.get().0)
+            .body(request.take_upload().unwrap_or_else(|| request.body.clone().into()))
+            .map_err(|error| Error::invalid_request(format!("cannot forward the request to {owner_url}: {error}")))?;
+        let fail = |cause: &dyn std::error::Error, outcome| {
+            Error::ownership_lost(format!("no reply from the session's owner at {owner_url}: {cause}"))
+                .with_outcome(outcome)
+        };
+        let response = self.transport.send_request(forwarded).await.map_err(|error| match error {
+            TransportError::NotSent(_) => fail(&error, Outcome::NotCommitted),
+            TransportError::NoReply(_) => fail(&error, Outcome::Unknown),
+        })?;
+        // The whole reply is read first, so that an owner that dies while sending it causes a retry.
+        let (mut parts, body) = response.into_parts();
+        let body = to_bytes(body, MAX_REPLY_BYTES).await.map_err(|error| fail(&error, Outcome::Unknown))?;
+        if !parts.status.is_success() {
+            return Err(serde_json::from_slice(&body).unwrap_or_else(|error| fail(&error, Outcome::Unknown)));
+        }
+        parts.headers.remove(http::header::CONNECTION);
+        Ok(Response::from_parts(parts, body.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::BoxFuture;
+
+    use super::*;
+
+    const LOOKUP_TIME: Duration = Duration::from_secs(5);
+
+    /// A peer behind a dead first nameserver.
+    struct SlowlyResolvedPeer {
+        response_time: Duration,
+    }
+
+    impl Transport for SlowlyResolvedPeer {
+        fn send_request(&self, _: Request<Body>) -> BoxFuture<'static, Result<Response, TransportError>> {
+            sleep(LOOKUP_TIME + self.response_time).map(|()| Ok(Response::default())).boxed()
+        }
+
+        fn resolve_host(&self, _: &http::Uri) -> BoxFuture<'static, ()> {
+            sleep(LOOKUP_TIME).boxed()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn health_check_does_not_count_the_dns_lookup() {
+        for (response_time, is_unresponsive) in [(HEALTH_CHECK_TIMEOUT / 2, false), (HEALTH_CHECK_TIMEOUT * 2, true)] {
+            let forwarder = Forwarder::new(Arc::new(SlowlyResolvedPeer { response_time }));
+            let verdict = timeout(Duration::from_secs(60), forwarder.wait_until_unresponsive("http://owner.invalid"));
+            assert_eq!(verdict.await.is_ok(), is_unresponsive, "{response_time:?}");
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Keeps a request from taking effect on a later incarnation of its session than the one that it was meant for.
+//!
+//! The process that receives a request binds it to the highest sequence of the shard that it has seen, which costs no
+//! round trip. The owner refuses every attempt if the session has a tombstone above that sequence. So all attempts
+//! that run do so in one incarnation, whose journal deduplicates them. A client that retries by itself
+//! chooses the sequence instead, and keeps it for all of its attempts. See journal/incarnations.md.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use quirelog_engine::BoundSession;
+use quirelog_engine::error::{Error, Outcome, Result};
+use quirelog_protocol::shard::ShardSequence;
+
+use super::{Router, SessionRequest};
+
+/// The sequence that a request is bound to.
+#[derive(Default)]
+pub struct BoundSequence {
+    sequence: AtomicU64,
+    /// Whether the sender chose it, in which case this process never changes it.
+    is_fixed: bool,
+}
+
+impl BoundSequence {
+    pub fn from_header(sequence: Option<u64>) -> Self {
+        Self { sequence: sequence.unwrap_or(0).into(), is_fixed: sequence.is_some() }
+    }
+
+    pub fn get(&self) -> ShardSequence {
+        ShardSequence(self.sequence.load(Ordering::Relaxed))
+    }
+
+    fn set(&self, sequence: ShardSequence) {
+        if !self.is_fixed {
+            self.sequence.store(sequence.0, Ordering::Relaxed);
+        }
+    }
+}
+
+impl SessionRequest {
+    pub(super) fn get_target(&self) -> BoundSession<'_> {
+        BoundSession { id: &self.session, sequence: self.bound_sequence.get() }
+    }
+}
+
+impl Router {
+    /// Returns the highest sequence that this process knows, to which `request` is now bound unless its sender chose one.
+    pub(super) fn bind_request(&self, request: &SessionRequest) -> ShardSequence {
+        let sequence = self.engine.membership.get_known_sequence(&request.session);
+        request.bound_sequence.set(sequence);
+        sequence
+    }
+
+    /// Handles the `refusal` of an attempt for its sequence. If the delete may have preceded the request and no attempt
+    /// ran, the request may be bound again: here, which returns `Ok`, or by the client that chose the sequence.
+    pub(super) async fn rebind_request(
+        &self,
+        request: &SessionRequest,
+        refusal: Error,
+        is_first_attempt: bool,
+        sequence_on_arrival: ShardSequence,
+    ) -> Result<()> {
+        let Ok(tombstone) = self.engine.fetch_tombstone(&request.session).await else {
+            return Err(if is_first_attempt {
+                Error::unavailable("cannot read the session's tombstone")
+            } else {
+                refusal
+            });
+        };
+        if !is_first_attempt && tombstone.is_none_or(|tombstone| tombstone.sequence > sequence_on_arrival) {
+            return Err(refusal);
+        }
+        let current_sequence = Some(self.bind_request(request));
+        if !request.bound_sequence.is_fixed {
+            return Ok(());
+        }
+        Err(Error { current_sequence, ..refusal.with_outcome(Outcome::NotCommitted) })
+    }
+}

@@ -1,0 +1,40 @@
+//! The HTTP API. A request passes `service` (its `route`, authorization, limits), then `routing` (to the session's
+//! owner), then one handler.
+
+// The depth of a connection's future exceeds the default limit when the compiler proves it `Send`.
+#![recursion_limit = "256"]
+
+mod admission;
+mod body;
+mod budget;
+mod cluster;
+mod database;
+mod forward;
+mod incarnation;
+mod inline_wakes;
+mod listener;
+mod openapi;
+mod query;
+mod refusal;
+mod request;
+mod response;
+mod route;
+mod routing;
+pub mod security;
+mod service;
+mod sessions;
+mod snapshots;
+mod transactions;
+mod transport;
+mod workflows;
+
+use forward::{ASSIGNMENT_VERSION, Forwarder};
+pub use listener::{Listener, serve_connections};
+pub use query::check_query_names;
+pub use request::SessionRequest;
+use response::{Response, build_json_response, build_raw_json_response};
+pub use route::Route;
+pub use routing::Router;
+pub use service::Service;
+use snapshots::SnapshotExecutors;
+pub use transport::{Transport, TransportError, create_tcp_transport};

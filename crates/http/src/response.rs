@@ -1,0 +1,98 @@
+//! Reply bodies: JSON for a success, RFC 9457 problem details for an error.
+
+use axum::body::Body;
+use bytes::Bytes;
+use http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use http::{HeaderValue, StatusCode};
+use metrics::{Counter, counter};
+use quirelog_engine::error::{Error, ErrorCode, Outcome};
+use serde::Serialize;
+use serde_json::json;
+
+use super::forward::BOUND_SEQUENCE;
+
+pub type Response = http::Response<Body>;
+
+pub fn build_json_response(value: &impl Serialize) -> Response {
+    build_raw_json_response(serde_json::to_vec(value).expect("reply types serialize to JSON"))
+}
+
+pub fn build_raw_json_response(json: Vec<u8>) -> Response {
+    let mut response = Response::new(Body::from(json));
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    response
+}
+
+#[derive(Serialize, schemars::JsonSchema)]
+pub struct Problem<'a> {
+    title: &'a str,
+    status: u16,
+    code: ErrorCode,
+    detail: &'a str,
+    retryable: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    outcome: Option<Outcome>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    statement_index: Option<usize>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schemars(skip)]
+    is_ownership_lost: bool,
+}
+
+pub fn get_error_counter(code: ErrorCode) -> Counter {
+    counter!("quirelog_request_errors_total", "code" => json!(code).as_str().unwrap_or("").to_owned())
+}
+
+pub fn build_problem_response(error: &Error, is_write: bool) -> Response {
+    build_encoded_problem_response(error, encode_problem(error, is_write))
+}
+
+pub fn encode_problem(error: &Error, is_write: bool) -> Bytes {
+    let status = get_status(error.code);
+    let problem = Problem {
+        title: status.canonical_reason().unwrap_or_default(),
+        status: status.as_u16(),
+        code: error.code,
+        detail: &error.detail,
+        retryable: error.is_retryable(),
+        outcome: is_write.then_some(error.outcome),
+        statement_index: error.statement_index,
+        is_ownership_lost: error.is_ownership_lost,
+    };
+    serde_json::to_vec(&problem).expect("a problem serializes to JSON").into()
+}
+
+/// `body` is the result of `encode_problem` for `error`.
+pub fn build_encoded_problem_response(error: &Error, body: Bytes) -> Response {
+    let mut response = Response::new(Body::from(body));
+    *response.status_mut() = get_status(error.code);
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
+    if error.code == ErrorCode::Unauthenticated {
+        response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+    }
+    if let Some(sequence) = error.current_sequence {
+        response.headers_mut().insert(BOUND_SEQUENCE, sequence.0.into());
+    }
+    if error.is_retryable() {
+        response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+    }
+    response
+}
+
+fn get_status(code: ErrorCode) -> StatusCode {
+    use ErrorCode::*;
+    match code {
+        InvalidRequest | SqlError | InvalidDatabase => StatusCode::BAD_REQUEST,
+        Unauthenticated => StatusCode::UNAUTHORIZED,
+        Forbidden => StatusCode::FORBIDDEN,
+        NotFound | SessionDeleted => StatusCode::NOT_FOUND,
+        MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+        AlreadyExists | IdempotencyConflict => StatusCode::CONFLICT,
+        SnapshotExpired => StatusCode::GONE,
+        LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,
+        StepTimeout => StatusCode::UNPROCESSABLE_ENTITY,
+        Overloaded => StatusCode::TOO_MANY_REQUESTS,
+        HotTierFull | BulkUnavailable | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        CorruptData | InternalError => StatusCode::INTERNAL_SERVER_ERROR,
+    }
+}

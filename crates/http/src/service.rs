@@ -1,0 +1,243 @@
+//! The entry point of every HTTP request: it authorizes, applies the limits, builds the reply's headers and records metrics.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use axum::body::{Body, HttpBody};
+use bytes::Bytes;
+use futures::FutureExt;
+use http::request::Parts;
+use http::{HeaderMap, HeaderName, HeaderValue, Request};
+use hyper::body::Incoming;
+use metrics::{Histogram, histogram};
+use parking_lot::Mutex;
+use quirelog_engine::error::{Error, Result};
+use quirelog_engine::idempotency_key::parse_key_header;
+use quirelog_engine::{Engine, Limits};
+use quirelog_format::{SessionId, SlotId};
+use quirelog_workflow::MAX_BATCH_BYTES;
+use serde_json::json;
+
+use super::admission::AdmissionControl;
+use super::body::{discard_body, read_body, reserve_parsed_memory, skip_body};
+use super::budget::{RequestBudget, Reservation};
+use super::forward::{ASSIGNMENT_VERSION, BOUND_SEQUENCE, IDEMPOTENCY_KEY};
+use super::incarnation::BoundSequence;
+use super::openapi::build_document;
+use super::query::check_query_names;
+use super::refusal::RefusalReplies;
+use super::request::{parse_body, parse_session_id};
+use super::response::{build_problem_response, get_error_counter};
+use super::{Response, Route, Router, SessionRequest, build_json_response, cluster, database};
+use crate::security::{Security, SessionPrefix};
+
+const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
+
+pub struct Service {
+    /// Empty until the process has joined the cluster.
+    pub router: OnceLock<Arc<Router>>,
+    pub(super) limits: Limits,
+    pub(super) security: Security,
+    budget: RequestBudget,
+    /// Apart from `budget`, so that clients that read slowly cannot get small requests refused.
+    reply_budget: Arc<RequestBudget>,
+    admission: AdmissionControl,
+    refusal_replies: RefusalReplies,
+    transaction_durations: Histogram,
+    query_durations: Histogram,
+}
+
+impl Service {
+    pub fn new(limits: &Limits, security: Security) -> Self {
+        Self {
+            router: OnceLock::new(),
+            limits: limits.clone(),
+            security,
+            budget: RequestBudget::new(limits.request_memory_bytes),
+            reply_budget: Arc::new(RequestBudget::new(limits.request_memory_bytes)),
+            admission: AdmissionControl::new(),
+            refusal_replies: RefusalReplies::new(),
+            transaction_durations: histogram!("quirelog_request_duration_seconds", "route" => "transactions"),
+            query_durations: histogram!("quirelog_request_duration_seconds", "route" => "query"),
+        }
+    }
+
+    pub fn handle_request(
+        &self,
+        request: Request<Incoming>,
+        has_node_certificate: bool,
+    ) -> impl Future<Output = Response> {
+        let is_head = request.method() == http::Method::HEAD;
+        self.serve_request(request, has_node_certificate)
+            .map(move |response| if is_head { remove_body(response) } else { response })
+    }
+
+    async fn serve_request(&self, request: Request<Incoming>, has_node_certificate: bool) -> Response {
+        let (parts, body) = request.into_parts();
+        let is_forwarded = parts.headers.contains_key(ASSIGNMENT_VERSION);
+        let route = Route::resolve(&parts.method, parts.uri.path());
+        let is_write = route.as_ref().map_or(!parts.method.is_safe(), |route| route.is_write());
+        let build_error_response = |mut error: Error| {
+            get_error_counter(error.code).increment(1);
+            error.is_ownership_lost &= is_forwarded;
+            build_problem_response(&error, is_write)
+        };
+        let grant = self.security.authorize_request(route, &parts, has_node_certificate);
+        let (route, prefix) = match grant.and_then(|grant| check_query_names(grant.0, &parts.uri).map(|()| grant)) {
+            Ok(grant) => grant,
+            Err(error) => {
+                discard_body(body);
+                let mut response = build_error_response(error);
+                if response.status() == http::StatusCode::METHOD_NOT_ALLOWED
+                    && let Ok(methods) = Route::list_methods(parts.uri.path()).join(", ").try_into()
+                {
+                    response.headers_mut().insert(http::header::ALLOW, methods);
+                }
+                return response;
+            }
+        };
+        if !route.is_session_route() {
+            return Box::pin(self.serve_process_request(route, parts, body, prefix))
+                .await
+                .unwrap_or_else(build_error_response);
+        }
+        let session = match route.decode_parameter(parts.uri.path(), "{session}").and_then(|id| parse_session_id(&id)) {
+            Ok(session) => session,
+            Err(error) => return build_error_response(error),
+        };
+        let slot = session.slot();
+        let mut response = if let Err(refusal) = self.admission.admit_request(slot).await {
+            skip_body(body).await;
+            self.refusal_replies.build_response(refusal, is_write)
+        } else {
+            let result = self.serve_session_request(route, session.clone(), parts, body, prefix).await;
+            let result = result.and_then(|response| self.reply_budget.charge_reply(slot, response, is_write));
+            result.unwrap_or_else(build_error_response)
+        };
+        if let Some(router) = self.router.get()
+            && let Some(url) = router.engine.membership.get_routes().find_owner_url(&session)
+        {
+            response.headers_mut().insert(OWNER, url.clone());
+        }
+        response
+    }
+
+    async fn serve_session_request(
+        &self,
+        route: Route,
+        session: SessionId,
+        parts: Parts,
+        body: Incoming,
+        prefix: SessionPrefix,
+    ) -> Result<Response> {
+        let started_at = Instant::now();
+        let router = self.require_router()?;
+        let mut reservation = self.budget.create_reservation(session.slot());
+        let mut request = SessionRequest {
+            idempotency_key: read_or_generate_key(&parts.headers, &router.engine)?,
+            session,
+            route,
+            uri: parts.uri,
+            body: Bytes::new(),
+            upload: Mutex::default(),
+            bound_sequence: BoundSequence::from_header(read_integer_header(&parts.headers, BOUND_SEQUENCE)?),
+        };
+        if route == Route::ImportDatabase {
+            if let Err(error) = database::authorize_import(&request, &prefix) {
+                discard_body(body);
+                return Err(error);
+            }
+            reservation.cover_body(self.limits.max_request_bytes / 4)?;
+            *request.upload.get_mut() = Some(Body::new(body));
+        } else {
+            request.body = self.read_body(request.route, body, &mut reservation).await?;
+            reserve_parsed_memory(&request.body, &mut reservation)?;
+        }
+        if let Some(version) = read_integer_header(&parts.headers, ASSIGNMENT_VERSION)? {
+            return router.serve_forwarded(&request, version).await;
+        }
+        if route == Route::CloneSession {
+            prefix.check_session(database::parse_clone_target(&request)?.as_str())?;
+        }
+        // Freed before the wait for durability, their memory is reused while it is still in the CPU's cache.
+        drop(parts.headers);
+        let result = router.call_session(&request).await;
+        match route {
+            Route::Transact => self.transaction_durations.record(started_at.elapsed()),
+            Route::Query => self.query_durations.record(started_at.elapsed()),
+            _ => {}
+        }
+        result
+    }
+
+    async fn serve_process_request(
+        &self,
+        route: Route,
+        parts: Parts,
+        body: Incoming,
+        prefix: SessionPrefix,
+    ) -> Result<Response> {
+        match route {
+            Route::CheckHealth => Ok(build_json_response(&json!({"status": "ok"}))),
+            Route::CheckReadiness => {
+                let engine = &self.require_router()?.engine;
+                engine.history.check_readiness()?;
+                engine.membership.check_readiness().map_err(Error::unavailable)?;
+                Ok(build_json_response(&json!({"status": "ready"})))
+            }
+            Route::GetMetrics => {
+                let mut response = Response::new(quirelog_process::install_metrics().render().into());
+                let content_type = HeaderValue::from_static("text/plain; version=0.0.4");
+                response.headers_mut().insert(http::header::CONTENT_TYPE, content_type);
+                Ok(response)
+            }
+            Route::GetOpenapiDocument => Ok(build_json_response(&build_document())),
+            Route::ArmFaultPoints if !quirelog_faults::IS_ENABLED => {
+                Err(Error::not_found("this build has no fault points"))
+            }
+            _ => {
+                let mut reservation = self.budget.create_reservation(SlotId(0));
+                let body = self.read_body(route, body, &mut reservation).await?;
+                if route == Route::ArmFaultPoints {
+                    quirelog_faults::arm_points(parse_body(&body)?);
+                    return Ok(build_json_response(&json!({})));
+                }
+                cluster::handle_request(&self.require_router()?.engine, route, &parts.uri, &body, prefix).await
+            }
+        }
+    }
+
+    async fn read_body(&self, route: Route, mut body: Incoming, reservation: &mut Reservation<'_>) -> Result<Bytes> {
+        // A refused batch would block its outbox for ever, so the limit on clients' requests does not apply to it.
+        let max_bytes = if route == Route::DeliverMessages { MAX_BATCH_BYTES } else { self.limits.max_request_bytes };
+        read_body(&mut body, max_bytes, reservation).await.inspect_err(|_| discard_body(body))
+    }
+
+    fn require_router(&self) -> Result<&Arc<Router>> {
+        self.router.get().ok_or_else(|| Error::unavailable("this process has not joined the cluster yet"))
+    }
+}
+
+/// A generated key deduplicates the engine's own retries. It is a version 7 UUID, which the journal indexes cheaply.
+fn read_or_generate_key(headers: &HeaderMap, engine: &Engine) -> Result<String> {
+    let values = headers.get_all(IDEMPOTENCY_KEY).iter().map(HeaderValue::as_bytes);
+    Ok(parse_key_header(values, headers.contains_key(ASSIGNMENT_VERSION))?
+        .unwrap_or_else(|| quirelog_random::draw_time_ordered_uuid(engine.clock.now_ms()).to_string()))
+}
+
+/// hyper omits the body of a reply to HEAD only over HTTP/1.1.
+fn remove_body(response: Response) -> Response {
+    let (mut parts, body) = response.into_parts();
+    if let Some(size_bytes) = body.size_hint().exact() {
+        parts.headers.insert(http::header::CONTENT_LENGTH, size_bytes.into());
+    }
+    Response::from_parts(parts, Body::empty())
+}
+
+fn read_integer_header(headers: &HeaderMap, name: HeaderName) -> Result<Option<u64>> {
+    let parse_value = |value: &HeaderValue| {
+        let integer = value.to_str().ok().and_then(|text| text.parse().ok());
+        integer.ok_or_else(|| Error::invalid_request(format!("{name} must be an integer")))
+    };
+    headers.get(&name).map(parse_value).transpose()
+}

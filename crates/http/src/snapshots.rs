@@ -1,0 +1,143 @@
+//! Snapshots: pins that any serving process can read.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quirelog_engine::Engine;
+use quirelog_engine::error::{Error, ErrorCode, Result};
+use quirelog_engine::session::Executor;
+use quirelog_format::{Epoch, PageSource, PinId, SessionId, WorkflowSummary};
+use quirelog_pages::View;
+use quirelog_protocol::shard::{PinStatus, Query, Reply};
+use rustc_hash::FxHashMap;
+use serde::Deserialize;
+use serde_json::json;
+
+use super::transactions::{execute_query, parse_statements};
+use super::{Response, Router, SessionRequest, build_json_response};
+
+const DEFAULT_TTL_MS: u64 = 60_000;
+const MAX_TTL_MS: u64 = 86_400_000;
+
+/// The executors of the sessions with a snapshot query in progress. Sharing one bounds a session's concurrent queries.
+#[derive(Default)]
+pub struct SnapshotExecutors(Mutex<FxHashMap<SessionId, Weak<Executor>>>);
+
+impl SnapshotExecutors {
+    fn get_executor(&self, engine: &Engine, session: &SessionId) -> Arc<Executor> {
+        let mut executors = self.0.lock();
+        executors.get(session).and_then(Weak::upgrade).unwrap_or_else(|| {
+            executors.retain(|_, executor| executor.strong_count() > 0);
+            let executor = Arc::new(Executor::new(&engine.runner, Epoch::default()));
+            executors.insert(session.clone(), Arc::downgrade(&executor));
+            executor
+        })
+    }
+}
+
+#[derive(Default, Deserialize, schemars::JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SnapshotOptions {
+    ttl_ms: Option<u64>,
+}
+
+pub async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Response> {
+    let ttl_ms = request.parse_optional_body::<SnapshotOptions>()?.ttl_ms.unwrap_or(DEFAULT_TTL_MS);
+    if !(1..=MAX_TTL_MS).contains(&ttl_ms) {
+        return Err(Error::invalid_request(format!("ttl_ms must be 1 to {MAX_TTL_MS}, but is {ttl_ms}")));
+    }
+    let creation = engine.pages.create_snapshot(request.session.clone(), Duration::from_millis(ttl_ms)).await;
+    let (pin, view) = creation.map_err(|error| convert_creation_error(error, &request.session))?;
+    Ok(build_json_response(&json!({"snapshot_id": format_snapshot_id(pin), "lsn": view.state().lsn})))
+}
+
+/// Includes the pins of running exports and clones. An id that has none gets an empty list, whether or not it exists.
+pub async fn list_snapshots(engine: &Engine, request: &SessionRequest) -> Result<Response> {
+    let query = Query::ListPins(request.session.clone());
+    let Reply::Pins(list) = engine.store.query(engine.find_shard(&request.session), query).await? else {
+        return Err(Error::from_unexpected_reply("ListPins"));
+    };
+    let describe_snapshot = |status: &PinStatus| {
+        json!({
+            "snapshot_id": format_snapshot_id(status.pin), "lsn": status.lsn, "ttl_ms": status.ttl_ms,
+            "pinned_bytes": status.hot_bytes + status.bulk_bytes, "hot_bytes": status.hot_bytes,
+            "bulk_bytes": status.bulk_bytes, "is_session_deleted": status.is_session_deleted,
+        })
+    };
+    let snapshots: Vec<_> = list.pins.iter().map(describe_snapshot).collect();
+    Ok(build_json_response(&json!({
+        "snapshots": snapshots, "retained_bytes": list.retained_bytes, "retained_limit_bytes": list.retained_limit_bytes,
+    })))
+}
+
+pub async fn query_snapshot(router: &Router, request: &SessionRequest) -> Result<Response> {
+    let engine = &router.engine;
+    let list = parse_statements(request)?;
+    let view = engine.pages.open_pin(&request.session, parse_snapshot_id(engine, request)?).await?;
+    let executor = router.snapshot_executors.get_executor(engine, &request.session);
+    executor.read(&view, WorkflowSummary::default(), |step| execute_query(step, &list)).await?
+}
+
+/// Succeeds if the snapshot is already gone, so that a client can retry.
+pub async fn release_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Response> {
+    let pin = parse_snapshot_id(engine, request)?;
+    // Opening the pin proves that it belongs to this session.
+    match engine.pages.open_pin(&request.session, pin).await.map_err(Error::from) {
+        Ok(_) => engine.pages.release_pin(pin).await?,
+        Err(error) if error.code == ErrorCode::SnapshotExpired => {}
+        Err(error) => return Err(error),
+    }
+    Ok(build_json_response(&json!({})))
+}
+
+fn format_snapshot_id(pin: PinId) -> String {
+    format!("{:016x}", pin.0)
+}
+
+fn parse_snapshot_id(engine: &Engine, request: &SessionRequest) -> Result<PinId> {
+    let id = request.decode_parameter("{snapshot_id}")?;
+    let pin = u64::from_str_radix(&id, 16).ok().map(PinId);
+    pin.filter(|pin| pin.shard() == engine.find_shard(&request.session))
+        .ok_or_else(|| Error::not_found(format!("{id:?} is not a snapshot id of this session")))
+}
+
+fn convert_creation_error(error: quirelog_pages::Error, session: &SessionId) -> Error {
+    match error {
+        quirelog_pages::Error::NotFound => Error::session_not_found(session),
+        error => error.into(),
+    }
+}
+
+/// The pin of an export or a clone. Dropping it releases the pin.
+pub struct TemporaryPin {
+    pub view: View,
+    pin: PinId,
+    engine: Arc<Engine>,
+}
+
+impl TemporaryPin {
+    pub async fn create(engine: &Arc<Engine>, session: &SessionId) -> Result<Self> {
+        let creation = engine.pages.create_pin(session.clone(), Duration::from_millis(DEFAULT_TTL_MS)).await;
+        let (pin, view) = creation.map_err(|error| convert_creation_error(error, session))?;
+        Ok(Self { view, pin, engine: engine.clone() })
+    }
+
+    /// For the errors of reading `view`. The pin expires if the process is paused, and the request can then be repeated.
+    pub fn convert_error(error: impl Into<Error>) -> Error {
+        match error.into() {
+            error @ Error { code: ErrorCode::SnapshotExpired, .. } => Error { code: ErrorCode::Unavailable, ..error },
+            error => error,
+        }
+    }
+}
+
+impl Drop for TemporaryPin {
+    fn drop(&mut self) {
+        let (pages, pin) = (self.engine.pages.clone(), self.pin);
+        // If the release fails, the pin expires.
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn(async move { pages.release_pin(pin).await });
+        }
+    }
+}

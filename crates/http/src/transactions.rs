@@ -1,0 +1,134 @@
+//! Transactions, queries and the session's journal.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use quirelog_engine::Engine;
+use quirelog_engine::error::{Error, Result};
+use quirelog_engine::journal;
+use quirelog_engine::session::{Session, Step};
+use quirelog_engine::sql::{StatementList, restore_results, shorten_results};
+use quirelog_format::Lsn;
+use serde::Deserialize;
+use serde_json::json;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::request::parse_body;
+use super::{Response, SessionRequest, build_json_response, build_raw_json_response};
+
+const DEFAULT_PAGE_SIZE: u32 = 1_000;
+const MAX_PAGE_SIZE: u32 = 10_000;
+const MAX_CONCURRENT_PREFETCHES: usize = 16;
+/// The prefetch parses the body again, and the request's memory budget does not cover that copy.
+const MAX_PREFETCH_BODY_BYTES: usize = 256 << 10;
+
+pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
+    let list = parse_statements(request)?;
+    let (key, request_hash) = (&request.idempotency_key, list.compute_hash());
+    let session = engine.open_bound_session(request.get_target(), true).await?;
+    session.pages().wait_for_backlog_room().await?;
+    let run_statements = |step: &mut Step<'_>| {
+        if let Some(recorded) = step.find_keyed_step(key, request_hash)? {
+            let mut reply = start_reply(recorded.lsn);
+            reply.extend(restore_results(&recorded.reply));
+            return Ok::<_, Error>(reply);
+        }
+        let mut reply = start_reply(step.lsn());
+        let results_offset = reply.len();
+        step.execute_statements(&list.statements, &mut reply)?;
+        step.append_keyed_journal("transaction", key, request_hash, &shorten_results(&reply[results_offset..]))?;
+        Ok(reply)
+    };
+    // A transaction on a blocking thread suspends this task. A prefetch in the same task would stop too, and keep locks
+    // and bulk permits that the transaction may wait for.
+    let mut prefetch = None;
+    let start_prefetch = || {
+        if prefetch.is_none() && request.body.len() <= MAX_PREFETCH_BODY_BYTES && session.pages().has_bulk_packs() {
+            let task = tokio::spawn(prefetch_statements(session.clone(), request.body.clone()));
+            prefetch = Some(AbortOnDropHandle::new(task));
+        }
+    };
+    let gated = session.write_with_rerun_listener(run_statements, start_prefetch).await?;
+    drop(prefetch);
+    // The next request reuses this memory while it is still in the CPU's cache.
+    drop(list);
+    Ok(finish_reply(gated.wait().await??))
+}
+
+/// A run of the transaction finds one cold page at a time. Running each statement by itself finds the cold pages of
+/// all of them at once, so the transaction waits for its longest chain of bulk reads instead of their sum.
+async fn prefetch_statements(session: Arc<Session>, body: Bytes) {
+    let Ok(StatementList { statements }) = parse_body(&body) else { return };
+    let group_size = statements.len().div_ceil(MAX_CONCURRENT_PREFETCHES).max(1);
+    let prefetches = statements
+        .chunks(group_size)
+        .map(|group| session.prefetch_pages(|step| step.execute_statements(group, &mut Vec::new())));
+    join_all(prefetches).await;
+}
+
+pub async fn run_query(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
+    let list = parse_statements(request)?;
+    let session = engine.open_bound_session(request.get_target(), false).await?;
+    session.read(|step| execute_query(step, &list)).await?.wait().await?
+}
+
+pub fn parse_statements(request: &SessionRequest) -> Result<StatementList<'_>> {
+    let list: StatementList = request.parse_body()?;
+    list.validate()?;
+    Ok(list)
+}
+
+pub fn execute_query(step: &mut Step<'_>, list: &StatementList<'_>) -> Result<Response> {
+    let mut reply = start_reply(step.lsn());
+    step.execute_statements(&list.statements, &mut reply)?;
+    Ok(finish_reply(reply))
+}
+
+#[derive(Deserialize, schemars::JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct JournalQuery {
+    #[serde(default)]
+    cursor: String,
+    limit: Option<u32>,
+}
+
+pub async fn list_journal(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
+    let query: JournalQuery = request.parse_query()?;
+    let limit = validate_page_size(query.limit)?;
+    let after_lsn = match query.cursor.as_str() {
+        "" => 0,
+        cursor => cursor.parse().map_err(|_| Error::invalid_request(format!("cursor {cursor:?} is not valid")))?,
+    };
+    let session = engine.open_bound_session(request.get_target(), false).await?;
+    let gated = session.read(|step| journal::list_entries(step.engine(), after_lsn, limit + 1)).await?;
+    let mut entries = gated.wait().await??;
+    let next_cursor = truncate_page(&mut entries, limit).map(|last| last.lsn.to_string());
+    Ok(build_json_response(&json!({"entries": entries, "next_cursor": next_cursor})))
+}
+
+pub fn validate_page_size(limit: Option<u32>) -> Result<u32> {
+    match limit.unwrap_or(DEFAULT_PAGE_SIZE) {
+        limit @ 1..=MAX_PAGE_SIZE => Ok(limit),
+        limit => Err(Error::invalid_request(format!("limit must be 1 to {MAX_PAGE_SIZE}, but is {limit}"))),
+    }
+}
+
+/// Cuts `items` to `limit`, and returns the last one that is kept if any was cut.
+pub fn truncate_page<T>(items: &mut Vec<T>, limit: u32) -> Option<&T> {
+    let has_more = items.len() > limit as usize;
+    items.truncate(limit as usize);
+    items.last().filter(|_| has_more)
+}
+
+fn start_reply(lsn: Lsn) -> Vec<u8> {
+    let mut reply = Vec::with_capacity(512);
+    write!(reply, r#"{{"lsn":{lsn},"results":"#).expect("writing to a vector cannot fail");
+    reply
+}
+
+fn finish_reply(mut reply: Vec<u8>) -> Response {
+    reply.push(b'}');
+    build_raw_json_response(reply)
+}

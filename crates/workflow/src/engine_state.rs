@@ -1,0 +1,108 @@
+//! What an import does with the journal, idempotency keys and workflows in the export of a session.
+
+use std::collections::BTreeSet;
+
+use quirelog_engine::error::{Error, ErrorCode, Result};
+use quirelog_engine::journal::{self, drop_engine_tables};
+use quirelog_engine::session::{Session, Step};
+use quirelog_format::Lsn;
+use rusqlite::Connection;
+use serde::Deserialize;
+
+use crate::tables::restore;
+
+/// Leaves room for any number of later steps below 2^53, the largest integer that every JSON client reads exactly.
+const MAX_RESTORED_LSN: i64 = 1 << 52;
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize, schemars::JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EngineState {
+    /// Restores the journal, the idempotency keys and the workflows, which resume.
+    Keep,
+    /// Imports only the user's tables.
+    Drop,
+}
+
+/// Runs on the imported file, and returns the LSN of the session's first commit.
+pub fn import_engine_state(session: &Session, step: &mut Step<'_>, choice: Option<EngineState>) -> Result<Lsn> {
+    match choice {
+        Some(EngineState::Keep) => restore_engine_state(session, step).map_err(|error| {
+            let detail = format!("engine_state=keep needs an unmodified export: {}", error.detail);
+            Error::new(ErrorCode::InvalidDatabase, detail)
+        }),
+        None if let Some(description) = find_live_state(step.engine()) => Err(Error::invalid_request(format!(
+            "the file holds {description}; pass engine_state=keep to restore its journal, keys and workflows, or \
+             engine_state=drop to import only your tables"
+        ))),
+        _ => drop_engine_tables(step.engine()).map(|()| Lsn(1)),
+    }
+}
+
+/// A query fails if the file lacks that table, or has another table of that name.
+fn find_live_state(db: &Connection) -> Option<&'static str> {
+    let queries = [
+        ("idempotency keys", "SELECT 1 FROM _quirelog_journal WHERE request_hash IS NOT NULL"),
+        ("unfinished workflows", restore::UNFINISHED_WORK_SQL),
+    ];
+    let has_rows = |sql| db.prepare(sql).and_then(|mut statement| statement.exists([])).unwrap_or(false);
+    queries.into_iter().find(|(_, sql)| has_rows(sql)).map(|(description, _)| description)
+}
+
+fn restore_engine_state(session: &Session, step: &mut Step<'_>) -> Result<Lsn> {
+    let objects = list_engine_objects(step.engine())?;
+    let has_table = |table: &str| objects.iter().any(|(name, ..)| name == table);
+    let (has_journal, workflow_schemas) = (has_table("_quirelog_journal"), restore::list_schemas(has_table));
+    check_schema(step.engine(), &objects, has_journal.then_some(journal::SCHEMA).iter().chain(&workflow_schemas))?;
+    if !workflow_schemas.is_empty() {
+        restore::restore_workflows(session, step)?;
+    }
+    // LSNs continue after the journal's, so a retried key still gets its first reply.
+    Ok(if has_journal { find_last_lsn(step.engine())?.next() } else { Lsn(1) })
+}
+
+/// The name, the type in lower case, and the SQL of a schema row.
+type SchemaObject = (String, String, Option<String>);
+
+/// Includes every index and trigger on an engine table, whatever its name.
+fn list_engine_objects(db: &Connection) -> rusqlite::Result<BTreeSet<SchemaObject>> {
+    let sql = r"SELECT name, lower(type), sql FROM sqlite_schema
+        WHERE name LIKE '\_quirelog\_%' ESCAPE '\' OR tbl_name LIKE '\_quirelog\_%' ESCAPE '\'";
+    db.prepare(sql)?.query_map([], |row| row.try_into())?.collect()
+}
+
+/// Fails unless `objects` are exactly what `schemas` create, and their B-trees are well formed.
+fn check_schema<'a>(
+    db: &Connection,
+    objects: &BTreeSet<SchemaObject>,
+    mut schemas: impl Iterator<Item = &'a &'a str>,
+) -> Result<()> {
+    let expected = Connection::open_in_memory()?;
+    schemas.try_for_each(|schema| expected.execute_batch(schema))?;
+    if let Some((name, kind, _)) = objects.symmetric_difference(&list_engine_objects(&expected)?).next() {
+        return Err(Error::invalid_request(format!("{kind} {name} is missing, unknown or has another definition")));
+    }
+    for (name, ..) in objects.iter().filter(|(_, kind, _)| kind == "table") {
+        let problem: String = db.query_row(&format!("PRAGMA integrity_check({name})"), [], |row| row.get(0))?;
+        if problem != "ok" {
+            return Err(Error::invalid_request(format!("table {name} is malformed: {problem}")));
+        }
+    }
+    Ok(())
+}
+
+/// Also checks the type of every value in the journal.
+fn find_last_lsn(db: &Connection) -> Result<Lsn> {
+    let sql = "SELECT lsn, committed_at_ms, kind, name, request_hash, reply FROM _quirelog_journal ORDER BY lsn";
+    let mut statement = db.prepare(sql)?;
+    let mut last_lsn = 0;
+    for row in
+        statement.query_map([], |row| <(i64, i64, String, String, Option<i64>, Option<Vec<u8>>)>::try_from(row))?
+    {
+        let (lsn, committed_at_ms, _, _, request_hash, reply) = row?;
+        if !(1..=MAX_RESTORED_LSN).contains(&lsn) || committed_at_ms < 0 || request_hash.is_some() != reply.is_some() {
+            return Err(Error::invalid_request(format!("_quirelog_journal has an invalid row at LSN {lsn}")));
+        }
+        last_lsn = lsn as u64;
+    }
+    Ok(Lsn(last_lsn))
+}

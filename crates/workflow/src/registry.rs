@@ -1,0 +1,80 @@
+//! An application's workflow functions, by name, behind a JSON interface.
+
+use std::collections::BTreeMap;
+
+use futures::future::BoxFuture;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::entry::{Defect, Outcome, encode_value};
+use super::instance::{FutureInstance, Instance};
+use super::{Context, Result, sql_script};
+
+pub type WorkflowFuture = BoxFuture<'static, Result<Outcome, Defect>>;
+
+pub(crate) struct Definition {
+    pub validate_input: fn(&str) -> Result<(), String>,
+    pub start: Box<dyn Fn(Context, String) -> Box<dyn Instance> + Send + Sync>,
+}
+
+pub struct Registry {
+    definitions: BTreeMap<String, Definition>,
+}
+
+impl Default for Registry {
+    fn default() -> Self {
+        Self { definitions: BTreeMap::from([(sql_script::NAME.into(), sql_script::create_definition())]) }
+    }
+}
+
+impl Registry {
+    /// # Panics
+    ///
+    /// If `name` is already registered.
+    pub fn add_workflow<I, O, F>(
+        &mut self,
+        name: &str,
+        function: impl Fn(Context, I) -> F + Clone + Send + Sync + 'static,
+    ) where
+        I: DeserializeOwned + Send,
+        O: Serialize,
+        F: Future<Output = Result<O>> + Send,
+    {
+        let previous = self.definitions.insert(name.into(), Definition::new(function));
+        assert!(previous.is_none(), "workflow {name:?} is registered twice");
+    }
+
+    pub(crate) fn get_definition(&self, name: &str) -> Option<&Definition> {
+        self.definitions.get(name)
+    }
+
+    pub(crate) fn list_names(&self) -> Vec<&str> {
+        self.definitions.keys().map(String::as_str).collect()
+    }
+}
+
+impl Definition {
+    pub fn new<I, O, F>(function: impl Fn(Context, I) -> F + Clone + Send + Sync + 'static) -> Self
+    where
+        I: DeserializeOwned + Send,
+        O: Serialize,
+        F: Future<Output = Result<O>> + Send,
+    {
+        let start = move |context: Context, input: String| -> Box<dyn Instance> {
+            let (function, shared_context) = (function.clone(), context.clone());
+            let future = Box::pin(async move {
+                let parsed_input = parse_input(&input).map_err(Defect)?;
+                drop(input);
+                function(context, parsed_input)
+                    .await
+                    .map_or_else(|error| Ok(Err(error)), |output| encode_value(&output))
+            });
+            Box::new(FutureInstance::new(shared_context, future))
+        };
+        Self { validate_input: |input| parse_input::<I>(input).map(drop), start: Box::new(start) }
+    }
+}
+
+fn parse_input<I: DeserializeOwned>(input: &str) -> Result<I, String> {
+    serde_json::from_str(input).map_err(|error| format!("invalid workflow input: {error}"))
+}

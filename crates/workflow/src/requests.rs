@@ -1,0 +1,270 @@
+//! Clients' requests about workflows. The engine may serve a request again after a failover, so each one is idempotent.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quirelog_engine::BoundSession;
+use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
+use quirelog_engine::session::{Session, Step};
+use rusqlite::Connection;
+
+use super::context::convert_to_ms;
+use super::entry::MAX_VALUE_BYTES;
+use super::message::{MAX_PAYLOAD_BYTES, format_signal_inbox_name};
+use super::request_hash::hash_request;
+use super::runtime::{Runtime, Task, WorkflowSession, wake_task};
+use super::status::{JournalPage, WorkflowPage};
+use super::tables::lifecycle::{self, Cancellation, NewWorkflow, WorkflowRow};
+use super::tables::{self, inbox, listing};
+use super::{Status, WorkflowInfo, check_name};
+
+const MAX_WAIT: Duration = Duration::from_secs(600);
+const MAX_BUFFERED_SIGNAL_COUNT: u32 = 10_000;
+const MAX_PAGE_ROW_COUNT: u32 = 10_000;
+
+/// A page of a listing.
+pub struct PageRange<'a> {
+    /// The `next_cursor` of the previous page, or empty for the first.
+    pub cursor: &'a str,
+    pub limit: Option<u32>,
+}
+
+impl PageRange<'_> {
+    fn parse<T: std::str::FromStr + Default>(&self) -> Result<(T, u32)> {
+        let cursor = match self.cursor {
+            "" => T::default(),
+            cursor => cursor.parse().map_err(|_| Error::invalid_request(format!("invalid cursor {cursor:?}")))?,
+        };
+        Ok((cursor, self.limit.unwrap_or(MAX_PAGE_ROW_COUNT).clamp(1, MAX_PAGE_ROW_COUNT)))
+    }
+}
+
+/// The workflows of one session, on its owner. A `wait_timeout` is how long the reply waits for the workflow to finish
+/// or pause.
+pub struct SessionWorkflows<'a> {
+    pub runtime: &'a Arc<Runtime>,
+    pub target: BoundSession<'a>,
+}
+
+impl SessionWorkflows<'_> {
+    async fn open_session(&self, create: bool) -> Result<Arc<Session>> {
+        self.runtime.engine.open_bound_session(self.target, create).await
+    }
+
+    /// `input` must be valid JSON.
+    pub async fn start_workflow(
+        &self,
+        id: &str,
+        name: &str,
+        input: &str,
+        wait_timeout: Duration,
+    ) -> Result<WorkflowInfo> {
+        check_name("workflow id", id)?;
+        check_size("input", input, MAX_VALUE_BYTES)?;
+        let start_hash = hash_request(&[name], input)? as i64;
+        // A repeated request succeeds even where the code is missing, so this error waits for the lookup.
+        let validation = match self.runtime.registry.get_definition(name) {
+            Some(definition) => (definition.validate_input)(input),
+            None => Err(format!(
+                "workflow {name:?} is not registered; known: {}",
+                self.runtime.registry.list_names().join(", ")
+            )),
+        };
+        let session = self.open_session(true).await?;
+        let write = self.write(&session, |step, tasks| {
+            let db = step.engine();
+            tables::ensure_tables(db)?;
+            if let Some(row) = lifecycle::find_by_id(db, id)? {
+                let detail = format!("workflow {id:?} was started with a different name or input");
+                let is_repeat = row.start_hash == start_hash;
+                return if is_repeat { Ok(row.key) } else { Err(Error::new(ErrorCode::IdempotencyConflict, detail)) };
+            }
+            validation.clone().map_err(Error::invalid_request)?;
+            let workflow = NewWorkflow { id, name, input, start_hash, sender: None, caller: None };
+            tasks.extend(lifecycle::insert_workflow(db, &workflow, step.now_ms())?);
+            let key = find_workflow(db, id)?.key;
+            step.append_journal("workflow_start", id)?;
+            Ok(key)
+        });
+        let workflow = write.await?;
+        let workflow = self.wait_for_workflow(&session, workflow, wait_timeout).await;
+        workflow.map_err(|error| error.with_outcome(Outcome::Unknown))
+    }
+
+    pub async fn get_workflow(&self, id: &str, wait_timeout: Duration) -> Result<WorkflowInfo> {
+        let session = self.open_session(false).await?;
+        let read = session.read(|step| {
+            let key = find_workflow(step.engine(), id)?.key;
+            Ok::<_, Error>((key, listing::read_workflow(step.engine(), key)?))
+        });
+        let workflow = read.await?.wait().await??;
+        self.wait_for_workflow(&session, workflow, wait_timeout).await
+    }
+
+    /// Returns the workflow once it has finished or paused, or as it is after `timeout`.
+    async fn wait_for_workflow(
+        &self,
+        session: &Session,
+        (key, workflow): (i64, WorkflowInfo),
+        timeout: Duration,
+    ) -> Result<WorkflowInfo> {
+        if timeout.is_zero() || !workflow.status.is_active() {
+            return Ok(workflow);
+        }
+        let deadline = tokio::time::Instant::now() + timeout.min(MAX_WAIT);
+        let mut watcher = session.workflows().watch(key);
+        loop {
+            let read = session
+                .read(|step| listing::read_workflow(step.engine(), find_workflow(step.engine(), &workflow.id)?.key));
+            let (result, gate) = read.await?.split();
+            if !result.as_ref().is_ok_and(|workflow| workflow.status.is_active())
+                || tokio::time::Instant::now() >= deadline
+            {
+                return gate.wait().await.and(result);
+            }
+            tokio::select! {
+                biased;
+                () = watcher.wait() => {}
+                () = tokio::time::sleep_until(deadline) => {}
+                () = session.wait_until_closed() => return Err(Error::ownership_lost("the session was closed")),
+            }
+        }
+    }
+
+    pub async fn list_workflows(&self, status: Option<Status>, range: PageRange<'_>) -> Result<WorkflowPage> {
+        let (after_key, limit) = range.parse()?;
+        let session = self.open_session(false).await?;
+        let read = session.read(|step| match tables::has_tables(step.engine())? {
+            true => listing::list_workflows(step.engine(), status, after_key, limit),
+            false => Ok(WorkflowPage { workflows: Vec::new(), next_cursor: None }),
+        });
+        read.await?.wait().await?
+    }
+
+    pub async fn get_journal(&self, id: &str, range: PageRange<'_>) -> Result<JournalPage> {
+        let (first_index, limit) = range.parse()?;
+        let session = self.open_session(false).await?;
+        let read = session.read(|step| {
+            listing::list_journal(step.engine(), find_workflow(step.engine(), id)?.journal_key, first_index, limit)
+        });
+        read.await?.wait().await?
+    }
+
+    /// `payload` must be valid JSON.
+    pub async fn send_signal(
+        &self,
+        id: &str,
+        name: &str,
+        payload: &str,
+        idempotency_key: &str,
+    ) -> Result<WorkflowInfo> {
+        check_name("signal name", name)?;
+        check_size("signal payload", payload, MAX_PAYLOAD_BYTES)?;
+        let request_hash = hash_request(&[id, name], payload)?;
+        let session = self.open_session(false).await?;
+        let write = self.write(&session, |step, tasks| {
+            let is_repeat = step.find_keyed_step(idempotency_key, request_hash)?.is_some();
+            let db = step.engine();
+            let row = find_workflow(db, id)?;
+            // The reply shows the status, from which the client can tell that the signal came too late.
+            if is_repeat || row.status.is_finished() {
+                return Ok(row.key);
+            }
+            if inbox::count_signals(db, row.key)? >= MAX_BUFFERED_SIGNAL_COUNT {
+                let detail = format!("workflow {id:?} has {MAX_BUFFERED_SIGNAL_COUNT} unconsumed signals");
+                return Err(Error::new(ErrorCode::Overloaded, detail));
+            }
+            inbox::insert_row(db, row.key, &format_signal_inbox_name(name), &Ok(payload.into()))?;
+            tasks.extend(row.wake(db, step.now_ms())?);
+            step.append_keyed_journal("workflow_signal", idempotency_key, request_hash, &[])?;
+            Ok(row.key)
+        });
+        Ok(write.await?.1)
+    }
+
+    pub async fn cancel_workflow(
+        &self,
+        id: &str,
+        force: bool,
+        idempotency_key: &str,
+        wait_timeout: Duration,
+    ) -> Result<WorkflowInfo> {
+        let retention_ms = convert_to_ms(self.runtime.engine.config.limits.retention);
+        // After `continue_as_new` the row no longer shows the cancellation, so only the key identifies a repeat.
+        let request_hash = hash_request(&[id], &force.to_string())?;
+        let session = self.open_session(false).await?;
+        let write = self.write(&session, |step, tasks| {
+            let is_repeat = step.find_keyed_step(idempotency_key, request_hash)?.is_some();
+            let (db, now_ms) = (step.engine(), step.now_ms());
+            let row = find_workflow(db, id)?;
+            if is_repeat || row.status.is_finished() {
+                return Ok(row.key);
+            }
+            if row.cancellation == Cancellation::None {
+                row.set_cancellation(db, Cancellation::Requested)?;
+                tasks.extend(row.wake(db, now_ms)?);
+            }
+            if force {
+                tasks.extend(row.finish(step, &Err(super::Error::cancelled()), retention_ms)?);
+                tasks.extend(row.release_successor(db, now_ms)?);
+                tasks.push(Task::Execute(row.key));
+            }
+            step.append_keyed_journal("workflow_cancel", idempotency_key, request_hash, &[])?;
+            Ok(row.key)
+        });
+        let (key, workflow) = write.await?;
+        session.workflows().notify_watchers(key);
+        let workflow = self.wait_for_workflow(&session, (key, workflow), wait_timeout).await;
+        workflow.map_err(|error| error.with_outcome(Outcome::Unknown))
+    }
+
+    pub async fn resume_workflow(&self, id: &str) -> Result<WorkflowInfo> {
+        let session = self.open_session(false).await?;
+        let write = self.write(&session, |step, tasks| {
+            let row = find_workflow(step.engine(), id)?;
+            if row.status == Status::Paused || row.deferred_at_ms.is_some() {
+                row.mark_running(step.engine(), step.now_ms())?;
+                tasks.push(Task::Execute(row.key));
+            }
+            Ok(row.key)
+        });
+        Ok(write.await?.1)
+    }
+
+    /// Commits `body`, which returns a workflow's key and collects tasks to wake. The tasks start before the commit
+    /// is durable, and the workflow is returned after.
+    async fn write(
+        &self,
+        session: &Arc<Session>,
+        body: impl Fn(&mut Step<'_>, &mut Vec<Task>) -> Result<i64> + Sync,
+    ) -> Result<(i64, WorkflowInfo)> {
+        session.pages().wait_for_backlog_room().await?;
+        let write = session.write(|step| {
+            let mut tasks = Vec::new();
+            let key = body(step, &mut tasks)?;
+            tables::update_summary(step)?;
+            Ok::<_, Error>(((key, listing::read_workflow(step.engine(), key)?), tasks))
+        });
+        let (result, gate) = write.await?.split();
+        let result = result.map(|(workflow, tasks)| {
+            tasks.into_iter().for_each(|task| wake_task(self.runtime, session, task));
+            workflow
+        });
+        gate.wait().await.and(result)
+    }
+}
+
+fn find_workflow(db: &Connection, id: &str) -> Result<WorkflowRow> {
+    let row = if tables::has_tables(db)? { lifecycle::find_by_id(db, id)? } else { None };
+    row.ok_or_else(|| Error::not_found(format!("workflow {id:?} does not exist")))
+}
+
+fn check_size(description: &str, json: &str, limit_bytes: usize) -> Result<()> {
+    if json.len() > limit_bytes {
+        return Err(Error::limit_exceeded(format!(
+            "{description} has {} bytes, over the limit of {limit_bytes}",
+            json.len()
+        )));
+    }
+    Ok(())
+}

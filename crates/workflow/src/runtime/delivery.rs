@@ -1,0 +1,160 @@
+//! Moves messages from one session's outbox into another's tables, exactly once and in order.
+//!
+//! A batch always starts at the oldest unacknowledged message for its target and holds only durable messages. So
+//! every batch that any owner, current or fenced, can send continues a prefix of one sequence, and the receiver needs
+//! only the highest sequence number of each outbox to drop duplicates. A delete of the receiver loses that number,
+//! so each message also has a `Binding`, which keeps it from any later incarnation.
+
+use std::sync::Arc;
+
+use quirelog_engine::error::{Error, Result};
+use quirelog_engine::session::{Session, Step};
+use quirelog_format::SessionId;
+use rusqlite::Connection;
+
+use super::binding::{fetch_binding, get_own_binding};
+use super::{Runtime, Task, WorkflowSession, wake_task};
+use crate::entry::Outcome;
+use crate::message::{Binding, Message, MessageBatch, format_reply_inbox_name};
+use crate::tables::calls::{self, Call};
+use crate::tables::lifecycle::{self, NewWorkflow};
+use crate::tables::{self, inbox, outbox};
+
+pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &SessionId) -> Result<()> {
+    loop {
+        let read = session.read(|step| {
+            let due_calls = calls::list_due_calls(step.engine(), target, step.now_ms())?;
+            Ok::<_, Error>((outbox::read_batch(step.engine(), target)?, due_calls))
+        });
+        let (work, gate) = session.workflows().run_transaction(read).await?.split();
+        let (batch, due_calls) = work?;
+        if !due_calls.is_empty() {
+            check_calls(runtime, session, target, &due_calls).await?;
+        } else if batch.messages.iter().any(|(_, message)| message.is_unresolved()) {
+            resolve_bindings(runtime, session, target, batch).await?;
+        } else if let Some(&(last_sequence, _)) = batch.messages.last() {
+            gate.wait().await?;
+            send_batch(runtime, target, &batch).await?;
+            write_tables(session, |step| outbox::delete_messages(step.engine(), target, last_sequence)).await?;
+            metrics::counter!("quirelog_workflow_messages_total").increment(batch.messages.len() as u64);
+        } else {
+            return Ok(());
+        }
+    }
+}
+
+async fn send_batch(runtime: &Runtime, target: &SessionId, batch: &MessageBatch) -> Result<()> {
+    quirelog_faults::reach("outbox.before_send");
+    let peer = runtime.peer.upgrade().ok_or_else(|| Error::unavailable("this process has stopped"))?;
+    peer.send_messages(target, batch).await?;
+    quirelog_faults::reach("outbox.before_acknowledge");
+    Ok(())
+}
+
+/// Commits the sender's bookkeeping, without waiting for durability.
+async fn write_tables<T: Send>(session: &Session, body: impl Fn(&Step<'_>) -> Result<T> + Sync) -> Result<T> {
+    let write = session.write(|step| {
+        step.remove_size_limit();
+        let value = body(step)?;
+        tables::update_summary(step).map(|()| value)
+    });
+    session.workflows().run_transaction(write).await?.into_ungated()
+}
+
+async fn resolve_bindings(runtime: &Runtime, session: &Session, target: &SessionId, batch: MessageBatch) -> Result<()> {
+    let binding = fetch_binding(&runtime.engine, session, target).await?;
+    let mut messages = batch.messages;
+    messages.retain(|(_, message)| message.is_unresolved());
+    messages.iter_mut().for_each(|(_, message)| message.resolve_binding(binding));
+    let update = |step: &Step<'_>| {
+        messages.iter().try_for_each(|(sequence, message)| outbox::update_binding(step, *sequence, message))
+    };
+    write_tables(session, update).await
+}
+
+/// Fails the calls whose incarnation of `target` is gone, and postpones the next check of the others.
+async fn check_calls(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &SessionId, calls: &[Call]) -> Result<()> {
+    let current = fetch_binding(&runtime.engine, session, target).await?;
+    let check = write_tables(session, |step| {
+        let (db, now_ms) = (step.engine(), step.now_ms());
+        let mut tasks = Vec::new();
+        for call in calls {
+            let error = match call.binding {
+                Binding::Deleted => crate::Error::not_run(target),
+                // The record of whether it ran was deleted with the target.
+                Binding::After(_) if !call.binding.is_current(current) => crate::Error::outcome_unknown(target),
+                _ => {
+                    calls::postpone_check(db, call, now_ms)?;
+                    continue;
+                }
+            };
+            if calls::delete_call(db, call.workflow_key, &call.callee_id)? {
+                tasks.extend(store_reply(db, call.workflow_key, &call.callee_id, &Err(error), now_ms)?);
+            }
+        }
+        Ok(tasks)
+    });
+    check.await?.into_iter().for_each(|task| wake_task(runtime, session, task));
+    Ok(())
+}
+
+/// Returns once the batch is durable in `target`. It drops the messages that are bound to another incarnation.
+pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch: &MessageBatch) -> Result<()> {
+    // An open creates only a placeholder. It takes the write below to create the session.
+    let session = runtime.engine.open_session(target, true).await?;
+    let current = get_own_binding(&session);
+    let (messages, dropped_messages): (Vec<_>, Vec<_>) = (batch.messages.iter())
+        .partition(|(_, message)| message.get_binding().is_none_or(|binding| binding.is_current(current)));
+    if !dropped_messages.is_empty() {
+        tracing::warn!(session = %target, count = dropped_messages.len(), "dropping messages for a deleted session");
+        metrics::counter!("quirelog_workflow_dropped_messages_total").increment(dropped_messages.len() as u64);
+    }
+    let has_start = messages.iter().any(|(_, message)| matches!(message, Message::Start { .. }));
+    let write = session.write(|step| {
+        // Replies belong to work that the session has already accepted.
+        if !has_start {
+            step.remove_size_limit();
+        }
+        let (db, now_ms) = (step.engine(), step.now_ms());
+        let mut tasks = Vec::new();
+        if has_start || tables::has_tables(db)? {
+            tables::ensure_tables(db)?;
+            for (sequence, message) in &messages {
+                if outbox::accept_sequence(db, &batch.origin, *sequence)? {
+                    tasks.extend(apply_message(db, &batch.origin, message, now_ms)?);
+                }
+            }
+            tables::update_summary(step)?;
+        }
+        Ok::<_, Error>(tasks)
+    });
+    let (tasks, gate) = write.await?.split();
+    tasks?.into_iter().for_each(|task| wake_task(runtime, &session, task));
+    gate.wait().await
+}
+
+fn apply_message(db: &Connection, origin: &str, message: &Message, now_ms: u64) -> Result<Option<Task>> {
+    match message {
+        Message::Start { workflow_id: id, name, input, caller, .. } => {
+            if lifecycle::find_by_id(db, id)?.is_some() {
+                // Only a client that copied the random id from the sender's journal can have taken it. An error here
+                // would block every later message from that sender.
+                tracing::warn!(workflow_id = id, "a message starts a workflow whose id is in use");
+                return Ok(None);
+            }
+            let (sender, caller) = (Some(origin), caller.as_ref());
+            lifecycle::insert_workflow(db, &NewWorkflow { id, name, input, start_hash: 0, sender, caller }, now_ms)
+        }
+        Message::Reply { workflow_key, callee_id, outcome, is_tracked } => {
+            let is_awaited = !is_tracked || calls::delete_call(db, *workflow_key, callee_id)?;
+            if is_awaited { store_reply(db, *workflow_key, callee_id, outcome, now_ms) } else { Ok(None) }
+        }
+    }
+}
+
+fn store_reply(db: &Connection, key: i64, callee_id: &str, outcome: &Outcome, now_ms: u64) -> Result<Option<Task>> {
+    let caller = lifecycle::find_by_key(db, key)?.filter(|row| !row.status.is_finished());
+    let Some(caller) = caller else { return Ok(None) };
+    inbox::insert_row(db, key, &format_reply_inbox_name(callee_id), outcome)?;
+    caller.wake(db, now_ms)
+}

@@ -1,0 +1,368 @@
+//! Runs one workflow past the end of its journal: picks its next operation, performs it, and delivers the entry.
+//!
+//! Only an attempt of a `run` step waits for durability. Infrastructure errors stop here and never reach workflow code.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, LazyLock};
+
+use quirelog_engine::error::{Error, Result};
+use quirelog_engine::session::{Session, StepError};
+use tokio::sync::Notify;
+
+use super::loader::load_workflow;
+use super::writer::{Transaction, Writer};
+use super::{Runtime, Task, WorkflowSession, take_notification};
+use crate::EntryKind;
+use crate::context::convert_to_ms;
+use crate::entry::{Defect, Entry, StepId};
+use crate::instance::Instance;
+use crate::message::OutgoingMessage;
+use crate::operations::{Exit, Operation, OperationId, Queue, Request};
+use crate::tables::{inbox, journal};
+
+/// A waiting workflow stays in memory this long for each journal entry. Replaying an entry takes about a thousandth
+/// of that, which bounds replay's share of elapsed time however long the journal grows. See journal/workflow-eviction.md.
+const RESIDENCY_MS_PER_ENTRY: u64 = 1;
+/// A nearer deadline is awaited in memory, because the shard is polled too rarely to serve it precisely.
+const NEAR_DEADLINE_MS: u64 = 2_000;
+
+static STEP_COUNTER: LazyLock<metrics::Counter> = LazyLock::new(|| metrics::counter!("quirelog_workflow_steps_total"));
+
+struct Executor<'a> {
+    runtime: &'a Arc<Runtime>,
+    session: &'a Arc<Session>,
+    key: i64,
+    notify: &'a Notify,
+    instance: Box<dyn Instance>,
+    writer: Writer<'a>,
+    /// Whether the tables may hold a signal, reply or cancellation that the executor has not looked at.
+    has_unread_events: bool,
+    /// Whether the tables describe the function's current wait.
+    is_synchronized: bool,
+}
+
+enum Action {
+    Record(OperationId),
+    Synchronize,
+    ExpireTimer(OperationId),
+    StartAttempts,
+    Transact(OperationId),
+    Wait,
+    Exit(Exit),
+}
+
+/// Whether the executor carries on after an action.
+type Progress = std::ops::ControlFlow<()>;
+const CONTINUE: Progress = Progress::Continue(());
+const STOP: Progress = Progress::Break(());
+
+/// Why a `transact` step's transaction was rolled back.
+enum Rollback {
+    Engine(Error),
+    Application(crate::Error),
+    /// The step's failure, unless the buffered entries that were written with it caused the growth.
+    DatabaseFull(crate::Error),
+    Defect(Defect),
+    NotPolled,
+}
+
+/// Whatever its code: an error of the engine's own SQL is not the step's.
+impl From<Error> for Rollback {
+    fn from(error: Error) -> Self {
+        Self::Engine(error)
+    }
+}
+
+impl From<StepError> for Rollback {
+    fn from(error: StepError) -> Self {
+        let create_rollback = if error.is_database_full() { Self::DatabaseFull } else { Self::Application };
+        create_rollback(Error::from(error).into())
+    }
+}
+
+/// For `Step::user`, which checks the application's changes.
+impl From<rusqlite::Error> for Rollback {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::Application(Error::from(error).into())
+    }
+}
+
+pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, key: i64, notify: &Notify) -> Result<()> {
+    let Some(loaded) = load_workflow(runtime, session, key).await? else { return Ok(()) };
+    let mut executor = Executor {
+        runtime,
+        session,
+        key,
+        notify,
+        instance: loaded.instance,
+        writer: Writer::new(runtime, session, key, loaded.entry_count),
+        has_unread_events: loaded.is_cancel_requested,
+        is_synchronized: false,
+    };
+    loop {
+        let progress = match executor.choose_action() {
+            Action::Record(id) => executor.record(id).await?,
+            Action::Synchronize => executor.synchronize(false).await?,
+            Action::ExpireTimer(id) => executor.expire_timer(id).await?,
+            Action::StartAttempts => executor.synchronize(true).await?,
+            Action::Transact(id) => executor.transact(id).await?,
+            Action::Wait => executor.wait().await,
+            Action::Exit(exit) => executor.exit(&exit).await?,
+        };
+        if progress.is_break() {
+            return Ok(());
+        }
+        tokio::task::consume_budget().await;
+    }
+}
+
+impl Executor<'_> {
+    /// Markers come first, which replay relies on. Events precede timers, so that a signal that arrived in time wins
+    /// against its timeout however late the workflow wakes. Timers precede transactions, which could starve them.
+    fn choose_action(&mut self) -> Action {
+        let exit = self.instance.advance();
+        self.writer.min_time_ms = self.instance.lock_operations().min_time_ms;
+        if let Some(exit) = exit {
+            return Action::Exit(exit);
+        }
+        // One index stays free for a cancellation.
+        if self.writer.count_entries() >= journal::MAX_ENTRY_COUNT - 1 {
+            let reason = format!("the journal has reached its limit of {} entries", journal::MAX_ENTRY_COUNT);
+            return Action::Exit(Exit::Paused(Defect(reason)));
+        }
+        let now_ms = self.runtime.engine.clock.now_ms();
+        let mut operations = self.instance.lock_operations();
+        self.has_unread_events |= take_notification(self.notify) | std::mem::take(&mut operations.has_new_receiver);
+        let find_due = |queue| operations.find_due(queue, now_ms);
+        if let Some(id) = find_due(Queue::Version).or_else(|| find_due(Queue::Record)) {
+            Action::Record(id)
+        } else if !operations.has_queued_operations() {
+            Action::Exit(Exit::Paused(Defect("the code awaits a future that is not a step".into())))
+        } else if self.has_unread_events {
+            Action::Synchronize
+        } else if let Some(id) = find_due(Queue::Sleep) {
+            Action::ExpireTimer(id)
+        } else if find_due(Queue::StartAttempt).is_some() {
+            Action::StartAttempts
+        } else if let Some(id) = find_due(Queue::Transact) {
+            Action::Transact(id)
+        } else if self.is_synchronized {
+            Action::Wait
+        } else {
+            Action::Synchronize
+        }
+    }
+
+    fn deliver(&mut self, entry: Entry) -> Progress {
+        STEP_COUNTER.increment(1);
+        self.is_synchronized = false;
+        self.instance.deliver(entry);
+        CONTINUE
+    }
+
+    fn get_step_id(&self, id: OperationId) -> Option<StepId> {
+        self.instance.lock_operations().get(id).map(|operation| operation.step.clone())
+    }
+
+    async fn buffer_and_deliver(&mut self, entry: Entry, outgoing: Option<OutgoingMessage>) -> Result<Progress> {
+        self.writer.buffer_entry(entry.clone(), outgoing);
+        if self.writer.is_buffer_full() && self.flush_buffer().await?.is_break() {
+            return Ok(STOP);
+        }
+        Ok(self.deliver(entry))
+    }
+
+    async fn flush_buffer(&mut self) -> Result<Progress> {
+        Ok(self.writer.write(|transaction| transaction.mark_running()).await.0?.map_or(STOP, Progress::Continue))
+    }
+
+    async fn record(&mut self, id: OperationId) -> Result<Progress> {
+        let request = self.instance.lock_operations().replace_request(id, Request::Attempt);
+        let (Some(Request::Record(outcome, outgoing)), Some(step)) = (request, self.get_step_id(id)) else {
+            return Ok(CONTINUE);
+        };
+        self.buffer_and_deliver(Entry { step, outcome }, outgoing).await
+    }
+
+    async fn expire_timer(&mut self, id: OperationId) -> Result<Progress> {
+        let Some(step) = self.get_step_id(id) else { return Ok(CONTINUE) };
+        self.buffer_and_deliver(Entry { step, outcome: Ok("null".into()) }, None).await
+    }
+
+    async fn transact(&mut self, id: OperationId) -> Result<Progress> {
+        let Some(step) = self.get_step_id(id) else { return Ok(CONTINUE) };
+        let instance = &mut self.instance;
+        let write = self.writer.write_step(|transaction| {
+            if let Some(entry) = transaction.take_cancellation(instance.is_cancellable())? {
+                transaction.step.remove_size_limit();
+                return Ok(entry);
+            }
+            let output = transaction.step.user(|connection| {
+                let result = instance.run_transaction(id, connection).ok_or(Rollback::NotPolled)?;
+                result.map_err(Rollback::Defect)?.map_err(Rollback::Application)
+            });
+            let output = output.map_err(|rollback| match rollback {
+                Rollback::Application(error) => {
+                    Rollback::Application(error.map_message(|message| transaction.step.add_denial_reason(message)))
+                }
+                rollback => rollback,
+            })?;
+            let entry = Entry { step: step.clone(), outcome: Ok(output) };
+            transaction.append_entry(&entry)?;
+            transaction.mark_running()?;
+            transaction.step.append_journal("workflow_step", &step.name)?;
+            Ok(entry)
+        });
+        match write.await.0 {
+            Ok(Some(entry)) => Ok(self.deliver(entry)),
+            Ok(None) => Ok(STOP),
+            Err(Rollback::DatabaseFull(_)) if self.writer.has_buffered_entries() => self.flush_buffer().await,
+            Err(Rollback::Application(error) | Rollback::DatabaseFull(error)) => {
+                self.buffer_and_deliver(Entry { step, outcome: Err(error) }, None).await
+            }
+            Err(Rollback::Defect(defect)) => self.exit(&Exit::Paused(defect)).await,
+            Err(Rollback::Engine(error)) => Err(error),
+            Err(Rollback::NotPolled) => {
+                self.instance.lock_operations().suspend(id);
+                Ok(CONTINUE)
+            }
+        }
+    }
+
+    /// Writes the buffer, and takes the next event or else stores the wait. Both happen under the session lock, so
+    /// an event cannot slip in between. With `starts_attempts`, it then permits the due attempts.
+    async fn synchronize(&mut self, starts_attempts: bool) -> Result<Progress> {
+        let now_ms = self.runtime.engine.clock.now_ms();
+        let receivers = self.list_receivers();
+        let wake_at_ms = self.find_next_deadline();
+        let has_attempts = starts_attempts || self.has_operation(Queue::Attempt);
+        let is_busy = self.has_operation(Queue::Transact) || wake_at_ms.is_some_and(|deadline| deadline <= now_ms);
+        let is_cancellable = self.instance.is_cancellable();
+        let write = self.writer.write(|transaction| {
+            if let Some(entry) = transaction.take_cancellation(is_cancellable)? {
+                return Ok(Some(entry));
+            }
+            if let Some(entry) = take_inbox_row(transaction, &receivers)? {
+                return Ok(Some(entry));
+            }
+            if has_attempts || is_busy {
+                transaction.mark_running()?;
+            } else {
+                transaction.row.mark_waiting(transaction.get_connection(), wake_at_ms)?;
+                transaction.is_summary_stale = true;
+            }
+            if has_attempts || !is_busy {
+                transaction.release_successor()?;
+            }
+            Ok(None)
+        });
+        let (event, gate) = write.await;
+        match event? {
+            None => return Ok(STOP),
+            Some(Some(entry)) => return Ok(self.deliver(entry)),
+            Some(None) => (self.has_unread_events, self.is_synchronized) = (false, true),
+        }
+        if starts_attempts {
+            // The gate proves the epoch too: by the acceptance of the commit, or by a check if nothing was written.
+            gate.wait().await?;
+            quirelog_faults::reach("workflow.before_attempt");
+            let mut operations = self.instance.lock_operations();
+            while let Some(id) = operations.find_due(Queue::StartAttempt, now_ms) {
+                operations.replace_request(id, Request::Attempt);
+            }
+        }
+        Ok(CONTINUE)
+    }
+
+    fn has_operation(&self, queue: Queue) -> bool {
+        self.instance.lock_operations().list_queue(queue).next().is_some()
+    }
+
+    fn find_next_deadline(&self) -> Option<u64> {
+        let operations = self.instance.lock_operations();
+        let first_operations = [Queue::Sleep, Queue::StartAttempt].map(|queue| operations.list_queue(queue).next());
+        first_operations.into_iter().flatten().map(|(deadline_ms, _)| deadline_ms).min()
+    }
+
+    fn list_receivers(&self) -> Vec<(StepId, Arc<str>)> {
+        let operations = self.instance.lock_operations();
+        let receivers = operations.list_queue(Queue::Receive).filter_map(|(_, id)| operations.get(id));
+        let describe_receiver = |operation: &Operation| match &operation.request {
+            Request::Receive { inbox_name } => Some((operation.step.clone(), inbox_name.clone())),
+            _ => None,
+        };
+        receivers.filter_map(describe_receiver).collect()
+    }
+
+    /// Waits for a deadline, an event or an attempt, or stops if the workflow should wait outside memory.
+    async fn wait(&mut self) -> Progress {
+        let now_ms = self.runtime.engine.clock.now_ms();
+        let deadline_ms = self.find_next_deadline();
+        let eviction_ms = now_ms + u64::from(self.writer.count_entries()) * RESIDENCY_MS_PER_ENTRY;
+        let has_backlog = self.session.workflows().has_backlog.load(Ordering::Relaxed);
+        let horizon_ms = if has_backlog { eviction_ms } else { eviction_ms.max(now_ms + NEAR_DEADLINE_MS) };
+        let is_resident =
+            self.has_operation(Queue::Attempt) || deadline_ms.is_some_and(|deadline| deadline <= horizon_ms);
+        if !is_resident && !self.has_operation(Queue::Receive) {
+            return STOP;
+        }
+        let timeout_ms = if is_resident { deadline_ms.unwrap_or(u64::MAX) } else { eviction_ms };
+        let wake_flag = self.instance.get_wake_flag();
+        tokio::select! {
+            biased;
+            () = self.notify.notified() => self.has_unread_events = true,
+            () = wake_flag.wait() => {}
+            () = self.runtime.engine.clock.sleep_until(timeout_ms) => if !is_resident { return STOP },
+        }
+        CONTINUE
+    }
+
+    async fn exit(&mut self, exit: &Exit) -> Result<Progress> {
+        let retention_ms = convert_to_ms(self.runtime.engine.config.limits.retention);
+        let write = self.writer.write(|transaction| {
+            let (db, row) = (transaction.step.engine(), &transaction.row);
+            match exit {
+                Exit::Returned(outcome) => {
+                    transaction.tasks.extend(row.finish(transaction.step, outcome, retention_ms)?)
+                }
+                Exit::Paused(Defect(reason)) => row.mark_paused(db, reason)?,
+                Exit::ContinuedAsNew { input } => {
+                    row.restart(db, input, transaction.time_ms)?;
+                    transaction.tasks.push(Task::Execute(row.key));
+                }
+            }
+            transaction.is_summary_stale = true;
+            transaction.release_successor()
+        });
+        write.await.0?;
+        self.session.workflows().notify_watchers(self.key);
+        if let Exit::Paused(Defect(reason)) = exit {
+            metrics::counter!("quirelog_workflow_pauses_total").increment(1);
+            tracing::warn!(session = %self.session.id(), workflow_id = self.instance.get_workflow_id(), reason, "workflow paused");
+        }
+        Ok(STOP)
+    }
+}
+
+/// Journals the oldest inbox row that one of `receivers` waits for.
+fn take_inbox_row(transaction: &mut Transaction<'_, '_>, receivers: &[(StepId, Arc<str>)]) -> Result<Option<Entry>> {
+    let mut oldest: Option<(i64, &StepId)> = None;
+    for (step, inbox_name) in receivers {
+        let Some(sequence) = inbox::find_oldest_row(transaction.get_connection(), transaction.row.key, inbox_name)?
+        else {
+            continue;
+        };
+        if oldest.is_none_or(|(oldest_sequence, _)| sequence < oldest_sequence) {
+            oldest = Some((sequence, step));
+        }
+        // Replies have no order among themselves, and a wide fan-out would make a full search quadratic.
+        if step.kind == EntryKind::Reply {
+            break;
+        }
+    }
+    let Some((sequence, step)) = oldest else { return Ok(None) };
+    let entry = Entry { step: step.clone(), outcome: inbox::take_row(transaction.get_connection(), sequence)? };
+    transaction.append_entry(&entry)?;
+    transaction.mark_running()?;
+    Ok(Some(entry))
+}

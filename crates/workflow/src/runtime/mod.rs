@@ -1,0 +1,254 @@
+//! The background tasks of an open session: one dispatcher, one executor for each workflow in memory, and one sender
+//! for each outbox target.
+//!
+//! Tasks hold no state that the tables lack, apart from journal entries that nobody has seen yet. A task exists only
+//! while it has work and ends with the session's epoch, so a session whose workflows all sleep has none. A lost
+//! wake-up costs one poll of the shard, which lists the session for as long as any row is due.
+
+mod binding;
+mod delivery;
+mod dispatcher;
+mod executor;
+mod loader;
+mod writer;
+
+use std::panic::AssertUnwindSafe;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use quirelog_engine::error::{Error, Result};
+use quirelog_engine::session::Session;
+use quirelog_engine::{Engine, SessionWaker};
+use quirelog_format::SessionId;
+use rustc_hash::FxHashMap;
+use tokio::sync::futures::OwnedNotified;
+use tokio::sync::{Notify, Semaphore};
+
+use crate::{MessageBatch, Registry};
+
+/// The limit on a session's executors, and separately on its senders. Further work stays due until a task ends.
+const MAX_TASK_COUNT: u32 = 2_048;
+/// The tasks' share of a session's queue of transactions, so that a client's step waits for few of theirs.
+const MAX_QUEUED_TRANSACTION_COUNT: usize = 16;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(5);
+
+/// Carries messages to the owner of their target, in this process or in another.
+pub trait Peer: Send + Sync {
+    /// Returns once that owner's `Runtime::receive_messages` has succeeded.
+    fn send_messages<'a>(&'a self, target: &'a SessionId, batch: &'a MessageBatch) -> BoxFuture<'a, Result<()>>;
+}
+
+/// Runs the workflows of one engine's sessions.
+pub struct Runtime {
+    pub(crate) engine: Arc<Engine>,
+    pub(crate) registry: Arc<Registry>,
+    peer: Weak<dyn Peer>,
+}
+
+impl Runtime {
+    pub fn new(engine: Arc<Engine>, registry: Arc<Registry>, peer: Weak<dyn Peer>) -> Self {
+        Self { engine, registry, peer }
+    }
+
+    /// Returns once `batch` is durable in `target`, which this process must own.
+    pub async fn receive_messages(self: &Arc<Self>, target: &SessionId, batch: &MessageBatch) -> Result<()> {
+        delivery::receive_messages(self, target, batch).await
+    }
+}
+
+impl SessionWaker for Runtime {
+    fn wake_session(self: Arc<Self>, session: &Arc<Session>) {
+        wake_session(&self, session);
+    }
+}
+
+pub trait WorkflowSession {
+    fn workflows(&self) -> &SessionState;
+}
+
+impl WorkflowSession for Session {
+    fn workflows(&self) -> &SessionState {
+        self.get_extension()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Task {
+    Dispatch,
+    /// Run the workflow with this key.
+    Execute(i64),
+    /// Send the outbox's messages for this session, and check the calls to it that are due.
+    Deliver(SessionId),
+}
+
+/// The workflow runtime's state for one open session.
+pub struct SessionState {
+    transaction_permits: Semaphore,
+    /// The running tasks by kind. A stored permit means that the task must read the tables again before it ends.
+    tasks: Mutex<[FxHashMap<Task, Arc<Notify>>; 3]>,
+    /// Whether a task was refused for lack of room.
+    has_backlog: AtomicBool,
+    /// By workflow key, with the number of watchers. Unlike a `watch` channel, `Notify` wakes them in a fixed order.
+    watchers: Mutex<FxHashMap<i64, (Arc<Notify>, usize)>>,
+}
+
+/// Waits for a workflow to finish or pause.
+pub struct Watcher<'a> {
+    state: &'a SessionState,
+    key: i64,
+    notify: Arc<Notify>,
+    /// Created before the watcher reads the workflow, so that it misses no later change.
+    change: Pin<Box<OwnedNotified>>,
+}
+
+impl Task {
+    fn get_kind_index(&self) -> usize {
+        match self {
+            Self::Dispatch => 0,
+            Self::Execute(_) => 1,
+            Self::Deliver(_) => 2,
+        }
+    }
+}
+
+impl Default for SessionState {
+    fn default() -> Self {
+        Self {
+            transaction_permits: Semaphore::new(MAX_QUEUED_TRANSACTION_COUNT),
+            tasks: Mutex::default(),
+            has_backlog: AtomicBool::new(false),
+            watchers: Mutex::default(),
+        }
+    }
+}
+
+impl SessionState {
+    async fn run_transaction<T>(&self, transaction: impl Future<Output = T>) -> T {
+        let _permit = self.transaction_permits.acquire().await;
+        transaction.await
+    }
+
+    pub(super) fn watch(&self, key: i64) -> Watcher<'_> {
+        let mut watchers = self.watchers.lock();
+        let (notify, watcher_count) = watchers.entry(key).or_default();
+        *watcher_count += 1;
+        Watcher { state: self, key, notify: notify.clone(), change: Box::pin(notify.clone().notified_owned()) }
+    }
+
+    pub(super) fn notify_watchers(&self, key: i64) {
+        if let Some((notify, _)) = self.watchers.lock().get(&key) {
+            notify.notify_waiters();
+        }
+    }
+
+    fn is_running(&self, task: &Task) -> bool {
+        self.tasks.lock()[task.get_kind_index()].contains_key(task)
+    }
+}
+
+impl Watcher<'_> {
+    pub async fn wait(&mut self) {
+        self.change.as_mut().await;
+        self.change.set(self.notify.clone().notified_owned());
+    }
+}
+
+impl Drop for Watcher<'_> {
+    fn drop(&mut self) {
+        let mut watchers = self.state.watchers.lock();
+        if let Some((_, watcher_count @ 2..)) = watchers.get_mut(&self.key) {
+            *watcher_count -= 1;
+        } else {
+            watchers.remove(&self.key);
+        }
+    }
+}
+
+/// Runs the session's due work. The engine calls it whenever the session's wake time has passed. It does not block,
+/// and a repeated call is harmless.
+pub fn wake_session(runtime: &Arc<Runtime>, session: &Arc<Session>) {
+    wake_task(runtime, session, Task::Dispatch);
+}
+
+/// Starts `task`, or makes it read the tables again if it is running. Call it after the write that gave it work.
+pub fn wake_task(runtime: &Arc<Runtime>, session: &Arc<Session>, task: Task) {
+    let mut tasks = session.workflows().tasks.lock();
+    let tasks = &mut tasks[task.get_kind_index()];
+    if let Some(notify) = tasks.get(&task) {
+        notify.notify_one();
+    } else if tasks.len() >= MAX_TASK_COUNT as usize {
+        session.workflows().has_backlog.store(true, Ordering::Relaxed);
+    } else if !session.is_closed() {
+        let notify = Arc::new(Notify::new());
+        tasks.insert(task.clone(), notify.clone());
+        tokio::spawn(supervise_task(runtime.clone(), session.clone(), task, notify));
+    }
+}
+
+async fn supervise_task(runtime: Arc<Runtime>, session: Arc<Session>, task: Task, notify: Arc<Notify>) {
+    let resident_gauge = metrics::gauge!("quirelog_workflow_tasks");
+    resident_gauge.increment(1);
+    let repeat_task = async {
+        let mut backoff = Backoff::default();
+        loop {
+            // Application code can panic outside of a poll, in a destructor.
+            let result = AssertUnwindSafe(run_task(&runtime, &session, &task, &notify)).catch_unwind().await;
+            if let Err(error) = result.unwrap_or_else(|_| Err(Error::unavailable("the task panicked"))) {
+                backoff.wait(&session, &error).await;
+                continue;
+            }
+            let mut tasks = session.workflows().tasks.lock();
+            if !take_notification(&notify) {
+                tasks[task.get_kind_index()].remove(&task);
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = session.wait_until_closed() => {}
+        () = repeat_task => {}
+    }
+    resident_gauge.decrement(1);
+    if task != Task::Dispatch && session.workflows().has_backlog.load(Ordering::Relaxed) {
+        wake_session(&runtime, &session);
+    }
+}
+
+async fn run_task(runtime: &Arc<Runtime>, session: &Arc<Session>, task: &Task, notify: &Notify) -> Result<()> {
+    match task {
+        Task::Dispatch => dispatcher::dispatch_due_work(runtime, session).await,
+        Task::Execute(key) => executor::execute_workflow(runtime, session, *key, notify).await,
+        Task::Deliver(target) => delivery::deliver_messages(runtime, session, target).await,
+    }
+}
+
+fn take_notification(notify: &Notify) -> bool {
+    std::pin::pin!(notify.notified()).enable()
+}
+
+/// The delay after an infrastructure error. Retries end only with the session's epoch.
+#[derive(Default)]
+struct Backoff {
+    previous_delay: Duration,
+}
+
+impl Backoff {
+    async fn wait(&mut self, session: &Session, error: &Error) {
+        let delay = (self.previous_delay * 2).clamp(INITIAL_BACKOFF, MAX_BACKOFF);
+        self.previous_delay = delay;
+        metrics::counter!("quirelog_workflow_retries_total").increment(1);
+        if error.is_retryable() && delay < MAX_BACKOFF {
+            tracing::debug!(session = %session.id(), %error, "retrying a workflow task");
+        } else {
+            tracing::warn!(session = %session.id(), %error, "retrying a workflow task");
+        }
+        tokio::time::sleep(delay.mul_f64(1.0 - quirelog_random::draw_value::<f64>() / 2.0)).await;
+    }
+}

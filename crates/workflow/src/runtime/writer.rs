@@ -1,0 +1,179 @@
+//! Writes one workflow's transactions.
+//!
+//! An entry that needs nothing from the database (a recorded value, an expired timer, the result of an attempt) is
+//! delivered at once and buffered here until the workflow's next transaction. That is safe because every effect of a
+//! workflow passes through a transaction or its gate: a crash loses only entries that nobody could have observed.
+
+use std::sync::Arc;
+
+use quirelog_engine::error::Result;
+use quirelog_engine::session::{BodyError, Gated, Session, Step};
+use rusqlite::Connection;
+
+use super::binding::bind_messages;
+use super::{Backoff, Runtime, Task, WorkflowSession, wake_task};
+use crate::entry::Entry;
+use crate::message::OutgoingMessage;
+use crate::tables::lifecycle::{self, Cancellation, WorkflowRow};
+use crate::tables::{self, journal, outbox};
+
+const MAX_BUFFERED_ENTRY_COUNT: usize = 256;
+const MAX_BUFFERED_BYTES: usize = 1 << 20;
+
+pub struct Writer<'a> {
+    runtime: &'a Arc<Runtime>,
+    session: &'a Arc<Session>,
+    key: i64,
+    stored_entry_count: u32,
+    buffer: Vec<(Entry, Option<OutgoingMessage>)>,
+    buffered_bytes: usize,
+    /// A copy of `Operations::min_time_ms`.
+    pub min_time_ms: u64,
+}
+
+/// One run of a transaction on an active workflow, with the buffered entries already written.
+pub struct Transaction<'a, 'step> {
+    pub step: &'a mut Step<'step>,
+    pub row: WorkflowRow,
+    /// The workflow's time: the owner's clock, but not earlier than an expired timer's deadline.
+    pub time_ms: u64,
+    /// Tasks to wake after the commit.
+    pub tasks: Vec<Task>,
+    pub is_summary_stale: bool,
+    entry_count: u32,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(runtime: &'a Arc<Runtime>, session: &'a Arc<Session>, key: i64, stored_entry_count: u32) -> Self {
+        Self { runtime, session, key, stored_entry_count, buffer: Vec::new(), buffered_bytes: 0, min_time_ms: 0 }
+    }
+
+    pub fn count_entries(&self) -> u32 {
+        self.stored_entry_count + self.buffer.len() as u32
+    }
+
+    pub fn buffer_entry(&mut self, entry: Entry, outgoing: Option<OutgoingMessage>) {
+        self.buffered_bytes += entry.outcome.as_ref().map_or_else(|error| error.message().len(), String::len);
+        self.buffered_bytes += outgoing.as_ref().map_or(0, |outgoing| outgoing.message.get_payload_size_bytes());
+        self.buffer.push((entry, outgoing));
+    }
+
+    pub fn is_buffer_full(&self) -> bool {
+        self.buffer.len() >= MAX_BUFFERED_ENTRY_COUNT || self.buffered_bytes >= MAX_BUFFERED_BYTES
+    }
+
+    pub fn has_buffered_entries(&self) -> bool {
+        !self.buffer.is_empty()
+    }
+
+    /// As `write_step`, for a `body` that runs no application SQL. It succeeds also at the database's size limit.
+    pub async fn write<T: Send>(
+        &mut self,
+        body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T> + Send,
+    ) -> (Result<Option<T>>, Gated<()>) {
+        self.run_transaction(|step| step.remove_size_limit(), body).await
+    }
+
+    /// Writes the buffer and `body`'s changes in one transaction, without waiting for durability. It retries
+    /// infrastructure errors, so that the result of an external call is not lost to them. The value is `None` if a
+    /// client has ended the workflow by force.
+    pub async fn write_step<T: Send, E: BodyError>(
+        &mut self,
+        body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E> + Send,
+    ) -> (Result<Option<T>, E>, Gated<()>) {
+        self.run_transaction(|_| {}, body).await
+    }
+
+    async fn run_transaction<T: Send, E: BodyError>(
+        &mut self,
+        prepare_step: fn(&mut Step<'_>),
+        mut body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E> + Send,
+    ) -> (Result<Option<T>, E>, Gated<()>) {
+        let messages = self.buffer.iter_mut().filter_map(|(_, outgoing)| outgoing.as_mut());
+        let unresolved_messages: Vec<_> = messages.filter(|outgoing| outgoing.message.is_unresolved()).collect();
+        if !unresolved_messages.is_empty() {
+            Box::pin(bind_messages(&self.runtime.engine, self.session, unresolved_messages)).await;
+        }
+        let mut backoff = Backoff::default();
+        let (result, gate) = loop {
+            let write = self.session.write(|step| {
+                prepare_step(step);
+                self.run_body(step, &mut body)
+            });
+            match self.session.workflows().run_transaction(write).await {
+                Ok(gated) => break gated.split(),
+                Err(error) => backoff.wait(self.session, &error).await,
+            }
+        };
+        let value = result.map(|written| {
+            let (value, entry_count, tasks) = written?;
+            self.stored_entry_count = entry_count;
+            self.buffered_bytes = 0;
+            let targets = self.buffer.drain(..).filter_map(|(_, outgoing)| Some(Task::Deliver(outgoing?.target)));
+            targets.chain(tasks).for_each(|task| wake_task(self.runtime, self.session, task));
+            Some(value)
+        });
+        (value, gate)
+    }
+
+    fn run_body<T, E: BodyError>(
+        &self,
+        step: &mut Step<'_>,
+        body: &mut impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E>,
+    ) -> Result<Option<(T, u32, Vec<Task>)>, E> {
+        let row = lifecycle::find_by_key(step.engine(), self.key)?;
+        let Some(row) = row.filter(|row| row.status.is_active()) else { return Ok(None) };
+        let (entry_count, time_ms) = (self.stored_entry_count, step.now_ms().max(self.min_time_ms));
+        step.set_sql_time(time_ms);
+        let mut transaction =
+            Transaction { step, row, time_ms, tasks: Vec::new(), is_summary_stale: false, entry_count };
+        for (entry, outgoing) in &self.buffer {
+            transaction.append_entry(entry)?;
+            if let Some(outgoing) = outgoing {
+                outbox::enqueue_message(transaction.step, outgoing)?;
+                transaction.is_summary_stale = true;
+            }
+        }
+        let value = body(&mut transaction)?;
+        if transaction.is_summary_stale {
+            tables::update_summary(transaction.step)?;
+        }
+        Ok(Some((value, transaction.entry_count, transaction.tasks)))
+    }
+}
+
+impl Transaction<'_, '_> {
+    pub fn get_connection(&self) -> &Connection {
+        self.step.engine()
+    }
+
+    pub fn append_entry(&mut self, entry: &Entry) -> Result<()> {
+        journal::append_entry(self.get_connection(), self.row.journal_key, self.entry_count, entry, self.time_ms)?;
+        self.entry_count += 1;
+        Ok(())
+    }
+
+    pub fn mark_running(&mut self) -> Result<()> {
+        self.is_summary_stale |= self.row.mark_running(self.get_connection(), self.step.now_ms())?;
+        Ok(())
+    }
+
+    pub fn release_successor(&mut self) -> Result<()> {
+        let task = self.row.release_successor(self.get_connection(), self.step.now_ms())?;
+        self.is_summary_stale |= task.is_some();
+        self.tasks.extend(task);
+        Ok(())
+    }
+
+    /// Journals a requested cancellation if the workflow `is_cancellable`, and returns its entry.
+    pub fn take_cancellation(&mut self, is_cancellable: bool) -> Result<Option<Entry>> {
+        if !is_cancellable || self.row.cancellation != Cancellation::Requested {
+            return Ok(None);
+        }
+        let entry = Entry::build_cancellation();
+        self.append_entry(&entry)?;
+        self.row.set_cancellation(self.get_connection(), Cancellation::Delivered)?;
+        self.mark_running()?;
+        Ok(Some(entry))
+    }
+}

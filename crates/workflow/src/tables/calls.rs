@@ -1,0 +1,101 @@
+//! The calls that await a reply. A call ends exactly once: with its reply, with the deletion of its target, or with
+//! the run that made it. A deleted session cannot tell its callers, so each call is checked from time to time.
+//!
+//! The session's first call creates the table, so a session without calls has none.
+
+use quirelog_engine::error::Result;
+use quirelog_engine::session::Step;
+use quirelog_format::SessionId;
+use rusqlite::Connection;
+
+use super::{Json, Millis, SCHEMA_VERSION_WITH_CALLS, execute, query_page, query_value, read_version};
+use crate::message::{Binding, Message};
+
+/// The delay before the next check equals the age of the call, within these bounds.
+const MIN_CHECK_DELAY_MS: u64 = 2_000;
+const MAX_CHECK_DELAY_MS: u64 = 86_400_000;
+const MAX_CHECKED_CALL_COUNT: u32 = 256;
+
+pub const SCHEMA: &str = "
+    CREATE TABLE _quirelog_workflow_calls(key INTEGER, callee_id TEXT, target TEXT, binding TEXT, \
+        created_at_ms INTEGER, check_at_ms INTEGER, PRIMARY KEY (key, callee_id)) WITHOUT ROWID;
+    CREATE INDEX _quirelog_workflow_calls_by_check ON _quirelog_workflow_calls(check_at_ms, target);";
+
+pub struct Call {
+    pub workflow_key: i64,
+    pub callee_id: String,
+    pub binding: Binding,
+    created_at_ms: u64,
+}
+
+fn has_table(db: &Connection) -> Result<bool> {
+    Ok(read_version(db)? == SCHEMA_VERSION_WITH_CALLS)
+}
+
+fn compute_first_check_time(binding: Binding, now_ms: u64) -> Millis {
+    Millis(if binding == Binding::Deleted { now_ms } else { now_ms + MIN_CHECK_DELAY_MS })
+}
+
+/// Adds a row if `message` is a call.
+pub fn track_call(step: &Step<'_>, target: &SessionId, message: &Message) -> Result<()> {
+    let Message::Start { workflow_id, caller: Some(caller), binding, .. } = message else { return Ok(()) };
+    let (db, now_ms) = (step.engine(), step.now_ms());
+    if !has_table(db)? {
+        db.execute_batch(SCHEMA)?;
+        execute(db, "UPDATE _quirelog_workflow_state SET version = ?1", [SCHEMA_VERSION_WITH_CALLS])?;
+    }
+    let check_at = compute_first_check_time(*binding, now_ms);
+    let row = (caller.workflow_key, workflow_id, target.as_str(), Json(binding), Millis(now_ms), check_at);
+    execute(db, "INSERT INTO _quirelog_workflow_calls VALUES (?1, ?2, ?3, ?4, ?5, ?6)", row).map(drop)
+}
+
+pub fn update_binding(step: &Step<'_>, message: &Message) -> Result<()> {
+    let Message::Start { workflow_id, caller: Some(caller), binding, .. } = message else { return Ok(()) };
+    let sql = "UPDATE _quirelog_workflow_calls SET binding = ?3, check_at_ms = ?4 WHERE key = ?1 AND callee_id = ?2";
+    let check_at = compute_first_check_time(*binding, step.now_ms());
+    execute(step.engine(), sql, (caller.workflow_key, workflow_id, Json(binding), check_at)).map(drop)
+}
+
+/// Returns false if the call has already ended.
+pub fn delete_call(db: &Connection, workflow_key: i64, callee_id: &str) -> Result<bool> {
+    let sql = "DELETE FROM _quirelog_workflow_calls WHERE key = ?1 AND callee_id = ?2";
+    Ok(has_table(db)? && execute(db, sql, (workflow_key, callee_id))? > 0)
+}
+
+pub fn delete_all(db: &Connection, workflow_key: i64) -> Result<()> {
+    if has_table(db)? {
+        execute(db, "DELETE FROM _quirelog_workflow_calls WHERE key = ?1", [workflow_key])?;
+    }
+    Ok(())
+}
+
+pub fn postpone_check(db: &Connection, call: &Call, now_ms: u64) -> Result<()> {
+    let delay_ms = now_ms.saturating_sub(call.created_at_ms).clamp(MIN_CHECK_DELAY_MS, MAX_CHECK_DELAY_MS);
+    let sql = "UPDATE _quirelog_workflow_calls SET check_at_ms = ?3 WHERE key = ?1 AND callee_id = ?2";
+    execute(db, sql, (call.workflow_key, &call.callee_id, Millis(now_ms + delay_ms))).map(drop)
+}
+
+/// The table must exist.
+pub(super) fn find_next_check(db: &Connection) -> Result<Option<Millis>> {
+    query_value(db, "SELECT min(check_at_ms) FROM _quirelog_workflow_calls", [])
+}
+
+pub(super) fn list_due_targets(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<String>> {
+    if !has_table(db)? {
+        return Ok(Vec::new());
+    }
+    let sql = "SELECT DISTINCT target FROM _quirelog_workflow_calls WHERE check_at_ms <= ?1 LIMIT ?2";
+    query_page(db, sql, (Millis(now_ms), limit), |row| row.get(0))
+}
+
+pub fn list_due_calls(db: &Connection, target: &SessionId, now_ms: u64) -> Result<Vec<Call>> {
+    if !has_table(db)? {
+        return Ok(Vec::new());
+    }
+    let sql = "SELECT key, callee_id, binding, created_at_ms FROM _quirelog_workflow_calls \
+        WHERE check_at_ms <= ?1 AND target = ?2 LIMIT ?3";
+    query_page(db, sql, (Millis(now_ms), target.as_str(), MAX_CHECKED_CALL_COUNT), |row| {
+        let (workflow_key, callee_id, Json(binding), Millis(created_at_ms)) = row.try_into()?;
+        Ok(Call { workflow_key, callee_id, binding, created_at_ms })
+    })
+}

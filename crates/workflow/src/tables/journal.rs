@@ -1,0 +1,55 @@
+//! Workflow journals. An entry's row id is its journal's key followed by its index, so each journal is contiguous.
+
+use quirelog_engine::error::Result;
+use rusqlite::Connection;
+
+use super::{Json, Millis, execute, query_page, read_outcome};
+use crate::entry::{Entry, StepId};
+
+const INDEX_BITS: u32 = 24;
+pub const MAX_ENTRY_COUNT: u32 = (1 << INDEX_BITS) - 1;
+
+pub struct StoredEntry {
+    pub index: u32,
+    pub committed_at_ms: u64,
+    pub entry: Entry,
+}
+
+fn compute_position(journal_key: i64, index: u32) -> i64 {
+    journal_key << INDEX_BITS | i64::from(index.min(MAX_ENTRY_COUNT))
+}
+
+pub fn append_entry(db: &Connection, journal_key: i64, index: u32, entry: &Entry, now_ms: u64) -> Result<()> {
+    let StepId { kind, name, occurrence } = &entry.step;
+    let (error, output) = (entry.outcome.as_ref().err().map(Json), entry.outcome.as_ref().ok());
+    let row = (compute_position(journal_key, index), kind, name, occurrence, Millis(now_ms), error, output);
+    execute(db, "INSERT INTO _quirelog_workflow_journal VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)", row).map(drop)
+}
+
+pub fn count_entries(db: &Connection, journal_key: i64) -> Result<u32> {
+    let sql =
+        "SELECT coalesce(max(position) - ?1 + 1, 0) FROM _quirelog_workflow_journal WHERE position BETWEEN ?1 AND ?2";
+    super::query_value(db, sql, (compute_position(journal_key, 0), compute_position(journal_key, MAX_ENTRY_COUNT)))
+}
+
+/// Returns at most `limit` entries, starting at `first_index`. It returns fewer if they are large.
+pub fn read_entries(db: &Connection, journal_key: i64, first_index: u32, limit: u32) -> Result<Vec<StoredEntry>> {
+    let sql = "SELECT position & ?3, committed_at_ms, kind, name, occurrence, error, output \
+        FROM _quirelog_workflow_journal WHERE position >= ?1 AND position < ?2 ORDER BY position";
+    let start = compute_position(journal_key, first_index);
+    let end = compute_position(journal_key, first_index.saturating_add(limit));
+    query_page(db, sql, (start, end, MAX_ENTRY_COUNT), |row| {
+        let step = StepId { kind: row.get(2)?, name: row.get(3)?, occurrence: row.get(4)? };
+        let entry = Entry { step, outcome: read_outcome(row, 5)? };
+        Ok(StoredEntry { index: row.get(0)?, committed_at_ms: row.get::<_, Millis>(1)?.0, entry })
+    })
+}
+
+/// Deletes at most `limit` entries from the end of a journal, and returns their number.
+pub fn delete_entries(db: &Connection, journal_key: i64, limit: u32) -> Result<u32> {
+    let entry_count = count_entries(db, journal_key)?;
+    let kept_count = entry_count.saturating_sub(limit);
+    let range = (compute_position(journal_key, kept_count), compute_position(journal_key, entry_count));
+    execute(db, "DELETE FROM _quirelog_workflow_journal WHERE position >= ?1 AND position < ?2", range)?;
+    Ok(entry_count - kept_count)
+}

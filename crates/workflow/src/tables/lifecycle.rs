@@ -1,0 +1,269 @@
+//! The workflow rows and every change of their status.
+
+use quirelog_engine::error::Result;
+use quirelog_engine::session::Step;
+use rusqlite::{Connection, OptionalExtension, Params};
+
+use super::{Json, Millis, build_corruption_error, calls, execute, inbox, journal, outbox, query_page, query_value};
+use crate::entry::Outcome;
+use crate::message::{Caller, MAX_PAYLOAD_BYTES, Message, OutgoingMessage};
+use crate::runtime::Task;
+use crate::{Error, Status};
+
+/// Expiry times are rounded up to this fraction of the retention period, so that one wake-up prunes many workflows.
+const EXPIRY_BUCKET_COUNT: u64 = 45;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cancellation {
+    None = 0,
+    Requested = 1,
+    Delivered = 2,
+}
+
+/// The columns that decide what may happen to a workflow next.
+pub struct WorkflowRow {
+    pub key: i64,
+    pub journal_key: i64,
+    pub status: Status,
+    pub wake_at_ms: Option<u64>,
+    pub cancellation: Cancellation,
+    pub start_hash: i64,
+    /// Since when no owner has had the workflow's code.
+    pub deferred_at_ms: Option<u64>,
+    sender: Option<String>,
+}
+
+pub struct NewWorkflow<'a> {
+    pub id: &'a str,
+    pub name: &'a str,
+    pub input: &'a str,
+    pub start_hash: i64,
+    pub sender: Option<&'a str>,
+    pub caller: Option<&'a Caller>,
+}
+
+pub struct Source {
+    pub id: String,
+    pub name: String,
+    pub input: String,
+}
+
+macro_rules! select_row {
+    ($condition:literal) => {
+        concat!(
+            "SELECT key, journal_key, status, wake_at_ms, cancellation, start_hash, deferred_at_ms, sender ",
+            "FROM _quirelog_workflows WHERE ",
+            $condition
+        )
+    };
+}
+
+pub fn find_by_key(db: &Connection, key: i64) -> Result<Option<WorkflowRow>> {
+    find_row(db, select_row!("key = ?1"), [key])
+}
+
+pub fn find_by_id(db: &Connection, id: &str) -> Result<Option<WorkflowRow>> {
+    find_row(db, select_row!("id = ?1"), [id])
+}
+
+fn find_row(db: &Connection, sql: &str, parameters: impl Params) -> Result<Option<WorkflowRow>> {
+    let row = db.prepare_cached(sql)?.query_row(parameters, |row| {
+        let cancellation = match row.get(4)? {
+            0 => Cancellation::None,
+            1 => Cancellation::Requested,
+            _ => Cancellation::Delivered,
+        };
+        Ok(WorkflowRow {
+            key: row.get(0)?,
+            journal_key: row.get(1)?,
+            status: row.get(2)?,
+            wake_at_ms: row.get::<_, Option<Millis>>(3)?.map(|time| time.0),
+            cancellation,
+            start_hash: row.get(5)?,
+            deferred_at_ms: row.get::<_, Option<Millis>>(6)?.map(|time| time.0),
+            sender: row.get(7)?,
+        })
+    });
+    Ok(row.optional()?)
+}
+
+pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
+    let sql =
+        "SELECT id, name, input FROM _quirelog_workflows JOIN _quirelog_workflow_inputs USING (key) WHERE key = ?1";
+    let (id, name, input) = db.prepare_cached(sql)?.query_row([key], |row| row.try_into())?;
+    Ok(Source { id, name, input })
+}
+
+/// The keys of at most `limit` active rows whose wake time has passed, oldest first.
+pub fn list_runnable(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<i64>> {
+    list_due(db, true, now_ms, limit)
+}
+
+/// The keys of at most `limit` finished rows whose retention has ended, oldest first.
+pub fn list_expired(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<i64>> {
+    list_due(db, false, now_ms, limit)
+}
+
+fn list_due(db: &Connection, is_active: bool, now_ms: u64, limit: u32) -> Result<Vec<i64>> {
+    let sql = "SELECT key FROM _quirelog_workflows \
+        WHERE (status IN ('running', 'waiting')) = ?1 AND wake_at_ms <= ?2 ORDER BY wake_at_ms LIMIT ?3";
+    query_page(db, sql, (is_active, Millis(now_ms), limit), |row| row.get(0))
+}
+
+pub fn allocate_key(db: &Connection) -> Result<i64> {
+    execute(db, "UPDATE _quirelog_workflow_state SET last_key = last_key + 1", [])?;
+    query_value(db, "SELECT last_key FROM _quirelog_workflow_state", [])
+}
+
+/// Returns the task that runs the workflow, unless an earlier workflow from the same sender holds it back.
+pub fn insert_workflow(db: &Connection, workflow: &NewWorkflow<'_>, now_ms: u64) -> Result<Option<Task>> {
+    let NewWorkflow { id, name, input, start_hash, sender, caller } = *workflow;
+    let key = allocate_key(db)?;
+    let is_runnable = sender.map_or(Ok(None), |sender| find_first_from_sender(db, sender))?.is_none();
+    let wake_at = is_runnable.then_some(Millis(now_ms));
+    let sql = "INSERT INTO _quirelog_workflows \
+        (key, id, name, status, wake_at_ms, cancellation, sender, journal_key, created_at_ms, start_hash, caller) \
+        VALUES (?1, ?2, ?3, 'running', ?4, 0, ?5, ?1, ?6, ?7, ?8)";
+    execute(db, sql, (key, id, name, wake_at, sender, Millis(now_ms), start_hash, caller.map(Json)))?;
+    execute(db, "INSERT INTO _quirelog_workflow_inputs VALUES (?1, ?2)", (key, input))?;
+    Ok(is_runnable.then_some(Task::Execute(key)))
+}
+
+fn find_first_from_sender(db: &Connection, sender: &str) -> Result<Option<i64>> {
+    query_value(db, "SELECT min(key) FROM _quirelog_workflows WHERE sender = ?1", [sender])
+}
+
+impl WorkflowRow {
+    fn set_status(&self, db: &Connection, status: Status, wake_at_ms: Option<u64>, error: Option<&str>) -> Result<()> {
+        let sql = "UPDATE _quirelog_workflows SET status = ?2, wake_at_ms = ?3, error = ?4, deferred_at_ms = NULL \
+            WHERE key = ?1";
+        execute(db, sql, (self.key, status, wake_at_ms.map(Millis), error))?;
+        let count_change = |counted| i64::from(status == counted) - i64::from(self.status == counted);
+        let changes = (count_change(Status::Paused), count_change(Status::Failed));
+        if changes != (0, 0) {
+            let sql = "UPDATE _quirelog_workflow_state SET paused_count = paused_count + ?1, failed_count = failed_count + ?2";
+            execute(db, sql, changes)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the row changed.
+    pub fn mark_running(&self, db: &Connection, now_ms: u64) -> Result<bool> {
+        let is_changed = self.status != Status::Running;
+        if is_changed {
+            self.set_status(db, Status::Running, Some(now_ms), None)?;
+        }
+        Ok(is_changed)
+    }
+
+    /// Makes a waiting workflow runnable after an event for it, and returns the task that must see the event.
+    pub fn wake(&self, db: &Connection, now_ms: u64) -> Result<Option<Task>> {
+        if self.status == Status::Waiting && self.deferred_at_ms.is_none() {
+            self.mark_running(db, now_ms)?;
+        }
+        Ok(self.status.is_active().then_some(Task::Execute(self.key)))
+    }
+
+    pub fn mark_waiting(&self, db: &Connection, wake_at_ms: Option<u64>) -> Result<()> {
+        self.set_status(db, Status::Waiting, wake_at_ms, None)
+    }
+
+    pub fn mark_paused(&self, db: &Connection, reason: &str) -> Result<()> {
+        self.set_status(db, Status::Paused, None, Some(reason))
+    }
+
+    /// Leaves the workflow for a later attempt, by a process that may have its code.
+    pub fn defer(&self, db: &Connection, reason: &str, deferred_at_ms: u64, retry_at_ms: u64) -> Result<()> {
+        self.set_status(db, Status::Waiting, Some(retry_at_ms), Some(reason))?;
+        let sql = "UPDATE _quirelog_workflows SET deferred_at_ms = ?2 WHERE key = ?1";
+        execute(db, sql, (self.key, Millis(deferred_at_ms))).map(drop)
+    }
+
+    pub fn set_cancellation(&self, db: &Connection, cancellation: Cancellation) -> Result<()> {
+        let sql = "UPDATE _quirelog_workflows SET cancellation = ?2 WHERE key = ?1";
+        execute(db, sql, (self.key, cancellation as i64)).map(drop)
+    }
+
+    /// Lets the next workflow from the same sender begin, and returns its task.
+    pub fn release_successor(&self, db: &Connection, now_ms: u64) -> Result<Option<Task>> {
+        let Some(sender) = &self.sender else { return Ok(None) };
+        execute(db, "UPDATE _quirelog_workflows SET sender = NULL WHERE key = ?1", [self.key])?;
+        let Some(key) = find_first_from_sender(db, sender)? else { return Ok(None) };
+        let sql = "UPDATE _quirelog_workflows SET wake_at_ms = coalesce(wake_at_ms, ?2) WHERE key = ?1";
+        execute(db, sql, (key, Millis(now_ms)))?;
+        Ok(Some(Task::Execute(key)))
+    }
+
+    /// Stores the result. If the workflow has a caller, enqueues the reply and returns the task that delivers it.
+    pub fn finish(&self, step: &Step<'_>, outcome: &Outcome, retention_ms: u64) -> Result<Option<Task>> {
+        let db = step.engine();
+        let status = match outcome {
+            Ok(_) => Status::Completed,
+            Err(error) if error.is_cancelled() => Status::Cancelled,
+            Err(_) => Status::Failed,
+        };
+        let bucket_ms = (retention_ms / EXPIRY_BUCKET_COUNT).max(1);
+        let expires_at_ms =
+            step.read_time().latest_ms().saturating_add(retention_ms).checked_next_multiple_of(bucket_ms);
+        self.set_status(db, status, expires_at_ms, outcome.as_ref().err().map(Error::message))?;
+        let sql = "SELECT id, caller FROM _quirelog_workflows WHERE key = ?1";
+        let (callee_id, caller): (String, Option<Json<Caller>>) =
+            db.prepare_cached(sql)?.query_row([self.key], |row| row.try_into())?;
+        execute(db, "UPDATE _quirelog_workflows SET output = ?2 WHERE key = ?1", (self.key, outcome.as_ref().ok()))?;
+        calls::delete_all(db, self.key)?;
+
+        let Some(Json(caller)) = caller else { return Ok(None) };
+        let outcome = match outcome {
+            Ok(output) if output.len() > MAX_PAYLOAD_BYTES => Err(Error::new(format!(
+                "the called workflow completed, but its output has {} bytes, over the limit of {MAX_PAYLOAD_BYTES}",
+                output.len()
+            ))),
+            // The caller must not take it for its own cancellation.
+            Err(error) if error.is_cancelled() => Err(Error::new("the called workflow was cancelled")),
+            // This workflow did run: it is a call of its own that did not.
+            Err(error) if error.is_not_run() => Err(Error::new(error.message())),
+            outcome => outcome.clone(),
+        };
+        let message =
+            Message::Reply { workflow_key: caller.workflow_key, callee_id, outcome, is_tracked: caller.is_tracked };
+        outbox::enqueue_message(step, &OutgoingMessage { target: caller.session.clone(), message })?;
+        Ok(Some(Task::Deliver(caller.session)))
+    }
+
+    /// Gives the workflow a new input and an empty journal, and runs it from `start_ms`. The old journal is left to
+    /// the pruner.
+    pub fn restart(&self, db: &Connection, input: &str, start_ms: u64) -> Result<()> {
+        let journal_key = allocate_key(db)?;
+        let sql = "INSERT INTO _quirelog_workflows(key, status, wake_at_ms, cancellation, journal_key, start_hash) \
+            VALUES (?1, 'completed', ?2, 0, ?3, 0)";
+        execute(db, sql, (journal_key, Millis(start_ms), self.journal_key))?;
+        execute(db, "UPDATE _quirelog_workflows SET journal_key = ?2 WHERE key = ?1", (self.key, journal_key))?;
+        execute(db, "UPDATE _quirelog_workflow_inputs SET input = ?2 WHERE key = ?1", (self.key, input))?;
+        calls::delete_all(db, self.key)?;
+        inbox::delete_replies(db, self.key)?;
+        if self.cancellation == Cancellation::Delivered {
+            self.set_cancellation(db, Cancellation::None)?;
+        }
+        self.set_status(db, Status::Running, Some(start_ms), None)
+    }
+}
+
+/// Deletes the finished workflows `keys`, stopping after about `row_budget` rows.
+pub fn prune_workflows(db: &Connection, keys: &[i64], mut row_budget: u32) -> Result<()> {
+    for &key in keys {
+        let row = find_by_key(db, key)?.filter(|row| row.status.is_finished());
+        let row = row.ok_or_else(|| build_corruption_error(format!("expired workflow {key} is not finished")))?;
+        row_budget -= journal::delete_entries(db, row.journal_key, row_budget)?;
+        row_budget -= inbox::delete_rows(db, key, row_budget)?;
+        if row_budget == 0 {
+            break;
+        }
+        row_budget -= 1;
+        execute(db, "DELETE FROM _quirelog_workflows WHERE key = ?1", [key])?;
+        execute(db, "DELETE FROM _quirelog_workflow_inputs WHERE key = ?1", [key])?;
+        if row.status == Status::Failed {
+            execute(db, "UPDATE _quirelog_workflow_state SET failed_count = failed_count - 1", [])?;
+        }
+    }
+    Ok(())
+}

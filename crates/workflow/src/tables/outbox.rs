@@ -1,0 +1,87 @@
+//! Both ends of messaging: the sender's unacknowledged messages, and the receiver's position in each outbox.
+
+use quirelog_engine::error::Result;
+use quirelog_engine::session::Step;
+use quirelog_format::{SessionId, get_generation_start};
+use rusqlite::{Connection, OptionalExtension};
+
+use super::{Json, Millis, build_corruption_error, calls, execute, query_page, query_value};
+use crate::message::{Message, MessageBatch, OutgoingMessage};
+
+const MAX_BATCH_MESSAGE_COUNT: u32 = 128;
+
+/// After a forced recovery of the shard, the sequence number skips those that receivers may have seen in the lost
+/// history. The messages that survived keep theirs, so they are still recognized as duplicates.
+pub fn enqueue_message(step: &Step<'_>, outgoing: &OutgoingMessage) -> Result<()> {
+    let (db, min_sequence) = (step.engine(), get_generation_start(step.epoch().0) as i64);
+    execute(db, "UPDATE _quirelog_workflow_state SET last_sequence = max(last_sequence, ?1) + 1", [min_sequence])?;
+    let sql = "INSERT INTO _quirelog_workflow_outbox SELECT last_sequence, ?1, ?2, ?3 FROM _quirelog_workflow_state";
+    execute(db, sql, (outgoing.target.as_str(), Millis(step.now_ms()), Json(&outgoing.message)))?;
+    calls::track_call(step, &outgoing.target, &outgoing.message)
+}
+
+/// Stores the binding of message `sequence`, which was unresolved.
+pub fn update_binding(step: &Step<'_>, sequence: i64, message: &Message) -> Result<()> {
+    let sql = "UPDATE _quirelog_workflow_outbox SET message = ?2 WHERE sequence = ?1";
+    execute(step.engine(), sql, (sequence, Json(message)))?;
+    calls::update_binding(step, message)
+}
+
+/// At most `limit` sessions: those with a message to send, then those with a call that is due for a check.
+pub fn list_targets(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<SessionId>> {
+    let sql = "SELECT DISTINCT target FROM _quirelog_workflow_outbox LIMIT ?1";
+    let mut targets = query_page(db, sql, [limit], |row| row.get::<_, String>(0))?;
+    targets.extend(calls::list_due_targets(db, now_ms, limit - targets.len() as u32)?);
+    targets.iter().map(|target| SessionId::new(target).map_err(build_corruption_error)).collect()
+}
+
+pub fn read_batch(db: &Connection, target: &SessionId) -> Result<MessageBatch> {
+    let sql = "SELECT sequence, message FROM _quirelog_workflow_outbox WHERE target = ?1 ORDER BY sequence LIMIT ?2";
+    let parameters = (target.as_str(), MAX_BATCH_MESSAGE_COUNT);
+    let mut messages = query_page(db, sql, parameters, |row| Ok((row.get(0)?, row.get::<_, Json<_>>(1)?.0)))?;
+    let origin = match find_former_origin(db, messages.first().map_or(i64::MAX, |(sequence, _)| *sequence))? {
+        Some((origin, last_sequence)) => {
+            messages.retain(|(sequence, _)| *sequence <= last_sequence);
+            origin
+        }
+        None => query_value(db, "SELECT origin FROM _quirelog_workflow_state", [])?,
+    };
+    Ok(MessageBatch { origin, messages })
+}
+
+/// Makes a restored session a new sender, because its source may have used the next sequence numbers. The messages in
+/// the outbox keep their origin, so those that had arrived are still recognized as duplicates. That origin is stored
+/// among the senders, with the prefix `own:` and its last sequence number.
+pub(super) fn replace_origin(db: &Connection) -> Result<()> {
+    let last_sequence: Option<i64> = query_value(db, "SELECT max(sequence) FROM _quirelog_workflow_outbox", [])?;
+    if let Some(last_sequence) = last_sequence
+        && find_former_origin(db, last_sequence)?.is_none()
+    {
+        let sql = "INSERT INTO _quirelog_workflow_senders SELECT 'own:' || origin, ?1 FROM _quirelog_workflow_state";
+        execute(db, sql, [last_sequence])?;
+    }
+    execute(db, "UPDATE _quirelog_workflow_state SET origin = ?1", [generate_origin()]).map(drop)
+}
+
+pub(super) fn generate_origin() -> String {
+    quirelog_random::draw_uuid().simple().to_string()
+}
+
+/// If message `sequence` was enqueued before a restore, returns its origin and that origin's last sequence number.
+fn find_former_origin(db: &Connection, sequence: i64) -> Result<Option<(String, i64)>> {
+    let sql = "SELECT substr(origin, 5), sequence FROM _quirelog_workflow_senders \
+        WHERE origin GLOB 'own:*' AND sequence >= ?1 ORDER BY sequence LIMIT 1";
+    Ok(db.prepare_cached(sql)?.query_row([sequence], |row| row.try_into()).optional()?)
+}
+
+pub fn delete_messages(db: &Connection, target: &SessionId, last_sequence: i64) -> Result<()> {
+    let sql = "DELETE FROM _quirelog_workflow_outbox WHERE target = ?1 AND sequence <= ?2";
+    execute(db, sql, (target.as_str(), last_sequence)).map(drop)
+}
+
+/// Records that message `sequence` of the outbox `origin` has arrived. Returns false if it is a duplicate.
+pub fn accept_sequence(db: &Connection, origin: &str, sequence: i64) -> Result<bool> {
+    let sql = "INSERT INTO _quirelog_workflow_senders VALUES (?1, ?2) \
+        ON CONFLICT DO UPDATE SET sequence = ?2 WHERE sequence < ?2";
+    Ok(execute(db, sql, (origin, sequence))? > 0)
+}
