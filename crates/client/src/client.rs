@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use quick_cache::sync::Cache;
@@ -116,6 +116,7 @@ struct ClientState {
     options: ClientOptions,
     urls: Vec<Arc<str>>,
     next_url_index: AtomicUsize,
+    retry_count: AtomicU64,
     owner_urls: Cache<String, Arc<str>>,
     /// Only sessions that were once deleted have an entry.
     bound_sequences: Cache<String, u64>,
@@ -165,6 +166,7 @@ impl Client {
             next_url_index: 0.into(),
             owner_urls: Cache::new(SESSION_CACHE_CAPACITY),
             bound_sequences: Cache::new(SESSION_CACHE_CAPACITY),
+            retry_count: 0.into(),
             failure_times: Cache::new(URL_CACHE_CAPACITY),
             connected_urls: Cache::new(URL_CACHE_CAPACITY),
             url_throttle: Throttle::new(),
@@ -174,6 +176,11 @@ impl Client {
 
     pub fn session(&self, id: impl Into<String>) -> Session {
         Session::new(self.clone(), id.into())
+    }
+
+    /// The attempts after a request's first, summed over all requests of this client and its clones.
+    pub fn get_retry_count(&self) -> u64 {
+        self.0.retry_count.load(Ordering::Relaxed)
     }
 
     pub async fn get_cluster(&self) -> Result<Value, Error> {
@@ -244,6 +251,7 @@ impl Client {
                 return Err(if may_have_committed { error.with_unknown_outcome() } else { error });
             }
             tokio::time::sleep(delay).await;
+            self.0.retry_count.fetch_add(1, Ordering::Relaxed);
             backoff = (backoff * 2).min(MAX_BACKOFF);
         }
     }

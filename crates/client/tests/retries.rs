@@ -34,8 +34,10 @@ async fn start_server(replies: Vec<(&'static str, &'static str)>) -> (String, Ar
 async fn retries_avoid_a_process_that_did_not_reply() {
     let (broken_url, broken_request_count) = start_server(Vec::new()).await;
     let (working_url, _) = start_server(vec![UNAVAILABLE, UNAVAILABLE, SUCCESS]).await;
-    Client::new([broken_url, working_url]).unwrap().get_cluster().await.unwrap();
+    let client = Client::new([broken_url, working_url]).unwrap();
+    client.get_cluster().await.unwrap();
     assert_eq!(broken_request_count.load(Ordering::Relaxed), 1);
+    assert_eq!(client.get_retry_count(), 3);
 }
 
 #[tokio::test]
