@@ -63,8 +63,7 @@ pub fn create_app() -> App {
 
 /// Makes a cluster's serving processes run `create_app`.
 pub fn configure_app(options: &mut DevOptions) {
-    let program = std::env::current_exe().unwrap_or_default();
-    options.server_binary = Some(program.with_file_name("quirelog-bench-server"));
+    options.server_binary = Some("quirelog-bench-server".into());
 }
 
 /// Returns the counter's new value.

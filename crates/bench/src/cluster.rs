@@ -9,6 +9,7 @@ use tempfile::TempDir;
 
 use crate::cpu::{RoleProcess, read_allowed_cores, set_allowed_cores};
 use crate::credentials::{CredentialOptions, enable_tls};
+use crate::floor::FloorProbe;
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Cluster")]
@@ -21,7 +22,11 @@ pub struct ClusterOptions {
     /// Start the cluster with TLS on every connection but that to bulk storage, and with bearer tokens
     #[arg(long, conflicts_with = "urls")]
     pub tls: bool,
-    /// The `quirelog` binary to measure [default: the one beside this program]
+    /// The first `floor-hop` of each chain on the machines of the cluster at --urls, separated by commas
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires = "urls")]
+    pub floor_addresses: Vec<String>,
+    /// The `quirelog` binary to measure. The workflow benchmarks run the `quirelog-bench-server` beside it [default: the
+    /// one beside this program]
     #[arg(long, value_name = "FILE", conflicts_with = "urls")]
     pub binary: Option<PathBuf>,
     /// Cores for the system under test, as for `taskset -c`
@@ -70,16 +75,18 @@ pub struct BenchCluster {
     pub urls: Vec<String>,
     /// Holds the credentials.
     pub client_options: ClientOptions,
+    pub floor: FloorProbe,
     /// `None` with `--urls`. The processes come first, so that they end before their files are removed.
     pub local: Option<(LocalCluster, TempDir)>,
 }
 
 impl BenchCluster {
-    /// `configure` can change the options of a cluster that is started.
+    /// `configure` can change the options of a cluster that is started. A `server_binary` is looked up beside `--binary`.
     pub async fn start(options: &ClusterOptions, configure: impl FnOnce(&mut DevOptions)) -> anyhow::Result<Self> {
         let mut client_options = options.credentials.load_client_options()?;
         if !options.urls.is_empty() {
-            return Ok(Self { urls: options.urls.clone(), client_options, local: None });
+            let floor = FloorProbe::new(&options.floor_addresses);
+            return Ok(Self { urls: options.urls.clone(), client_options, floor, local: None });
         }
         let directory = options.create_data_directory()?;
         let mut dev_options = DevOptions {
@@ -101,10 +108,12 @@ impl BenchCluster {
             client_options = enable_tls(&mut dev_options, &binary)?;
         }
         configure(&mut dev_options);
+        dev_options.server_binary = dev_options.server_binary.map(|name| binary.with_file_name(name));
         let cluster = LocalCluster::start(&dev_options, &binary).await?;
         eprintln!("started a cluster; its nodes are listed in {}/cluster.json", directory.path().display());
         let urls = cluster.list_nodes(Role::Server).into_iter().map(|node| node.url).collect();
-        Ok(Self { urls, client_options, local: Some((cluster, directory)) })
+        let floor = FloorProbe::start_local(directory.path())?;
+        Ok(Self { urls, client_options, floor, local: Some((cluster, directory)) })
     }
 
     /// Gives each serving process `core_count` of the cores that the cluster may use, and the other nodes the rest. Does

@@ -1,4 +1,4 @@
-//! A minimal HTTP/1.1 client over keep-alive connections, so that generating load costs little CPU.
+//! A minimal HTTP/1.1 client over keep-alive connections, for load that ignores backpressure and for unmeasured aging.
 //!
 //! It sends each request to the session's last known owner and retries retryable failures until a timeout.
 
@@ -70,12 +70,6 @@ impl Server {
     }
 }
 
-pub struct Reply {
-    /// The body of a 2xx response.
-    pub body: anyhow::Result<Vec<u8>>,
-    pub retry_count: u32,
-}
-
 #[derive(Debug, thiserror::Error)]
 #[error("status {status}: {body}")]
 pub struct StatusError {
@@ -117,9 +111,9 @@ impl HttpPool {
         Self { should_retry: false, ..self }
     }
 
-    /// `request` must be safe to repeat. Any value of `owner` is valid; replies update it.
-    pub async fn send(&self, owner: &OwnerHint, request: &[u8]) -> Reply {
-        let mut retry_count = 0;
+    /// Returns the body of a 2xx response. `request` must be safe to repeat. Any value of `owner` is valid; replies update it.
+    pub async fn send(&self, owner: &OwnerHint, request: &[u8]) -> anyhow::Result<Vec<u8>> {
+        let mut retry_count = 0_u32;
         let mut last_error = None;
         let attempts = async {
             loop {
@@ -145,7 +139,7 @@ impl HttpPool {
         let result = tokio::time::timeout(REQUEST_TIMEOUT, attempts).await;
         let create_timeout_error =
             |_| Err(last_error.unwrap_or(anyhow!("no reply")).context(format!("timeout after {REQUEST_TIMEOUT:?}")));
-        Reply { body: result.unwrap_or_else(create_timeout_error), retry_count }
+        result.unwrap_or_else(create_timeout_error)
     }
 
     async fn send_once(&self, server: &Server, request: &[u8]) -> anyhow::Result<Response> {

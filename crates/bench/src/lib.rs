@@ -6,6 +6,7 @@ pub mod cpu;
 pub mod credentials;
 mod disk;
 pub mod fleet;
+pub mod floor;
 pub mod http;
 pub mod load;
 pub mod operations;

@@ -14,41 +14,51 @@ use rand::rngs::SmallRng;
 use rand_distr::{Distribution, Exp};
 use tokio::sync::Semaphore;
 
+/// A p50 above this shows saturation, so a series of rates ends there.
+pub const SATURATED_P50_MS: f64 = 100.0;
+const MAX_BACKLOG_S: u32 = 2;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_LATENCY_US: u64 = 3_600_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct LoadPlan {
-    pub rate_per_s: f64,
-    pub duration: Duration,
-    pub max_in_flight_count: u32,
+    rate_per_s: f64,
+    duration: Duration,
+    max_in_flight_count: u32,
+    should_print_progress: bool,
 }
 
-/// How one request ended, after all its attempts.
-#[derive(Clone, Copy, Debug)]
-pub struct Completion {
-    pub is_success: bool,
-    pub retry_count: u32,
+impl LoadPlan {
+    pub fn new(rate_per_s: f64, duration: Duration, max_in_flight_count: u32) -> Self {
+        Self { rate_per_s, duration, max_in_flight_count, should_print_progress: true }
+    }
+
+    /// Drops requests while `MAX_BACKLOG_S` seconds of arrivals are in flight.
+    pub fn with_bounded_backlog(rate_per_s: u32, duration: Duration) -> Self {
+        Self::new(rate_per_s.into(), duration, rate_per_s.saturating_mul(MAX_BACKLOG_S))
+    }
+
+    pub fn without_progress(self) -> Self {
+        Self { should_print_progress: false, ..self }
+    }
 }
 
 #[derive(Clone, Debug)]
 pub struct LatencyStats {
     latencies_us: Histogram<u64>,
     pub error_count: u64,
-    pub retry_count: u64,
 }
 
 impl Default for LatencyStats {
     fn default() -> Self {
         let latencies_us = Histogram::new_with_max(MAX_LATENCY_US, 3).expect("the bounds are valid constants");
-        Self { latencies_us, error_count: 0, retry_count: 0 }
+        Self { latencies_us, error_count: 0 }
     }
 }
 
 impl LatencyStats {
-    pub fn record(&mut self, latency: Duration, completion: Completion) {
-        self.retry_count += u64::from(completion.retry_count);
-        if completion.is_success {
+    pub fn record(&mut self, latency: Duration, is_success: bool) {
+        if is_success {
             self.latencies_us.saturating_record(latency.as_micros() as u64);
         } else {
             self.error_count += 1;
@@ -58,7 +68,6 @@ impl LatencyStats {
     pub fn merge(&mut self, other: &Self) {
         self.latencies_us += &other.latencies_us;
         self.error_count += other.error_count;
-        self.retry_count += other.retry_count;
     }
 
     pub fn get_success_count(&self) -> u64 {
@@ -83,22 +92,21 @@ impl LatencyStats {
 impl fmt::Display for LatencyStats {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|quantile| self.get_quantile_ms(quantile));
-        write!(formatter, "p50 {p50:.2} p99 {p99:.2} p99.9 {p999:.1} max {max:.0} ms, ")?;
-        write!(formatter, "{} errors, {} retries", self.error_count, self.retry_count)
+        write!(formatter, "p50 {p50:.2} p99 {p99:.2} p99.9 {p999:.1} max {max:.0} ms, {} errors", self.error_count)
     }
 }
 
 /// Runs `plan`, waits for the requests in flight, and returns the statistics of each request class.
 ///
 /// `create_request` takes the intended send time, and returns a class index below `CLASS_COUNT` and a future that sends
-/// the request. The future must have its own timeout, and must have no effect before it is polled, because an
-/// overloaded run drops it.
+/// the request and returns whether it succeeded. The future must have its own timeout, and must have no effect before
+/// it is polled, because an overloaded run drops it.
 pub async fn run_open_loop<const CLASS_COUNT: usize, Request>(
     plan: LoadPlan,
     mut create_request: impl FnMut(&mut SmallRng, Instant) -> (usize, Request) + Send + 'static,
 ) -> anyhow::Result<[LatencyStats; CLASS_COUNT]>
 where
-    Request: Future<Output = Completion> + Send + 'static,
+    Request: Future<Output = bool> + Send + 'static,
 {
     let arrival_gaps_s = Exp::new(plan.rate_per_s)?;
     let create_stats = || std::array::from_fn::<_, CLASS_COUNT, _>(|_| LatencyStats::default());
@@ -111,7 +119,7 @@ where
         let (stats, permits) = (Arc::downgrade(&interval_stats), permits.clone());
         move || {
             let mut rng: SmallRng = rand::make_rng();
-            let mut send_time = start;
+            let mut send_time = start + Duration::from_secs_f64(arrival_gaps_s.sample(&mut rng));
             while send_time < start + plan.duration
                 && let Some(stats) = stats.upgrade()
             {
@@ -119,9 +127,9 @@ where
                 let (class, request) = create_request(&mut rng, send_time);
                 match permits.clone().try_acquire_owned() {
                     Ok(permit) => drop(tokio::spawn(async move {
-                        let completion = request.await;
+                        let is_success = request.await;
                         let latency = send_time.elapsed();
-                        stats.lock()[class].record(latency, completion);
+                        stats.lock()[class].record(latency, is_success);
                         drop(permit);
                     })),
                     Err(_) => stats.lock()[class].error_count += 1,
@@ -144,7 +152,9 @@ where
         if let Ok(result) = result {
             return result.map(|()| total_stats);
         }
-        print_progress(start.elapsed(), &class_stats);
+        if plan.should_print_progress {
+            print_progress(start.elapsed(), &class_stats);
+        }
     }
 }
 

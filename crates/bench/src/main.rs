@@ -2,6 +2,7 @@
 
 use clap::Parser;
 use quirelog_bench::fleet::{FleetCommand, run_fleet_command};
+use quirelog_bench::floor::{FloorHopOptions, run_floor_hop};
 use quirelog_bench::operations::{OperationsOptions, run_operations};
 use quirelog_bench::overload::{OverloadOptions, run_overload};
 use quirelog_bench::post_invoice::{PostInvoiceOptions, run_post_invoice};
@@ -27,17 +28,21 @@ enum Command {
     Overload(OverloadOptions),
     #[command(flatten)]
     Fleet(FleetCommand),
+    /// Run one hop of the probe that times three round trips and an fsync between separate machines
+    FloorHop(FloorHopOptions),
 }
 
 /// With one worker per core, the thread that paces arrivals spends its time waking them. At 90,000 steps/s it then
 /// sends 1% of the requests 4 ms late, and that delay counts as latency.
-const POST_INVOICE_THREAD_COUNT: usize = 4;
+fn choose_worker_count() -> anyhow::Result<usize> {
+    Ok((std::thread::available_parallelism()?.get() * 3 / 4).clamp(2, 12))
+}
 
 fn main() -> anyhow::Result<()> {
     let command = Command::parse();
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    if matches!(command, Command::PostInvoice(_)) {
-        builder.worker_threads(POST_INVOICE_THREAD_COUNT);
+    if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
+        builder.worker_threads(choose_worker_count()?);
     }
     builder.enable_all().build()?.block_on(run_command(command))
 }
@@ -51,6 +56,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
             Command::Sleepers(options) => run_sleepers(options).await,
             Command::LongWorkflow(options) => run_long_workflows(options).await,
             Command::Overload(options) => run_overload(options).await,
+            Command::FloorHop(options) => run_floor_hop(options).await,
             Command::Fleet(command) => run_fleet_command(command).await,
         }
     };

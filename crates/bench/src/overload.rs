@@ -11,14 +11,14 @@ use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use quirelog_client::{Client, ClientOptions, Outcome};
+use quirelog_client::{Client, ClientOptions, Outcome, Statement};
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
-use serde_json::{Value, json};
+use uuid::Uuid;
 
 use crate::cluster::{BenchCluster, ClusterOptions};
 use crate::http::{HttpPool, StatusError};
-use crate::load::{Completion, LatencyStats, LoadPlan, run_open_loop};
+use crate::load::{LatencyStats, LoadPlan, run_open_loop};
 use crate::post_invoice::{Backend, ExpectedTotals, Invoice, QuirelogBackend, Transport, create_invoice_generator};
 
 /// Closed-loop clients that measure the capacity.
@@ -93,17 +93,18 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
     let cluster = BenchCluster::start(&options.cluster, |_| {}).await?;
     // The last ledger is the abusive one.
     let ledger_count = options.ledgers as usize + 1;
-    let backend = QuirelogBackend::create_ledgers(&cluster, ledger_count).await?;
+    let backend = QuirelogBackend::create_ledgers(&cluster, Transport::create_pool(&cluster)?, ledger_count).await?;
     let create_client = || {
         let (urls, defaults) = (&cluster.urls, cluster.client_options.clone());
-        anyhow::Ok(backend.with_transport(match options.client {
+        let transport = match options.client {
             ClientKind::Plain => Transport::Pool(HttpPool::new(urls, &defaults)?.without_retries(MAX_CONNECTION_COUNT)),
-            ClientKind::Rust => Transport::Client(Client::with_options(
-                urls,
-                ClientOptions { retry_timeout: Duration::ZERO, ..defaults },
-            )?),
-            ClientKind::RustRetrying => Transport::Client(Client::with_options(urls, defaults)?),
-        }))
+            ClientKind::Rust => {
+                let options = ClientOptions { retry_timeout: Duration::ZERO, ..defaults };
+                Transport::Clients(vec![Client::with_options(urls, options)?])
+            }
+            ClientKind::RustRetrying => Transport::Clients(vec![Client::with_options(urls, defaults)?]),
+        };
+        backend.with_transport(&cluster, transport)
     };
     let run = Arc::new(Run {
         ordinary_client: create_client()?,
@@ -146,7 +147,7 @@ impl Run {
             let (mut rng, mut step_count) = (rand::make_rng(), 0);
             while start.elapsed() < self.options.duration {
                 let invoice = create_invoice(&mut rng, self.next_invoice_id.fetch_add(1, Relaxed));
-                self.backend.post_invoice(&invoice).await.0?;
+                self.backend.post_invoice(&invoice).await?;
                 self.expected_totals.add_invoice(&invoice);
                 step_count += 1;
             }
@@ -167,11 +168,10 @@ impl Run {
                 let result = run.post_invoice_once(&run.ordinary_client, invoice).await;
                 run.overloaded_count.fetch_add(u64::from(result.as_ref().is_err_and(is_overloaded)), Relaxed);
                 run.acknowledged_count.fetch_add(u64::from(result.is_ok() && start.elapsed() < duration), Relaxed);
-                Completion { is_success: result.is_ok(), retry_count: 0 }
+                result.is_ok()
             })
         };
-        let [mut stats] =
-            run_open_loop(LoadPlan { rate_per_s, duration, max_in_flight_count: 1 << 20 }, create_request).await?;
+        let [mut stats] = run_open_loop(LoadPlan::new(rate_per_s, duration, 1 << 20), create_request).await?;
         let drain_ms = start.elapsed().saturating_sub(duration).as_millis();
         let goodput = stats.count_successes_within(deadline) as f64 / duration.as_secs_f64();
         let throughput = self.acknowledged_count.swap(0, Relaxed) as f64 / duration.as_secs_f64();
@@ -202,19 +202,17 @@ impl Run {
                 let result = match abuse {
                     Abuse::Steps => run.post_invoice_once(client, Invoice { ledger_index, ..invoice }).await,
                     Abuse::SlowQueries => run.run_slow_query(ledger_index).await,
-                    Abuse::LargeRequests => {
-                        client.send(ledger_index, "transactions", None, large_body).await.body.map(drop)
-                    }
+                    Abuse::LargeRequests => client.transact(ledger_index, Uuid::now_v7(), large_body).await.map(drop),
                 };
-                Completion { is_success: result.is_ok(), retry_count: 0 }
+                result.is_ok()
             })
         };
-        let plan = LoadPlan { rate_per_s, duration: self.options.duration, max_in_flight_count };
+        let plan = LoadPlan::new(rate_per_s, self.options.duration, max_in_flight_count);
         run_open_loop(plan, create_request).await.map(|[stats]| stats)
     }
 
     async fn post_invoice_once(&self, client: &QuirelogBackend, invoice: Invoice) -> anyhow::Result<()> {
-        let (result, _) = client.post_invoice(&invoice).await;
+        let result = client.post_invoice(&invoice).await;
         match &result {
             Ok(()) => self.expected_totals.add_invoice(&invoice),
             Err(error) if is_overloaded(error) => {}
@@ -228,11 +226,9 @@ impl Run {
 
     async fn run_slow_query(&self, ledger_index: usize) -> anyhow::Result<()> {
         let sql = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?) SELECT count(*) FROM n";
-        let body = json!({"statements": [{"sql": sql, "params": [SLOW_QUERY_ROW_COUNT]}]}).to_string();
-        let reply = self.abusive_client.send(ledger_index, "query", None, &body).await.body?;
-        let reply: Value = serde_json::from_slice(&reply).unwrap_or_default();
-        self.wrong_answer_count
-            .fetch_add(u64::from(reply["results"][0]["rows"][0][0] != SLOW_QUERY_ROW_COUNT), Relaxed);
+        let statement = Statement::new(sql).bind(SLOW_QUERY_ROW_COUNT);
+        let [row_count]: [serde_json::Value; 1] = self.abusive_client.query_row(ledger_index, statement).await?;
+        self.wrong_answer_count.fetch_add(u64::from(row_count != SLOW_QUERY_ROW_COUNT), Relaxed);
         Ok(())
     }
 
@@ -241,7 +237,7 @@ impl Run {
         ensure!(wrong_answer_count == 0, "{wrong_answer_count} queries had a wrong answer");
         let unresolved_invoices = std::mem::take(&mut *self.unresolved_invoices.lock());
         let resend_invoice = async |invoice| {
-            self.backend.post_invoice(&invoice).await.0.context("cannot resend a failed step")?;
+            self.backend.post_invoice(&invoice).await.context("cannot resend a failed step")?;
             self.expected_totals.add_invoice(&invoice);
             anyhow::Ok(())
         };
@@ -259,11 +255,10 @@ fn is_overloaded(error: &anyhow::Error) -> bool {
             .is_some_and(|error| error.code() == Some("overloaded") && error.outcome() == Outcome::NotCommitted)
 }
 
-fn create_large_body() -> String {
+fn create_large_body() -> [Statement; 2] {
     let document = Alphanumeric.sample_string(&mut rand::rng(), LARGE_REQUEST_BYTES);
-    let statements = [
-        json!({"sql": "CREATE TABLE IF NOT EXISTS attachment (attachment_id INTEGER PRIMARY KEY, document TEXT)"}),
-        json!({"sql": "INSERT OR REPLACE INTO attachment VALUES (1, ?)", "params": [document]}),
-    ];
-    json!({ "statements": statements }).to_string()
+    [
+        Statement::new("CREATE TABLE IF NOT EXISTS attachment (attachment_id INTEGER PRIMARY KEY, document TEXT)"),
+        Statement::new("INSERT OR REPLACE INTO attachment VALUES (1, ?)").bind(document),
+    ]
 }

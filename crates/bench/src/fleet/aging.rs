@@ -14,6 +14,7 @@ use rand::rngs::SmallRng;
 
 use super::cluster::{FleetCluster, build_normal_bulk_settings};
 use super::hot_budget::{UNLIMITED_BUDGET_BYTES, set_hot_budget};
+use super::ledger::WORKFLOW_TIMEOUT;
 use super::run::Fleet;
 use super::step::Operation;
 
@@ -45,6 +46,7 @@ pub async fn age_ledgers(cluster: &FleetCluster, fleet: &Fleet, options: &AgingO
             let result = ledger.send_request(&fleet.client, operation).await;
             result.with_context(|| format!("cannot age {}", ledger.session_id))?;
         }
+        ledger.resolve_requests(&fleet.client, WORKFLOW_TIMEOUT).await?;
         anyhow::Ok(u64::from(request_count))
     });
     let request_counts: Vec<u64> = request_counts.buffer_unordered(CONCURRENT_LEDGER_COUNT).try_collect().await?;

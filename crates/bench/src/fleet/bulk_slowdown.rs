@@ -20,12 +20,7 @@ use crate::load::LatencyStats;
 
 const SLOW_LATENCY_MS: f64 = 2_000.0;
 const SLOW_BANDWIDTH_SHARE: f64 = 0.1;
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// The default of `--promotion-threshold`. A ledger that outgrows it counts as large from then on.
-const PROMOTION_THRESHOLD_BYTES: u64 = 8 << 20;
-/// Small ledgers outgrow the threshold roughly in the order of their activity, so only the next ones are watched.
-const MIN_WATCHED_LEDGER_COUNT: usize = 16;
 const LATENCY_PERIOD_S: f64 = 60.0;
 
 #[derive(clap::Args)]
@@ -65,13 +60,11 @@ struct Phases {
 #[derive(Default)]
 struct Observations {
     samples: Vec<BudgetSample>,
-    /// By ledger index.
-    outgrown_at_s: BTreeMap<usize, f64>,
 }
 
 pub async fn run_scenario(options: BulkSlowdownOptions) -> anyhow::Result<()> {
     ensure!(options.budget_factor > 1.0, "--budget-factor is {}, but must exceed 1", options.budget_factor);
-    let (cluster, fleet) = Fleet::create("f3", &options.fleet, ATTEMPT_TIMEOUT).await?;
+    let (cluster, fleet) = Fleet::create("f3", &options.fleet).await?;
     age_ledgers(&cluster, &fleet, &options.aging).await?;
     let mut observations = Observations::default();
     let duration = options.warm_up + options.settle + options.slowdown + options.outage + options.recovery;
@@ -124,26 +117,12 @@ async fn inject_faults(cluster: &FleetCluster, fleet: &Fleet, options: &BulkSlow
 impl Observations {
     async fn record_samples(&mut self, fleet: &Fleet) -> Infallible {
         loop {
-            if let Err(error) = self.record_sample(fleet).await {
-                eprintln!("skipped a budget sample: {error:#}");
+            match BudgetSample::take(fleet).await {
+                Ok(sample) => self.samples.push(sample),
+                Err(error) => eprintln!("skipped a budget sample: {error:#}"),
             }
             sleep(SAMPLE_INTERVAL).await;
         }
-    }
-
-    async fn record_sample(&mut self, fleet: &Fleet) -> anyhow::Result<()> {
-        self.samples.push(BudgetSample::take(fleet).await?);
-        for (index, ledger) in fleet.ledgers.iter().take_while(|ledger| !ledger.is_large).enumerate() {
-            if index >= MIN_WATCHED_LEDGER_COUNT + 2 * self.outgrown_at_s.len() {
-                break;
-            }
-            if !self.outgrown_at_s.contains_key(&index)
-                && fleet.client.session(&ledger.session_id).get_status().await?.size_bytes > PROMOTION_THRESHOLD_BYTES
-            {
-                self.outgrown_at_s.insert(index, fleet.get_time_s());
-            }
-        }
-        Ok(())
     }
 
     fn print_report(&self, fleet: &Fleet, phases: &Phases, recovery: Duration) {
@@ -168,7 +147,7 @@ impl Observations {
             println!("  large ledgers: {large}");
         }
         self.print_latency_by_period(fleet);
-        println!("{} small ledgers outgrew the promotion threshold", self.outgrown_at_s.len());
+        println!("{} small ledgers outgrew the promotion threshold", fleet.recording.lock().outgrown_at_s.len());
         let is_drained = |sample: &&BudgetSample| {
             sample.time_s > restored_at_s && sample.shards.iter().all(|shard| shard.promotion_backlog_bytes == 0)
         };
@@ -196,11 +175,9 @@ impl Observations {
     /// Returns the summaries of small ledgers, of those that have outgrown the threshold, and of large ones.
     fn summarize_steps(&self, fleet: &Fleet, period_s: Range<f64>) -> [StepSummary; 3] {
         let mut summaries: [StepSummary; 3] = Default::default();
-        for step in fleet.recording.lock().steps.iter().filter(|step| period_s.contains(&step.sent_at_s)) {
-            let has_outgrown =
-                self.outgrown_at_s.get(&step.ledger_index).is_some_and(|&time_s| time_s < step.sent_at_s);
-            let class_index = if fleet.ledgers[step.ledger_index].is_large { 2 } else { usize::from(has_outgrown) };
-            let summary = &mut summaries[class_index];
+        let recording = fleet.recording.lock();
+        for step in recording.load.steps.iter().filter(|step| period_s.contains(&step.sent_at_s)) {
+            let summary = &mut summaries[recording.classify_step(step, &fleet.ledgers)];
             step.add_to(&mut summary.latencies);
             if let Some(code) = &step.error_code {
                 *summary.error_counts.entry(code.clone()).or_default() += 1;

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use quirelog_client::{Client, ClientOptions, Request};
 use quirelog_dev::{DevOptions, LocalCluster, Node, Role};
-use quirelog_testkit::{BulkProbe, FaultSettings};
+use quirelog_testkit::{BulkProbe, FaultSettings, Stats};
 use reqwest::Method;
 use serde_json::Value;
 use tokio_util::io::ReaderStream;
 
-use super::ledger_file::LedgerFile;
+use super::ledger_file::{LedgerFile, LedgerSpec};
 use crate::cluster::{BenchCluster, ClusterOptions};
 
 pub const BYTES_PER_MIB: f64 = (1 << 20) as f64;
@@ -34,15 +34,31 @@ pub struct FleetClusterOptions {
 }
 
 impl FleetClusterOptions {
-    pub async fn prepare_ledger_file(&self, size_bytes: u64) -> anyhow::Result<LedgerFile> {
+    pub async fn prepare_ledger_file(&self, spec: LedgerSpec) -> anyhow::Result<LedgerFile> {
         let directory = self.ledger_dir.clone();
-        tokio::task::spawn_blocking(move || LedgerFile::open_or_generate(&directory, size_bytes)).await?
+        tokio::task::spawn_blocking(move || LedgerFile::open_or_generate(&directory, spec)).await?
     }
 }
 
 /// The latency of healthy bulk storage.
 pub fn build_normal_bulk_settings() -> FaultSettings {
     FaultSettings { latency_ms: 30.0, latency_p99_ms: 200.0, ..FaultSettings::default() }
+}
+
+/// Sets the shortest retention that a serving process accepts, unless `--server-arg` has one.
+pub fn configure_retention(options: &mut DevOptions) {
+    options.wrapper.extend(["env".into(), "QUIRELOG_RETENTION=10m".into()]);
+}
+
+pub fn format_bulk_traffic(earlier: &Stats, later: &Stats, step_count: f64) -> String {
+    let per_step = |get_total: fn(&Stats) -> u64| (get_total(later) - get_total(earlier)) as f64 / step_count;
+    format!(
+        "bulk storage per step: {:.4} GETs of {:.0} bytes in all, {:.4} PUTs of {:.0} bytes in all",
+        per_step(|stats| stats.get_count),
+        per_step(|stats| stats.get_bytes),
+        per_step(|stats| stats.put_count),
+        per_step(|stats| stats.put_bytes),
+    )
 }
 
 pub struct FleetCluster {
@@ -97,6 +113,14 @@ impl FleetCluster {
         result.map(drop).with_context(|| format!("cannot import {}", file.path.display()))
     }
 
+    /// Empties the caches of a local cluster, and waits until the slots are balanced.
+    pub async fn prepare_for_load(&mut self) -> anyhow::Result<()> {
+        match self.base.local {
+            Some(_) => self.restart_servers().await,
+            None => self.wait_until_balanced().await,
+        }
+    }
+
     /// Restarts every serving process with empty caches.
     pub async fn restart_servers(&mut self) -> anyhow::Result<()> {
         let processes = self.get_processes()?;
@@ -110,7 +134,7 @@ impl FleetCluster {
     }
 
     /// The first process to join may get every slot, and the others get theirs gradually.
-    pub async fn wait_until_balanced(&self) -> anyhow::Result<()> {
+    async fn wait_until_balanced(&self) -> anyhow::Result<()> {
         let deadline = Instant::now() + BALANCE_TIMEOUT;
         while !self.is_balanced().await? {
             ensure!(Instant::now() < deadline, "the slots are not balanced after {BALANCE_TIMEOUT:?}");

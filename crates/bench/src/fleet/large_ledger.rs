@@ -13,7 +13,7 @@ use serde_json::json;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::cluster::{BYTES_PER_MIB, FleetCluster, FleetClusterOptions, build_normal_bulk_settings, read_memory_mib};
-use super::ledger_file::{LedgerFile, compute_invoice_amount};
+use super::ledger_file::{KeyKind, LedgerFile, LedgerSpec, compute_invoice_amount};
 
 const SESSION_ID: &str = "large";
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(1_800);
@@ -28,13 +28,17 @@ pub struct LargeLedgerOptions {
     /// Size of the ledger
     #[arg(long, value_parser = parse_size_bytes, default_value = "6GiB")]
     size: u64,
+    /// Kind of its row keys
+    #[arg(long, default_value = "sequential")]
+    keys: KeyKind,
     /// Bandwidth of bulk storage, per second
     #[arg(long, value_name = "SIZE", value_parser = parse_size_bytes, default_value = "200MiB")]
     bulk_bandwidth: u64,
 }
 
 pub async fn run_scenario(options: LargeLedgerOptions) -> anyhow::Result<()> {
-    let file = options.cluster.prepare_ledger_file(options.size).await?;
+    let file =
+        options.cluster.prepare_ledger_file(LedgerSpec { size_bytes: options.size, key_kind: options.keys }).await?;
     let file_hash = tokio::task::block_in_place(|| hash_file(&file))?;
     let mut cluster = FleetCluster::start(&options.cluster, |dev_options| {
         dev_options.server_arguments.push(format!("--step-timeout={}s", OPERATION_TIMEOUT.as_secs()));

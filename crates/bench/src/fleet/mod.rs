@@ -11,8 +11,11 @@ mod ledger;
 pub(crate) mod ledger_file;
 mod monitor;
 mod node_failure;
+mod one_ledger;
+mod population;
 mod remote_generator;
 mod run;
+mod schema;
 mod steady;
 mod step;
 mod storage_cost;
@@ -24,6 +27,8 @@ mod timers;
 pub enum FleetCommand {
     /// Import, export, scan and index one large ledger
     LargeLedger(large_ledger::LargeLedgerOptions),
+    /// Post invoices to one ledger alone, at one or more rates
+    OneLedger(one_ledger::OneLedgerOptions),
     /// Apply the fleet workload without faults, at one or more rates
     Steady(steady::SteadyOptions),
     /// Kill a serving process under the fleet workload, and time the next commit on each of its ledgers
@@ -45,6 +50,7 @@ pub enum FleetCommand {
 pub async fn run_fleet_command(command: FleetCommand) -> anyhow::Result<()> {
     match command {
         FleetCommand::LargeLedger(options) => large_ledger::run_scenario(options).await,
+        FleetCommand::OneLedger(options) => one_ledger::run_scenario(options).await,
         FleetCommand::Steady(options) => steady::run_scenario(options).await,
         FleetCommand::Generator(options) => remote_generator::run_generator(options).await,
         FleetCommand::F2(options) => node_failure::run_server_failure(options).await,

@@ -1,6 +1,6 @@
 //! Scenarios in which one process fails under load: a serving process, or a store node.
 //!
-//! With `--urls` the fault comes from outside, at `--start-at` plus `--before`. The serving process that fails must be
+//! With `--urls` the fault comes from outside, at `--start-at` plus `--warm-up` plus `--before`. The serving process that fails must be
 //! the first of `--urls`.
 
 use std::collections::BTreeMap;
@@ -9,24 +9,19 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use quirelog_client::Client;
 use quirelog_dev::Signal;
 use quirelog_process::parse_duration;
 use tokio::time::{sleep, sleep_until};
 
 use super::cluster::BYTES_PER_MIB;
-use super::run::{Fleet, FleetOptions, format_stats};
+use super::run::{Fleet, FleetOptions, print_stats};
 use super::step::{Invoice, Operation};
-use crate::load::{Completion, LatencyStats};
+use crate::load::LatencyStats;
 
 /// The time that the moved ledgers get to return to their normal latency.
 const RECOVERY_S: f64 = 10.0;
-/// A paused process accepts connections and never answers, so only a timeout sends the client elsewhere.
-const SILENT_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Between this machine and the one that injects a fault from outside.
 const MAX_CLOCK_OFFSET: Duration = Duration::from_millis(50);
-const PROBE_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The bytes that each ledger has read from bulk storage are counted from this long before the failure.
 const READ_COUNT_MARGIN: Duration = Duration::from_millis(200);
 const CONCURRENT_STATUS_COUNT: usize = 128;
@@ -35,7 +30,10 @@ const CONCURRENT_STATUS_COUNT: usize = 128;
 pub struct NodeFailureOptions {
     #[command(flatten)]
     fleet: FleetOptions,
-    /// Duration of the load before the failure. The second half is the baseline
+    /// Duration of the load before the baseline
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "10s")]
+    warm_up: Duration,
+    /// Duration of the baseline, which ends with the failure
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "20s")]
     before: Duration,
     /// Duration of the load after the failure
@@ -47,22 +45,24 @@ pub struct NodeFailureOptions {
 }
 
 impl NodeFailureOptions {
+    fn get_failure_delay(&self) -> Duration {
+        self.warm_up + self.before
+    }
+
     fn get_signal(&self) -> (Signal, &'static str) {
         if self.silent { (Signal::STOP, "SIGSTOP") } else { (Signal::KILL, "SIGKILL") }
     }
 }
 
 pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<()> {
-    let attempt_timeout = if options.silent { SILENT_ATTEMPT_TIMEOUT } else { ATTEMPT_TIMEOUT };
-    let (mut cluster, fleet) = Fleet::create("f2", &options.fleet, attempt_timeout).await?;
-    let failure_time = tokio::time::Instant::from_std(fleet.monitor.started_at) + options.before;
+    let (mut cluster, fleet) = Fleet::create("f2", &options.fleet).await?;
+    let failure_time = tokio::time::Instant::from_std(fleet.monitor.started_at) + options.get_failure_delay();
     ensure!(cluster.base.urls.len() >= 2, "this scenario needs at least 2 serving processes");
     let victim_name = cluster.find_server_name(&cluster.base.urls[0]).await?;
-    let probe_client = cluster.create_client(&cluster.base.urls[1..], ATTEMPT_TIMEOUT, PROBE_RETRY_TIMEOUT)?;
     let (signal, signal_name) = options.get_signal();
 
     let script = async {
-        sleep(options.before / 4).await;
+        sleep(options.warm_up + options.before / 4).await;
         let moved_uids = list_owned_ledgers(&fleet, &victim_name).await?;
         let moved_ledgers = || moved_uids.keys().map(|&index| &fleet.ledgers[index]);
         let large_count = moved_ledgers().filter(|ledger| ledger.is_large).count();
@@ -83,7 +83,7 @@ pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<(
             // A probe that arrived before the signal would commit on the old owner.
             sleep(MAX_CLOCK_OFFSET).await;
         }
-        probe_ledgers(&fleet, &probe_client, probes, failed_at).await?;
+        probe_ledgers(&fleet, probes, failed_at).await?;
         let stats = cluster.bulk.get_stats().await?;
         let fetched_mib = (stats.get_bytes - stats_before.get_bytes) as f64 / BYTES_PER_MIB;
         println!(
@@ -94,10 +94,12 @@ pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<(
         );
         Ok((moved_uids, failed_at_s))
     };
-    let (moved_uids, failed_at_s) = fleet.run_load(options.before + options.after, script).await?;
+    let (moved_uids, failed_at_s) = fleet.run_load(options.get_failure_delay() + options.after, script).await?;
 
     let (is_moved, recovered_at_s) = (|index| moved_uids.contains_key(&index), failed_at_s + RECOVERY_S);
-    fleet.print_latency("baseline", failed_at_s / 2.0..failed_at_s - 1.0, |_| true);
+    fleet.print_latency("baseline", options.warm_up.as_secs_f64()..failed_at_s - 1.0, |_| true);
+    print_pending_steps(&fleet, failed_at_s, is_moved);
+    fleet.print_latency("moved, first 2 s", failed_at_s..failed_at_s + 2.0, is_moved);
     fleet.print_latency("not moved, first 2 s", failed_at_s..failed_at_s + 2.0, |index| !is_moved(index));
     fleet.print_latency("not moved, first 10 s", failed_at_s..recovered_at_s, |index| !is_moved(index));
     fleet.print_latency("moved, after 10 s", recovered_at_s.., is_moved);
@@ -106,6 +108,18 @@ pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<(
         processes.signal_node(&victim_name, Signal::CONT)?;
     }
     fleet.finish().await.map(drop)
+}
+
+/// Prints the time from the failure to the reply, for the load's steps that were sent before it and answered after it.
+fn print_pending_steps(fleet: &Fleet, failed_at_s: f64, includes_ledger: impl Fn(usize) -> bool) {
+    let mut stats = LatencyStats::default();
+    for step in &fleet.recording.lock().load.steps {
+        let remaining_s = step.sent_at_s + step.latency.as_secs_f64() - failed_at_s;
+        if step.sent_at_s <= failed_at_s && remaining_s > 0.0 && includes_ledger(step.ledger_index) {
+            stats.record(Duration::from_secs_f64(remaining_s), step.error_code.is_none());
+        }
+    }
+    print_stats("failure to reply, steps in flight at the failure", &stats);
 }
 
 /// Returns the uid of each ledger, by its index.
@@ -133,39 +147,35 @@ impl Probe {
     }
 }
 
-/// Posts an invoice to every listed ledger at once, and prints the times from `failed_at` to the commits.
-async fn probe_ledgers(
-    fleet: &std::sync::Arc<Fleet>,
-    client: &Client,
-    probes: Vec<Probe>,
-    failed_at: Instant,
-) -> anyhow::Result<()> {
+/// Posts an invoice to every listed ledger at once, and prints the times from `failed_at` to the commits. The client has
+/// its default options and still takes the failed process for the owner, so that is where it sends them.
+async fn probe_ledgers(fleet: &std::sync::Arc<Fleet>, probes: Vec<Probe>, failed_at: Instant) -> anyhow::Result<()> {
     let probes = probes.into_iter().map(|Probe { ledger_index, earlier_reads }| {
-        let (fleet, client) = (fleet.clone(), client.clone());
+        let fleet = fleet.clone();
         tokio::spawn(async move {
             let ledger = &fleet.ledgers[ledger_index];
-            let result =
-                ledger.send_request(&client, Operation::PostInvoice(Invoice::generate(&mut rand::make_rng()))).await;
-            let (latency, completion) =
-                (failed_at.elapsed(), Completion { is_success: result.is_ok(), retry_count: 0 });
-            let Some((uid, earlier_bytes)) = earlier_reads else { return Ok((latency, completion, None)) };
+            let result = ledger
+                .send_request(&fleet.client, Operation::PostInvoice(Invoice::generate(&mut rand::make_rng())))
+                .await;
+            let (latency, is_success) = (failed_at.elapsed(), result.is_ok());
+            let Some((uid, earlier_bytes)) = earlier_reads else { return Ok((latency, is_success, None)) };
             let fetched_bytes = fleet.monitor.bulk.get_session_read_bytes(&uid).await? - earlier_bytes;
-            anyhow::Ok((latency, completion, Some((fetched_bytes as f64, ledger.file.size_bytes as f64))))
+            anyhow::Ok((latency, is_success, Some((fetched_bytes as f64, ledger.file.size_bytes as f64))))
         })
     });
     let [mut all_stats, mut large_stats] = [LatencyStats::default(), LatencyStats::default()];
     let (mut max_fetched_bytes, mut max_fetched_share) = (0.0_f64, 0.0_f64);
     for probe in join_all(probes).await {
-        let (latency, completion, large_ledger_bytes) = probe??;
-        all_stats.record(latency, completion);
+        let (latency, is_success, large_ledger_bytes) = probe??;
+        all_stats.record(latency, is_success);
         if let Some((fetched_bytes, size_bytes)) = large_ledger_bytes {
-            large_stats.record(latency, completion);
+            large_stats.record(latency, is_success);
             max_fetched_bytes = max_fetched_bytes.max(fetched_bytes);
             max_fetched_share = max_fetched_share.max(fetched_bytes / size_bytes);
         }
     }
-    println!("failure to next commit, all moved ledgers: {}", format_stats(&all_stats));
-    println!("failure to next commit, large ledgers: {}", format_stats(&large_stats));
+    print_stats("failure to next commit, all moved ledgers", &all_stats);
+    print_stats("failure to next commit, large ledgers", &large_stats);
     println!(
         "fetched for one large ledger until its probe committed: at most {:.2} MiB, and at most {:.3}% of the ledger",
         max_fetched_bytes / BYTES_PER_MIB,
@@ -175,18 +185,19 @@ async fn probe_ledgers(
 }
 
 pub async fn run_store_failure(options: NodeFailureOptions) -> anyhow::Result<()> {
-    let (mut cluster, fleet) = Fleet::create("store-kill", &options.fleet, ATTEMPT_TIMEOUT).await?;
+    let (mut cluster, fleet) = Fleet::create("store-kill", &options.fleet).await?;
     let (signal, signal_name) = options.get_signal();
     let script = async {
-        sleep(options.before).await;
+        sleep(options.get_failure_delay()).await;
         if cluster.base.local.is_some() {
             let victim = cluster.find_busiest_leader().await?;
             cluster.get_processes()?.signal_node(&victim, signal)?;
         }
         Ok(fleet.record_event(signal_name))
     };
-    let failed_at_s = fleet.run_load(options.before + options.after, script).await?;
-    fleet.print_latency("baseline", failed_at_s / 2.0..failed_at_s - 1.0, |_| true);
+    let failed_at_s = fleet.run_load(options.get_failure_delay() + options.after, script).await?;
+    fleet.print_latency("baseline", options.warm_up.as_secs_f64()..failed_at_s - 1.0, |_| true);
+    print_pending_steps(&fleet, failed_at_s, |_| true);
     fleet.print_latency("from 1 s before the failure to 5 s after", failed_at_s - 1.0..failed_at_s + 5.0, |_| true);
     fleet.print_latency("later", failed_at_s + 5.0.., |_| true);
     fleet.finish().await.map(drop)

@@ -34,19 +34,16 @@ pub struct GeneratorOptions {
 #[derive(Serialize, Deserialize)]
 pub struct FleetDescription {
     pub urls: Vec<String>,
-    pub attempt_timeout: Duration,
-    pub retry_timeout: Duration,
     pub ledgers: Arc<[Ledger]>,
 }
 
 impl FleetDescription {
     /// Ledgers are dealt in order of activity, so that the generators' rates are similar.
     pub fn create_generator(&self, index: usize, count: usize, options: ClientOptions) -> anyhow::Result<Generator> {
-        let Self { attempt_timeout, retry_timeout, .. } = *self;
         Ok(Generator {
             ledgers: self.ledgers.clone(),
             ledger_indexes: (index..self.ledgers.len()).step_by(count).collect(),
-            client: Client::with_options(&self.urls, ClientOptions { attempt_timeout, retry_timeout, ..options })?,
+            client: Client::with_options(&self.urls, options)?,
         })
     }
 }

@@ -11,40 +11,42 @@ use futures::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 use parking_lot::Mutex;
 use quirelog_client::Client;
-use quirelog_process::parse_size_bytes;
 use quirelog_testkit::FaultSettings;
 
-use super::cluster::{BYTES_PER_MIB, FleetCluster, FleetClusterOptions, build_normal_bulk_settings};
+use super::cluster::{
+    BYTES_PER_MIB, FleetCluster, FleetClusterOptions, build_normal_bulk_settings, configure_retention,
+};
 use super::generator::{Generator, LoadPhase, LoadReport, StepSample};
 use super::ledger::Ledger;
 use super::monitor::{ClusterSample, Monitor, SAMPLE_INTERVAL};
+use super::population::{CONCURRENT_LEDGERS_PER_SERVER, PopulationOptions, create_ledgers};
 use super::remote_generator::{FleetDescription, RemoteGenerators};
 use super::timeline::draw_timeline;
 use crate::load::LatencyStats;
 
-/// The midpoints of five equal parts of the log-uniform range from 64 KiB to 2 MiB.
-const SMALL_SIZES_BYTES: [u64; 5] = [91 << 10, 181 << 10, 362 << 10, 724 << 10, 1448 << 10];
-const CONCURRENT_LEDGERS_PER_SERVER: usize = 16;
 const METRICS_TIMEOUT: Duration = Duration::from_secs(5);
-const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The default of `--promotion-threshold`.
+const PROMOTION_THRESHOLD_BYTES: u64 = 8 << 20;
+/// Small ledgers outgrow the threshold roughly in the order of their activity, so only the next ones are watched.
+const MIN_WATCHED_LEDGER_COUNT: usize = 16;
+const SIZE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// An outgrown ledger started small, and has since exceeded the promotion threshold.
+const CLASS_NAMES: [&str; 3] = ["small", "outgrown", "large"];
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Scenario")]
 pub struct FleetOptions {
     #[command(flatten)]
     pub cluster: FleetClusterOptions,
-    /// Number of small ledgers
-    #[arg(long, value_name = "COUNT", default_value_t = 2_350, value_parser = clap::value_parser!(u32).range(1..))]
-    small_ledgers: u32,
-    /// Number of large ledgers
-    #[arg(long, value_name = "COUNT", default_value_t = 150, value_parser = clap::value_parser!(u32).range(1..))]
-    large_ledgers: u32,
-    /// Sizes of the files that the large ledgers are cloned from, in equal numbers
-    #[arg(long, value_name = "SIZE", value_delimiter = ',', value_parser = parse_size_bytes, default_value = "300MiB,1350MiB,6GiB")]
-    large_sizes: Vec<u64>,
+    #[command(flatten)]
+    population: PopulationOptions,
     /// Steps per second
     #[arg(long, default_value_t = 1_000.0)]
     pub rate: f64,
+    /// Steps for each full report, and for each batch of 1,000 rows, on a random large ledger; 0 for none. The default
+    /// is one an hour for each of 3,000 large ledgers at 20,000 steps/s
+    #[arg(long, value_name = "COUNT", default_value_t = 24_000)]
+    steps_per_report: u32,
     /// Requests that one generator may have in flight. Without TLS, each takes a file descriptor
     #[arg(long, value_name = "COUNT", default_value_t = 16_000)]
     max_in_flight: u32,
@@ -65,10 +67,19 @@ pub struct FleetOptions {
 /// What a run has recorded. Its size is proportional to the run's duration.
 #[derive(Default)]
 pub struct Recording {
-    pub steps: Vec<StepSample>,
+    pub load: LoadReport,
     pub cluster_samples: Vec<ClusterSample>,
     pub events: Vec<(f64, String)>,
-    pub error_counts: BTreeMap<String, u64>,
+    /// When each small ledger was first seen above the promotion threshold, by its index.
+    pub outgrown_at_s: BTreeMap<usize, f64>,
+}
+
+impl Recording {
+    /// Returns an index of `CLASS_NAMES`.
+    pub fn classify_step(&self, step: &StepSample, ledgers: &[Ledger]) -> usize {
+        let has_outgrown = self.outgrown_at_s.get(&step.ledger_index).is_some_and(|&time_s| time_s < step.sent_at_s);
+        if ledgers[step.ledger_index].is_large { 2 } else { usize::from(has_outgrown) }
+    }
 }
 
 enum LoadSource {
@@ -84,37 +95,27 @@ pub struct Fleet {
     pub recording: Mutex<Recording>,
     load_source: LoadSource,
     rate_per_s: f64,
+    steps_per_report: u32,
     max_in_flight_count: u32,
     plot_path: PathBuf,
 }
 
 impl Fleet {
-    /// The load generator abandons an attempt after `attempt_timeout`.
-    pub async fn create(
-        scenario_name: &str,
-        options: &FleetOptions,
-        attempt_timeout: Duration,
-    ) -> anyhow::Result<(FleetCluster, Arc<Self>)> {
-        let mut cluster = FleetCluster::start(&options.cluster, |_| {}).await?;
+    pub async fn create(scenario_name: &str, options: &FleetOptions) -> anyhow::Result<(FleetCluster, Arc<Self>)> {
+        let mut cluster = FleetCluster::start(&options.cluster, configure_retention).await?;
         cluster.bulk.set_faults(FaultSettings::default()).await?;
-        let (mut ledgers, large_ledgers) =
-            tokio::try_join!(create_ledgers(&cluster, options, false), create_ledgers(&cluster, options, true))?;
-        ledgers.extend(large_ledgers);
-        match cluster.base.local {
-            Some(_) => cluster.restart_servers().await?,
-            None => cluster.wait_until_balanced().await?,
-        }
+        let ledgers = create_ledgers(&cluster, &options.cluster, &options.population).await?;
+        cluster.prepare_for_load().await?;
         cluster.bulk.set_faults(build_normal_bulk_settings()).await?;
         let total_gib =
             ledgers.iter().map(|ledger| ledger.file.size_bytes as f64).sum::<f64>() / BYTES_PER_MIB / 1024.0;
         println!(
-            "fleet: {} small and {} large ledgers, {total_gib:.0} GiB",
-            options.small_ledgers, options.large_ledgers
+            "fleet: {} small and {} large ledgers, {total_gib:.1} GiB",
+            options.population.small_ledgers, options.population.large_ledgers
         );
 
         let urls = cluster.base.urls.clone();
-        let description =
-            FleetDescription { urls, attempt_timeout, retry_timeout: RETRY_TIMEOUT, ledgers: ledgers.into() };
+        let description = FleetDescription { urls, ledgers: ledgers.into() };
         let generator = description.create_generator(0, 1, cluster.base.client_options.clone())?;
         let (ledgers, client) = (generator.ledgers.clone(), generator.client.clone());
         let load_source = match options.generators {
@@ -146,6 +147,7 @@ impl Fleet {
             recording: Mutex::default(),
             load_source,
             rate_per_s: options.rate,
+            steps_per_report: options.steps_per_report,
             max_in_flight_count: options.max_in_flight,
             plot_path,
         };
@@ -186,6 +188,11 @@ impl Fleet {
             duration,
             steps_per_s,
             max_in_flight_count: self.max_in_flight_count,
+            reports_per_s: if self.steps_per_report == 0 {
+                0.0
+            } else {
+                steps_per_s / f64::from(self.steps_per_report)
+            },
         };
         let load = async {
             match &self.load_source {
@@ -197,17 +204,20 @@ impl Fleet {
             result = async { tokio::try_join!(load, script) } => result?,
             never = self.sample_cluster() => match never {},
             never = self.monitor.track_resident_memory() => match never {},
+            never = self.track_outgrown_ledgers() => match never {},
         };
-        let success_count: u64 = reports.iter().map(|report| report.success_count).sum();
         let dropped_count = reports.iter().map(|report| report.dropped_count).sum();
         let mut recording = self.recording.lock();
-        for LoadReport { steps, error_counts, .. } in reports {
-            recording.steps.extend(steps);
-            for (code, count) in error_counts {
-                *recording.error_counts.entry(code).or_default() += count;
-            }
+        reports.into_iter().for_each(|report| recording.load.merge(report));
+        let LoadReport { success_count, retry_count, error_counts, reports, batches, .. } = &recording.load;
+        println!(
+            "all requests so far: {success_count} succeeded, {retry_count} retries; errors by code: {error_counts:?}"
+        );
+        for (label, samples) in [("full reports", reports), ("batches of 1,000 rows", batches)] {
+            let mut stats = LatencyStats::default();
+            samples.iter().for_each(|sample| sample.add_to(&mut stats));
+            print_stats(label, &stats);
         }
-        println!("all requests: {success_count} succeeded; errors by code: {:?}", recording.error_counts);
         print_resident_memory(&recording.cluster_samples);
         Ok((value, dropped_count))
     }
@@ -222,17 +232,43 @@ impl Fleet {
         }
     }
 
-    /// Prints the latency of the steps sent in `period_s` to the ledgers whose index `includes_ledger` accepts.
-    pub fn print_latency(&self, label: &str, period_s: impl RangeBounds<f64>, includes_ledger: impl Fn(usize) -> bool) {
-        let mut stats = [LatencyStats::default(), LatencyStats::default()];
-        for step in &self.recording.lock().steps {
+    async fn track_outgrown_ledgers(&self) -> std::convert::Infallible {
+        loop {
+            for (index, ledger) in self.ledgers.iter().take_while(|ledger| !ledger.is_large).enumerate() {
+                if index >= MIN_WATCHED_LEDGER_COUNT + 2 * self.recording.lock().outgrown_at_s.len() {
+                    break;
+                }
+                let is_known = self.recording.lock().outgrown_at_s.contains_key(&index);
+                // The monitor's client is used, so that the load's client learns nothing about a failure from this.
+                if !is_known
+                    && let Ok(status) = self.monitor.client.session(&ledger.session_id).get_status().await
+                    && status.size_bytes > PROMOTION_THRESHOLD_BYTES
+                {
+                    self.recording.lock().outgrown_at_s.insert(index, self.get_time_s());
+                }
+            }
+            tokio::time::sleep(SIZE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Prints the latency of the steps sent in `period_s` to the ledgers whose index `includes_ledger` accepts. Returns
+    /// it for the small, the outgrown and the large ledgers.
+    pub fn print_latency(
+        &self,
+        label: &str,
+        period_s: impl RangeBounds<f64>,
+        includes_ledger: impl Fn(usize) -> bool,
+    ) -> [LatencyStats; 3] {
+        let (mut stats, recording) = (<[LatencyStats; 3]>::default(), self.recording.lock());
+        for step in &recording.load.steps {
             if period_s.contains(&step.sent_at_s) && includes_ledger(step.ledger_index) {
-                step.add_to(&mut stats[usize::from(self.ledgers[step.ledger_index].is_large)]);
+                step.add_to(&mut stats[recording.classify_step(step, &self.ledgers)]);
             }
         }
-        for (class, stats) in ["small", "large"].iter().zip(stats) {
-            println!("{label}, {class} ledgers: {}", format_stats(&stats));
+        for (class, stats) in CLASS_NAMES.iter().zip(&stats) {
+            print_stats(&format!("{label}, {class} ledgers"), stats);
         }
+        stats
     }
 
     /// Sums a metric over the serving processes, which must all be running.
@@ -270,37 +306,9 @@ pub fn format_stats(stats: &LatencyStats) -> String {
     format!("p50 {p50:.1}, p99 {p99:.1}, max {max:.0} ms; {success_count} succeeded, {error_count} failed")
 }
 
-/// Imports one file per size and clones it. Ledgers that an earlier run created, with the same options, are reused.
-async fn create_ledgers(cluster: &FleetCluster, options: &FleetOptions, is_large: bool) -> anyhow::Result<Vec<Ledger>> {
-    let (class, ledger_count, sizes_bytes) = match is_large {
-        true => ("large", options.large_ledgers, &options.large_sizes[..]),
-        false => ("small", options.small_ledgers, &SMALL_SIZES_BYTES[..]),
-    };
-    eprintln!("creating {ledger_count} {class} ledgers");
-    let imports = sizes_bytes.iter().enumerate().map(async |(index, &size_bytes)| {
-        let (session_id, file) =
-            (format!("{class}-template-{index}"), options.cluster.prepare_ledger_file(size_bytes).await?);
-        if !has_session(cluster, &session_id).await? {
-            cluster.import_ledger(&session_id, &file).await?;
-        }
-        anyhow::Ok((cluster.client.session(session_id), file))
-    });
-    let templates = futures::future::try_join_all(imports).await?;
-    let clones =
-        stream::iter((0..ledger_count).zip(templates.iter().cycle())).map(async |(index, (template, file))| {
-            let ledger = Ledger::new(format!("{class}-{index}"), file.clone(), is_large);
-            let result = match has_session(cluster, &ledger.session_id).await? {
-                true => ledger.load_history(&cluster.client).await,
-                false => template.clone_to(&ledger.session_id).await.map(drop).map_err(Into::into),
-            };
-            result.with_context(|| format!("cannot create {}", ledger.session_id)).map(|()| ledger)
-        });
-    clones.buffered(CONCURRENT_LEDGERS_PER_SERVER * cluster.base.urls.len()).try_collect().await
-}
-
-async fn has_session(cluster: &FleetCluster, session_id: &str) -> anyhow::Result<bool> {
-    match cluster.client.session(session_id).get_status().await {
-        Err(error) if error.code() == Some("not_found") => Ok(false),
-        result => Ok(result.map(|_| true)?),
+/// Prints nothing if `stats` has no request.
+pub fn print_stats(label: &str, stats: &LatencyStats) {
+    if stats.get_success_count() + stats.error_count > 0 {
+        println!("{label}: {}", format_stats(stats));
     }
 }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use quirelog_process::parse_duration;
 
+use super::cluster::format_bulk_traffic;
 use super::run::{Fleet, FleetOptions};
+use crate::floor::format_floor_comparison;
 
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const COUNTERS: [&str; 5] = [
     "quirelog_commits_total",
     "quirelog_transactions_with_page_miss_total",
@@ -31,18 +32,28 @@ pub struct SteadyOptions {
 }
 
 pub async fn run_scenario(options: SteadyOptions) -> anyhow::Result<()> {
-    let (_cluster, fleet) = Fleet::create("steady", &options.fleet, ATTEMPT_TIMEOUT).await?;
+    let (cluster, fleet) = Fleet::create("steady", &options.fleet).await?;
     for rate in std::iter::once(options.fleet.rate).chain(options.next_rates) {
         let measured_from_s = fleet.record_event(&format!("{rate}/s")) + options.warm_up.as_secs_f64();
         let script = async {
             tokio::time::sleep(options.warm_up).await;
-            let (totals_before, ()) =
-                tokio::join!(fleet.monitor.sum_metrics(COUNTERS), tokio::time::sleep(options.duration));
-            Ok((totals_before?, fleet.monitor.sum_metrics(COUNTERS).await?))
+            let read_counters =
+                async || tokio::try_join!(fleet.monitor.sum_metrics(COUNTERS), cluster.bulk.get_stats());
+            let (before, floor, ()) = tokio::join!(
+                read_counters(),
+                cluster.base.floor.measure_latency(options.duration),
+                tokio::time::sleep(options.duration)
+            );
+            Ok((before?, read_counters().await?, floor?))
         };
-        let ((totals_before, totals), dropped_count) =
+        let (((totals_before, bulk_before), (totals, bulk), floor), dropped_count) =
             fleet.run_load_at_rate(rate, options.warm_up + options.duration, script).await?;
-        fleet.print_latency(&format!("{rate} steps/s"), measured_from_s.., |_| true);
+        let [small, _, large] = fleet.print_latency(&format!("{rate} steps/s"), measured_from_s.., |_| true);
+        println!("large p99 is {:.2} times small p99", large.get_quantile_ms(0.99) / small.get_quantile_ms(0.99));
+        if let Some(floor) = floor {
+            println!("small ledgers: {}", format_floor_comparison(&floor, &small));
+        }
+        println!("{}", format_bulk_traffic(&bulk_before, &bulk, rate * options.duration.as_secs_f64()));
         let [commit_count, miss_count, forward_count, open_count, cpu_s] =
             std::array::from_fn(|index| totals[index] - totals_before[index]);
         println!(

@@ -15,7 +15,6 @@ use super::aging::{AgingOptions, age_ledgers};
 use super::cluster::{BYTES_PER_MIB, FleetCluster};
 use super::run::{Fleet, FleetOptions};
 
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 
 #[derive(clap::Args)]
@@ -33,7 +32,7 @@ pub struct StorageCostOptions {
 }
 
 pub async fn run_scenario(options: StorageCostOptions) -> anyhow::Result<()> {
-    let (cluster, fleet) = Fleet::create("storage-cost", &options.fleet, ATTEMPT_TIMEOUT).await?;
+    let (cluster, fleet) = Fleet::create("storage-cost", &options.fleet).await?;
     print_stored_bytes("after import", &cluster, &fleet).await?;
     age_ledgers(&cluster, &fleet, &options.aging).await?;
     let script = async {

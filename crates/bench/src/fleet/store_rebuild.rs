@@ -11,8 +11,6 @@ use super::aging::{AgingOptions, age_ledgers};
 use super::cluster::BYTES_PER_MIB;
 use super::run::{Fleet, FleetOptions};
 
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
-
 #[derive(clap::Args)]
 pub struct StoreRebuildOptions {
     #[command(flatten)]
@@ -25,7 +23,7 @@ pub struct StoreRebuildOptions {
 }
 
 pub async fn run_scenario(options: StoreRebuildOptions) -> anyhow::Result<()> {
-    let (mut cluster, fleet) = Fleet::create("store-rebuild", &options.fleet, ATTEMPT_TIMEOUT).await?;
+    let (mut cluster, fleet) = Fleet::create("store-rebuild", &options.fleet).await?;
     age_ledgers(&cluster, &fleet, &options.aging).await?;
     let stores = cluster.get_processes()?.list_nodes(Role::Store);
     let duration = options.interval * (stores.len() as u32 + 1);

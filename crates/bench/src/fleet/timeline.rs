@@ -61,7 +61,7 @@ pub fn draw_timeline(path: &Path, recording: &Recording, ledgers: &[Ledger]) -> 
 /// One point per second, by the time at which the steps were sent.
 fn build_latency_series(recording: &Recording, ledgers: &[Ledger]) -> Vec<Series> {
     let mut stats_by_second = BTreeMap::<(bool, u64), LatencyStats>::new();
-    for step in &recording.steps {
+    for step in &recording.load.steps {
         step.add_to(stats_by_second.entry((ledgers[step.ledger_index].is_large, step.sent_at_s as u64)).or_default());
     }
     let lines =

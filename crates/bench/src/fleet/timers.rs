@@ -9,10 +9,9 @@ use quirelog_process::parse_duration;
 
 use super::run::{Fleet, FleetOptions, format_stats};
 use super::step::{Invoice, Operation};
-use crate::load::{Completion, LatencyStats};
+use crate::load::LatencyStats;
 
 const CONCURRENT_START_COUNT: usize = 256;
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const BASELINE_S: f64 = 5.0;
 
 #[derive(clap::Args)]
@@ -31,7 +30,7 @@ pub struct TimersOptions {
 }
 
 pub async fn run_scenario(options: TimersOptions) -> anyhow::Result<()> {
-    let (_cluster, fleet) = Fleet::create("timers", &options.fleet, ATTEMPT_TIMEOUT).await?;
+    let (_cluster, fleet) = Fleet::create("timers", &options.fleet).await?;
     let due_instant = tokio::time::Instant::now() + options.before;
     let due_at = Timestamp::from_millisecond(Timestamp::now().as_millisecond())? + options.before;
     let script = async {
@@ -52,7 +51,7 @@ pub async fn run_scenario(options: TimersOptions) -> anyhow::Result<()> {
 
     let mut stats = LatencyStats::default();
     for delay in fleet.finish().await? {
-        stats.record(delay, Completion { is_success: true, retry_count: 0 });
+        stats.record(delay, true);
     }
     println!("timer lateness: {}", format_stats(&stats));
     ensure!(stats.get_success_count() == options.timers, "expected {} timers to fire", options.timers);

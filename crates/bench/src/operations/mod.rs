@@ -17,6 +17,7 @@ use requests::HttpOperation;
 
 use crate::app::{LibraryOperation, configure_app};
 use crate::fleet::cluster::{FleetCluster, FleetClusterOptions, build_normal_bulk_settings};
+use crate::fleet::ledger_file::{KeyKind, LedgerSpec};
 
 const SMALL_SIZE_BYTES: u64 = 256 << 10;
 const SMALL_HISTORY_COUNT: u32 = 200;
@@ -52,7 +53,8 @@ pub async fn run_operations(options: OperationsOptions) -> anyhow::Result<()> {
     for (id, size_bytes, history_count) in
         [("small", SMALL_SIZE_BYTES, SMALL_HISTORY_COUNT), ("large", options.size, options.history)]
     {
-        let file = options.cluster.prepare_ledger_file(size_bytes).await?;
+        let file =
+            options.cluster.prepare_ledger_file(LedgerSpec { size_bytes, key_kind: KeyKind::Sequential }).await?;
         ledgers.push(Ledger::create(&cluster, id, file, history_count, options.samples).await?);
     }
     cluster.bulk.set_faults(build_normal_bulk_settings()).await?;

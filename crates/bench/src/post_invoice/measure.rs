@@ -1,4 +1,4 @@
-//! Runs one rate on one system, then checks every ledger. No figure is returned unless the check passes.
+//! Ages one system, runs a series of rates on it, then checks every ledger. No figure is returned unless the check passes.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,15 +10,15 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::task::JoinSet;
 
 use super::workload::{Backend, ExpectedTotals, Invoice, create_invoice_generator};
 use crate::cpu::{CpuSample, read_stolen_seconds};
 use crate::disk::DiskSample;
-use crate::load::{Completion, LatencyStats, LoadPlan, run_open_loop};
+use crate::floor::{FloorProbe, format_floor_comparison};
+use crate::load::{LatencyStats, LoadPlan, SATURATED_P50_MS, run_open_loop};
 
 pub const P99_LIMIT_MS: f64 = 10.0;
-/// Requests are dropped, and count as errors, while this many seconds of arrivals are in flight.
-const MAX_BACKLOG_S: u32 = 2;
 const RESEND_CONCURRENCY: usize = 64;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -26,11 +26,14 @@ pub struct WorkloadOptions {
     /// Number of ledgers
     #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
     pub ledgers: u32,
+    /// Steps that the ledgers get before the first rate
+    #[arg(long, value_name = "COUNT", default_value_t = 10_000_000)]
+    pub aging_steps: u32,
     /// Time at each rate
     #[arg(long, value_parser = humantime::parse_duration, default_value = "30s")]
     pub duration: Duration,
     /// Unmeasured time before that
-    #[arg(long, value_parser = humantime::parse_duration, default_value = "5s")]
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "5s", alias = "warm-up")]
     pub warmup: Duration,
 }
 
@@ -38,6 +41,10 @@ pub struct RateResult {
     pub rate_per_s: u32,
     pub stats: LatencyStats,
     pub system_name: &'static str,
+    retry_count: u64,
+    /// Steps before the measurement began.
+    earlier_step_count: i64,
+    floor: Option<LatencyStats>,
     elapsed: Duration,
     cpu_seconds_by_role: BTreeMap<&'static str, f64>,
     disk_usage: Option<DiskSample>,
@@ -55,6 +62,10 @@ impl fmt::Display for RateResult {
         let step_count = self.stats.get_success_count() as f64;
         let throughput = self.compute_throughput_per_s();
         write!(formatter, "{} {}/s: done {throughput:.0}/s, {}", self.system_name, self.rate_per_s, self.stats)?;
+        write!(formatter, ", {} retries, aged by {} steps", self.retry_count, self.earlier_step_count)?;
+        if let Some(floor) = &self.floor {
+            write!(formatter, ", {}", format_floor_comparison(floor, &self.stats))?;
+        }
         if !self.cpu_seconds_by_role.is_empty() {
             let to_us_per_step = |seconds: f64| seconds * 1e6 / step_count;
             let roles = self.cpu_seconds_by_role.iter();
@@ -73,6 +84,7 @@ impl fmt::Display for RateResult {
 
 struct Run<B> {
     data_directory: Option<PathBuf>,
+    floor: FloorProbe,
     backend: B,
     ledger_count: usize,
     expected_totals: ExpectedTotals,
@@ -81,42 +93,82 @@ struct Run<B> {
     unresolved_invoices: Mutex<Vec<Invoice>>,
 }
 
-/// Reports the writes to the device that holds `data_directory`.
-pub async fn measure_checked_rate<B: Backend>(
+/// Skips the rates after a saturated one. Reports the writes to the device that holds `data_directory`.
+pub async fn measure_checked_rates<B: Backend>(
     backend: B,
     data_directory: Option<PathBuf>,
+    floor: FloorProbe,
     options: &WorkloadOptions,
-    rate_per_s: u32,
-) -> anyhow::Result<RateResult> {
+    rates_per_s: &[u32],
+) -> anyhow::Result<Vec<RateResult>> {
     let ledger_count = options.ledgers as usize;
     let run = Arc::new(Run {
         data_directory,
+        floor,
         backend,
         ledger_count,
         expected_totals: ExpectedTotals::new(ledger_count),
         next_invoice_id: AtomicI64::new(1),
         unresolved_invoices: Mutex::default(),
     });
-    run.measure_rate(rate_per_s, options.warmup).await?;
-    let result = run.measure_rate(rate_per_s, options.duration).await?;
-    eprintln!("unchecked: {result}");
+    run.age_ledgers(options.aging_steps.into()).await.context("cannot age the ledgers")?;
+    let mut results = Vec::new();
+    for &rate_per_s in rates_per_s {
+        run.measure_rate(rate_per_s, options.warmup).await?;
+        let result = run.measure_rate(rate_per_s, options.duration).await?;
+        eprintln!("unchecked: {result}");
+        let is_saturated = result.stats.get_quantile_ms(0.5) > SATURATED_P50_MS;
+        results.push(result);
+        if is_saturated {
+            break;
+        }
+    }
     let invoice_count = run.check().await.with_context(|| format!("the {} figures are void", B::NAME))?;
     eprintln!("{}: all {ledger_count} ledgers match the {invoice_count} acknowledged steps", B::NAME);
-    Ok(result)
+    Ok(results)
 }
 
 impl<B: Backend> Run<B> {
+    /// Loads the invoices with the ids 1 to `step_count` in a closed loop, in nearly that order.
+    async fn age_ledgers(self: &Arc<Self>, step_count: i64) -> anyhow::Result<()> {
+        eprintln!("{}: aging by {step_count} steps", B::NAME);
+        let start = Instant::now();
+        let mut workers: JoinSet<_> =
+            (0..B::AGING_CONCURRENCY).map(|_| self.clone().load_invoices(step_count)).collect();
+        while let Some(result) = workers.join_next().await {
+            result??;
+        }
+        self.next_invoice_id.store(step_count + 1, Relaxed);
+        self.backend.finish_aging().await?;
+        eprintln!("{}: aged in {:.1?}", B::NAME, start.elapsed());
+        Ok(())
+    }
+
+    async fn load_invoices(self: Arc<Self>, last_invoice_id: i64) -> anyhow::Result<()> {
+        let (generate_invoice, mut rng) = (create_invoice_generator(self.ledger_count)?, rand::make_rng());
+        loop {
+            let first_id = self.next_invoice_id.fetch_add(B::AGING_BATCH_SIZE, Relaxed);
+            let ids = first_id..=last_invoice_id.min(first_id + B::AGING_BATCH_SIZE - 1);
+            if ids.is_empty() {
+                return Ok(());
+            }
+            let invoices: Vec<_> = ids.map(|id| generate_invoice(&mut rng, id)).collect();
+            self.backend.load_invoices(&invoices).await?;
+            invoices.iter().for_each(|invoice| self.expected_totals.add_invoice(invoice));
+        }
+    }
+
     async fn measure_rate(self: &Arc<Self>, rate_per_s: u32, duration: Duration) -> anyhow::Result<RateResult> {
-        let max_in_flight_count = rate_per_s.saturating_mul(MAX_BACKLOG_S);
-        let plan = LoadPlan { rate_per_s: rate_per_s.into(), duration, max_in_flight_count };
+        let (earlier_step_count, retry_count_before) =
+            (self.next_invoice_id.load(Relaxed) - 1, self.backend.get_retry_count());
         let (run, generate_invoice) = (self.clone(), create_invoice_generator(self.ledger_count)?);
         let cpu_before = CpuSample::take(self.backend.list_processes());
         let take_disk_sample = || DiskSample::take(self.data_directory.as_ref()?);
         let (disk_before, stolen_seconds_before, start) = (take_disk_sample(), read_stolen_seconds()?, Instant::now());
-        let [stats] = run_open_loop(plan, move |rng, _| {
+        let load = run_open_loop(LoadPlan::with_bounded_backlog(rate_per_s, duration), move |rng, _| {
             (0, run.clone().post_invoice(generate_invoice(rng, run.next_invoice_id.fetch_add(1, Relaxed))))
-        })
-        .await?;
+        });
+        let ([stats], floor) = tokio::try_join!(load, self.floor.measure_latency(duration))?;
         let elapsed = start.elapsed();
         let cpu_seconds_by_role = CpuSample::take(self.backend.list_processes()).compute_seconds_since(&cpu_before);
         let disk_usage = take_disk_sample().zip(disk_before).map(|(after, before)| after.subtract(before));
@@ -125,6 +177,9 @@ impl<B: Backend> Run<B> {
             rate_per_s,
             stats,
             system_name: B::NAME,
+            retry_count: self.backend.get_retry_count() - retry_count_before,
+            earlier_step_count,
+            floor,
             elapsed,
             cpu_seconds_by_role,
             disk_usage,
@@ -132,8 +187,8 @@ impl<B: Backend> Run<B> {
         })
     }
 
-    async fn post_invoice(self: Arc<Self>, invoice: Invoice) -> Completion {
-        let (result, retry_count) = self.backend.post_invoice(&invoice).await;
+    async fn post_invoice(self: Arc<Self>, invoice: Invoice) -> bool {
+        let result = self.backend.post_invoice(&invoice).await;
         match &result {
             Ok(()) => self.expected_totals.add_invoice(&invoice),
             Err(error) => {
@@ -144,14 +199,14 @@ impl<B: Backend> Run<B> {
                 unresolved_invoices.push(invoice);
             }
         }
-        Completion { is_success: result.is_ok(), retry_count }
+        result.is_ok()
     }
 
     /// Resends the failed steps under their original keys first, so that the expected totals are exact.
     async fn check(&self) -> anyhow::Result<i64> {
         let invoices = std::mem::take(&mut *self.unresolved_invoices.lock());
         let resend = async |invoice| {
-            let (result, _) = self.backend.post_invoice(&invoice).await;
+            let result = self.backend.post_invoice(&invoice).await;
             result.map(|()| self.expected_totals.add_invoice(&invoice)).context("cannot resend a failed step")
         };
         stream::iter(invoices).map(resend).buffer_unordered(RESEND_CONCURRENCY).try_collect::<()>().await?;

@@ -1,6 +1,6 @@
 //! `quirelog-bench post-invoice`: the highest rate of small transactions that meets a p99 limit.
 //!
-//! Each rate gets a new cluster, so that it starts with empty ledgers whatever rates came before it.
+//! A system is aged once and then runs all rates, so a higher rate finds older ledgers.
 
 mod measure;
 mod plot;
@@ -14,17 +14,17 @@ use std::time::Instant;
 
 use anyhow::Context;
 use measure::{P99_LIMIT_MS, RateResult};
-pub use measure::{WorkloadOptions, measure_checked_rate};
+pub use measure::{WorkloadOptions, measure_checked_rates};
 use postgres::PostgresBackend;
 use postgres_cluster::{PostgresCluster, PostgresOptions};
 pub(crate) use quirelog::{QuirelogBackend, Transport};
+use quirelog_client::Client;
 pub(crate) use workload::create_invoice_generator;
 pub use workload::{Backend, ExpectedTotals, Invoice, LedgerTotals};
 
 use crate::cluster::{BenchCluster, ClusterOptions};
+use crate::floor::FloorProbe;
 
-/// A p50 above this shows saturation, so higher rates are skipped.
-const SATURATED_P50_MS: f64 = 100.0;
 /// An upper estimate.
 const POSTGRES_WAL_BYTES_PER_STEP: f64 = 2000.0;
 /// The default of `init-store`. A local cluster has less.
@@ -37,6 +37,9 @@ pub struct PostInvoiceOptions {
     #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..),
         default_value = "20000,40000,60000,70000,80000,90000,100000,110000,120000")]
     pub rates: Vec<u32>,
+    /// Instances of the Rust client, each with connections of its own, that share the ledgers
+    #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
+    pub clients: u16,
     /// Let all nodes share --cpus. By default each serving process gets one core per thread, and the stores the rest
     #[arg(long)]
     pub share_cores: bool,
@@ -52,11 +55,11 @@ pub struct PostInvoiceOptions {
 }
 
 pub async fn run_post_invoice(options: PostInvoiceOptions) -> anyhow::Result<()> {
-    let results = measure_until_saturated(&options.rates, async |rate| measure_quirelog(&options, rate).await).await?;
-    let postgres_rates =
-        if options.postgres.postgres_bin.is_some() { &options.postgres.postgres_rates[..] } else { &[] };
-    let postgres_results =
-        measure_until_saturated(postgres_rates, async |rate| measure_postgres(&options, rate).await).await?;
+    let results = measure_quirelog(&options).await?;
+    let postgres_results = match options.postgres.postgres_bin {
+        Some(_) => measure_postgres(&options).await?,
+        None => Vec::new(),
+    };
     results.iter().chain(&postgres_results).for_each(|result| println!("{result}"));
     let (rate, postgres_rate) = (find_highest_rate(&results), find_highest_rate(&postgres_results));
     print!("highest rate with p99 <= {P99_LIMIT_MS} ms: quirelog {rate}/s");
@@ -71,41 +74,30 @@ pub async fn run_post_invoice(options: PostInvoiceOptions) -> anyhow::Result<()>
     plot::write_plot(path, [&results, &postgres_results]).with_context(|| format!("cannot write {}", path.display()))
 }
 
-async fn measure_until_saturated(
-    rates_per_s: &[u32],
-    measure_rate: impl AsyncFn(u32) -> anyhow::Result<RateResult>,
-) -> anyhow::Result<Vec<RateResult>> {
-    let mut results = Vec::new();
-    for &rate_per_s in rates_per_s {
-        let result = measure_rate(rate_per_s).await?;
-        let is_saturated = result.stats.get_quantile_ms(0.5) > SATURATED_P50_MS;
-        results.push(result);
-        if is_saturated {
-            break;
-        }
-    }
-    Ok(results)
-}
-
-async fn measure_postgres(options: &PostInvoiceOptions, rate_per_s: u32) -> anyhow::Result<RateResult> {
+async fn measure_postgres(options: &PostInvoiceOptions) -> anyhow::Result<Vec<RateResult>> {
     let PostInvoiceOptions { postgres, workload, .. } = options;
-    let cluster = PostgresCluster::start(postgres, &options.cluster).await?;
-    let step_count = f64::from(rate_per_s) * (workload.warmup + workload.duration).as_secs_f64();
-    cluster.preallocate_wal((step_count * POSTGRES_WAL_BYTES_PER_STEP) as u64).await?;
+    let cluster = PostgresCluster::start(postgres, &options.cluster, workload.duration).await?;
+    let max_rate_per_s = postgres.postgres_rates.iter().copied().max().unwrap_or(0);
+    let step_count = f64::from(max_rate_per_s) * (workload.warmup + workload.duration).as_secs_f64();
+    // WAL is kept for two checkpoint intervals.
+    cluster.preallocate_wal((2.0 * step_count * POSTGRES_WAL_BYTES_PER_STEP) as u64).await?;
     let backend = PostgresBackend::create_ledgers(cluster, workload.ledgers, postgres).await?;
-    measure_checked_rate(backend, Some(options.cluster.parent_dir.clone()), workload, rate_per_s).await
+    let data_directory = Some(options.cluster.parent_dir.clone());
+    measure_checked_rates(backend, data_directory, FloorProbe::default(), workload, &postgres.postgres_rates).await
 }
 
-async fn measure_quirelog(options: &PostInvoiceOptions, rate_per_s: u32) -> anyhow::Result<RateResult> {
+async fn measure_quirelog(options: &PostInvoiceOptions) -> anyhow::Result<Vec<RateResult>> {
     let cluster = BenchCluster::start(&options.cluster, |dev| dev.hot_budget = Some(HOT_BUDGET_BYTES)).await?;
     if options.cluster.cpus.is_some() && !options.share_cores {
         cluster.partition_cores(options.cluster.server_threads.into())?;
     }
     let start = Instant::now();
-    let backend = QuirelogBackend::create_ledgers(&cluster, options.workload.ledgers as usize).await?;
+    let clients = (0..options.clients).map(|_| Client::with_options(&cluster.urls, cluster.client_options.clone()));
+    let transport = Transport::Clients(clients.collect::<Result<_, _>>()?);
+    let backend = QuirelogBackend::create_ledgers(&cluster, transport, options.workload.ledgers as usize).await?;
     eprintln!("created {} ledgers in {:.1?}", options.workload.ledgers, start.elapsed());
     let data_directory = cluster.local.is_some().then(|| options.cluster.parent_dir.clone());
-    measure_checked_rate(backend, data_directory, &options.workload, rate_per_s).await
+    measure_checked_rates(backend, data_directory, cluster.floor.clone(), &options.workload, &options.rates).await
 }
 
 /// Returns 0 if no rate met the limit.

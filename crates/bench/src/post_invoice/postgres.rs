@@ -38,9 +38,7 @@ impl PostgresBackend {
     ) -> anyhow::Result<Self> {
         let client = cluster.connect().await?;
         client.batch_execute(include_str!("postgres_schema.sql")).await?;
-        for statement in [&format!("CALL create_ledgers({ledger_count})"), "VACUUM ANALYZE account", "CHECKPOINT"] {
-            client.batch_execute(statement).await?;
-        }
+        client.batch_execute(&format!("CALL create_ledgers({ledger_count})")).await?;
         let mut connections = Vec::new();
         for _ in 0..options.postgres_connections {
             let client = cluster.connect().await?;
@@ -50,8 +48,14 @@ impl PostgresBackend {
         let permits = Semaphore::new(connections.len() * usize::from(options.postgres_pipeline_depth));
         Ok(Self { cluster, permits, call_counts: Mutex::new(vec![0; connections.len()]), connections })
     }
+}
 
-    async fn call_function(&self, invoice: &Invoice) -> anyhow::Result<()> {
+impl Backend for PostgresBackend {
+    const NAME: &str = "postgres";
+    const AGING_CONCURRENCY: usize = 12;
+    const AGING_BATCH_SIZE: i64 = 1_000;
+
+    async fn post_invoice(&self, invoice: &Invoice) -> anyhow::Result<()> {
         let Invoice { idempotency_key, invoice_id, customer_id, .. } = invoice;
         let (ledger_id, [gross, revenue, tax]) = (invoice.ledger_index as i32, invoice.compute_postings());
         let deadline = tokio::time::Instant::now() + REQUEST_TIMEOUT;
@@ -72,13 +76,29 @@ impl PostgresBackend {
         self.call_counts.lock()[index] -= 1;
         Ok(result?.map(drop)?)
     }
-}
 
-impl Backend for PostgresBackend {
-    const NAME: &str = "postgres";
+    async fn load_invoices(&self, invoices: &[Invoice]) -> anyhow::Result<()> {
+        let collect_column = |get_value: fn(&Invoice) -> i64| invoices.iter().map(get_value).collect::<Vec<_>>();
+        let keys: Vec<_> = invoices.iter().map(|invoice| invoice.idempotency_key).collect();
+        let (client, _) = &self.connections[rand::random_range(0..self.connections.len())];
+        let ledger_ids = collect_column(|invoice| invoice.ledger_index as i64);
+        let invoice_ids = collect_column(|invoice| invoice.invoice_id);
+        let customer_ids = collect_column(|invoice| invoice.customer_id.into());
+        let revenues = collect_column(|invoice| invoice.compute_postings()[1]);
+        let taxes = collect_column(|invoice| invoice.compute_postings()[2]);
+        let sql = "CALL load_invoices($1, $2, $3, $4, $5, $6)";
+        Ok(client
+            .execute(sql, &[&ledger_ids, &keys, &invoice_ids, &customer_ids, &revenues, &taxes])
+            .await
+            .map(drop)?)
+    }
 
-    async fn post_invoice(&self, invoice: &Invoice) -> (anyhow::Result<()>, u32) {
-        (self.call_function(invoice).await, 0)
+    async fn finish_aging(&self) -> anyhow::Result<()> {
+        let client = self.cluster.connect().await?;
+        for statement in ["CALL compute_balances()", "VACUUM ANALYZE"] {
+            client.batch_execute(statement).await?;
+        }
+        self.cluster.checkpoint_servers().await
     }
 
     async fn read_totals(&self) -> anyhow::Result<Vec<LedgerTotals>> {

@@ -18,11 +18,15 @@ use crate::cpu::{RoleProcess, list_child_pids};
 
 /// PostgreSQL refuses to run as root, so root runs it as `nobody`.
 const NOBODY_ID: u32 = 65_534;
-const READY_TIMEOUT: Duration = Duration::from_secs(60);
+/// The standbys replay the WAL of the aging on one core each.
+const READY_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const WAL_SEGMENT_BYTES: u64 = 16 << 20;
 const MIN_WAL_BYTES: u64 = 8 << 30;
-/// No checkpoint falls into a run of a few minutes, which favours PostgreSQL.
+/// The lowest `checkpoint_timeout` that PostgreSQL accepts.
+const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
+/// Its default.
+const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(300);
 const SETTINGS: &str = "
 listen_addresses = '127.0.0.1'
 unix_socket_directories = ''
@@ -30,7 +34,6 @@ max_connections = 600
 shared_buffers = 8GB
 wal_buffers = 64MB
 max_wal_size = 32GB
-checkpoint_timeout = 30min
 jit = off
 synchronous_standby_names = 'ANY 1 (node1, node2)'
 ";
@@ -66,7 +69,12 @@ pub struct PostgresCluster {
 }
 
 impl PostgresCluster {
-    pub async fn start(options: &PostgresOptions, cluster_options: &ClusterOptions) -> anyhow::Result<Self> {
+    /// Checkpoints are spaced so that one falls into each measurement of `rate_duration`.
+    pub async fn start(
+        options: &PostgresOptions,
+        cluster_options: &ClusterOptions,
+        rate_duration: Duration,
+    ) -> anyhow::Result<Self> {
         let binary_directory = options.postgres_bin.as_ref().and_then(|directory| directory.canonicalize().ok());
         let mut cluster = Self {
             binary_directory: binary_directory.context("--postgres-bin is not a directory")?,
@@ -79,6 +87,8 @@ impl PostgresCluster {
         }
         cluster.run_tool("initdb", "-D node0 -U postgres --auth=trust --no-locale --no-data-checksums --no-sync")?;
         let mut config = File::options().append(true).open(cluster.directory.path().join("node0/postgresql.conf"))?;
+        let checkpoint_interval = rate_duration.clamp(MIN_CHECKPOINT_INTERVAL, MAX_CHECKPOINT_INTERVAL);
+        writeln!(config, "checkpoint_timeout = {}s", checkpoint_interval.as_secs())?;
         writeln!(config, "{SETTINGS}min_wal_size = {MIN_WAL_BYTES}B\n{}", options.postgres_settings.join("\n"))?;
         cluster.start_server()?;
         cluster.wait_until_true("SELECT true").await?;
@@ -103,6 +113,11 @@ impl PostgresCluster {
         for _ in 0..size_bytes.min(MIN_WAL_BYTES).div_ceil(WAL_SEGMENT_BYTES) {
             client.batch_execute("SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()").await?;
         }
+        self.checkpoint_servers().await
+    }
+
+    /// Each standby first replays all of the WAL.
+    pub async fn checkpoint_servers(&self) -> anyhow::Result<()> {
         for (_, port) in &self.servers {
             self.wait_until_true("SELECT bool_and(replay_lsn = pg_current_wal_flush_lsn()) FROM pg_stat_replication")
                 .await?;

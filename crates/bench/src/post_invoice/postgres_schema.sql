@@ -32,3 +32,21 @@ BEGIN
         UPDATE account SET balance = balance + tax WHERE ledger_id = ledger AND account_id = 3;
     END IF;
 END $$;
+
+-- Aging inserts the rows of many steps at once, with the indexes in place, and sets the balances at the end.
+CREATE PROCEDURE load_invoices(
+    ledgers bigint[], step_keys uuid[], invoice_numbers bigint[], customers bigint[], revenues bigint[], taxes bigint[]
+) LANGUAGE sql AS $$
+    INSERT INTO journal SELECT * FROM unnest(ledgers, step_keys);
+    INSERT INTO invoice SELECT ledger, invoice_number, customer, -revenue - tax
+    FROM unnest(ledgers, invoice_numbers, customers, revenues, taxes) step (ledger, invoice_number, customer, revenue, tax);
+    INSERT INTO posting SELECT ledger, account_id, invoice_number, amount
+    FROM unnest(ledgers, invoice_numbers, revenues, taxes) step (ledger, invoice_number, revenue, tax),
+        LATERAL (VALUES (1, -revenue - tax), (2, revenue), (3, tax)) line (account_id, amount);
+$$;
+
+CREATE PROCEDURE compute_balances() LANGUAGE sql AS $$
+    UPDATE account SET balance = total
+    FROM (SELECT ledger_id, account_id, sum(amount) total FROM posting GROUP BY 1, 2) totals
+    WHERE (account.ledger_id, account.account_id) = (totals.ledger_id, totals.account_id)
+$$;

@@ -1,15 +1,15 @@
 //! The workload on Quirelog: one session per ledger, one HTTP transaction per step.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use quirelog_client::{Client, Method};
-use serde_json::{Value, json};
+use quirelog_client::{Client, Statement, StepReply};
+use serde_json::json;
 use uuid::Uuid;
 
 use super::workload::{Backend, Invoice, LedgerTotals};
 use crate::cluster::BenchCluster;
 use crate::cpu::RoleProcess;
-use crate::http::{HttpPool, OwnerHint, Reply, encode_request};
+use crate::http::{HttpPool, OwnerHint, encode_request};
 
 const SETUP_CONCURRENCY: usize = 512;
 const SCHEMA: [&str; 6] = [
@@ -24,14 +24,25 @@ const TOTALS_QUERY: &str = "SELECT count(*), coalesce(sum(amount), 0), (SELECT c
     (SELECT balance FROM account WHERE account_id = 1), (SELECT balance FROM account WHERE account_id = 2),
     (SELECT balance FROM account WHERE account_id = 3) FROM invoice";
 
+/// The rows that each statement of a step changes.
+const EXPECTED_CHANGES: [u64; 5] = [1, 3, 1, 1, 1];
+
 pub enum Transport {
     Pool(HttpPool),
-    /// The product's Rust client. It does not report its retries.
-    Client(Client),
+    /// The product's Rust client. Each ledger uses one of them, as if it belonged to one application process.
+    Clients(Vec<Client>),
+}
+
+impl Transport {
+    pub fn create_pool(cluster: &BenchCluster) -> anyhow::Result<Self> {
+        HttpPool::new(&cluster.urls, &cluster.client_options).map(Self::Pool)
+    }
 }
 
 pub struct QuirelogBackend {
     transport: Transport,
+    /// It needs less CPU than the Rust client, and the engine cannot tell them apart.
+    aging_transport: Transport,
     /// Random, so that runs on the same cluster use different sessions.
     run_id: u32,
     owners: Vec<OwnerHint>,
@@ -39,17 +50,16 @@ pub struct QuirelogBackend {
 }
 
 impl QuirelogBackend {
-    pub async fn create_ledgers(cluster: &BenchCluster, ledger_count: usize) -> anyhow::Result<Self> {
-        let backend = Self {
-            transport: Transport::Pool(HttpPool::new(&cluster.urls, &cluster.client_options)?),
-            run_id: rand::random(),
-            owners: (0..ledger_count).map(OwnerHint::new).collect(),
-            processes: cluster.list_processes(),
-        };
-        let body = json!({ "statements": SCHEMA.map(|sql| json!({ "sql": sql })) }).to_string();
+    pub async fn create_ledgers(
+        cluster: &BenchCluster,
+        transport: Transport,
+        ledger_count: usize,
+    ) -> anyhow::Result<Self> {
+        let backend = Self::new(cluster, transport, rand::random(), ledger_count)?;
+        let statements = SCHEMA.map(Statement::new);
         let create_ledger = async |index| {
-            let reply = backend.send(index, "transactions", Some(Uuid::now_v7()), &body).await;
-            reply.body.map(drop).with_context(|| format!("cannot create ledger {index}"))
+            let reply = backend.transact(index, Uuid::now_v7(), &statements).await;
+            reply.map(drop).with_context(|| format!("cannot create ledger {index}"))
         };
         stream::iter(0..ledger_count)
             .map(create_ledger)
@@ -59,64 +69,116 @@ impl QuirelogBackend {
         Ok(backend)
     }
 
-    /// The same ledgers through `transport`.
-    pub fn with_transport(&self, transport: Transport) -> Self {
-        let owners = (0..self.owners.len()).map(OwnerHint::new).collect();
-        Self { transport, run_id: self.run_id, owners, processes: self.processes.clone() }
+    fn new(cluster: &BenchCluster, transport: Transport, run_id: u32, ledger_count: usize) -> anyhow::Result<Self> {
+        let (aging_transport, owners) =
+            (Transport::create_pool(cluster)?, (0..ledger_count).map(OwnerHint::new).collect());
+        Ok(Self { transport, aging_transport, run_id, owners, processes: cluster.list_processes() })
     }
 
-    pub async fn send(&self, ledger_index: usize, route: &str, idempotency_key: Option<Uuid>, body: &str) -> Reply {
-        let session = format!("bench-{:08x}-{ledger_index}", self.run_id);
-        match &self.transport {
+    /// The same ledgers through `transport`.
+    pub fn with_transport(&self, cluster: &BenchCluster, transport: Transport) -> anyhow::Result<Self> {
+        Self::new(cluster, transport, self.run_id, self.owners.len())
+    }
+
+    pub async fn transact(
+        &self,
+        ledger_index: usize,
+        key: Uuid,
+        statements: &[Statement],
+    ) -> anyhow::Result<StepReply> {
+        self.send_statements(&self.transport, ledger_index, Some(key), statements).await
+    }
+
+    /// Returns the first row.
+    pub async fn query_row<Row: serde::de::DeserializeOwned>(
+        &self,
+        ledger_index: usize,
+        statement: Statement,
+    ) -> anyhow::Result<Row> {
+        let reply = self.send_statements(&self.transport, ledger_index, None, &[statement]).await?;
+        let row = json!(reply.results.first().and_then(|result| result.rows.first()));
+        serde_json::from_value(row).with_context(|| format!("unexpected reply {reply:?}"))
+    }
+
+    /// Sends a transaction with `key`, or a query without one.
+    async fn send_statements(
+        &self,
+        transport: &Transport,
+        ledger_index: usize,
+        key: Option<Uuid>,
+        statements: &[Statement],
+    ) -> anyhow::Result<StepReply> {
+        let session_id = format!("bench-{:08x}-{ledger_index}", self.run_id);
+        match transport {
             Transport::Pool(pool) => {
-                let request = encode_request("POST", &format!("/v1/sessions/{session}/{route}"), idempotency_key, body);
-                pool.send(&self.owners[ledger_index], &request).await
+                let path =
+                    format!("/v1/sessions/{session_id}/{}", if key.is_some() { "transactions" } else { "query" });
+                let body = format!(r#"{{"statements":{}}}"#, serde_json::to_string(statements)?);
+                let reply = pool.send(&self.owners[ledger_index], &encode_request("POST", &path, key, &body)).await?;
+                Ok(serde_json::from_slice(&reply)?)
             }
-            Transport::Client(client) => {
-                let body = Box::pin(send_with_client(client, session, route, idempotency_key, body)).await;
-                Reply { body, retry_count: 0 }
+            Transport::Clients(clients) => {
+                let session = clients[ledger_index % clients.len()].session(session_id);
+                // Boxed, so that the thread that paces arrivals does not copy the client's large futures.
+                Ok(match key {
+                    Some(key) => Box::pin(session.transact_with_key(&key.to_string(), statements)).await?,
+                    None => Box::pin(session.query(statements)).await?,
+                })
             }
         }
     }
-}
 
-async fn send_with_client(
-    client: &Client,
-    session: String,
-    route: &str,
-    idempotency_key: Option<Uuid>,
-    body: &str,
-) -> anyhow::Result<Vec<u8>> {
-    let mut request = client.session(session).build_request(Method::POST, &format!("/{route}"))?;
-    (request.idempotency_key, request.body) = (idempotency_key.map(String::from), Some(serde_json::from_str(body)?));
-    Ok(client.send(request).await?.bytes().await?.into())
+    async fn send_invoice(&self, transport: &Transport, invoice: &Invoice) -> anyhow::Result<()> {
+        let [gross, revenue, tax] = invoice.compute_postings();
+        let Invoice { ledger_index, idempotency_key, invoice_id, customer_id, .. } = *invoice;
+        let insert_postings = Statement::new("INSERT INTO posting VALUES (1, ?1, ?2), (2, ?1, ?3), (3, ?1, ?4)");
+        let update_balance = |account_id: i64, amount: i64| {
+            Statement::new("UPDATE account SET balance = balance + ? WHERE account_id = ?")
+                .bind(amount)
+                .bind(account_id)
+        };
+        let statements = [
+            Statement::new("INSERT INTO invoice VALUES (?, ?, ?)").bind(invoice_id).bind(customer_id).bind(gross),
+            insert_postings.bind(invoice_id).bind(gross).bind(revenue).bind(tax),
+            update_balance(1, gross),
+            update_balance(2, revenue),
+            update_balance(3, tax),
+        ];
+        let reply = self.send_statements(transport, ledger_index, Some(idempotency_key), &statements).await?;
+        // The check resends a failed step and gets this reply again, which voids the run.
+        ensure!(reply.results.iter().map(|result| result.changes).eq(EXPECTED_CHANGES), "wrong answer {reply:?}");
+        Ok(())
+    }
 }
 
 impl Backend for QuirelogBackend {
     const NAME: &str = "quirelog";
+    const AGING_CONCURRENCY: usize = 1_024;
+    /// Every step is really run, so that the journal, the tails and the packs age with the rows.
+    const AGING_BATCH_SIZE: i64 = 1;
 
-    async fn post_invoice(&self, invoice: &Invoice) -> (anyhow::Result<()>, u32) {
-        let [gross, revenue, tax] = invoice.compute_postings();
-        let Invoice { invoice_id, customer_id, .. } = invoice;
-        let update = r#""sql":"UPDATE account SET balance = balance + ? WHERE account_id = ?""#;
-        let body = format!(
-            "{{\"statements\":[\
-            {{\"sql\":\"INSERT INTO invoice VALUES (?, ?, ?)\",\"params\":[{invoice_id},{customer_id},{gross}]}},\
-            {{\"sql\":\"INSERT INTO posting VALUES (1, ?1, ?2), (2, ?1, ?3), (3, ?1, ?4)\",\
-            \"params\":[{invoice_id},{gross},{revenue},{tax}]}},\
-            {{{update},\"params\":[{gross},1]}},{{{update},\"params\":[{revenue},2]}},{{{update},\"params\":[{tax},3]}}]}}"
-        );
-        let reply = self.send(invoice.ledger_index, "transactions", Some(invoice.idempotency_key), &body).await;
-        (reply.body.map(drop), reply.retry_count)
+    async fn post_invoice(&self, invoice: &Invoice) -> anyhow::Result<()> {
+        self.send_invoice(&self.transport, invoice).await
+    }
+
+    async fn load_invoices(&self, invoices: &[Invoice]) -> anyhow::Result<()> {
+        for invoice in invoices {
+            self.send_invoice(&self.aging_transport, invoice).await?;
+        }
+        Ok(())
+    }
+
+    fn get_retry_count(&self) -> u64 {
+        match &self.transport {
+            Transport::Pool(_) => 0,
+            Transport::Clients(clients) => clients.iter().map(Client::get_retry_count).sum(),
+        }
     }
 
     async fn read_totals(&self) -> anyhow::Result<Vec<LedgerTotals>> {
-        let body = json!({ "statements": [{ "sql": TOTALS_QUERY }] }).to_string();
         let read_ledger = async |index| {
-            let reply = self.send(index, "query", None, &body).await;
-            let reply: Value = serde_json::from_slice(&reply.body.with_context(|| format!("ledger {index}"))?)?;
-            let row = serde_json::from_value::<[i64; 6]>(reply["results"][0]["rows"][0].clone());
-            row.map(LedgerTotals::from).with_context(|| format!("ledger {index} answered {reply}"))
+            let row = self.query_row::<[i64; 6]>(index, Statement::new(TOTALS_QUERY)).await;
+            row.map(LedgerTotals::from).with_context(|| format!("cannot read ledger {index}"))
         };
         stream::iter(0..self.owners.len()).map(read_ledger).buffered(SETUP_CONCURRENCY).try_collect().await
     }

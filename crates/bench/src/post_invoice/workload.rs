@@ -58,9 +58,24 @@ impl From<[i64; 6]> for LedgerTotals {
 /// A system under test, with its ledgers already created.
 pub trait Backend: Send + Sync + 'static {
     const NAME: &str;
+    /// Calls of `load_invoices` that aging keeps in flight, and the invoices in each.
+    const AGING_CONCURRENCY: usize;
+    const AGING_BATCH_SIZE: i64;
 
-    /// Commits `invoice` at most once per idempotency key. Also returns the number of retries.
-    fn post_invoice(&self, invoice: &Invoice) -> impl Future<Output = (anyhow::Result<()>, u32)> + Send;
+    /// Commits `invoice` at most once per idempotency key.
+    fn post_invoice(&self, invoice: &Invoice) -> impl Future<Output = anyhow::Result<()>> + Send;
+
+    /// Ages the ledgers by `invoices`, with the result of posting them. It is complete after `finish_aging`.
+    fn load_invoices(&self, invoices: &[Invoice]) -> impl Future<Output = anyhow::Result<()>> + Send;
+
+    fn finish_aging(&self) -> impl Future<Output = anyhow::Result<()>> {
+        std::future::ready(Ok(()))
+    }
+
+    /// The attempts after a request's first, so far.
+    fn get_retry_count(&self) -> u64 {
+        0
+    }
 
     /// In the order of the ledger indexes.
     fn read_totals(&self) -> impl Future<Output = anyhow::Result<Vec<LedgerTotals>>>;

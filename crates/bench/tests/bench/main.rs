@@ -4,14 +4,15 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use quirelog_bench::load::{Completion, LatencyStats};
-use quirelog_bench::post_invoice::{Backend, Invoice, LedgerTotals, WorkloadOptions, measure_checked_rate};
+use quirelog_bench::floor::FloorProbe;
+use quirelog_bench::load::LatencyStats;
+use quirelog_bench::post_invoice::{Backend, Invoice, LedgerTotals, WorkloadOptions, measure_checked_rates};
 
 #[test]
 fn failed_requests_count_as_infinitely_slow() {
     let mut stats = LatencyStats::default();
     for index in 0..100 {
-        stats.record(Duration::from_millis(1), Completion { is_success: index >= 2, retry_count: 0 });
+        stats.record(Duration::from_millis(1), index >= 2);
     }
     assert_eq!(stats.get_quantile_ms(0.97), 1.0);
     assert_eq!(stats.get_quantile_ms(0.99), f64::INFINITY);
@@ -22,9 +23,15 @@ struct LossyBackend;
 
 impl Backend for LossyBackend {
     const NAME: &str = "lossy";
+    const AGING_CONCURRENCY: usize = 2;
+    const AGING_BATCH_SIZE: i64 = 4;
 
-    async fn post_invoice(&self, _invoice: &Invoice) -> (anyhow::Result<()>, u32) {
-        (Ok(()), 0)
+    async fn post_invoice(&self, _invoice: &Invoice) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    async fn load_invoices(&self, _invoices: &[Invoice]) -> anyhow::Result<()> {
+        Ok(())
     }
 
     async fn read_totals(&self) -> anyhow::Result<Vec<LedgerTotals>> {
@@ -38,8 +45,12 @@ impl Backend for LossyBackend {
 
 #[tokio::test]
 async fn lost_step_voids_the_figures() {
-    let options = WorkloadOptions { ledgers: 1, duration: Duration::from_millis(10), warmup: Duration::ZERO };
-    let error = measure_checked_rate(LossyBackend, None, &options, 1000).await.err().expect("the check must fail");
+    let options =
+        WorkloadOptions { ledgers: 1, aging_steps: 0, duration: Duration::from_millis(100), warmup: Duration::ZERO };
+    let error = measure_checked_rates(LossyBackend, None, FloorProbe::default(), &options, &[1000])
+        .await
+        .err()
+        .expect("the check must fail");
     assert!(format!("{error:#}").contains("figures are void: ledger 0: expected"), "{error:#}");
 }
 
@@ -48,7 +59,10 @@ fn histories_of_two_generators_add_up_to_the_ledgers() {
     let create_command = || Command::new(env!("CARGO_BIN_EXE_quirelog-bench"));
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let mut scenario = create_command()
-        .args("steady --small-ledgers 10 --large-ledgers 2 --large-sizes 1MiB --rate 200".split(' '))
+        .args(
+            "steady --small-ledgers 10 --large-ledgers 2 --large-sizes 1MiB --rate 200 --steps-per-report 20"
+                .split(' '),
+        )
         .args("--warm-up 0s --duration 1s --servers 1 --stores 1 --generators 2 --listen 127.0.0.1:0".split(' '))
         .args(["--parent-dir".as_ref(), directory.path(), "--ledger-dir".as_ref(), directory.path()])
         .stdout(Stdio::piped())
@@ -70,21 +84,22 @@ fn histories_of_two_generators_add_up_to_the_ledgers() {
 fn post_invoice_checks_every_ledger_of_a_real_cluster() {
     let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
         .args("post-invoice --tls --ledgers 50 --rates 200 --duration 500ms --warmup 0s --server-threads 1".split(' '))
-        .args(["--parent-dir", env!("CARGO_TARGET_TMPDIR")])
+        .args(["--aging-steps=300", "--parent-dir", env!("CARGO_TARGET_TMPDIR")])
         .output()
         .unwrap();
     let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success() && stderr.contains("all 50 ledgers match"), "{stderr}");
-    assert!(stdout.starts_with("quirelog 200/s"), "{stdout}");
+    assert!(stdout.starts_with("quirelog 200/s") && stdout.contains("aged by 300 steps, floor p50"), "{stdout}");
 }
 
 #[test]
-fn workflow_benchmarks_pass_their_checks_on_a_real_cluster() {
+fn workflow_and_one_ledger_benchmarks_pass_their_checks_on_a_real_cluster() {
     let ledger_directory = tempfile::tempdir().unwrap();
     for arguments in [
         "operations --size 1MiB --history 200 --samples 2 --no-restart",
         "sleepers --sessions 3 --workflows 5 --idle-time 0s",
         "long-workflow --steps 50",
+        "one-ledger --size 1MiB --rates 200 --warm-up 0s --duration 500ms",
     ] {
         let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
             .args(arguments.split(' '))
