@@ -207,7 +207,16 @@ Release build of 0b37a27, `--duration 300 --seed 1`, 123,878 attempts under load
 | `wipe_two`, `restore_sole_store` | 1 each | None: that version already refused |
 
 No import got `invalid_database` and no export was wrong, so only corrupted records show that those rules can fire. The same holds for
-`silent_refusal` and `recreation`.
+`recreation`.
+
+Debug builds of the fixed code:
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| e99ebdf | Load for 170 s, seed 1 | 64,465 attempts, no violation |
+| 8c676a2 | Load for 240 s, seed 1 | 90,485 attempts, no violation |
+| 8c676a2 | The eleven disk losses, seed 2 | 2 `silent_refusal` in `restore_all_and_reboot`: the shard refused, but `/readyz` said 200. Fixed in 004631a |
+| 347e4ef | Everything, seed 3 | 80,135 attempts under load with 627 deletions, and the eleven disk losses: no violation |
 
 What went wrong on the way:
 
