@@ -227,3 +227,104 @@ otherwise an acknowledgement meant for one process could reach the other while b
 replaced process learns of it. It then counts as lost and is verified again.
 
 Not covered: a copy of a whole machine with its witness, which has the same incarnation, and which the manual forbids.
+
+One seed in 600 then stalled: only a third node knew an emptied node's last incarnation, so the emptied one never took a
+higher one, and its reports counted as a fenced process's. Replicas now pass on the incarnations that they see in reports
+(`emptied_node_learns_of_its_last_incarnation_through_a_third_node`). A learner that has never heard the newer process can
+still accept the older one. Harm would take a duplicate, a partition between the two, and two membership changes at once.
+
+## A restart while a voter is down
+
+With C dead, a clean reboot of B stopped every shard until C returned, although A and B had intact disks. B had no witness,
+so it needed C's report. The tests missed nothing here: they asserted that wait.
+
+### No option is free
+
+Take two runs. In the first, C dies and then B's machine crashes. In the second, C is only cut off from A and commits a
+record with B, then C dies and B is restored from a backup. A and B read the same bytes and get the same messages in both.
+They must wait in the second, so they wait in the first, *unless B has promised A beforehand not to commit with C*. And
+while that promise holds, B and C cannot continue without A. Every design only chooses when the promise is made.
+
+| Option | Covers | Double faults that stop the shard | Verdict |
+| --- | --- | --- | --- |
+| A one-time token, left with the reachable peers at a planned stop and redeemed with all of them | Planned stops | Any crash of B while C is down. A dies while B is stopped, and C returns | Half of the problem |
+| The two live voters demote a silent third to a learner | Both, after a delay | A dies, and C returns. An empty disk for A helps only once C is promoted again | See below |
+| A command by which the operator declares B's disk current | Crashes, by hand | None | An old disk would vote whenever the operator is wrong |
+| B restricts its quorums to A, and A stores that | Planned stops at once, crashes after a delay | A dies, and C returns. B crashes within the delay | Chosen |
+
+The token has a trap. If B restarts with its witness and votes without redeeming it, a copy of the stopped disk can redeem it
+later, after B has committed with C. So B must redeem it even with a witness, which is the same promise by another name.
+It is also stored on the disk under suspicion, so it cannot help an old or empty one.
+
+Demotion gives the same guarantee through Raft's membership. But it needs a leader and a committed entry in each group,
+which a stopping node would have to wait for. It works against the placement, which promotes every learner that keeps up.
+And it leaves two voters and a learner, the state in which verification has [already had two bugs](#two-voters-and-a-learner).
+Only the restriction was built. It is the token and the demotion in one: the membership stays, and the evidence is on A.
+
+### The protocol
+
+1. B has caught up, is one of three voters in membership m, hears A, and has not heard C for the delay, or for 300 ms once it
+   is stopping. It stores the restriction, and from then on ignores Raft messages from all but A and the learners of m.
+2. B asks A to register that, with its term T and a position P: the later of its last entry and its vote floor.
+3. A grants it once it has caught up, is in m, and its log record has reached T and P. It answers after the fsync.
+4. A lists B in its reports. Such a report alone verifies B, unless A's log holds an unapplied membership change. B's
+   verification stores the restriction again in the same write, whichever reports completed it.
+5. When B hears C, or A is stopping, B asks for a release. It drops the restriction after A has synced that.
+6. A later committed membership ends both sides without a message. A replica that has to be verified forgets both its
+   restriction and its registrations.
+
+### Why it is safe
+
+*Invariant: while A is verified and holds a registration of B for m, and m is the newest committed membership, no process
+of B takes part in a quorum without A.* B's restriction is durable before the request leaves (1), outlasts the registration
+(5), and survives a restart with the witness. Any other process of B is unverified and out of Raft. As a voter it can be
+verified only with A's report, alone or among all, and so adopts the restriction (4). A gives that report after it has fenced
+B's earlier incarnations, so no request of theirs arrives later. Within an incarnation, sequence numbers order the
+requests. A request also names A's incarnation, so a delayed one cannot register with an A that has forgotten the release.
+
+*A's report covers what B may have forgotten.* Verification needs a term at least as high as any that B helped a candidate
+win, and a position that covers each entry that B helped commit. Before the restriction those are bounded by T and P,
+which A had reached (3). That holds for an acknowledgement that C counts only later, too. After the restriction A was in
+every such quorum. These are the two facts that [the vote floor](#the-vote-floor) took from all voters, so the rest of that
+argument is unchanged: an old disk votes only for a log that holds everything it has forgotten.
+
+*The membership cannot change unseen.* A committed change after m is in A's log, by the previous paragraph. A's report
+then shows it as applied or unapplied, and verifies nobody alone.
+
+*A's own disk.* A grants and reports registrations only while it is verified, and its witness covers them like a vote.
+Two disks without witnesses therefore never verify each other. If one of them were known to be current they could, but
+restoring both would then lose records that C still holds.
+
+### Double faults
+
+| With C down | Outcome | Test |
+| --- | --- | --- |
+| B stops as planned, at any time | Resumes | `planned_reboots_resume_from_the_moment_that_a_voter_dies` |
+| B crashes after the delay, and returns on any disk | Resumes | `crashed_machine_resumes_on_a_current_old_or_empty_disk` |
+| B crashes within the delay | Waits for C, which may be empty | `crash_before_the_delay_resumes_...` |
+| B crashes while A still lacks what B and C committed | Waits for C | `partner_registers_nothing_until_...` |
+| A and B lose power together | Waits for C | `two_disks_without_witnesses_...` |
+| C returns and commits with B, then B is restored to its planned stop | Waits for C | `copy_of_a_disk_from_a_planned_stop_...` |
+| A dies, and C returns with its witness | **Waits for A, which may be empty. This used to resume** | `restricted_replica_waits_for_its_partner_...` |
+
+The last row is the price, and by symmetry it holds for B's death too. It is smaller than it looks: a C that was rebooted
+or replaced needed A's report before as well, so only a long partition or a long-stopped process is affected. It is why the
+delay is 30 s and not 1 s, since a partition that moves from node to node should not stop a shard, and why it is an option.
+Two measures shorten the exposure: a stopping partner releases the other first, and C is not ready until both have released,
+so a rolling restart cannot run into it.
+
+"May be empty" is the one command: start the missing node on an empty directory. It is an ordinary replacement of one disk.
+With evidence that another disk is old the group refuses, and if the old process returns, it is fenced.
+
+### Evidence
+
+On three processes on loopback, a node that was stopped with SIGTERM and started without its runtime directory was ready
+after 0.46 s, three times out of three. The longest commit took 0.40 s. Before, it waited for the dead node.
+
+`random_faults_beside_an_absent_voter_lose_no_acknowledged_record` uses a delay of 0.4 s. Its first version passed 100 seeds
+with `IgnoreQuorumRestriction`, so it proved little: whoever held the forgotten records was nearly always there to report
+them. Restores now also move the partition, and a test asserts that the defect is found. The schedule then stalled in 3 of
+600 seeds, each with an emptied replica that never caught up. Such a replica adopts a restriction and ignores the returned
+voter, which leads. It had no membership to tell it that this was a voter, and asked for no reports because it had heard no
+leader. Rereading the code for that found a hole in safety too: the exception for learners used the old disk's membership,
+in which C could have been one. Half of the simulator's store processes run with a delay of 0.3 s.

@@ -2,8 +2,9 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use quirelog_process::parse_size_bytes;
+use quirelog_process::{parse_duration, parse_size_bytes};
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::net::TlsOptions;
 
@@ -14,7 +15,7 @@ pub struct StoreOptions {
     #[arg(long, env = "QUIRELOG_DATA_DIR")]
     pub data_dir: PathBuf,
     /// Directory of the witness, which proves after a restart that the data directory lost nothing. Keep it outside
-    /// the data directory and out of backups. Without it, a restarted node waits for all other replicas.
+    /// the data directory and out of backups. Without it, a restarted node first asks the other replicas.
     #[arg(long, env = "QUIRELOG_RUNTIME_DIR")]
     pub runtime_dir: PathBuf,
     /// Positive number, unique in the cluster.
@@ -47,6 +48,10 @@ pub struct StoreOptions {
     /// Per shard: log bytes kept after a flush, so that a restarted node can catch up without a snapshot.
     #[arg(long = "log-retention", env = "QUIRELOG_LOG_RETENTION", default_value = "128MiB", value_parser = parse_size_bytes)]
     pub log_retention_bytes: u64,
+    /// How long a peer may be silent before this node forms quorums only with the remaining one. From then on this machine
+    /// can crash and resume without the silent peer, which in turn can rejoin only while the remaining one runs.
+    #[arg(long, env = "QUIRELOG_RESTRICT_QUORUM_AFTER", value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
+    pub restrict_quorum_after: Duration,
     #[command(flatten)]
     pub tls: TlsOptions,
 }

@@ -9,6 +9,7 @@ mod partition;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -24,11 +25,12 @@ use tokio::task::JoinSet;
 use self::disk_queue::DiskQueues;
 pub use self::disk_queue::{DiskQueue, DiskScheduler, DiskTask};
 use self::links::Links;
-use crate::node::{Input, LogWriter, Node, NodeConfig, NodeStatus, PeerMessage, get_request_group};
+use crate::node::{Input, LogWriter, Node, NodeConfig, NodeStatus, PeerMessage, TICK_MS, get_request_group};
 use crate::storage::{DiskResult, Disks};
 
 /// Per partition. When the queue is full, connections are not read.
 const MAX_QUEUED_INPUT_COUNT: usize = 1024;
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct DriverParts {
     pub config: NodeConfig,
@@ -99,14 +101,31 @@ impl Driver {
 
     /// At most one heartbeat interval old.
     pub fn get_status(&self) -> NodeStatus {
-        let mut total = NodeStatus { is_ready: true, ..Default::default() };
+        let mut total = NodeStatus { is_ready: true, is_prepared_to_stop: true, ..Default::default() };
         for status in self.statuses.lock().iter() {
             total.is_ready &= status.is_ready;
+            total.is_prepared_to_stop &= status.is_prepared_to_stop;
             total.applied_command_count += status.applied_command_count;
             total.replicas.extend_from_slice(&status.replicas);
         }
         total.replicas.sort_by_key(|replica| replica.group);
         total
+    }
+
+    /// Call it before a planned stop, while the node still runs. Without it, a restart that loses the witness may have to
+    /// wait for a node that is down.
+    pub async fn prepare_stop(&self) {
+        let wait_until_prepared = async {
+            for partition in 0..self.inputs.len() {
+                self.send_input(partition, Input::PrepareStop).await;
+            }
+            while !self.get_status().is_prepared_to_stop {
+                tokio::time::sleep(Duration::from_millis(TICK_MS)).await;
+            }
+        };
+        if tokio::time::timeout(STOP_TIMEOUT, wait_until_prepared).await.is_err() {
+            tracing::warn!("a peer has not confirmed the stop, so a start without the witness may wait for all voters");
+        }
     }
 
     /// An input for a stopped node is dropped.

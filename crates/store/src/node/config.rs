@@ -26,6 +26,8 @@ pub struct NodeConfig {
     pub heartbeat_ticks: u64,
     /// A follower campaigns after 1 to 1.25 times this much silence.
     pub election_ticks: u64,
+    /// A voter that is silent for this long is excluded from quorums until it returns; see `restriction`.
+    pub restriction_delay_ticks: u64,
     /// Per group: the size of unanswered commands above which new ones are refused.
     pub max_proposal_bytes: usize,
     /// Per group: the number of unanswered requests above which new ones are refused.
@@ -54,6 +56,7 @@ impl NodeConfig {
             partition_count: 1,
             heartbeat_ticks: to_ticks(100),
             election_ticks: to_ticks(800),
+            restriction_delay_ticks: to_ticks(30_000),
             max_proposal_bytes: 64 << 20,
             max_request_count: 65_536,
             max_message_bytes: 1 << 20,

@@ -33,6 +33,8 @@ pub struct Context {
     /// Only for `open_view`, which does not block.
     pub applied: Arc<dyn AppliedStorage>,
     pub tick: u64,
+    /// The tick at which the process was asked to stop.
+    pub stop_tick: Option<u64>,
     pub map: Option<Arc<ClusterMap>>,
     /// The node at each seed address that has answered.
     pub seed_nodes: Vec<NodeId>,
@@ -53,6 +55,7 @@ impl Context {
             config,
             applied,
             tick: 0,
+            stop_tick: None,
             map: None,
             seed_nodes: Vec::new(),
             outputs: Outputs::default(),

@@ -10,6 +10,7 @@ use raft::eraftpb::{EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::incarnation::Incarnation;
+use super::restriction::RestrictionRequest;
 use super::verification::ReplicaReport;
 use crate::storage::{Entry, GroupId};
 
@@ -76,8 +77,19 @@ pub enum MemberMessage {
         generation: u64,
         report: Box<ReplicaReport>,
     },
-    /// Sent by a verified replica to the other members at every heartbeat.
-    Presence,
+    Presence(Presence),
+}
+
+/// Sent by a verified replica to the other members at every heartbeat. Followers do not hear each other through Raft.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Presence {
+    /// Present if the recipient is the sender's partner.
+    pub request: Option<RestrictionRequest>,
+    /// Of the recipient's last request that the sender has granted.
+    pub granted_sequence: u64,
+    /// Whether the sender has, or has registered, a restriction that leaves the recipient out.
+    pub excludes_recipient: bool,
+    pub is_stopping: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

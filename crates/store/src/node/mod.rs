@@ -12,6 +12,7 @@ mod message;
 mod record;
 mod recovery;
 mod replica;
+mod restriction;
 mod state_view;
 mod verification;
 mod writer;
@@ -34,7 +35,7 @@ pub use self::message::{GroupMessage, PeerMessage};
 pub use self::record::{APPLIED_RECORD_KEY, Loss};
 pub use self::recovery::{RecoveryOutcome, force_recovery};
 use self::replica::Replica;
-pub use self::replica::ReplicaStatus;
+pub use self::replica::{ReplicaStatus, RestrictionStatus};
 pub use self::writer::LogWriter;
 use crate::storage::{DiskError, DiskResult, Disks, GroupId};
 
@@ -59,6 +60,8 @@ pub enum Input {
     },
     PeerClosed(NodeId),
     Tick,
+    /// The process is about to stop; see [`NodeStatus::is_prepared_to_stop`].
+    PrepareStop,
     /// The log writes up to this sequence number are durable.
     Persisted(u64),
     Completed(Completion),
@@ -84,6 +87,9 @@ pub fn get_request_group(request: &RequestBody) -> GroupId {
 pub struct NodeStatus {
     /// Whether every replica that the map places here is a caught-up voter with a leader, and awaits no copy.
     pub is_ready: bool,
+    /// Whether, after [`Input::PrepareStop`], a restart without the witness would need only the nodes that answer now.
+    #[serde(skip)]
+    pub is_prepared_to_stop: bool,
     pub applied_command_count: u64,
     pub replicas: Vec<ReplicaStatus>,
 }
@@ -134,6 +140,10 @@ impl Node {
                 self.update_replicas(|replica, context| replica.handle_peer_closed(context, peer))
             }
             Input::Tick => self.handle_tick(),
+            Input::PrepareStop => {
+                context.stop_tick.get_or_insert(context.tick);
+                self.update_replicas(Replica::exchange_presence);
+            }
             Input::Persisted(sequence) => {
                 context.release_messages(sequence);
                 self.update_replicas(|replica, context| replica.handle_persisted(context));
@@ -162,8 +172,10 @@ impl Node {
 
     pub fn get_status(&self) -> NodeStatus {
         let Context { config, map, applied_command_count, .. } = &self.context;
-        let is_replica_ready = |status: ReplicaStatus| {
+        let is_replica_ready = |replica: &Replica| {
+            let status = replica.get_status();
             status.is_caught_up
+                && !replica.is_excluded_by_others(&self.context)
                 && status.leader.is_some()
                 && status.membership.voters.contains(&config.node)
                 && status.repair.missing_value_count == 0
@@ -175,14 +187,21 @@ impl Node {
             });
             // A founding member has a default name until its first announcement is committed.
             map.stores.get(&config.node).is_some_and(|info| info.name == config.info.name)
-                && groups.all(|group| self.replicas.get(&group).map(Replica::get_status).is_some_and(is_replica_ready))
+                && groups.all(|group| self.replicas.get(&group).is_some_and(is_replica_ready))
         });
         let replicas = self
             .replicas
             .values()
             .map(Replica::get_status)
             .filter(|status| status.applied_index > 0 || status.load_error.is_some());
-        NodeStatus { is_ready, applied_command_count: *applied_command_count, replicas: replicas.collect() }
+        let is_prepared_to_stop = self.context.stop_tick.is_some()
+            && self.replicas.values().all(|replica| replica.is_prepared_to_stop(&self.context));
+        NodeStatus {
+            is_ready,
+            is_prepared_to_stop,
+            applied_command_count: *applied_command_count,
+            replicas: replicas.collect(),
+        }
     }
 
     fn update_replica<T>(&mut self, group: GroupId, update: impl FnOnce(&mut Replica, &mut Context) -> T) -> Option<T> {

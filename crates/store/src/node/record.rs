@@ -11,12 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use super::context::Context;
 use super::incarnation::Incarnations;
+use super::restriction::Restrictions;
 use crate::storage::{DiskError, DiskResult};
 
 const FORMAT_VERSION: u8 = 1;
 const LOG_RECORD_VERSION: u8 = 2;
-/// The fields at the end of a [`LogRecord`] that version 1 lacks. The default of each is encoded as one zero byte.
-const APPENDED_FIELD_COUNT: usize = 3;
 
 /// Key of the [`AppliedRecord`] in a group's applied state. No state machine key starts with this byte.
 pub const APPLIED_RECORD_KEY: Bytes = Bytes::from_static(b"\xffraft");
@@ -112,6 +111,7 @@ pub struct LogRecord {
     /// Set from a forced recovery until the replica is verified. The operator has accepted any loss.
     pub is_loss_accepted: bool,
     pub incarnations: Incarnations,
+    pub restrictions: Restrictions,
 }
 
 /// The fields of the same names in [`LogRecord`].
@@ -147,6 +147,11 @@ impl LogRecord {
         let node = context.config.node;
         let incarnation = self.incarnations.get(node).to_successor(context.generate_random() as u32);
         self.incarnations.merge(node, incarnation);
+        self.restrictions = Restrictions::default();
+    }
+
+    pub fn get_last_position(&self) -> LogPosition {
+        LogPosition { term: self.term_starts.last().map_or(0, |start| start.term), index: self.last_index }
     }
 
     pub fn encode(&self) -> Bytes {
@@ -156,7 +161,11 @@ impl LogRecord {
     pub fn decode(bytes: &[u8]) -> DiskResult<Self> {
         match bytes.split_first() {
             Some((&LOG_RECORD_VERSION, body)) => decode_body(body),
-            Some((&FORMAT_VERSION, body)) => decode_body(&[body, &[0; APPENDED_FIELD_COUNT]].concat()),
+            // Version 1 ends before `loss`.
+            Some((&FORMAT_VERSION, body)) => {
+                let Self { loss, is_loss_accepted, incarnations, restrictions, .. } = Self::default();
+                decode_body(&[body, &encode_message(&(loss, is_loss_accepted, incarnations, restrictions))].concat())
+            }
             _ => decode_record(bytes),
         }
     }

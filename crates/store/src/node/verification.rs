@@ -6,6 +6,8 @@
 //! its vote spent, and treats the voters' most advanced log as a *vote floor*: it votes only for logs that reach the
 //! floor, and campaigns only when its own does. That argument needs one surviving copy, so while most voters
 //! have evidence of a [`Loss`] nobody is verified, and the group waits for a current disk or a forced recovery.
+//!
+//! One report is enough if it shows a `restriction`.
 
 use std::collections::BTreeMap;
 
@@ -32,6 +34,8 @@ pub struct ReplicaReport {
     pub retained_position: Option<LogPosition>,
     pub loss: Option<Loss>,
     pub incarnations: Incarnations,
+    /// The voters of `membership` that form a quorum only with this replica; see `restriction`.
+    pub restricted_voters: Vec<NodeId>,
 }
 
 pub type Reports = BTreeMap<NodeId, ReplicaReport>;
@@ -42,6 +46,8 @@ pub struct Verification {
     pub vote_floor: LogPosition,
     /// Whether the newest reported membership has no other voter, so that no other report was required.
     pub is_sole_voter: bool,
+    /// The voter that holds a registration of the node, and the index of the membership for which it does.
+    pub partner: Option<(NodeId, u64)>,
 }
 
 pub fn find_newest_membership(reports: &Reports) -> Option<&Membership> {
@@ -89,6 +95,12 @@ pub fn verify_replica(node: NodeId, reports: &Reports) -> Option<Verification> {
     let possible_voters: Vec<_> =
         if is_changing { membership.list_nodes().collect() } else { membership.voters.clone() };
     let have_all_answered = possible_voters.iter().all(|&voter| has_current_report(voter, reports));
+    let partner = reports
+        .iter()
+        .find(|(_, report)| report.membership.index == membership.index && report.restricted_voters.contains(&node));
+    // Every quorum includes the partner, so its log holds any change of the membership that may have been committed.
+    let is_covered_by_partner = partner
+        .is_some_and(|(&reporter, report)| !report.has_unapplied_change && has_current_report(reporter, reports));
     // No quorum depends on a node that is not a voter, so a majority suffices, and a dead voter can be replaced.
     let intact_count =
         membership.voters.iter().filter(|voter| reports.get(voter).is_some_and(|report| report.is_caught_up)).count();
@@ -110,13 +122,16 @@ pub fn verify_replica(node: NodeId, reports: &Reports) -> Option<Verification> {
     let has_impaired_majority = impaired_reports.clone().count() > membership.voters.len() / 2;
     let retained_positions =
         impaired_reports.filter_map(|report| report.retained_position).filter(|_| has_impaired_majority);
-    (membership.index > 0 && (have_all_answered || has_majority_without_node)).then(|| Verification {
-        term: reports.values().map(|report| report.term).max().unwrap_or_default(),
-        vote_floor: voter_reports
-            .map(|(_, report)| report.last_position)
-            .chain(retained_positions)
-            .max()
-            .unwrap_or_default(),
-        is_sole_voter: membership.voters == [node],
+    (membership.index > 0 && (have_all_answered || is_covered_by_partner || has_majority_without_node)).then(|| {
+        Verification {
+            term: reports.values().map(|report| report.term).max().unwrap_or_default(),
+            vote_floor: voter_reports
+                .map(|(_, report)| report.last_position)
+                .chain(retained_positions)
+                .max()
+                .unwrap_or_default(),
+            is_sole_voter: membership.voters == [node],
+            partner: partner.map(|(&reporter, _)| (reporter, membership.index)),
+        }
     })
 }

@@ -69,6 +69,10 @@ async fn render_metrics(State(driver): State<Arc<Driver>>) -> String {
         ("quirelog_store_lagging_replicas", sum_replicas(&|replica| (!replica.is_caught_up).into())),
         ("quirelog_store_lost_replicas", sum_replicas(&|replica| replica.loss.is_some().into())),
         ("quirelog_store_lost_quorums", sum_replicas(&|replica| replica.has_lost_majority.into())),
+        (
+            "quirelog_store_restricted_replicas",
+            sum_replicas(&|replica| replica.restriction.is_some_and(|restriction| restriction.is_registered).into()),
+        ),
         ("quirelog_store_unloaded_replicas", sum_replicas(&|replica| replica.load_error.is_some().into())),
         ("quirelog_store_missing_values", sum_replicas(&|replica| replica.repair.missing_value_count)),
         ("quirelog_store_lost_values", sum_replicas(&|replica| replica.repair.lost_value_count)),

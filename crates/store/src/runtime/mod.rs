@@ -96,6 +96,7 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     let mut config = NodeConfig::new(node, info, rand::random());
     config.partition_count = options.raft_threads as usize;
     config.retention_bytes = options.log_retention_bytes as usize;
+    config.restriction_delay_ticks = options.restrict_quorum_after.as_millis() as u64 / TICK_MS;
     config.flush_bytes = options.flush_bytes as usize;
 
     let (data_directory, threads) = (options.data_dir.clone(), Arc::new(DiskThreads::start()?));
@@ -125,12 +126,16 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
         }
         std::future::pending().await
     };
+    let planned_stop = async {
+        shutdown.await;
+        driver.prepare_stop().await;
+    };
     let result = tokio::select! {
         error = run => Err(error.context("store node stopped")),
         result = store_identity => result,
         () = listener.serve(driver.clone()) => Ok(()),
         () = http_listener.serve(http::create_router(driver.clone())) => Ok(()),
-        () = shutdown => Ok(()),
+        () = planned_stop => Ok(()),
     };
     spawn_blocking(move || threads.stop()).await?;
     result

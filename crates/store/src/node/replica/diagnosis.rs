@@ -2,7 +2,7 @@
 
 use quirelog_protocol::control::NodeId;
 
-use super::Replica;
+use super::{Replica, RestrictionStatus};
 use crate::node::config::to_ticks;
 use crate::node::context::Context;
 use crate::node::verification::{find_loss, find_newest_membership, has_lost_majority};
@@ -35,7 +35,14 @@ impl Replica {
                 "most voters have lost data, so acknowledged steps may be missing; restore a current disk, or run recover-store"
                     .to_owned()
             }
-            None => "this replica votes only after every other voter has answered".to_owned(),
+            None => "this replica votes only after every other voter has answered; if one is gone for good, start it \
+                     with an empty data directory"
+                .to_owned(),
+            Some(_) if let Some(RestrictionStatus { partner, .. }) = self.get_restriction_status() => format!(
+                "this replica forms a quorum only with node {}; if that is gone for good, start it with an empty data \
+                 directory",
+                partner.0
+            ),
             Some(floor) if !self.is_caught_up() => format!("this replica votes only for a log that reaches {floor}"),
             Some(_) => "no majority of the voters has voted for one of them".to_owned(),
         };

@@ -29,7 +29,7 @@ impl Replica {
         vote_floor.or_else(|| has_defect(Defect::VoteFromOldDisk).then(LogPosition::default))
     }
 
-    fn get_last_position(&self) -> LogPosition {
+    pub(super) fn get_last_position(&self) -> LogPosition {
         let log = &self.raft.raft.raft_log;
         LogPosition { term: log.last_term(), index: log.last_index() }
     }
@@ -133,6 +133,7 @@ impl Replica {
             retained_position: log.record.retained_log.as_ref().map(RetainedLog::get_last_position),
             loss: log.record.loss,
             incarnations: log.record.incarnations.clone(),
+            restricted_voters: self.list_restricted_voters().collect(),
         }
     }
 
@@ -165,7 +166,8 @@ impl Replica {
             return;
         }
         self.last_contact_ticks.retain(|_, tick| context.tick - *tick <= context.config.election_ticks);
-        if !self.has_data() && self.last_contact_ticks.is_empty() {
+        // A restricted replica may be ignoring the leader.
+        if !self.has_data() && self.last_contact_ticks.is_empty() && self.get_restriction_status().is_none() {
             return;
         }
         let memberships = self.reports.values().map(|report| &report.membership).chain([self.get_newest_membership()]);
@@ -188,11 +190,19 @@ impl Replica {
             && !placement.contains(&node);
         if is_removed && self.has_data() {
             self.remove_data(context, report.membership);
-        } else if !self.get_incarnation(node).is_after(report.incarnations.get(node)) {
-            // Otherwise the reporter has not fenced this node's previous process.
-            self.reports.insert(from, report);
-            self.update_vote_floor(context);
+            return;
         }
+        // Such a reporter has not fenced this node's previous process.
+        if self.get_incarnation(node).is_after(report.incarnations.get(node)) {
+            return;
+        }
+        let known_members = self.get_newest_membership().list_nodes();
+        let members: BTreeSet<_> = known_members.chain(report.membership.list_nodes()).collect();
+        for member in members.into_iter().filter(|&member| member != node) {
+            self.learn_incarnation(context, member, report.incarnations.get(member));
+        }
+        self.reports.insert(from, report);
+        self.update_vote_floor(context);
     }
 
     /// A disk that names this node as the only voter may predate the group's growth. Other members would contact the
@@ -220,12 +230,10 @@ impl Replica {
         if previous_floor.is_none() {
             tracing::debug!(group = %self.group, ?verification, "verified the replica");
             let incarnations = &mut self.raft.mut_store().record.incarnations;
-            for report in self.reports.values() {
-                for member in report.membership.list_nodes().filter(|&member| member != node) {
-                    incarnations.merge(member, report.incarnations.get(member));
-                }
-            }
             incarnations.merge(node, incarnations.get(node).to_verified());
+            if let Some((partner, membership_index)) = verification.partner {
+                self.adopt_restriction(partner, membership_index);
+            }
             self.raft.raft.become_follower(verification.term, raft::INVALID_ID);
             if self.raft.raft.vote == raft::INVALID_ID {
                 self.raft.raft.vote = node.0;
@@ -235,7 +243,7 @@ impl Replica {
         let record = &mut self.raft.mut_store().record;
         (record.term, record.vote) = (term, vote);
         self.write_record(context);
-        self.send_presence(context);
+        self.exchange_presence(context);
         self.schedule_campaign(context);
     }
 }

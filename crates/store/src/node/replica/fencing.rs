@@ -4,11 +4,11 @@ use quirelog_faults::{Defect, has_defect};
 use quirelog_protocol::control::NodeId;
 
 use super::Replica;
+use super::presence::PresenceState;
 use crate::node::context::Context;
 use crate::node::incarnation::Incarnation;
 use crate::node::message::{GroupMessage, MemberMessage};
 use crate::node::record::Loss;
-use crate::node::verification::find_newest_membership;
 
 impl Replica {
     pub(super) fn get_incarnation(&self, node: NodeId) -> Incarnation {
@@ -57,11 +57,23 @@ impl Replica {
         // Every seed node answers a request for reports, also one that never had a replica.
         let is_from_outside =
             matches!(message, MemberMessage::Report { .. }) && !self.get_newest_membership().contains(from);
-        if sender != known && !is_from_outside && self.raft.mut_store().record.incarnations.merge(from, sender) {
-            self.write_record(context);
+        if sender != known && !is_from_outside {
+            self.learn_incarnation(context, from, sender);
         }
         self.last_message_ticks.insert(from, context.tick);
-        true
+        // The sequence numbers of a presence mean something only to the incarnation that it was sent to.
+        !matches!(message, MemberMessage::Presence(_)) || !self.get_incarnation(self.get_node()).is_after(recipient)
+    }
+
+    /// `node` is another node.
+    pub(super) fn learn_incarnation(&mut self, context: &mut Context, node: NodeId, incarnation: Incarnation) {
+        let record = &mut self.raft.mut_store().record;
+        if incarnation.is_after(record.incarnations.get(node)) {
+            record.restrictions.reset_sequence(node);
+        }
+        if record.incarnations.merge(node, incarnation) {
+            self.write_record(context);
+        }
     }
 
     /// Members exchange a message at every heartbeat.
@@ -86,17 +98,7 @@ impl Replica {
         self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
         self.update_leadership(context);
         self.reports.clear();
+        self.presence = PresenceState::new(context);
         self.write_record(context);
-    }
-
-    /// Followers do not hear each other through Raft.
-    pub(super) fn send_presence(&self, context: &mut Context) {
-        if self.get_vote_floor().is_some() {
-            // A replica without a snapshot knows the members only from their reports.
-            let membership = find_newest_membership(&self.reports).unwrap_or(self.get_newest_membership());
-            for member in membership.list_nodes().filter(|&member| member != self.get_node()) {
-                self.send_to_member(context, 0, member, MemberMessage::Presence);
-            }
-        }
     }
 }

@@ -8,6 +8,7 @@ use raft::RawNode;
 
 use super::Replica;
 use super::flush::FlushState;
+use super::presence::PresenceState;
 use super::repair::Repair;
 use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
@@ -123,6 +124,7 @@ impl Replica {
             last_message_ticks: Default::default(),
             election_timeout_ticks: context.config.election_ticks,
             leaderless_ticks: 0,
+            presence: PresenceState::new(context),
             flush: FlushState::new(context, applied.index),
             repair: Repair::new(applied.index),
             download: None,

@@ -12,6 +12,7 @@ mod garbage;
 mod lifecycle;
 mod map_history;
 mod placement;
+mod presence;
 mod repair;
 mod replication;
 mod requests;
@@ -27,6 +28,8 @@ use serde::Serialize;
 use self::flush::FlushState;
 pub(super) use self::lifecycle::read_readable_entries;
 use self::lifecycle::read_unapplied_entries;
+use self::presence::PresenceState;
+pub use self::presence::RestrictionStatus;
 use self::repair::{Repair, RepairStatus};
 use self::requests::Leadership;
 use self::snapshot::Download;
@@ -71,6 +74,7 @@ pub struct Replica {
     last_message_ticks: BTreeMap<NodeId, u64>,
     election_timeout_ticks: u64,
     leaderless_ticks: u64,
+    presence: PresenceState,
     flush: FlushState,
     repair: Repair,
     download: Option<Download>,
@@ -88,6 +92,8 @@ pub struct ReplicaStatus {
     pub loss: Option<Loss>,
     /// Whether the group refuses to elect a leader, because acknowledged entries may be on no disk.
     pub has_lost_majority: bool,
+    /// Present while the replica forms a quorum with only one other voter; see `restriction`.
+    pub restriction: Option<RestrictionStatus>,
     #[serde(flatten)]
     pub repair: RepairStatus,
     pub membership: Membership,
@@ -113,6 +119,7 @@ impl Replica {
             load_error: self.load_error.as_ref().map(DiskError::to_string),
             loss: log.record.loss,
             has_lost_majority: self.get_leader().is_none() && has_lost_majority(&self.list_reports()),
+            restriction: self.get_restriction_status(),
             repair: self.get_repair_status(),
             membership: log.membership.clone(),
             is_caught_up: self.is_caught_up(),
@@ -167,7 +174,8 @@ impl Replica {
             MemberMessage::Report { generation, report } if generation == self.generation => {
                 self.handle_report(context, from, *report);
             }
-            MemberMessage::Report { .. } | MemberMessage::Presence => {}
+            MemberMessage::Report { .. } => {}
+            MemberMessage::Presence(presence) => self.handle_presence(context, from, presence),
         }
     }
 
@@ -187,7 +195,7 @@ impl Replica {
         self.supervise_cluster(context);
         if context.is_heartbeat_tick() {
             self.raft.ping();
-            self.send_presence(context);
+            self.exchange_presence(context);
             self.supervise_shard(context);
             self.expire_uploads(context);
             self.reconcile_placement(context);

@@ -18,7 +18,9 @@ const MAX_CATCH_UP_MESSAGE_COUNT: usize = 2;
 
 impl Replica {
     pub(super) fn handle_raft_message(&mut self, context: &mut Context, from: NodeId, message: RaftMessage) {
-        let Some(mut message) = message.into_message(from, self.get_node()) else { return };
+        let Some(mut message) = message.into_message(from, self.get_node()).filter(|_| !self.is_excluded(from)) else {
+            return;
+        };
         self.last_contact_ticks.insert(from, context.tick);
         let Some(vote_floor) = self.get_vote_floor().filter(|_| !self.is_installing()) else { return };
         if message.msg_type == MessageType::MsgRequestVote {

@@ -13,6 +13,7 @@ use quirelog_protocol::control::NodeId;
 use quirelog_protocol::net::{TcpTransport, TlsOptions};
 use quirelog_protocol::{StoreClient, StoreClientConfig};
 use quirelog_store::{FoundingMember, InitOptions, StoreOptions, initialize_store, run_store_node};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -44,13 +45,19 @@ pub struct ProcessCluster {
     /// The store address and the HTTP address of each node.
     addresses: BTreeMap<u64, [SocketAddr; 2]>,
     directory: TempDir,
+    /// Further arguments of the nodes that start from now on.
+    pub extra_arguments: Vec<&'static str>,
 }
 
 impl ProcessCluster {
     /// Formats nodes `1..=node_count` and starts none.
     pub fn format(node_count: u64) -> Self {
-        let mut cluster =
-            Self { children: BTreeMap::new(), addresses: BTreeMap::new(), directory: TempDir::new().unwrap() };
+        let mut cluster = Self {
+            children: BTreeMap::new(),
+            addresses: BTreeMap::new(),
+            directory: TempDir::new().unwrap(),
+            extra_arguments: Vec::new(),
+        };
         (1..=node_count).for_each(|node| cluster.allocate_addresses(node));
         let _no_spawn = SPAWN_LOCK.read();
         (1..=node_count).for_each(|node| initialize_store(cluster.create_init_options(node)).unwrap());
@@ -126,7 +133,8 @@ impl ProcessCluster {
         self.allocate_addresses(node);
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(["--exact", "process::cluster::run_child", "--ignored", "--nocapture"]);
-        command.env(ARGUMENTS_VARIABLE, self.create_arguments(node)).stdout(Stdio::null()).kill_on_drop(true);
+        let arguments = format!("{}\n{}", self.create_arguments(node), self.extra_arguments.join("\n"));
+        command.env(ARGUMENTS_VARIABLE, arguments).stdout(Stdio::null()).kill_on_drop(true);
         command.env("QUIRELOG_LOG", std::env::var("QUIRELOG_LOG").unwrap_or_else(|_| "error".to_owned()));
         let _no_format = SPAWN_LOCK.write();
         self.children.insert(node, command.spawn().unwrap());
@@ -137,6 +145,19 @@ impl ProcessCluster {
         let mut child = self.children.remove(&node).unwrap();
         assert_eq!(child.try_wait().unwrap(), None, "node {node} had stopped");
         child.kill().await.unwrap();
+    }
+
+    /// Sends SIGTERM, and asserts that the node exits with status 0.
+    pub async fn stop_node(&mut self, node: u64) {
+        let mut child = self.children.remove(&node).unwrap();
+        kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+        assert!(child.wait().await.unwrap().success());
+    }
+
+    /// Starts the stopped `node` without its runtime directory, as after a reboot or the replacement of its pod.
+    pub fn start_without_witness(&mut self, node: u64) {
+        std::fs::remove_dir_all(self.get_runtime_directory(node)).unwrap();
+        self.start_node(node);
     }
 
     pub async fn connect_client(&self) -> StoreClient {

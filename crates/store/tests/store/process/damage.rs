@@ -80,8 +80,7 @@ async fn single_store_with_a_zeroed_log_sector_refuses_to_serve_after_every_rebo
     let offset = (written_bytes / 2).next_multiple_of(4096);
     File::options().write(true).open(log_file).unwrap().write_all_at(&[0; 4096], offset).unwrap();
     for _ in 0..2 {
-        fs::remove_dir_all(cluster.get_runtime_directory(1)).unwrap();
-        cluster.start_node(1);
+        cluster.start_without_witness(1);
         cluster.wait_for_page(1, "/metrics", &format!("quirelog_store_lost_quorums {}\n", SHARD_COUNT + 1)).await;
         cluster.wait_for_page(1, "/status", "its log was damaged").await;
         assert!(cluster.fetch_page(1, "/readyz").await.contains("503"));

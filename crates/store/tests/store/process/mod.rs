@@ -95,6 +95,63 @@ async fn one_of_two_killed_nodes_is_enough_to_resume() {
 }
 
 #[tokio::test]
+async fn planned_reboots_resume_while_a_node_is_down() {
+    let mut cluster = ProcessCluster::start(3).await;
+    let mut load = Load::start(&cluster).await;
+    load.wait_for_commits().await;
+    cluster.kill_node(3).await;
+    for node in [2, 1, 2] {
+        cluster.stop_node(node).await;
+        let start = Instant::now();
+        cluster.start_without_witness(node);
+        cluster.wait_for_page(node, "/readyz", "200 OK").await;
+        println!("node {node} was ready after {:?}", start.elapsed());
+        load.wait_for_commits().await;
+    }
+    cluster.start_node(3);
+    cluster.wait_until_ready().await;
+    cluster.kill_node(1).await;
+    load.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn crashed_machine_resumes_while_a_node_is_down_even_with_a_wiped_disk() {
+    let mut cluster = ProcessCluster::format(3);
+    cluster.extra_arguments.push("--restrict-quorum-after=1s");
+    (1..=3).for_each(|node| cluster.start_node(node));
+    cluster.wait_until_ready().await;
+    let mut load = Load::start(&cluster).await;
+    cluster.kill_node(3).await;
+    for (node, is_wiped) in [(1, false), (2, true)] {
+        cluster
+            .wait_for_page(node, "/metrics", &format!("quirelog_store_restricted_replicas {}\n", SHARD_COUNT + 1))
+            .await;
+        load.wait_for_commits().await;
+        cluster.kill_node(node).await;
+        if is_wiped {
+            std::fs::remove_dir_all(cluster.get_data_directory(node)).unwrap();
+        }
+        cluster.start_without_witness(node);
+        cluster.wait_until_ready().await;
+    }
+    load.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn crash_soon_after_another_resumes_once_the_dead_node_starts_on_an_empty_directory() {
+    let mut cluster = ProcessCluster::start(3).await;
+    let mut load = Load::start(&cluster).await;
+    cluster.kill_node(3).await;
+    load.wait_for_commits().await;
+    cluster.kill_node(2).await;
+    cluster.start_without_witness(2);
+    cluster.wait_for_page(2, "/status", "start it with an empty data directory").await;
+    std::fs::remove_dir_all(cluster.get_data_directory(3)).unwrap();
+    cluster.start_without_witness(3);
+    load.assert_nothing_lost().await;
+}
+
+#[tokio::test]
 async fn cluster_resumes_without_witnesses_and_with_one_wiped_disk() {
     let mut cluster = ProcessCluster::start(3).await;
     let mut load = Load::start(&cluster).await;

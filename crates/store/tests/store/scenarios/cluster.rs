@@ -13,7 +13,8 @@ use quirelog_protocol::net::ConnectionId;
 use quirelog_protocol::shard::{Command, Rejection, Reply};
 use quirelog_store::memory::{DiskImage, MemoryDisk};
 use quirelog_store::node::{
-    GroupMessage, Input, Job, LogWriter, Node, NodeConfig, PeerMessage, ReplicaStatus, format_disks, get_request_group,
+    GroupMessage, Input, Job, LogWriter, Node, NodeConfig, NodeStatus, PeerMessage, ReplicaStatus, format_disks,
+    get_request_group,
 };
 use quirelog_store::storage::{DiskError, DiskResult, GroupId, LogWrite};
 
@@ -62,6 +63,8 @@ pub struct Cluster {
     pub stalled_logs: BTreeSet<u64>,
     /// Nodes whose jobs do not run.
     pub stalled_jobs: BTreeSet<u64>,
+    /// `None` is the default.
+    restriction_delay_ticks: Option<u64>,
     pub fatal_errors: BTreeMap<u64, DiskError>,
     pub snapshot_chunk_count: usize,
     pub message_hash: DefaultHasher,
@@ -100,7 +103,11 @@ pub fn unwrap_reply(response: ResponseBody) -> Reply {
 impl Cluster {
     /// Starts nodes `1..=node_count` and opens the ledger.
     pub fn create(node_count: u64) -> Self {
-        let mut cluster = Self::default();
+        Self::create_with_restriction_delay(node_count, None)
+    }
+
+    pub fn create_with_restriction_delay(node_count: u64, restriction_delay_ticks: Option<u64>) -> Self {
+        let mut cluster = Self { restriction_delay_ticks, ..Self::default() };
         for node in 1..=node_count {
             format_disks(&cluster.get_disk(node).to_disks(), NodeId(node), SETTINGS, list_founders(node_count))
                 .unwrap();
@@ -125,6 +132,7 @@ impl Cluster {
         let mut config = NodeConfig::new(NodeId(id), create_store_info(id), self.next_seed);
         (config.max_message_bytes, config.entry_cache_bytes, config.max_proposal_bytes) = (1 << 10, 1 << 10, 8 << 10);
         (config.flush_bytes, config.retention_bytes, config.retention_ticks) = (4 << 10, 16 << 10, 1_000);
+        config.restriction_delay_ticks = self.restriction_delay_ticks.unwrap_or(config.restriction_delay_ticks);
         let disks = self.get_disk(id).to_disks();
         let opened =
             LogWriter::open(disks.clone(), config.seed).and_then(|writer| Ok((writer, Node::open(config, 0, &disks)?)));
@@ -147,6 +155,17 @@ impl Cluster {
         for peer in self.list_running_nodes() {
             self.send_input(peer, Input::PeerClosed(NodeId(node)));
         }
+    }
+
+    pub fn get_node_status(&self, node: u64) -> Option<NodeStatus> {
+        Some(self.processes.get(&node)?.node.get_status())
+    }
+
+    /// A planned stop of the machine, which loses the witness.
+    pub fn shut_down_node(&mut self, node: u64) {
+        self.send_input(node, Input::PrepareStop);
+        self.wait_until(|cluster| cluster.get_node_status(node).unwrap().is_prepared_to_stop);
+        self.cut_power(node);
     }
 
     /// Restarts `node` on `image`. The witness stays.

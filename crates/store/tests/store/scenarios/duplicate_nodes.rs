@@ -1,6 +1,7 @@
 //! Two live processes with one node id.
 
 use quirelog_faults::{Defect, set_thread_defect};
+use quirelog_store::memory::DiskImage;
 use quirelog_store::node::Loss;
 
 use super::cluster::{Cluster, LONG_WAIT_TICKS, Machine, SHARD};
@@ -59,4 +60,20 @@ fn second_process_does_not_displace_a_live_one() {
     cluster.swap_machine(leader, other_machine);
     cluster.assert_nothing_lost();
     assert_eq!(cluster.get_replica(leader, SHARD).unwrap().term, term);
+}
+
+#[test]
+fn emptied_node_learns_of_its_last_incarnation_through_a_third_node() {
+    let mut cluster = Cluster::create(3);
+    let [rebooted, informed, emptied] = cluster.get_roles();
+    cluster.cut_power(rebooted);
+    for _ in 0..3 {
+        cluster.cut_power(emptied);
+        cluster.start_node(emptied);
+        cluster.run_ticks(LONG_WAIT_TICKS);
+    }
+    cluster.partitioned_pairs = [[informed, emptied]].into();
+    cluster.restore_node(emptied, DiskImage::default());
+    cluster.start_node(rebooted);
+    cluster.assert_nothing_lost();
 }

@@ -11,3 +11,4 @@ mod membership;
 mod old_disks;
 mod random_faults;
 mod replication;
+mod restarts_beside_absent_voter;

@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::hash::Hasher;
 
+use quirelog_faults::{Defect, set_thread_defect};
 use quirelog_protocol::control::{ControlCommand, ControlRequest, NodeId};
 use quirelog_protocol::envelope::{RequestBody, ResponseBody};
 use quirelog_store::memory::DiskImage;
+use quirelog_store::node::Input;
 use quirelog_store::storage::GroupId;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -55,16 +57,64 @@ fn inject_random_faults(seed: u64, mut cluster: Cluster, node_count: u64) -> u64
             64..400 => cluster.advance_clock(),
             _ => {}
         }
-        cluster.run_round();
-        match pending.as_ref().map(PendingResponse::poll_response) {
-            Some(None) => continue,
-            None | Some(Some(ResponseBody::NotLeader { .. })) => {}
-            Some(Some(response)) => cluster.record_acknowledgement(response),
-        }
-        pending =
-            cluster.find_leader(SHARD).map(|leader| cluster.send_request(leader, cluster.create_commit_request()));
+        run_round_under_load(&mut cluster, &mut pending);
     }
+    assert_recovery(cluster, node_count)
+}
+
+/// Keeps one node down or cut off for most of the time, for long enough that the others restrict their quorums, while
+/// those crash, stop as planned and lose data.
+fn run_faults_beside_absent_voter(seed: u64) -> u64 {
+    let node_count = if seed.is_multiple_of(4) { 4 } else { 3 };
+    let mut cluster = Cluster::create_with_restriction_delay(node_count, Some(20));
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let unreliable_node = random.random_range(1..=node_count);
+    let (mut backups, mut pending) = (vec![DiskImage::default()], None);
+    for _ in 0..15_000 {
+        let [node, other_node] = [(); 2].map(|()| random.random_range(1..=node_count));
+        let is_running = cluster.list_running_nodes().contains(&node);
+        match random.random_range(0..2_000) {
+            0..2 => cluster.kill_node(node),
+            2 => cluster.cut_power(node),
+            3 => cluster.send_input(node, Input::PrepareStop),
+            4..10 => toggle_node(&mut cluster.isolated_nodes, node),
+            10 => cluster.partitioned_pairs = [[node, other_node]].into(),
+            11 => toggle_node(&mut cluster.stalled_logs, node),
+            12..20 => (cluster.stalled_logs, cluster.partitioned_pairs) = Default::default(),
+            20..26 => backups.push(cluster.copy_disk(unreliable_node)),
+            26..31 => {
+                // Otherwise the node that holds the forgotten records would nearly always be there to report them.
+                cluster.isolated_nodes = [node].into();
+                cluster.cut_power(unreliable_node);
+                cluster.restore_node(unreliable_node, backups[random.random_range(0..backups.len())].clone());
+            }
+            31..34 if node_count > 3 => move_replicas_away(&mut cluster, node),
+            40..100 if !is_running => cluster.start_node(node),
+            100..140 if cluster.get_node_status(node).is_some_and(|status| status.is_prepared_to_stop) => {
+                cluster.cut_power(node);
+            }
+            1_000.. => cluster.advance_clock(),
+            _ => {}
+        }
+        run_round_under_load(&mut cluster, &mut pending);
+    }
+    assert_recovery(cluster, node_count)
+}
+
+fn run_round_under_load(cluster: &mut Cluster, pending: &mut Option<PendingResponse>) {
+    cluster.run_round();
+    match pending.as_ref().map(PendingResponse::poll_response) {
+        Some(None) => return,
+        None | Some(Some(ResponseBody::NotLeader { .. })) => {}
+        Some(Some(response)) => cluster.record_acknowledgement(response),
+    }
+    *pending = cluster.find_leader(SHARD).map(|leader| cluster.send_request(leader, cluster.create_commit_request()));
+}
+
+/// Ends all faults, and returns a hash of all messages.
+fn assert_recovery(mut cluster: Cluster, node_count: u64) -> u64 {
     (cluster.isolated_nodes, cluster.stalled_logs, cluster.stalled_jobs) = Default::default();
+    cluster.partitioned_pairs.clear();
     let running_nodes = cluster.list_running_nodes();
     (1..=node_count).filter(|node| !running_nodes.contains(node)).for_each(|node| cluster.start_node(node));
     cluster.assert_nothing_lost();
@@ -76,11 +126,12 @@ fn inject_random_faults(seed: u64, mut cluster: Cluster, node_count: u64) -> u64
     cluster.message_hash.finish()
 }
 
-/// `QUIRELOG_SEED_COUNT` lengthens the search.
+/// `QUIRELOG_SEED_COUNT` lengthens the search, and `QUIRELOG_FIRST_SEED` moves it.
 fn assert_all_seeds_pass(run_seed: fn(u64) -> u64) {
     let seed_count = std::env::var("QUIRELOG_SEED_COUNT").map_or(30, |count| count.parse().unwrap());
-    let failed_seeds: Vec<_> =
-        (0..seed_count).filter(|&seed| std::panic::catch_unwind(|| run_seed(seed)).is_err()).collect();
+    let first_seed = std::env::var("QUIRELOG_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
+    let has_failed = |&seed: &u64| std::panic::catch_unwind(|| run_seed(seed)).is_err();
+    let failed_seeds: Vec<_> = (first_seed..first_seed + seed_count).filter(has_failed).collect();
     assert_eq!(failed_seeds, [0u64; 0]);
 }
 
@@ -92,6 +143,18 @@ fn random_faults_lose_no_acknowledged_record() {
 #[test]
 fn random_faults_while_two_voters_grow_to_three_lose_no_acknowledged_record() {
     assert_all_seeds_pass(|seed| inject_random_faults(seed, Cluster::create(2), 3));
+}
+
+#[test]
+fn random_faults_beside_an_absent_voter_lose_no_acknowledged_record() {
+    assert_all_seeds_pass(run_faults_beside_absent_voter);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn random_faults_detect_an_ignored_restriction() {
+    set_thread_defect(Some(Defect::IgnoreQuorumRestriction));
+    assert!((0..100).any(|seed| std::panic::catch_unwind(|| run_faults_beside_absent_voter(seed)).is_err()));
 }
 
 #[test]
