@@ -11,6 +11,7 @@ use futures::FutureExt;
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
 use quirelog_protocol::control::SlotAssignment;
+use quirelog_random::Backoff;
 use quirelog_workflow::{Registry, Runtime};
 use tokio::time::{Instant, timeout};
 
@@ -20,8 +21,7 @@ use super::{
     transactions, workflows,
 };
 
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(2);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_millis(200));
 /// How long an owner waits for the map that the forwarding process already has.
 const MAP_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a previous owner that is still a member may take to answer a request in progress.
@@ -97,7 +97,7 @@ impl Router {
     async fn route_to_owner(&self, request: &SessionRequest) -> Result<Response> {
         let sequence_on_arrival = self.bind_request(request);
         let mut outcome = Outcome::NotCommitted;
-        let mut retry_delay = FIRST_RETRY_DELAY;
+        let mut backoff = RETRY_BACKOFF;
         let mut deadline = None;
         loop {
             let assignment = self.engine.membership.get_routes().get_assignment(&request.session);
@@ -122,8 +122,7 @@ impl Router {
                 return Err(error.with_outcome(outcome));
             }
             metrics::counter!("quirelog_request_retries_total").increment(1);
-            let _ = timeout(retry_delay, self.wait_for_reassignment(request, assignment)).await;
-            retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+            let _ = timeout(backoff.draw_delay(), self.wait_for_reassignment(request, assignment)).await;
         }
     }
 

@@ -1,8 +1,11 @@
-//! Random ids and jitter. They come from the operating system's entropy unless a simulation has seeded the thread.
-//! Secrets must not come from here.
+//! Random ids, jitter and backoff. They come from the operating system's entropy unless a simulation has
+//! seeded the thread. Secrets must not come from here.
+
+mod backoff;
 
 use std::cell::RefCell;
 
+pub use backoff::Backoff;
 use rand::distr::{Distribution, StandardUniform};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};

@@ -25,6 +25,7 @@ use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Session;
 use quirelog_engine::{Engine, SessionWaker};
 use quirelog_format::SessionId;
+use quirelog_random::Backoff;
 use rustc_hash::FxHashMap;
 use tokio::sync::futures::OwnedNotified;
 use tokio::sync::{Notify, Semaphore};
@@ -35,8 +36,8 @@ use crate::{MessageBatch, Registry};
 const MAX_TASK_COUNT: u32 = 2_048;
 /// The tasks' share of a session's queue of transactions, so that a client's step waits for few of theirs.
 const MAX_QUEUED_TRANSACTION_COUNT: usize = 16;
-const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
-const MAX_BACKOFF: Duration = Duration::from_secs(5);
+/// After an infrastructure error. Retries end only with the session's epoch.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(5));
 
 /// Carries messages to the owner of their target, in this process or in another.
 pub trait Peer: Send + Sync {
@@ -195,12 +196,12 @@ async fn supervise_task(runtime: Arc<Runtime>, session: Arc<Session>, task: Task
     let resident_gauge = metrics::gauge!("quirelog_workflow_tasks");
     resident_gauge.increment(1);
     let repeat_task = async {
-        let mut backoff = Backoff::default();
+        let mut backoff = RETRY_BACKOFF;
         loop {
             // Application code can panic outside of a poll, in a destructor.
             let result = AssertUnwindSafe(run_task(&runtime, &session, &task, &notify)).catch_unwind().await;
             if let Err(error) = result.unwrap_or_else(|_| Err(Error::unavailable("the task panicked"))) {
-                backoff.wait(&session, &error).await;
+                wait_for_retry(&mut backoff, &session, &error).await;
                 continue;
             }
             let mut tasks = session.workflows().tasks.lock();
@@ -233,22 +234,12 @@ fn take_notification(notify: &Notify) -> bool {
     std::pin::pin!(notify.notified()).enable()
 }
 
-/// The delay after an infrastructure error. Retries end only with the session's epoch.
-#[derive(Default)]
-struct Backoff {
-    previous_delay: Duration,
-}
-
-impl Backoff {
-    async fn wait(&mut self, session: &Session, error: &Error) {
-        let delay = (self.previous_delay * 2).clamp(INITIAL_BACKOFF, MAX_BACKOFF);
-        self.previous_delay = delay;
-        metrics::counter!("quirelog_workflow_retries_total").increment(1);
-        if error.is_retryable() && delay < MAX_BACKOFF {
-            tracing::debug!(session = %session.id(), %error, "retrying a workflow task");
-        } else {
-            tracing::warn!(session = %session.id(), %error, "retrying a workflow task");
-        }
-        tokio::time::sleep(delay.mul_f64(1.0 - quirelog_random::draw_value::<f64>() / 2.0)).await;
+async fn wait_for_retry(backoff: &mut Backoff, session: &Session, error: &Error) {
+    metrics::counter!("quirelog_workflow_retries_total").increment(1);
+    if error.is_retryable() && !backoff.is_at_maximum() {
+        tracing::debug!(session = %session.id(), %error, "retrying a workflow task");
+    } else {
+        tracing::warn!(session = %session.id(), %error, "retrying a workflow task");
     }
+    tokio::time::sleep(backoff.draw_delay()).await;
 }

@@ -11,7 +11,7 @@ use quirelog_engine::session::{BodyError, Gated, Session, Step};
 use rusqlite::Connection;
 
 use super::binding::bind_messages;
-use super::{Backoff, Runtime, Task, WorkflowSession, wake_task};
+use super::{RETRY_BACKOFF, Runtime, Task, WorkflowSession, wait_for_retry, wake_task};
 use crate::entry::Entry;
 use crate::message::OutgoingMessage;
 use crate::tables::lifecycle::{self, Cancellation, WorkflowRow};
@@ -94,7 +94,7 @@ impl<'a> Writer<'a> {
         if !unresolved_messages.is_empty() {
             Box::pin(bind_messages(&self.runtime.engine, self.session, unresolved_messages)).await;
         }
-        let mut backoff = Backoff::default();
+        let mut backoff = RETRY_BACKOFF;
         let (result, gate) = loop {
             let write = self.session.write(|step| {
                 prepare_step(step);
@@ -102,7 +102,7 @@ impl<'a> Writer<'a> {
             });
             match self.session.workflows().run_transaction(write).await {
                 Ok(gated) => break gated.split(),
-                Err(error) => backoff.wait(self.session, &error).await,
+                Err(error) => wait_for_retry(&mut backoff, self.session, &error).await,
             }
         };
         let value = result.map(|written| {

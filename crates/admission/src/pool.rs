@@ -1,0 +1,192 @@
+//! A fixed amount of one resource, such as bytes or threads, that sessions borrow.
+//!
+//! The more a session holds, the more it must leave free: three times its own amount, up to a quarter of the pool. So
+//! heavy users exhaust only their own access, however many they are, and a light one still finds room. A session also
+//! gets no second permit beyond its limit. A permit that is alone in the pool may have any size.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use crate::SessionKey;
+
+const HEADROOM_FACTOR: usize = 3;
+/// The largest headroom, and the default limit of a session, as a fraction of the pool.
+const SHARE_DIVISOR: usize = 4;
+
+/// Clones share the resource.
+#[derive(Clone)]
+pub struct Pool(Arc<Shared>);
+
+struct Shared {
+    name: &'static str,
+    capacity: usize,
+    session_limit: usize,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    used_amount: usize,
+    /// Has no entry with 0.
+    session_amounts: FxHashMap<SessionKey, usize>,
+    waiters: VecDeque<Waiter>,
+}
+
+struct Waiter {
+    session: SessionKey,
+    amount: usize,
+    sender: oneshot::Sender<Permit>,
+}
+
+/// Returns its amount to the pool when dropped.
+#[must_use]
+pub struct Permit {
+    pool: Pool,
+    session: SessionKey,
+    amount: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this session has used its share of the process's {pool_name}")]
+pub struct PoolExhausted {
+    pub pool_name: &'static str,
+}
+
+impl Pool {
+    /// `name` appears in errors. One session may hold a quarter of `capacity`.
+    pub fn new(name: &'static str, capacity: usize) -> Self {
+        Self::with_session_limit(name, capacity, capacity / SHARE_DIVISOR)
+    }
+
+    pub fn with_session_limit(name: &'static str, capacity: usize, session_limit: usize) -> Self {
+        Self(Arc::new(Shared { name, capacity, session_limit, state: Mutex::default() }))
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.0.capacity
+    }
+
+    pub fn get_used_amount(&self) -> usize {
+        self.0.state.lock().used_amount
+    }
+
+    /// Whether more than half is in use, so that the largest permits are refused or soon will be.
+    pub fn is_scarce(&self) -> bool {
+        self.get_used_amount() > self.0.capacity / 2
+    }
+
+    pub fn get_session_amount(&self, session: SessionKey) -> usize {
+        self.0.state.lock().session_amounts.get(&session).copied().unwrap_or(0)
+    }
+
+    /// A permit for nothing yet, which `Permit::try_resize` can grow.
+    pub fn create_permit(&self, session: SessionKey) -> Permit {
+        Permit { pool: self.clone(), session, amount: 0 }
+    }
+
+    pub fn try_acquire(&self, session: SessionKey, amount: usize) -> Result<Permit, PoolExhausted> {
+        let mut permit = self.create_permit(session);
+        permit.try_resize(amount).map(|()| permit)
+    }
+
+    /// Waits for room, and may be cancelled. Waiters that fit go in order, past those that do not. A caller that waits
+    /// must hold no other permit of this pool, or all holders could wait for each other.
+    pub async fn acquire(&self, session: SessionKey, amount: usize) -> Permit {
+        let receiver = {
+            let mut state = self.0.state.lock();
+            if self.0.try_add(&mut state, session, 0, amount) {
+                return Permit { pool: self.clone(), session, amount };
+            }
+            // Amortized over the queue's growth, this keeps cancelled waiters from piling up while nothing is released.
+            if state.waiters.len() == state.waiters.capacity() {
+                state.waiters.retain(|waiter| !waiter.sender.is_closed());
+            }
+            let (sender, receiver) = oneshot::channel();
+            state.waiters.push_back(Waiter { session, amount, sender });
+            receiver
+        };
+        receiver.await.expect("a waiter leaves the queue only with its permit")
+    }
+
+    fn release(&self, session: SessionKey, amount: usize) {
+        let mut state = self.0.state.lock();
+        state.used_amount -= amount;
+        let session_amount = state.session_amounts.get_mut(&session).expect("a permit's amount is recorded");
+        *session_amount -= amount;
+        if *session_amount == 0 {
+            state.session_amounts.remove(&session);
+        }
+        let (mut admitted_waiters, mut index) = (Vec::new(), 0);
+        while let Some(&Waiter { session, amount, ref sender }) = state.waiters.get(index) {
+            if sender.is_closed() {
+                state.waiters.remove(index);
+            } else if self.0.try_add(&mut state, session, 0, amount) {
+                admitted_waiters.extend(state.waiters.remove(index));
+            } else {
+                index += 1;
+            }
+        }
+        // A permit whose waiter has just left is dropped here, which locks the state again.
+        drop(state);
+        for Waiter { session, amount, sender } in admitted_waiters {
+            drop(sender.send(Permit { pool: self.clone(), session, amount }));
+        }
+    }
+}
+
+impl Shared {
+    /// Records `added_amount` for a permit that has `held_amount`, if there is room.
+    fn try_add(&self, state: &mut State, session: SessionKey, held_amount: usize, added_amount: usize) -> bool {
+        if added_amount == 0 {
+            return true;
+        }
+        let previous_amount = state.session_amounts.get(&session).copied().unwrap_or(0);
+        let session_amount = previous_amount + added_amount;
+        // A session's first unit needs no headroom, so that all threads of a pool can be used.
+        let headroom = ((session_amount - 1) * HEADROOM_FACTOR).min(self.capacity / SHARE_DIVISOR);
+        let is_within_limit = previous_amount == held_amount || session_amount <= self.session_limit;
+        let has_room = is_within_limit && state.used_amount + added_amount + headroom <= self.capacity;
+        if !has_room && state.used_amount != held_amount {
+            return false;
+        }
+        state.used_amount += added_amount;
+        state.session_amounts.insert(session, session_amount);
+        true
+    }
+}
+
+impl Permit {
+    pub fn amount(&self) -> usize {
+        self.amount
+    }
+
+    pub fn pool(&self) -> &Pool {
+        &self.pool
+    }
+
+    /// Shrinking always succeeds. After an error the amount is unchanged.
+    pub fn try_resize(&mut self, amount: usize) -> Result<(), PoolExhausted> {
+        let shared = &*self.pool.0;
+        if amount < self.amount {
+            self.pool.release(self.session, self.amount - amount);
+        } else if amount > self.amount
+            && !shared.try_add(&mut shared.state.lock(), self.session, self.amount, amount - self.amount)
+        {
+            return Err(PoolExhausted { pool_name: shared.name });
+        }
+        self.amount = amount;
+        Ok(())
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        if self.amount > 0 {
+            self.pool.release(self.session, self.amount);
+        }
+    }
+}
