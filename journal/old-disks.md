@@ -328,3 +328,5 @@ them. Restores now also move the partition, and a test asserts that the defect i
 voter, which leads. It had no membership to tell it that this was a voter, and asked for no reports because it had heard no
 leader. Rereading the code for that found a hole in safety too: the exception for learners used the old disk's membership,
 in which C could have been one. Half of the simulator's store processes run with a delay of 0.3 s.
+
+With those fixed, 2,000 seeds of each of the store's three random schedules passed, as did 1,300 simulator seeds.

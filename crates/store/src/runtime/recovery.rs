@@ -8,10 +8,10 @@ use crate::disk::open_disks;
 use crate::node::{RecoveryOutcome, force_recovery};
 use crate::options::RecoverOptions;
 
-const RISK: &str = "Forced recovery loses every acknowledged step that this node had not received, and a session that \
-    was compacted since then may be unreadable. The messages that those steps sent to other shards stay \
-    delivered. The lost nodes must never start on their old data directories again. If one of their disks can still \
-    be read, start that node instead. Pass --accept-data-loss to continue";
+const RISK: &str = "Forced recovery loses every acknowledged step that this node had not received. If its disk is a \
+    backup, a session that was compacted since then may be unreadable. The messages that those steps sent to other \
+    shards stay delivered. The lost nodes must never start on their old data directories again. If one of their \
+    disks can still be read, start that node instead. Pass --accept-data-loss to continue";
 
 /// Makes a stopped node the only voter of each group whose other members are all lost, and prints the outcomes.
 pub fn recover_store(options: RecoverOptions) -> anyhow::Result<()> {

@@ -130,10 +130,17 @@ impl ProcessCluster {
     }
 
     pub fn start_node(&mut self, node: u64) {
+        self.start_node_with_id(node, node);
+    }
+
+    /// Starts a process with the addresses and directories of `node`, and `--node-id` set to `node_id`.
+    pub fn start_node_with_id(&mut self, node: u64, node_id: u64) {
         self.allocate_addresses(node);
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(["--exact", "process::cluster::run_child", "--ignored", "--nocapture"]);
-        let arguments = format!("{}\n{}", self.create_arguments(node), self.extra_arguments.join("\n"));
+        let arguments =
+            self.create_arguments(node).replace(&format!("--node-id={node}"), &format!("--node-id={node_id}"));
+        let arguments = format!("{arguments}\n{}", self.extra_arguments.join("\n"));
         command.env(ARGUMENTS_VARIABLE, arguments).stdout(Stdio::null()).kill_on_drop(true);
         command.env("QUIRELOG_LOG", std::env::var("QUIRELOG_LOG").unwrap_or_else(|_| "error".to_owned()));
         let _no_format = SPAWN_LOCK.write();

@@ -169,6 +169,22 @@ async fn cluster_resumes_without_witnesses_and_with_one_wiped_disk() {
 }
 
 #[tokio::test]
+async fn second_process_with_a_used_node_id_is_ignored_until_the_first_stops() {
+    let mut cluster = ProcessCluster::start(3).await;
+    let mut load = Load::start(&cluster).await;
+    cluster.start_node_with_id(4, 3);
+    cluster.wait_for_page(1, "/metrics", "quirelog_store_duplicate_announcements_total").await;
+    cluster.kill_node(2).await;
+    load.wait_for_commits().await;
+    assert!(cluster.fetch_page(4, "/readyz").await.contains("503"));
+    cluster.start_node(2);
+    cluster.kill_node(3).await;
+    cluster.wait_until_ready().await;
+    cluster.kill_node(1).await;
+    load.assert_nothing_lost().await;
+}
+
+#[tokio::test]
 async fn single_store_survives_a_kill() {
     let mut cluster = ProcessCluster::start(1).await;
     let mut load = Load::start(&cluster).await;
