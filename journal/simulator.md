@@ -3,8 +3,8 @@
 ## Problem
 
 The state machines, the Raft core and the page layer each had seeded tests against a model of their neighbours. Nothing
-ran them together under faults, and a test on real processes cannot repeat a failure. P1 to P5 are the promises that
-docs/simulator.md maps to checks.
+ran them together under faults, and a test on real processes cannot repeat a failure. P1 to P5 are the promises of
+docs/guarantees.md. The last section covers the later step to the whole engine.
 
 ## Design
 
@@ -96,3 +96,82 @@ The last three ran on 8-core virtual machines, and the others on a shared machin
 
 The run at 0470583 took 351 s on 30 threads. It acknowledged 13.2 million steps, refused 577,339 commits and 257,902 edits of
 ended epochs, and included 266,326 crashes, 133,739 power losses and 87,631 disk rollbacks.
+
+## The whole engine in the simulator
+
+### Problem
+
+Independent checks of 0b37a27 found a deleted ledger that came back and paid twice, acknowledged steps that vanished
+after two disks were lost, rows of another session after a restore, and faults that became results. 100,000 seeds had
+passed. They could not have failed:
+
+| Missed | Why |
+| --- | --- |
+| Retries, long polls and messages after a delete | The simulated server was its own code above the page layer. It had no routing, no retries and no workflows |
+| Several lost disks, a restored cluster | The fault plan let only one node lose data, because the only accepted end of a run was full recovery |
+| A pause that fails a step | There were no steps with timeouts, and no pause exceeded 2.5 s |
+| `corrupt_data` at shutdown | Dropping a runtime dropped every reader with it. In production a blocking thread outlives the runtime |
+
+### Options
+
+- **Where to cut the transport.** The first idea was a trait for "forward this session request", which would have skipped
+  the headers, the error encoding and the listener's graceful stop. The traits are instead at the level of an HTTP request
+  and an accepted stream, so hyper and the production service run on the simulated byte streams. The profile stayed flat
+  (no symbol above 3.4%).
+- **Replace or keep the page-level server.** Kept, as the `pages` suite. The engine follows the slot assignment, so its
+  owners rarely compete. Without the epoch check on reads, 0 of 60 engine seeds failed, and without the one on commits 7
+  of 60, against 15 and 38 of 40 for the page-level workload. Imports and clones also need a thread that blocks on
+  simulated I/O, which one thread cannot provide.
+- **Ambient time and randomness.** Overriding `getrandom` and `clock_gettime` in the binary would need no change to the
+  engine, but needs `unsafe` code and ties the tests to one C library; not built. Ids and jitter now come from
+  `quirelog-random`. One cost: the ids of workflows started by messages no longer ascend within a millisecond.
+  Reading the code also found two unbiased `select!`s, tokio's `watch` (it wakes receivers in a random order, also inside
+  hyper's graceful stop, so dropped sockets now close in id order), two `spawn_blocking` calls and hyper's `Date` header.
+  The first comparison still failed in 24 of 24 seeds: heartbeats carried the load in real CPU time. The simulated store
+  connection now replaces it with a drawn one. Since then 150 seeds of each suite give one hash on 9 and on 13 threads.
+- **The checker needs no search.** Every effect appends its id to a list, and every reply carries the whole list. Two
+  observations must be prefixes of each other unless a delete can lie between them, and must share no effect if an
+  acknowledged delete does. Only a client's own retry may run again. A delete with an unknown outcome switches the prefix
+  rule off for its session, so one session is never deleted.
+- **State hashes.** Wrong guess: that replicas store equal bytes at equal log positions. 40 of 60 seeds failed at once,
+  because segment boundaries and the stored copy of a session depend on when the replica flushed. The hash is now taken
+  from the loaded machine. Replicas rarely flush at the same position, so a fifth of the seeds flush after every batch,
+  which gives about 120 comparisons a seed.
+- **A refusal must be visible.** Accepting any refusal would pass a cluster that is merely stuck. With the rule that some
+  process must also report that it is not ready, 280 of 300 restored clusters failed until `/readyz` covered a rollback.
+- **Long pauses.** Real pauses of 6 to 35 s caught the old attempt timeout in only 3 of 60 seeds, since the session usually
+  moves and the old owner is fenced. Jumps of a server's monotonic clock look the same from inside and move nothing; with
+  them it is 8 of 60. A real sleep inside SQL would test the CPU-time limit, but would make a run depend on real time, so
+  that stays with the tests of the SQLite layer.
+- **Exit during a scan.** The scan's future is polled once more after its runtime is dropped. In 4 of 100 seeds tokio's
+  timer panicked there ("being shutdown"). That ends the thread without a result, so this one panic is accepted at that
+  one point.
+
+### It catches the old behaviour
+
+Seeds 0 to 99 on 9990bdf, before the fixes for deletes, lost disks and restores, with the first version of these suites:
+
+| Suite | Failed | Checks, with their first seeds |
+| --- | --- | --- |
+| `deletes` | 91 | `ExactlyOnce` 53 (1, 2, 3), `DeletesAreFinal` 35 (4, 7, 10), `Workflows` 3 (16, 25, 53) |
+| `lost-disks` | 71 | `ErrorClasses` 29 (10, 11, 13), `NoCrash` 20 (0, 3, 15: a store node did not start), `Durability` 12 (1, 5, 7), others 10 |
+| `restored-cluster` | 94 | `ErrorClasses` 45 (3, 7, 9), `Durability` 36 (1, 2, 5), others 13 |
+
+The error classes were fixed before the suites ran, so only their defects show the old behaviour. The tests keep all of these:
+
+| Deliberate defect | Suite | Seeds that failed the tested check |
+| --- | --- | --- |
+| `no_session_incarnation_check` | `deletes` | `DeletesAreFinal` 24 and `ExactlyOnce` 29 of 60 |
+| `ignore_evidence_of_loss` | `lost-disks` | `ReplicaAgreement` 20 of 60. None failed `Durability` first: the servers refuse a rolled-back shard too |
+| `delete_before_all_replicas` | `lost-disks` | `ConsistentReads` 13 of 60, after the forced recovery |
+| `no_history_check` | `restored-cluster` | `Durability` 22 of 60 |
+| `wall_clock_step_timeout` | `engine` | `ErrorClasses` 8 of 60 |
+| `lost_read_ahead_ends_scan` | `pages` | `ConsistentReads`; 16 of 200 failed |
+| `flush_forgets_removed_epochs` | `pages` | `ReplicaAgreement` by hash; 11 of 60 failed |
+
+With the fixes, seeds 0 to 1,999 of each of the four engine suites pass (b354ca4 plus the clock jumps), and seeds 0 to
+4,999 of `pages` (3d0e822). The engine seeds acknowledged 449,000 requests, completed 88,000 workflows, deleted 11,739
+sessions and forced 1,215 recoveries. One costs about 0.55 s of CPU in a debug build on a shared machine. No new bug was found.
+
+Left out on purpose: a rollback without the witness beside a second lost disk leaves no evidence, and `restored-cluster`
+keeps the servers alive, because a new process knows only the bucket's marker, which can be about 2 s old.
