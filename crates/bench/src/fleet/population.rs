@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_client::Statement;
 use quirelog_process::parse_size_bytes;
+use uuid::Uuid;
 
 use super::cluster::{FleetCluster, FleetClusterOptions};
 use super::ledger::Ledger;
@@ -17,6 +18,9 @@ const CONCURRENT_TEMPLATE_COUNT: usize = 4;
 const MIN_SMALL_SIZE_BYTES: f64 = (64 << 10) as f64;
 const MAX_SMALL_SIZE_BYTES: f64 = (2 << 20) as f64;
 const SMALL_SIZE_COUNT: u32 = 10;
+const CACHE_CHECK_INVOICE_COUNT: i64 = 10_000;
+/// Below the 40 random bytes in each of those invoices, which no compression removes.
+const CACHE_CHECK_MIN_BYTES: u64 = 256 << 10;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Scenario")]
@@ -88,6 +92,37 @@ pub async fn create_ledgers(
     let (mut ledgers, large_ledgers) = tokio::try_join!(create_class("small", false), create_class("large", true))?;
     ledgers.extend(large_ledgers);
     Ok(ledgers)
+}
+
+/// Fails if one clone's reads let another skip its own. Real ledgers have no pages in common, so a cache that is keyed
+/// by content alone would make a fleet of clones faster than a real one.
+pub async fn check_clones_share_no_cache(cluster: &FleetCluster, options: &PopulationOptions) -> anyhow::Result<()> {
+    let spec = options.list_specs(true).into_iter().min().context("the fleet has no large ledger")?;
+    let template = cluster.client.session(spec.format_name());
+    let (mut clones, mut read_bytes_by_owner) = (Vec::new(), BTreeMap::new());
+    let (first_bytes, second_bytes) = loop {
+        let clone = cluster.client.session(format!("cache-check-{}", Uuid::new_v4()));
+        template.clone_to(clone.id()).await?;
+        let scan = Statement::new("SELECT max(memo) FROM invoice WHERE id <= ?").bind(CACHE_CHECK_INVOICE_COUNT);
+        clone.query(&[scan]).await?;
+        let status = clone.get_status().await?;
+        clones.push(clone);
+        let read_bytes = cluster.bulk.get_session_read_bytes(&status.uid).await?;
+        if let Some(earlier_bytes) = read_bytes_by_owner.insert(status.owner, read_bytes) {
+            break (earlier_bytes, read_bytes);
+        }
+    };
+    for clone in clones {
+        clone.delete().await?;
+    }
+    eprintln!(
+        "two clones on one serving process read {first_bytes} and {second_bytes} bytes of bulk storage for the same rows"
+    );
+    ensure!(
+        first_bytes < CACHE_CHECK_MIN_BYTES || second_bytes >= CACHE_CHECK_MIN_BYTES,
+        "clones share cache entries, so they cannot stand in for distinct ledgers"
+    );
+    Ok(())
 }
 
 async fn create_clone(

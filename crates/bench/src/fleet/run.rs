@@ -19,7 +19,9 @@ use super::cluster::{
 use super::generator::{Generator, LoadPhase, LoadReport, StepSample};
 use super::ledger::Ledger;
 use super::monitor::{ClusterSample, Monitor, SAMPLE_INTERVAL};
-use super::population::{CONCURRENT_LEDGERS_PER_SERVER, PopulationOptions, create_ledgers};
+use super::population::{
+    CONCURRENT_LEDGERS_PER_SERVER, PopulationOptions, check_clones_share_no_cache, create_ledgers,
+};
 use super::remote_generator::{FleetDescription, RemoteGenerators};
 use super::timeline::draw_timeline;
 use crate::load::LatencyStats;
@@ -106,6 +108,7 @@ impl Fleet {
         cluster.bulk.set_faults(FaultSettings::default()).await?;
         let ledgers = create_ledgers(&cluster, &options.cluster, &options.population).await?;
         cluster.prepare_for_load().await?;
+        check_clones_share_no_cache(&cluster, &options.population).await?;
         cluster.bulk.set_faults(build_normal_bulk_settings()).await?;
         let total_gib =
             ledgers.iter().map(|ledger| ledger.file.size_bytes as f64).sum::<f64>() / BYTES_PER_MIB / 1024.0;

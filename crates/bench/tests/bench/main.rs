@@ -81,6 +81,25 @@ fn histories_of_two_generators_add_up_to_the_ledgers() {
 }
 
 #[test]
+fn failure_scenarios_time_the_recovery_and_audit_every_ledger() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    for (scenario, expected_text) in [
+        ("f2", "failure to next commit, all moved ledgers: p50"),
+        ("store-kill --silent", "to 5 s after, small ledgers"),
+    ] {
+        let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
+            .args(scenario.split(' '))
+            .args("--small-ledgers 30 --large-ledgers 2 --large-sizes 1MiB --rate 50 --server-threads 1".split(' '))
+            .args("--warm-up 0s --before 3s --after 1s --servers 2 --shards 1".split(' '))
+            .args(["--parent-dir".as_ref(), directory.path(), "--ledger-dir".as_ref(), directory.path()])
+            .output()
+            .unwrap();
+        let stdout = String::from_utf8_lossy(&output.stdout);
+        assert!(stdout.contains(expected_text) && stdout.contains("audit: all 32 ledgers match"), "{output:?}");
+    }
+}
+
+#[test]
 fn post_invoice_checks_every_ledger_of_a_real_cluster() {
     let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
         .args("post-invoice --tls --ledgers 50 --rates 200 --duration 500ms --warmup 0s --server-threads 1".split(' '))
