@@ -63,7 +63,7 @@ def test_retry_does_not_recreate_a_deleted_session(
 ) -> None:
     session = client.get_session("deleted")
     session_url = f"{servers[0]['url']}/v1/sessions/deleted"
-    send_request = httpx.Client.request
+    send_request = httpx.Client.send
 
     def delete_session_and_lose_reply(*arguments: Any, **options: Any) -> httpx.Response:
         monkeypatch.undo()
@@ -71,28 +71,13 @@ def test_retry_does_not_recreate_a_deleted_session(
         httpx.delete(session_url).raise_for_status()
         raise httpx.ReadError("the connection was reset")
 
-    monkeypatch.setattr(httpx.Client, "request", delete_session_and_lose_reply)
+    monkeypatch.setattr(httpx.Client, "send", delete_session_and_lose_reply)
     with pytest.raises(QuirelogError) as failure:
         session.transact("CREATE TABLE t (a)")
     assert (failure.value.code, failure.value.outcome) == ("session_deleted", "unknown")
     assert httpx.get(session_url).status_code == 404
     with Client(servers[0]["url"]) as new_client:
         assert new_client.get_session("deleted").transact("CREATE TABLE t (a)").lsn == 1
-
-
-def count_forwarded_requests(servers: list[dict[str, Any]]) -> int:
-    lines = [line for server in servers for line in httpx.get(server["url"] + "/metrics").text.splitlines()]
-    return sum(int(line.split()[1]) for line in lines if line.startswith("quirelog_forwarded_requests_total "))
-
-
-def test_later_requests_go_to_the_owner(client: Client, servers: list[dict[str, Any]]) -> None:
-    session = client.get_session("owner")
-    session.transact("CREATE TABLE t (a)")
-    initial_count = count_forwarded_requests(servers)
-    for _ in range(30):
-        session.query("SELECT 1")
-    # A move of the session's slot costs one forwarded request. Without the header there would be 20.
-    assert count_forwarded_requests(servers) - initial_count <= 2
 
 
 def test_steps_commit_once_when_the_owner_is_killed(client: Client, servers: list[dict[str, Any]]) -> None:

@@ -1,7 +1,8 @@
 //! Rust client for Quirelog's HTTP API.
 //!
-//! Every write carries an idempotency key, so the client retries it safely through a failover. It remembers each
-//! session's owner from the `Quirelog-Owner` header and sends later requests there.
+//! Every write carries an idempotency key, so the client retries it safely through a failover. It learns the
+//! slot map and sends each request to its session's owner. If that process stops replying, it sends the request again
+//! through another.
 //!
 //! ```no_run
 //! use quirelog_client::{Client, Statement};
@@ -17,10 +18,14 @@
 //! # }
 //! ```
 
+mod backoff;
 mod client;
+mod endpoint;
 mod error;
 mod parameter;
+mod pools;
 mod resolver;
+mod router;
 mod session;
 mod throttle;
 mod types;
@@ -31,6 +36,6 @@ pub use parameter::IntoParameter;
 pub use reqwest::{Body, Method, Response};
 pub use session::{Session, encode_path_segment};
 pub use types::{
-    EngineState, SessionStatus, Snapshot, SnapshotList, SnapshotStatus, Statement, StatementResult, StepReply,
+    EngineState, SessionStatus, SlotMap, Snapshot, SnapshotList, SnapshotStatus, Statement, StatementResult, StepReply,
     Verification, Workflow,
 };

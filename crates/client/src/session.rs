@@ -178,7 +178,9 @@ impl Session {
     }
 
     pub async fn resume_workflow(&self, workflow_id: &str) -> Result<Workflow, Error> {
-        self.client.call(self.build_workflow_request(Method::POST, workflow_id, "/resume")?).await
+        // The key binds all attempts to one incarnation of the session.
+        let request = self.build_workflow_request(Method::POST, workflow_id, "/resume")?;
+        self.client.call(request.with_key(&generate_key())).await
     }
 
     async fn upload_database(&self, path: &str, database: Body) -> Result<u64, Error> {

@@ -52,6 +52,15 @@ pub struct SessionStatus {
     pub bulk_bytes: u64,
 }
 
+/// Which serving process owns each slot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SlotMap {
+    pub map_version: u64,
+    pub urls: Vec<String>,
+    /// By slot: the owner's index in `urls`. `None` if the request's `known_version` was not below `map_version`.
+    pub owners: Option<Vec<Option<usize>>>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Snapshot {
     pub snapshot_id: String,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use quirelog_client::{Client, ClientOptions, Method};
+use quirelog_client::{Client, ClientOptions};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
@@ -12,6 +12,7 @@ const UNAVAILABLE: (&str, &str) = ("503 Unavailable", r#"{"code":"unavailable","
 const SUCCESS: (&str, &str) = ("200 OK", "{}");
 
 /// Sends `replies` in order, and then closes connections without a reply. Returns its URL and its request count.
+/// It ignores the client's probes and fetches of the slot map.
 async fn start_server(replies: Vec<(&'static str, &'static str)>) -> (String, Arc<AtomicUsize>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -20,7 +21,11 @@ async fn start_server(replies: Vec<(&'static str, &'static str)>) -> (String, Ar
     tokio::spawn(async move {
         while let Ok((mut stream, _)) = listener.accept().await {
             let mut lines = BufReader::new(&mut stream).lines();
+            let request_line = lines.next_line().await.unwrap().unwrap_or_default();
             while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+            if request_line.contains("/healthz") || request_line.contains("/v1/slots") {
+                continue;
+            }
             if let Some((status, body)) = replies.get(counter.fetch_add(1, Ordering::Relaxed)) {
                 let head = format!("HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: {}", body.len());
                 stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await.unwrap();
@@ -38,18 +43,6 @@ async fn retries_avoid_a_process_that_did_not_reply() {
     client.get_cluster().await.unwrap();
     assert_eq!(broken_request_count.load(Ordering::Relaxed), 1);
     assert_eq!(client.get_retry_count(), 3);
-}
-
-#[tokio::test]
-async fn later_requests_of_a_session_go_to_its_owner() {
-    let (owner_url, owner_request_count) = start_server(vec![SUCCESS; 3]).await;
-    let head = format!("200 OK\r\nQuirelog-Owner: {owner_url}").leak();
-    let (url, request_count) = start_server(vec![(head, "{}"), SUCCESS]).await;
-    let client = Client::new([url]).unwrap();
-    for session in ["acme", "acme", "acme", "other"] {
-        client.send(client.session(session).build_request(Method::GET, "").unwrap()).await.unwrap();
-    }
-    assert_eq!([request_count, owner_request_count].map(|count| count.load(Ordering::Relaxed)), [2, 2]);
 }
 
 #[tokio::test]

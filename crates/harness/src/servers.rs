@@ -47,7 +47,12 @@ impl<'a> Servers<'a> {
     /// Retries for `options.retry_timeout`.
     pub fn new(urls: &[String], options: ClientOptions, report: &'a Report) -> anyhow::Result<Self> {
         let retry_timeout = options.retry_timeout;
-        let options = ClientOptions { retry_timeout: Duration::ZERO, attempt_timeout: LONG_ATTEMPT_TIMEOUT, ..options };
+        let options = ClientOptions {
+            retry_timeout: Duration::ZERO,
+            attempt_timeout: LONG_ATTEMPT_TIMEOUT,
+            uses_only_given_urls: true,
+            ..options
+        };
         let clients = urls.iter().map(|url| Client::with_options([url], options.clone())).collect::<Result<_, _>>()?;
         Ok(Self { clients, retry_timeout, report })
     }

@@ -1,6 +1,5 @@
 """The client and the routes of one session."""
 
-import ipaddress
 import secrets
 import ssl
 import time
@@ -11,6 +10,7 @@ from urllib.parse import quote
 
 import httpx
 
+from .router import Router
 from .transport import Transport
 from .values import Reply, Statement, Workflow, decode_reply, decode_workflow, encode_statement
 
@@ -27,14 +27,6 @@ def encode_id(identifier: str) -> str:
         raise ValueError("an id must not be empty")
     # URL normalization would remove the segments "." and "..".
     return quote(identifier, safe="").replace(".", "%2E")
-
-
-def is_confidential(url: httpx.URL) -> bool:
-    """Returns whether requests to `url` are encrypted or stay on this machine."""
-    try:
-        return url.scheme == "https" or url.host == "localhost" or ipaddress.ip_address(url.host).is_loopback
-    except ValueError:
-        return False
 
 
 class Session:
@@ -83,14 +75,20 @@ class Session:
         return decode_workflow(self._send_request("POST", path, key=generate_key()))
 
     def resume_workflow(self, workflow_id: str) -> Workflow:
-        return decode_workflow(self._send_request("POST", f"/workflows/{encode_id(workflow_id)}/resume"))
+        # The key binds all attempts to one incarnation of the session.
+        path = f"/workflows/{encode_id(workflow_id)}/resume"
+        return decode_workflow(self._send_request("POST", path, key=generate_key()))
 
     def _send_request(self, method: str, path: str, body: Any = None, key: str | None = None, wait_s: float = 0) -> Any:
         return self._transport.send_request(method, self.id, self._path + path, body, key, wait_s)
 
 
 class Client:
-    """A pool of connections to one cluster. `urls` are the base URLs of one or more serving processes."""
+    """A pool of connections to one cluster.
+
+    `urls` are the base URLs of one or more serving processes, or of a load balancer. The client also uses the URLs that
+    serving processes advertise, if they answer a probe, unless `uses_only_given_urls` is set.
+    """
 
     def __init__(
         self,
@@ -100,18 +98,24 @@ class Client:
         ca_file: str | None = None,
         timeout_s: float = 35,
         retry_timeout_s: float = 120,
+        uses_only_given_urls: bool = False,
     ) -> None:
-        urls = [urls] if isinstance(urls, str) else urls
-        if token is not None and not all(is_confidential(httpx.URL(url)) for url in urls):
-            raise ValueError(f"urls {urls!r} would send the token unencrypted; use https://")
         # The contents of a token file may start with a byte order mark.
         headers = {} if token is None else {"Authorization": "Bearer " + token.removeprefix("\ufeff").strip()}
-        self._http = httpx.Client(headers=headers, verify=ssl.create_default_context(cafile=ca_file), trust_env=False)
-        self._transport = Transport(self._http, urls, timeout_s, retry_timeout_s)
+        # With a limit, attempts that wait for a silent process could hold every connection.
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=None)
+        tls_context = ssl.create_default_context(cafile=ca_file)
+        self._http = httpx.Client(headers=headers, verify=tls_context, limits=limits, trust_env=False)
+        router = Router(self._http, [urls] if isinstance(urls, str) else urls, uses_only_given_urls)
+        self._transport = Transport(self._http, router, timeout_s, retry_timeout_s)
 
     def get_session(self, session_id: str) -> Session:
         """Sends nothing: the first successful write creates the session."""
         return Session(self._transport, session_id)
+
+    def get_slot_map(self) -> dict[str, Any]:
+        """Returns the serving processes' `urls`, and in `owners` the index in `urls` of each slot's owner."""
+        return dict(self._transport.send_request("GET", None, "/v1/slots"))
 
     def close(self) -> None:
         self._http.close()

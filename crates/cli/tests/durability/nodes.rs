@@ -18,7 +18,12 @@ pub async fn start_cluster(store_count: u16, configure: impl FnOnce(&mut DevOpti
 
 /// A client of one node that sends each request once and abandons it after `attempt_timeout`.
 pub fn create_single_attempt_client(cluster: &TestCluster, name: &str, attempt_timeout: Duration) -> Client {
-    let options = ClientOptions { attempt_timeout, retry_timeout: Duration::ZERO, ..Default::default() };
+    let options = ClientOptions {
+        attempt_timeout,
+        retry_timeout: Duration::ZERO,
+        uses_only_given_urls: true,
+        ..Default::default()
+    };
     Client::with_options([&cluster.find_node(name).unwrap().url], options).unwrap()
 }
 

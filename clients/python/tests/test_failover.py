@@ -1,0 +1,111 @@
+"""Routing and failover, with serving processes that are paused or behind a load balancer."""
+
+import itertools
+import os
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import httpx
+import pytest
+
+from quirelog import Client
+from quirelog.router import compute_slot
+
+Servers = list[dict[str, Any]]
+
+# A step that returns sooner was sent again because its stall was detected.
+ATTEMPT_TIMEOUT_S = 60
+SLOW_STEP = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r LIMIT 3000000) SELECT count(*) FROM r"
+SESSION_IDS = (f"ledger-{index}" for index in itertools.count())
+
+
+@pytest.fixture
+def sent_urls(monkeypatch: pytest.MonkeyPatch) -> list[str]:
+    """The URL of every request that a client sends."""
+    urls: list[str] = []
+    send = httpx.Client.send
+
+    def record_and_send(client: httpx.Client, request: httpx.Request, **options: Any) -> httpx.Response:
+        urls.append(str(request.url))
+        return send(client, request, **options)
+
+    monkeypatch.setattr(httpx.Client, "send", record_and_send)
+    return urls
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline, "the condition is not met within 60 s"
+        time.sleep(0.01)
+
+
+@contextmanager
+def pause_process(pid: int) -> Iterator[None]:
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def are_new_sessions_routed(client: Client, sent_urls: list[str]) -> bool:
+    """Returns whether the first requests of 20 sessions go straight to their owners."""
+    slot_map, session_ids = client.get_slot_map(), list(itertools.islice(SESSION_IDS, 20))
+    for session_id in session_ids:
+        client.get_session(session_id).transact("SELECT 1")
+    owner_urls = [slot_map["urls"][slot_map["owners"][compute_slot(session_id)]] for session_id in session_ids]
+    return all(f"{url}/v1/sessions/{name}/transactions" in sent_urls for url, name in zip(owner_urls, session_ids))
+
+
+def test_first_request_of_a_session_goes_to_its_owner(servers: Servers, sent_urls: list[str]) -> None:
+    with Client(servers[0]["url"]) as client:
+        wait_until(lambda: are_new_sessions_routed(client, sent_urls))
+        session = client.get_session("blåbær/1")
+        session.transact("SELECT 1")
+        assert session.get_status()["slot"] == compute_slot(session.id)
+
+
+def test_slow_step_is_sent_once(servers: Servers, sent_urls: list[str]) -> None:
+    with Client([server["url"] for server in servers]) as client:
+        client.get_session("slow").transact(SLOW_STEP)
+    assert sum(url.endswith("/slow/transactions") for url in sent_urls) == 1
+
+
+@pytest.mark.parametrize("uses_only_given_urls", [False, True])
+def test_no_step_goes_to_an_owner_that_is_unreachable_or_not_given(
+    servers: Servers, sent_urls: list[str], monkeypatch: pytest.MonkeyPatch, uses_only_given_urls: bool
+) -> None:
+    balancer_url, send = servers[0]["url"], httpx.HTTPTransport.handle_request
+
+    def drop_other_packets(transport: httpx.HTTPTransport, request: httpx.Request) -> httpx.Response:
+        if not str(request.url).startswith(balancer_url + "/"):
+            raise httpx.ConnectTimeout("the address is unreachable")
+        return send(transport, request)
+
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", drop_other_packets)
+    with Client(balancer_url, uses_only_given_urls=uses_only_given_urls) as client:
+        for session_id in list(itertools.islice(SESSION_IDS, 20)) * 2:
+            client.get_session(session_id).transact("SELECT 1")
+    other_paths = {httpx.URL(url).path for url in sent_urls if not url.startswith(balancer_url + "/")}
+    assert other_paths == (set() if uses_only_given_urls else {"/healthz"})
+
+
+def test_step_sent_to_a_paused_owner_commits_once_through_another_process(
+    servers: Servers, sent_urls: list[str]
+) -> None:
+    with Client([server["url"] for server in servers], timeout_s=ATTEMPT_TIMEOUT_S) as client:
+        session = client.get_session("paused")
+        session.transact("CREATE TABLE t (a)")
+        [owner] = [server for server in servers if server["name"] == session.get_status()["owner"]]
+        sent_urls.clear()
+        with pause_process(owner["pid"]):
+            started_at = time.monotonic()
+            assert session.transact("INSERT INTO t VALUES (1)").lsn == 2
+            assert time.monotonic() - started_at < ATTEMPT_TIMEOUT_S
+        assert f"{owner['url']}/v1/sessions/paused/transactions" in sent_urls
+        wait_until(lambda: owner["url"] in client.get_slot_map()["urls"])
+        assert session.query("SELECT count(*) FROM t").results[0].rows == [(1,)]

@@ -1,0 +1,203 @@
+//! One base URL, and whether it replies.
+//!
+//! A late request says nothing about its process: the step may be slow. A process is *suspected* only after a connection
+//! error, or when neither a probe of `/healthz` nor any other request gets a reply. Any reply ends the suspicion, so a
+//! process that is busy or overloaded is not suspected. journal/client-failover.md has the measurements.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::sleep;
+
+use crate::backoff::Backoff;
+use crate::pools::Pools;
+
+/// A request is late, and a process is probed, after this long without a reply.
+pub(crate) const LATE_REPLY_DELAY: Duration = Duration::from_millis(100);
+/// A probe is overdue after this many waits of `PROBE_TICK` plus a round trip. A pause of the client counts as one.
+const PROBE_TICK_COUNT: u32 = 4;
+const PROBE_TICK: Duration = Duration::from_millis(45);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_PROBE_DELAY: Duration = Duration::from_secs(5);
+const SHARED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// The application supplied the URL.
+    Given,
+    /// A serving process named it.
+    Named,
+    /// A serving process named it, but the client must send nothing there.
+    Forbidden,
+}
+
+pub(crate) struct Endpoint {
+    pub url: String,
+    pub origin: Origin,
+    pools: Arc<Pools>,
+    state: Mutex<State>,
+}
+
+struct State {
+    is_suspected: bool,
+    /// Whether a slot map has listed the URL. Otherwise it may be a load balancer's.
+    is_serving_process: bool,
+    /// The number of processes at or behind the URL that have left the cluster.
+    departure_count: u64,
+    is_probing: bool,
+    next_probe_at: Instant,
+    probe_backoff: Backoff,
+    min_round_trip: Option<Duration>,
+    reply_count: u64,
+    /// Set once `get_shared_pool` has waited for the current connection.
+    handshake: Arc<OnceCell<()>>,
+}
+
+impl Endpoint {
+    /// A URL that is not given starts as suspected, because it may be unreachable from here.
+    pub fn new(url: String, origin: Origin, pools: Arc<Pools>) -> Arc<Self> {
+        let state = State {
+            is_suspected: origin != Origin::Given,
+            is_serving_process: origin != Origin::Given,
+            departure_count: 0,
+            is_probing: false,
+            next_probe_at: Instant::now(),
+            probe_backoff: create_probe_backoff(),
+            min_round_trip: None,
+            reply_count: 0,
+            handshake: Arc::default(),
+        };
+        Arc::new(Self { url, origin, pools, state: state.into() })
+    }
+
+    pub fn is_suspected(&self) -> bool {
+        self.state.lock().is_suspected
+    }
+
+    /// Returns whether a new request may go here. A suspected endpoint is probed in the background.
+    pub fn check_usable(self: &Arc<Self>) -> bool {
+        let is_suspected = self.is_suspected();
+        if is_suspected && self.origin != Origin::Forbidden {
+            self.start_probe_if_due();
+        }
+        !is_suspected
+    }
+
+    pub fn record_reply(&self) {
+        let mut state = self.state.lock();
+        state.is_suspected = false;
+        state.reply_count += 1;
+        state.next_probe_at = Instant::now() + LATE_REPLY_DELAY;
+        state.probe_backoff = create_probe_backoff();
+    }
+
+    pub fn record_connection_error(&self) {
+        let mut state = self.state.lock();
+        state.is_suspected = true;
+        state.handshake = Arc::default();
+    }
+
+    pub fn mark_serving_process(&self) {
+        self.state.lock().is_serving_process = true;
+    }
+
+    pub fn may_be_load_balancer(&self) -> bool {
+        !self.state.lock().is_serving_process
+    }
+
+    pub fn get_departure_count(&self) -> u64 {
+        self.state.lock().departure_count
+    }
+
+    pub fn record_departure(&self) {
+        self.state.lock().departure_count += 1;
+    }
+
+    /// Until a TLS handshake has negotiated HTTP/2, each concurrent request would open a connection of its own, and all
+    /// but one would be discarded. An error is left for the request itself to report.
+    pub async fn get_shared_pool(&self) -> reqwest::Client {
+        let pool = self.pools.get_shared();
+        if self.url.starts_with("https://") {
+            let handshake = self.state.lock().handshake.clone();
+            let connect = async || _ = self.send_health_check(&pool, SHARED_CONNECTION_TIMEOUT).await;
+            handshake.get_or_init(connect).await;
+        }
+        pool
+    }
+
+    /// Does nothing while a probe runs, or within `LATE_REPLY_DELAY` of a reply.
+    pub fn start_probe_if_due(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        if !state.is_probing && Instant::now() >= state.next_probe_at {
+            state.is_probing = true;
+            let tick = PROBE_TICK + state.min_round_trip.unwrap_or_default();
+            drop(state);
+            tokio::spawn(Probe(self.clone()).run(tick));
+        }
+    }
+
+    fn send_health_check(
+        &self,
+        pool: &reqwest::Client,
+        timeout: Duration,
+    ) -> impl Future<Output = reqwest::Result<reqwest::Response>> {
+        pool.get(format!("{}/healthz", self.url)).timeout(timeout).send()
+    }
+}
+
+/// Clears `is_probing` when dropped, which includes the shutdown of the runtime that it was spawned on.
+struct Probe(Arc<Endpoint>);
+
+impl Probe {
+    async fn run(self, tick: Duration) {
+        let endpoint = &self.0;
+        let reply_count = endpoint.state.lock().reply_count;
+        let suspect_if_silent = || {
+            let mut state = endpoint.state.lock();
+            state.is_suspected |= state.reply_count == reply_count;
+        };
+        let measure_round_trip = async {
+            let pool = endpoint.get_shared_pool().await;
+            let started_at = Instant::now();
+            let response = endpoint.send_health_check(&pool, PROBE_TIMEOUT).await.ok()?;
+            // A load balancer need not route `/healthz`, but a named URL may lead to another service from here.
+            let is_valid = endpoint.origin == Origin::Given || response.status().is_success();
+            // A connection returns to the pool only once its reply is read.
+            (response.bytes().await.is_ok() && is_valid).then(|| started_at.elapsed())
+        };
+        let suspect_when_overdue = async {
+            for _ in 0..PROBE_TICK_COUNT {
+                sleep(tick).await;
+            }
+            suspect_if_silent();
+            std::future::pending().await
+        };
+        let round_trip = tokio::select! {
+            biased;
+            round_trip = measure_round_trip => round_trip,
+            never = suspect_when_overdue => never,
+        };
+        if let Some(round_trip) = round_trip {
+            endpoint.record_reply();
+            let min_round_trip = &mut endpoint.state.lock().min_round_trip;
+            // The reply of a process that was paused is no measure of the network.
+            *min_round_trip = Some(round_trip.min(min_round_trip.unwrap_or(LATE_REPLY_DELAY)));
+        } else {
+            suspect_if_silent();
+            let mut state = endpoint.state.lock();
+            state.next_probe_at = Instant::now() + state.probe_backoff.take_delay(Duration::ZERO);
+        }
+    }
+}
+
+impl Drop for Probe {
+    fn drop(&mut self) {
+        self.0.state.lock().is_probing = false;
+    }
+}
+
+fn create_probe_backoff() -> Backoff {
+    Backoff::new(LATE_REPLY_DELAY, MAX_PROBE_DELAY)
+}
