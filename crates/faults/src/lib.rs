@@ -23,12 +23,14 @@ pub enum Action {
     Pause,
     /// SIGKILL.
     Crash,
+    /// Blocks every thread that reaches the point, for ever.
+    Hang,
 }
 
 static IS_ANY_POINT_ARMED: AtomicBool = AtomicBool::new(false);
 static ARMED_POINTS: Mutex<BTreeMap<String, Action>> = Mutex::new(BTreeMap::new());
 
-/// Replaces the armed fault points. Each one fires once.
+/// Replaces the armed fault points. Each one fires once, except with `Action::Hang`.
 pub fn arm_points(points: BTreeMap<String, Action>) {
     let mut armed_points = ARMED_POINTS.lock();
     IS_ANY_POINT_ARMED.store(!points.is_empty(), Ordering::Relaxed);
@@ -41,10 +43,16 @@ pub fn reach(point: &str) {
     if !IS_ENABLED || !IS_ANY_POINT_ARMED.load(Ordering::Relaxed) {
         return;
     }
-    let Some(action) = ARMED_POINTS.lock().remove(point) else { return };
+    let mut armed_points = ARMED_POINTS.lock();
+    let Some(&action) = armed_points.get(point) else { return };
+    armed_points.retain(|name, _| name != point || action == Action::Hang);
+    drop(armed_points);
     let signal = match action {
         Action::Pause => Signal::SIGSTOP,
         Action::Crash => Signal::SIGKILL,
+        Action::Hang => loop {
+            std::thread::park();
+        },
     };
     // `kill` may deliver the signal to another thread, and this one would run past the point meanwhile.
     raise(signal).expect("a thread can signal itself");

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::request::parse_body;
-use super::{Response, Route, build_json_response, sessions};
+use super::{Response, Route, build_json_response, sessions, slot_map};
 use crate::security::SessionPrefix;
 
 /// The status is most useful while a shard is down, so it does not wait out the store client's timeout.
@@ -47,6 +47,7 @@ pub async fn handle_request(
     let decode_name = || route.decode_parameter(uri.path(), "{name}");
     let command = match route {
         Route::ListSessions => return sessions::list_sessions(engine, uri, prefix).await,
+        Route::GetSlotMap => return slot_map::get_slot_map(engine, uri),
         Route::GetCluster => return get_cluster_status(engine).await,
         Route::GetStore => return get_store_status(engine, &decode_name()?).await,
         Route::SetHotBudget => {

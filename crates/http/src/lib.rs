@@ -23,6 +23,7 @@ mod routing;
 pub mod security;
 mod service;
 mod sessions;
+mod slot_map;
 mod snapshots;
 mod transactions;
 mod transport;

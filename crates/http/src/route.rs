@@ -69,6 +69,7 @@ declare_routes! {
     GetSession: GET "/v1/sessions/{session}", Session(Read);
     DeleteSession: DELETE "/v1/sessions/{session}", Session(Admin);
     ListSessions: GET "/v1/sessions", AnyToken;
+    GetSlotMap: GET "/v1/slots", AnyToken;
     GetCluster: GET "/v1/cluster", Cluster(Read);
     SetHotBudget: PUT "/v1/cluster/hot_budget", Cluster(Admin);
     GetStore: GET "/v1/cluster/stores/{name}", Cluster(Admin);

@@ -27,9 +27,20 @@ pub enum ControlRequest {
     /// Shows that the process is alive, and registers it if the map lacks it. Replies `Done`. Only a registration
     /// is logged. The leader treats the end of the connection that carried the last heartbeat as the process's death.
     /// `load` is sent once a second. It divides the process's busy time, out of `FULL_LOAD`, among its slots.
-    Heartbeat { server: ServerId, info: ServerInfo, load: Vec<(SlotId, u32)> },
+    Heartbeat { server: ServerId, info: ServerInfo, load: Vec<(SlotId, u32)>, health: ServerHealth },
     /// Replies `Map` with the result.
     Change(ControlCommand),
+}
+
+/// What the control group's leader needs to find a process that is alive but should get no slots.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerHealth {
+    /// Of the previous heartbeat, or the age of an earlier one that is still unanswered.
+    pub round_trip_ms: u32,
+    /// How long the process's workers have made no progress.
+    pub stall_ms: u32,
+    /// The workers' busy time in the last second, out of `FULL_LOAD`.
+    pub load: u32,
 }
 
 /// Also the stored format of a control log entry: only append variants.

@@ -155,8 +155,8 @@ impl Store for MemoryStore {
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
         let mut control = self.control.lock();
         let result = match request {
-            ControlRequest::Heartbeat { server, info, load } => {
-                control.supervisor.record_heartbeat(self.get_now_ms(), server, info, &load);
+            ControlRequest::Heartbeat { server, info, load, health } => {
+                control.supervisor.record_heartbeat(self.get_now_ms(), server, info, &load, health);
                 self.tick_control(&mut control);
                 Ok(ControlReply::Done)
             }

@@ -28,6 +28,8 @@ const STATUS_FIELDS: &[&str] = &[
 pub enum ClusterCommand {
     /// Show the nodes and the use of both tiers
     Status,
+    /// Show how many slots each serving process owns; with --json, the owner of each slot
+    Slots,
     /// Move a store node's replicas, or a serving process's slots, to the other nodes
     Drain {
         name: String,
@@ -50,6 +52,15 @@ pub async fn run_command(command: ClusterCommand, Connection { client, output }:
             let status = client.get_cluster().await?;
             let text = format_status(&status);
             (status, text)
+        }
+        ClusterCommand::Slots => {
+            let map = client.get_slot_map().await?;
+            let count_slots = |index| map.owners.iter().flatten().filter(|&&owner| owner == Some(index)).count();
+            let rows: Vec<_> = (0..)
+                .zip(&map.urls)
+                .map(|(index, url)| json!({"url": url, "slot_count": count_slots(index)}))
+                .collect();
+            (json!(map), format_items(rows.iter(), &["url", "slot_count"]))
         }
         ClusterCommand::Drain { name, wait } => {
             let path = format!("{}/drain", fetch_node_path(client, &name).await?);

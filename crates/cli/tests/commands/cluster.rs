@@ -17,6 +17,8 @@ async fn nodes_are_drained_and_removed_and_the_budget_changes() {
         "{status}"
     );
     assert!(status.lines().any(|line| line.starts_with("server-1") && line.ends_with(" 0 true")), "{status}");
+    let slots = cli.expect_text(&["cluster", "slots"]);
+    assert!(slots.contains(&format!("{} 0", cluster.find_node("server-1").unwrap().url)), "{slots}");
     assert_eq!(cli.expect_text(&["sql", "books", "SELECT value FROM item"]), "value\n7");
 
     // No other node can take its replicas.

@@ -1,4 +1,4 @@
-//! This process's membership of the cluster: heartbeats out, cluster maps in.
+//! This process's membership of the cluster, and its copy of the cluster map.
 //!
 //! The map only routes requests. A stale one costs time, never safety, because the shards check epochs.
 
@@ -8,25 +8,20 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
-use futures::FutureExt;
 use http::HeaderValue;
 use parking_lot::Mutex;
 use quirelog_format::{SessionId, ShardId};
+use quirelog_protocol::Store;
 use quirelog_protocol::control::{
     ClusterMap, ControlCommand, ControlReply, ControlRequest, ServerId, ServerInfo, SlotAssignment,
 };
 use quirelog_protocol::shard::ShardSequence;
-use quirelog_protocol::{Store, StoreError};
 use tokio::sync::Notify;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::load_meter::LoadMeter;
-
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-const HEARTBEATS_PER_LOAD_REPORT: u64 = 10;
 const REGISTRATION_WARNING_INTERVAL: Duration = Duration::from_secs(5);
-/// The control group elects a new leader within about two seconds.
-const CONTROL_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A group elects a new leader within about two seconds, and every shard is polled each second.
+const STORE_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAP_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// One version of the cluster map, prepared for routing.
@@ -62,7 +57,8 @@ pub struct Membership {
     routes_changed: Notify,
     /// By shard: the highest `ShardSequence` that this process has seen.
     known_sequences: Box<[AtomicU64]>,
-    last_control_reply_at: Mutex<Instant>,
+    /// From the control group or from any shard. Sessions commit without the control group.
+    last_store_reply_at: Mutex<Instant>,
 }
 
 impl Membership {
@@ -76,7 +72,7 @@ impl Membership {
             is_draining: AtomicBool::new(false),
             routes: ArcSwap::from_pointee(Routes::new(map)),
             routes_changed: Notify::new(),
-            last_control_reply_at: Mutex::new(Instant::now()),
+            last_store_reply_at: Mutex::new(Instant::now()),
         }
     }
 
@@ -92,6 +88,15 @@ impl Membership {
 
     pub fn observe_sequence(&self, shard: ShardId, sequence: ShardSequence) {
         self.known_sequences[usize::from(shard.0)].fetch_max(sequence.0, Ordering::Relaxed);
+        self.record_store_reply();
+    }
+
+    pub(super) fn record_store_reply(&self) {
+        *self.last_store_reply_at.lock() = Instant::now();
+    }
+
+    pub(super) fn get_info(&self) -> ServerInfo {
+        ServerInfo { is_draining: self.is_draining.load(Ordering::Relaxed), ..self.info.clone() }
     }
 
     pub async fn wait_for_routes(&self, mut condition: impl FnMut(&Routes) -> bool) {
@@ -118,8 +123,8 @@ impl Membership {
         let info = map.servers.get(&self.server).ok_or("this process is not a member of the cluster")?;
         if info.is_draining || self.is_draining.load(Ordering::Relaxed) {
             Err("this process is draining")
-        } else if self.last_control_reply_at.lock().elapsed() > CONTROL_SILENCE_TIMEOUT {
-            Err("the control group does not answer: it has no quorum, or this process is cut off from it")
+        } else if self.last_store_reply_at.lock().elapsed() > STORE_SILENCE_TIMEOUT {
+            Err("neither the control group nor any shard answers: they have no quorum, or this process is cut off")
         } else if map.slots.iter().any(|slot| slot.server.is_none()) {
             Err("some slots have no owner")
         } else {
@@ -145,7 +150,9 @@ impl Membership {
             self.routes.rcu(|current| if current.map.version < routes.map.version { &routes } else { current }.clone());
         let is_member = |routes: &Routes| routes.map.servers.contains_key(&self.server);
         if previous.map.version < routes.map.version && is_member(&previous) && !is_member(&routes) {
-            tracing::warn!("the control group removed this process; its next heartbeat registers it again");
+            tracing::warn!(
+                "the control group removed this process as silent, stalled or slow; it rejoins once it is healthy"
+            );
         }
         self.routes_changed.notify_waiters();
     }
@@ -154,36 +161,6 @@ impl Membership {
         loop {
             let known_version = self.get_routes().map.version;
             self.update_map(fetch_newer_map(store, known_version).await);
-        }
-    }
-
-    /// A heartbeat also registers the process, at its start and after a wrong suspicion.
-    pub async fn send_heartbeats(&self, store: &dyn Store, mut load_meter: LoadMeter<'_>) {
-        let mut ticks = interval(HEARTBEAT_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut slow_heartbeat = None;
-        for heartbeat_index in 0u64.. {
-            ticks.tick().await;
-            let is_report_due = heartbeat_index.is_multiple_of(HEARTBEATS_PER_LOAD_REPORT);
-            let load = if is_report_due { load_meter.take_load() } else { Vec::new() };
-            let info = ServerInfo { is_draining: self.is_draining.load(Ordering::Relaxed), ..self.info.clone() };
-            let mut heartbeat = store.call_control(ControlRequest::Heartbeat { server: self.server, info, load });
-            // A slow reply must not delay the next heartbeat. One is still awaited, so that a slow network is no outage.
-            match timeout(HEARTBEAT_INTERVAL, &mut heartbeat).await {
-                Ok(result) => self.record_heartbeat_result(result),
-                Err(_) => _ = slow_heartbeat.get_or_insert(heartbeat),
-            }
-            if let Some(result) = slow_heartbeat.as_mut().and_then(FutureExt::now_or_never) {
-                slow_heartbeat = None;
-                self.record_heartbeat_result(result);
-            }
-        }
-    }
-
-    fn record_heartbeat_result(&self, result: Result<ControlReply, StoreError>) {
-        match result {
-            Ok(_) => *self.last_control_reply_at.lock() = Instant::now(),
-            Err(error) => tracing::debug!(%error, "heartbeat failed"),
         }
     }
 }

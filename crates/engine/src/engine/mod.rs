@@ -2,6 +2,7 @@
 
 mod background;
 mod config;
+mod heartbeat;
 mod history;
 mod incarnation;
 mod load_meter;
@@ -202,9 +203,12 @@ impl Engine {
         let (heartbeat_runtime, heartbeat_store) =
             self.config.heartbeat_channel.clone().unwrap_or_else(|| (runtime.clone(), self.store.clone()));
         let worker_metrics = runtime.metrics();
+        let stall_meter = Arc::new(heartbeat::StallMeter::default());
+        let worker_stall_meter = stall_meter.clone();
+        self.spawn_task(&runtime, |_| async move { worker_stall_meter.record_progress().await });
         self.spawn_task(&heartbeat_runtime, |engine| async move {
             let load_meter = load_meter::LoadMeter::new(worker_metrics, &engine.runner.step_counts);
-            engine.membership.send_heartbeats(&*heartbeat_store, load_meter).await
+            heartbeat::send_heartbeats(&engine.membership, &*heartbeat_store, load_meter, &stall_meter).await
         });
         self.spawn_task(&runtime, |engine| async move { engine.membership.watch_map(&*engine.store).await });
         self.spawn_task(&runtime, |engine| async move { engine.history.watch_bucket(&engine.membership).await });

@@ -11,6 +11,7 @@ use crate::Route;
 use crate::cluster::{HotBudget, NewStore};
 use crate::database::{CloneOptions, ImportQuery};
 use crate::sessions::{ListQuery, MoveOptions};
+use crate::slot_map::{SlotMap, SlotMapQuery};
 use crate::snapshots::SnapshotOptions;
 use crate::transactions::JournalQuery;
 use crate::workflows::{Parameters as RouteParameters, StartBody};
@@ -134,6 +135,8 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::CancelWorkflow => define_operation("Cancel a workflow", WORKFLOW).with_key()
             .with_query::<RouteParameters>(&["force", "wait_ms"]),
         Route::ResumeWorkflow => define_operation("Resume a paused workflow", WORKFLOW),
+        Route::GetSlotMap => define_operation("Get the owner of each slot", refer_to::<SlotMap>())
+            .with_query::<SlotMapQuery>(&["known_version"]),
         Route::GetCluster => define_operation("Get the nodes and the use of both tiers", USAGE),
         Route::SetHotBudget => define_operation("Change the hot tier's budget", MAP)
             .with_body::<HotBudget>(),

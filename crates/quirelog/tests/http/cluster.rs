@@ -1,3 +1,5 @@
+use std::time::{Duration, Instant};
+
 use serde_json::json;
 
 use crate::harness::{Cluster, wait_until};
@@ -43,4 +45,32 @@ async fn drained_server_is_healthy_but_not_ready_and_still_forwards() {
     api.get("/healthz").await.expect_ok();
     api.get("/readyz").await.expect_error(503, "unavailable");
     assert_eq!(api.transact("a", &["SELECT 1"]).await.expect_ok()["lsn"], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slot_map_names_each_owner_unless_the_client_has_its_version() {
+    let cluster = Cluster::start(2).await;
+    let api = cluster.api(1);
+    cluster.create_ledger("a", 1).await;
+    let slot = api.get_status("a").await["slot"].as_u64().unwrap() as usize;
+    let map = api.get("/v1/slots?known_version=1").await.expect_ok();
+    assert_eq!(map["urls"][map["owners"][slot].as_u64().unwrap() as usize], api.url);
+    let known_map = api.get(&format!("/v1/slots?known_version={}", u64::MAX)).await.expect_ok();
+    assert_eq!((known_map.get("owners"), &known_map["urls"]), (None, &map["urls"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn server_stays_ready_while_sessions_commit_without_the_control_group() {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("a", 0).await;
+    cluster.nodes[0].link.is_control_cut.send_replace(true);
+    // Longer than the silence of the store after which a process is not ready.
+    let deadline = Instant::now() + Duration::from_secs(6);
+    wait_until(async || {
+        api.transact("a", &["SELECT 1"]).await.expect_ok();
+        api.get("/readyz").await.expect_ok();
+        Instant::now() > deadline
+    })
+    .await;
 }

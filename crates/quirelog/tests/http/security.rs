@@ -68,7 +68,7 @@ const CLUSTER_ROUTES: &[Route] = &[
     ("DELETE", "/v1/cluster/servers/absent", "", Scope::Admin, 404),
 ];
 
-const ANY_TOKEN_PATHS: [&str; 2] = ["/v1/sessions", "/openapi.json"];
+const ANY_TOKEN_PATHS: [&str; 3] = ["/v1/sessions", "/v1/slots", "/openapi.json"];
 const PUBLIC_PATHS: [&str; 2] = ["/healthz", "/readyz"];
 
 const BOOKS: &str = "/v1/sessions/acme%2Fbooks";

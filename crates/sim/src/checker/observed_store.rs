@@ -98,8 +98,9 @@ impl Store for ObservedStore {
 
     fn call_control(&self, mut request: ControlRequest) -> StoreFuture<ControlReply> {
         // The engine measures its load in real CPU time.
-        if let ControlRequest::Heartbeat { load, .. } = &mut request {
+        if let ControlRequest::Heartbeat { load, health, .. } = &mut request {
             load.iter_mut().for_each(|(_, load)| *load = self.scenario.world.draw_number(0..FULL_LOAD.into()) as u32);
+            health.load = 0;
         }
         self.client.call_control(request)
     }

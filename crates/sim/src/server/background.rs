@@ -12,7 +12,12 @@ impl Server {
     pub(super) async fn send_heartbeats(self: Arc<Self>) {
         let info = ServerInfo { name: format!("{:?}", self.host), url: String::new(), is_draining: false };
         loop {
-            let heartbeat = ControlRequest::Heartbeat { server: self.id, info: info.clone(), load: Vec::new() };
+            let heartbeat = ControlRequest::Heartbeat {
+                server: self.id,
+                info: info.clone(),
+                load: Vec::new(),
+                health: Default::default(),
+            };
             drop(self.store.call_control(heartbeat).await);
             self.world.sleep_randomly(100..200).await;
         }

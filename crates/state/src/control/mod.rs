@@ -3,6 +3,7 @@
 //! The map's version rises exactly when the map changes, and a slot's version is the map version at which it last
 //! moved. Only the identity is needed for safety: a wrong decision only makes a session change its owner.
 
+mod health;
 mod load;
 mod placement;
 mod slots;

@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 
 use quirelog_format::{SLOT_COUNT, SlotId};
-use quirelog_protocol::control::{ControlCommand, NodeId, ServerId, ServerInfo};
+use quirelog_protocol::control::{ControlCommand, NodeId, ServerHealth, ServerId, ServerInfo};
 
 use super::ControlMachine;
+use super::health::HealthMonitor;
 use super::load::LoadBalancer;
 use super::slots::plan_count_moves;
 
@@ -26,7 +27,7 @@ const SLOT_PIN_TIMEOUT_MS: u64 = 600_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SupervisorConfig {
-    /// Silence after which a serving process is removed.
+    /// Silence after which a serving process is removed. A stall of its workers may last twice as long.
     pub server_timeout_ms: u64,
     /// Silence after which a store node's replicas are placed elsewhere.
     pub store_timeout_ms: u64,
@@ -59,6 +60,7 @@ pub struct ControlSupervisor {
     membership: (usize, u64),
     next_rebalance_ms: u64,
     load_balancer: LoadBalancer,
+    health_monitor: HealthMonitor,
     recent_proposals: Vec<(u64, ControlCommand)>,
 }
 
@@ -74,14 +76,23 @@ impl ControlSupervisor {
             membership: (0, 0),
             next_rebalance_ms: 0,
             load_balancer: LoadBalancer::new(),
+            health_monitor: HealthMonitor::new(config.server_timeout_ms.saturating_mul(2)),
             recent_proposals: Vec::new(),
         }
     }
 
-    pub fn record_heartbeat(&mut self, now_ms: u64, server: ServerId, info: ServerInfo, load: &[(SlotId, u32)]) {
+    pub fn record_heartbeat(
+        &mut self,
+        now_ms: u64,
+        server: ServerId,
+        info: ServerInfo,
+        load: &[(SlotId, u32)],
+        health: ServerHealth,
+    ) {
         self.last_heartbeat_ms = now_ms;
         self.servers.insert(server, ServerContact { heard_at_ms: now_ms, info: Some(info), is_disconnected: false });
         self.load_balancer.record_load(load);
+        self.health_monitor.record_health(server, health);
     }
 
     /// The connection that carried the last heartbeat of `server` has closed.
@@ -127,17 +138,23 @@ impl ControlSupervisor {
             self.servers.entry(server).or_insert(ServerContact::new(now_ms));
         }
         let timeout_ms = self.config.server_timeout_ms;
+        let is_alive = |contact: &ServerContact| {
+            !contact.is_disconnected && now_ms.saturating_sub(contact.heard_at_ms) < timeout_ms
+        };
+        let live_servers = self.servers.iter().filter(|(_, contact)| is_alive(contact)).map(|(&server, _)| server);
+        self.health_monitor.update_exclusions(now_ms, &machine.map, live_servers);
         self.servers.retain(|&server, contact| {
-            let is_alive = !contact.is_disconnected && now_ms.saturating_sub(contact.heard_at_ms) < timeout_ms;
+            let is_alive = is_alive(contact);
+            let may_serve = is_alive && !self.health_monitor.is_excluded(server);
             let member = members.get(&server);
             match (member, &contact.info) {
-                (Some(_), _) if !is_alive => commands.push(ControlCommand::RemoveServer(server)),
+                (Some(_), _) if !may_serve => commands.push(ControlCommand::RemoveServer(server)),
                 (Some(member), Some(info)) if info.is_draining && !member.is_draining => {
                     commands.push(ControlCommand::DrainServer(server));
                 }
                 // Waiting for a namesake to go keeps two live processes from replacing each other in turn.
                 (None, Some(info))
-                    if is_alive && !info.is_draining && members.values().all(|member| member.name != info.name) =>
+                    if may_serve && !info.is_draining && members.values().all(|member| member.name != info.name) =>
                 {
                     commands.push(ControlCommand::AddServer { server, info: info.clone() });
                 }

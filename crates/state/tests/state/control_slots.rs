@@ -17,11 +17,13 @@ pub fn create_server_info(server: u64) -> ServerInfo {
 }
 
 /// A control leader, and servers that send it a heartbeat every 100 ms.
-struct Cluster {
-    machine: ControlMachine,
+pub struct Cluster {
+    pub machine: ControlMachine,
     supervisor: ControlSupervisor,
     now_ms: u64,
-    live_servers: BTreeMap<u64, ServerInfo>,
+    pub live_servers: BTreeMap<u64, ServerInfo>,
+    /// By server. The others report the default.
+    pub health: BTreeMap<u64, ServerHealth>,
     /// Per heartbeat.
     load: Vec<(SlotId, u32)>,
     /// It reports twice the load for the same slots.
@@ -29,12 +31,13 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn start(server_count: u64) -> Self {
+    pub fn start(server_count: u64) -> Self {
         let mut cluster = Self {
             machine: ControlMachine::create(ClusterSettings { shard_count: SHARD_COUNT, ..SETTINGS }, BTreeMap::new()),
             supervisor: ControlSupervisor::new(SupervisorConfig::default()),
             now_ms: 0,
             live_servers: (0..server_count).map(|server| (server, create_server_info(server))).collect(),
+            health: BTreeMap::new(),
             load: Vec::new(),
             slow_server: None,
         };
@@ -42,7 +45,7 @@ impl Cluster {
         cluster
     }
 
-    fn run_for(&mut self, duration_ms: u64) {
+    pub fn run_for(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms / 100 {
             self.now_ms += 100;
             let map = self.get_map();
@@ -51,7 +54,8 @@ impl Cluster {
                     |(slot, _): &(SlotId, u32)| map.slots[usize::from(slot.0)].server == Some(ServerId(server));
                 let cost = if self.slow_server == Some(server) { 2 } else { 1 };
                 let load: Vec<_> = self.load.iter().map(|&(slot, load)| (slot, cost * load)).filter(is_owned).collect();
-                self.supervisor.record_heartbeat(self.now_ms, ServerId(server), info.clone(), &load);
+                let health = self.health.get(&server).copied().unwrap_or_default();
+                self.supervisor.record_heartbeat(self.now_ms, ServerId(server), info.clone(), &load, health);
             }
             self.tick_supervisor();
         }
@@ -63,7 +67,7 @@ impl Cluster {
         }
     }
 
-    fn get_map(&self) -> Arc<ClusterMap> {
+    pub fn get_map(&self) -> Arc<ClusterMap> {
         self.machine.get_map().clone()
     }
 
@@ -75,7 +79,7 @@ impl Cluster {
             .collect()
     }
 
-    fn assert_balanced(&self) {
+    pub fn assert_balanced(&self) {
         let share = usize::from(SLOT_COUNT) / self.live_servers.len();
         for &server in self.live_servers.keys() {
             let slots = self.get_slots(server);
@@ -273,7 +277,13 @@ fn run_skewed_load(exponent: f64, minute_count: usize) -> Vec<(usize, f64)> {
         for _ in 0..60 {
             let counts = step_counts.iter().map(|count| LOAD_PER_STEP * count.sample(&mut random) as u32);
             let load: Vec<_> = (0..).map(SlotId).zip(counts).collect();
-            cluster.supervisor.record_heartbeat(cluster.now_ms, ServerId(0), create_server_info(0), &load);
+            cluster.supervisor.record_heartbeat(
+                cluster.now_ms,
+                ServerId(0),
+                create_server_info(0),
+                &load,
+                ServerHealth::default(),
+            );
             let version = cluster.get_map().version;
             cluster.run_for(1_000);
             move_count += cluster.get_map().slots.iter().filter(|slot| slot.version > version).count();

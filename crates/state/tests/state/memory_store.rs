@@ -32,7 +32,12 @@ async fn watcher_sees_registration_and_disconnection() {
     assert_eq!(store.call_control(ControlRequest::WatchMap { known_version: 1 }).await, Ok(ControlReply::Done));
     let watch = store.call_control(ControlRequest::WatchMap { known_version: 1 });
     store
-        .call_control(ControlRequest::Heartbeat { server, info: create_server_info(1), load: Vec::new() })
+        .call_control(ControlRequest::Heartbeat {
+            server,
+            info: create_server_info(1),
+            load: Vec::new(),
+            health: Default::default(),
+        })
         .await
         .unwrap();
     let map = expect_reply!(watch.await, ControlReply::Map(map) => map);

@@ -64,8 +64,8 @@ impl Replica {
                 });
             }
             ControlRequest::WatchMap { .. } => {}
-            ControlRequest::Heartbeat { server, info, load } => {
-                control.supervisor.record_heartbeat(context.get_now_ms(), server, info, &load);
+            ControlRequest::Heartbeat { server, info, load, health } => {
+                control.supervisor.record_heartbeat(context.get_now_ms(), server, info, &load, health);
                 control.connections.insert(server, connection);
                 responder(ResponseBody::Control(Ok(ControlReply::Done)));
             }

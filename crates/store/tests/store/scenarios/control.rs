@@ -11,7 +11,12 @@ use super::cluster::{CONNECTION, Cluster};
 
 fn create_heartbeat(server: u64) -> RequestBody {
     let info = ServerInfo { name: format!("server-{server}"), url: "http://server".to_owned(), is_draining: false };
-    RequestBody::Control(ControlRequest::Heartbeat { server: ServerId(server), info, load: Vec::new() })
+    RequestBody::Control(ControlRequest::Heartbeat {
+        server: ServerId(server),
+        info,
+        load: Vec::new(),
+        health: Default::default(),
+    })
 }
 
 /// Returns the control group's leader.

@@ -1,0 +1,131 @@
+//! Decides which serving processes are *excluded*: they send heartbeats, but get no slots.
+//!
+//! A process is excluded when its workers have stalled, or when its round trips to the store are far slower than those of
+//! its peers. The comparison is with the peers in the same round, so a slow store or network excludes nobody. Slowness
+//! from load is left to the load balancer, because the load would follow the slots. journal/unhealthy-servers.md has the
+//! options and the measurements.
+
+use std::collections::BTreeMap;
+
+use quirelog_protocol::control::{ClusterMap, FULL_LOAD, ServerHealth, ServerId};
+
+const ROUND_DURATION_MS: u64 = 1_000;
+/// A process's round is slow if its longest round trip exceeds this percentage of the peers' median, plus the margin.
+const SLOW_PERCENT: u64 = 150;
+const SLOW_MARGIN_MS: u64 = 30;
+/// A process is slow after `SLOW_ROUND_COUNT` slow rounds among the last `WINDOW_ROUND_COUNT`.
+const SLOW_ROUND_COUNT: u32 = 4;
+const WINDOW_ROUND_COUNT: u32 = 6;
+/// The consecutive healthy rounds that end an exclusion. The number doubles with each further exclusion.
+const RECOVERY_ROUND_COUNT: u64 = 20;
+const MAX_RECOVERY_DOUBLING_COUNT: u32 = 4;
+/// Earlier exclusions, and a process that has stopped reporting, are forgotten after this many rounds.
+const MEMORY_ROUND_COUNT: u64 = 600;
+/// At most one in this many processes is excluded for being slow, but always one of two.
+const MAX_EXCLUDED_DIVISOR: usize = 3;
+const SATURATED_LOAD: u64 = FULL_LOAD as u64 * 4 / 5;
+
+pub struct HealthMonitor {
+    stall_timeout_ms: u64,
+    round: u64,
+    round_ends_at_ms: u64,
+    servers: BTreeMap<ServerId, ServerRecord>,
+}
+
+#[derive(Default)]
+struct ServerRecord {
+    /// From the last heartbeat, except that `round_trip_ms` is the maximum of this round.
+    health: ServerHealth,
+    last_report_round: u64,
+    /// A bit for each round of the window. The lowest is the last.
+    slow_rounds: u32,
+    healthy_round_count: u64,
+    exclusion_count: u32,
+    is_excluded: bool,
+}
+
+impl HealthMonitor {
+    pub fn new(stall_timeout_ms: u64) -> Self {
+        Self { stall_timeout_ms, round: 0, round_ends_at_ms: 0, servers: BTreeMap::new() }
+    }
+
+    pub fn record_health(&mut self, server: ServerId, health: ServerHealth) {
+        let record = self.servers.entry(server).or_default();
+        record.health = ServerHealth { round_trip_ms: health.round_trip_ms.max(record.health.round_trip_ms), ..health };
+        record.last_report_round = self.round;
+    }
+
+    pub fn is_excluded(&self, server: ServerId) -> bool {
+        self.servers.get(&server).is_some_and(|record| record.is_excluded)
+    }
+
+    /// `live_servers` are those whose heartbeats arrive.
+    pub fn update_exclusions(&mut self, now_ms: u64, map: &ClusterMap, live_servers: impl Iterator<Item = ServerId>) {
+        // A removal would end an operator's drain.
+        let is_draining = |server: &ServerId| map.servers.get(server).is_some_and(|info| info.is_draining);
+        let candidates: Vec<_> =
+            live_servers.filter(|server| self.servers.contains_key(server) && !is_draining(server)).collect();
+        if now_ms >= self.round_ends_at_ms {
+            self.round_ends_at_ms = now_ms + ROUND_DURATION_MS;
+            self.finish_round(&candidates);
+        }
+        for &server in &candidates {
+            let is_excluded = self.should_exclude(server, &candidates);
+            self.servers.entry(server).and_modify(|record| {
+                if is_excluded && !record.is_excluded {
+                    (record.exclusion_count, record.healthy_round_count) = (record.exclusion_count + 1, 0);
+                }
+                record.is_excluded = is_excluded;
+            });
+        }
+    }
+
+    fn should_exclude(&self, server: ServerId, candidates: &[ServerId]) -> bool {
+        let record = &self.servers[&server];
+        let is_slow = record.slow_rounds.count_ones() >= SLOW_ROUND_COUNT;
+        let doubling_count = record.exclusion_count.saturating_sub(1).min(MAX_RECOVERY_DOUBLING_COUNT);
+        let is_recovering = record.is_excluded && record.healthy_round_count < RECOVERY_ROUND_COUNT << doubling_count;
+        if !self.is_stalled(record) && !is_slow && !is_recovering {
+            return false;
+        }
+        let peers = candidates.iter().filter(|&&peer| peer != server).map(|peer| &self.servers[peer]);
+        let (serving, unavailable): (Vec<_>, Vec<_>) =
+            peers.partition(|peer| !peer.is_excluded && !self.is_stalled(peer));
+        if serving.is_empty() || self.is_stalled(record) {
+            return !serving.is_empty();
+        }
+        // Slow steps are better than an overload of the other processes.
+        let total_load: u64 = serving.iter().chain([&record]).map(|record| u64::from(record.health.load)).sum();
+        let has_capacity = total_load <= SATURATED_LOAD * serving.len() as u64;
+        unavailable.len() < (candidates.len() / MAX_EXCLUDED_DIVISOR).max(1) && (has_capacity || record.is_excluded)
+    }
+
+    fn is_stalled(&self, record: &ServerRecord) -> bool {
+        u64::from(record.health.stall_ms) >= self.stall_timeout_ms
+    }
+
+    fn finish_round(&mut self, candidates: &[ServerId]) {
+        let mut round_trips_ms: Vec<_> =
+            candidates.iter().map(|server| u64::from(self.servers[server].health.round_trip_ms)).collect();
+        round_trips_ms.sort_unstable();
+        // For a process above it, this is the median of the others, or the higher of the two middle values.
+        let median_ms = round_trips_ms.get(candidates.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        let (round, stall_timeout_ms) = (self.round, self.stall_timeout_ms);
+        self.round += 1;
+        self.servers.retain(|_, record| {
+            let round_trip_ms = u64::from(std::mem::take(&mut record.health.round_trip_ms));
+            let is_slow = round_trip_ms > median_ms * SLOW_PERCENT / 100 + SLOW_MARGIN_MS
+                && u64::from(record.health.load) < SATURATED_LOAD;
+            let is_responsive =
+                record.last_report_round == round && u64::from(record.health.stall_ms) < stall_timeout_ms;
+            // One slow round alone is noise, which must not keep a process excluded.
+            let is_healthy = is_responsive && !(is_slow && record.slow_rounds != 0);
+            record.slow_rounds = (record.slow_rounds << 1 | u32::from(is_slow)) % (1 << WINDOW_ROUND_COUNT);
+            record.healthy_round_count = if is_healthy { record.healthy_round_count + 1 } else { 0 };
+            if record.healthy_round_count >= MEMORY_ROUND_COUNT {
+                record.exclusion_count = 0;
+            }
+            round < record.last_report_round + MEMORY_ROUND_COUNT
+        });
+    }
+}

@@ -1,0 +1,121 @@
+//! Which serving processes lose their slots for being stalled or slow.
+
+use quirelog_protocol::control::{ControlCommand, FULL_LOAD, ServerHealth, ServerId};
+
+use crate::control_slots::Cluster;
+
+const HEALTHY: ServerHealth = ServerHealth { round_trip_ms: 1, stall_ms: 0, load: 0 };
+const SLOW: ServerHealth = ServerHealth { round_trip_ms: 51, ..HEALTHY };
+const STALLED: ServerHealth = ServerHealth { stall_ms: 1_600, ..HEALTHY };
+
+impl Cluster {
+    fn run_with_health(&mut self, duration_ms: u64, health: &[ServerHealth]) -> Vec<u64> {
+        self.health = (0..).zip(health.iter().copied()).collect();
+        self.run_for(duration_ms);
+        let map = self.get_map();
+        assert!(map.slots.iter().all(|slot| slot.server.is_some()), "every slot has an owner");
+        self.live_servers.keys().copied().filter(|&server| !map.servers.contains_key(&ServerId(server))).collect()
+    }
+
+    /// Asserts that the map does not change for a minute.
+    fn assert_stable(&mut self, health: &[ServerHealth]) {
+        let map = self.get_map();
+        self.run_with_health(60_000, health);
+        assert_eq!(self.get_map().version, map.version);
+    }
+}
+
+#[test]
+fn slow_server_loses_its_slots_and_returns_once_it_has_recovered() {
+    for server_count in [2, 3, 60] {
+        let mut cluster = Cluster::start(server_count);
+        assert_eq!(cluster.run_with_health(5_000, &[SLOW]), [0]);
+        cluster.assert_stable(&[SLOW]);
+        assert_eq!(cluster.run_with_health(19_000, &[]), [0]);
+        assert!(cluster.run_with_health(15_000, &[]).is_empty());
+        cluster.assert_balanced();
+    }
+}
+
+#[test]
+fn occasional_slow_round_trips_exclude_a_server_only_if_most_seconds_have_one() {
+    for (period_ms, expected_excluded) in [(1_000, &[0][..]), (3_000, &[])] {
+        let mut cluster = Cluster::start(3);
+        for _ in 0..5 {
+            cluster.run_with_health(100, &[ServerHealth { round_trip_ms: 100, ..HEALTHY }]);
+            cluster.run_with_health(period_ms - 100, &[]);
+        }
+        assert_eq!(cluster.run_with_health(0, &[]), expected_excluded);
+    }
+}
+
+#[test]
+fn nothing_moves_when_most_servers_are_slow_or_all_are_stalled() {
+    for health in [[SLOW; 3], [SLOW, SLOW, HEALTHY], [STALLED; 3]] {
+        Cluster::start(3).assert_stable(&health);
+    }
+    Cluster::start(1).assert_stable(&[STALLED]);
+}
+
+#[test]
+fn at_most_a_third_of_the_servers_is_excluded_for_being_slow() {
+    let mut cluster = Cluster::start(60);
+    assert_eq!(cluster.run_with_health(8_000, &[SLOW; 29]).len(), 20);
+    cluster.assert_stable(&[SLOW; 29]);
+}
+
+#[test]
+fn slow_server_stays_if_it_is_saturated_or_the_others_would_be() {
+    let set_load = |health, percent: u32| ServerHealth { load: FULL_LOAD / 100 * percent, ..health };
+    Cluster::start(3).assert_stable(&[set_load(SLOW, 90)]);
+    Cluster::start(3).assert_stable(&[SLOW, HEALTHY, HEALTHY].map(|health| set_load(health, 60)));
+    let health = [SLOW, HEALTHY, HEALTHY].map(|health| set_load(health, 50));
+    assert_eq!(Cluster::start(3).run_with_health(5_000, &health), [0]);
+}
+
+#[test]
+fn stalled_servers_lose_their_slots_at_once() {
+    let mut cluster = Cluster::start(3);
+    cluster.assert_stable(&[ServerHealth { stall_ms: 1_500, ..HEALTHY }]);
+    assert_eq!(cluster.run_with_health(100, &[STALLED, STALLED]), [0, 1]);
+    cluster.assert_stable(&[STALLED, STALLED]);
+}
+
+#[test]
+fn each_further_exclusion_lasts_twice_as_long() {
+    let mut cluster = Cluster::start(3);
+    for duration_ms in [20_000, 40_000, 80_000] {
+        assert_eq!(cluster.run_with_health(100, &[STALLED]), [0]);
+        assert_eq!(cluster.run_with_health(duration_ms - 2_000, &[]), [0]);
+        assert!(cluster.run_with_health(4_000, &[]).is_empty());
+    }
+}
+
+#[test]
+fn excluded_server_returns_when_the_others_fail() {
+    let mut cluster = Cluster::start(2);
+    assert_eq!(cluster.run_with_health(5_000, &[SLOW]), [0]);
+    assert_eq!(cluster.run_with_health(200, &[SLOW, STALLED]), [1]);
+
+    let mut cluster = Cluster::start(2);
+    assert_eq!(cluster.run_with_health(5_000, &[SLOW]), [0]);
+    cluster.live_servers.remove(&1);
+    assert!(cluster.run_with_health(1_000, &[SLOW]).is_empty());
+}
+
+#[test]
+fn silence_does_not_end_an_exclusion() {
+    let mut cluster = Cluster::start(3);
+    cluster.run_with_health(5_000, &[SLOW]);
+    let info = cluster.live_servers.remove(&0).unwrap();
+    cluster.run_for(30_000);
+    cluster.live_servers.insert(0, info);
+    cluster.assert_stable(&[SLOW]);
+}
+
+#[test]
+fn drained_server_stays_drained_when_it_is_slow() {
+    let mut cluster = Cluster::start(3);
+    cluster.machine.apply(ControlCommand::DrainServer(ServerId(0))).unwrap();
+    cluster.assert_stable(&[SLOW]);
+}
