@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use quick_cache::sync::Cache;
+use quirelog_random::Backoff;
 use reqwest::header::{CONTENT_TYPE, HeaderName, RETRY_AFTER};
 use reqwest::{Body, Method, RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use crate::backoff::Backoff;
 use crate::endpoint::Endpoint;
 use crate::router::Router;
 use crate::throttle::Throttle;
@@ -24,10 +24,10 @@ const BOUND_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-bound-seque
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const OVERLOAD_SCOPE: HeaderName = HeaderName::from_static("quirelog-overload-scope");
 const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
-const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 /// As the server's `Retry-After`.
 const THROTTLED_RETRY_DELAY: Duration = Duration::from_secs(1);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct ClientOptions {
@@ -236,7 +236,8 @@ impl Client {
             if matches!(&error, Error::Transport { source, .. } if source.is_timeout()) {
                 attempt_timeout *= 2;
             }
-            let delay = backoff.take_delay(retry_after);
+            // Without jitter, requests that were refused together would return together.
+            let delay = backoff.draw_delay().max(retry_after.mul_f64(rand::random_range(1.0..2.0)));
             let is_retry_safe = request.is_idempotent || !may_have_committed;
             if !error.is_retryable() || !is_retry_safe || !has_time_for(delay) {
                 return Err(if may_have_committed { error.with_unknown_outcome() } else { error });

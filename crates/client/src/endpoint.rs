@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use quirelog_random::Backoff;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
-use crate::backoff::Backoff;
 use crate::pools::Pools;
 
 /// A request is late, and a process is probed, after this long without a reply.
@@ -20,7 +20,7 @@ pub(crate) const LATE_REPLY_DELAY: Duration = Duration::from_millis(100);
 const PROBE_TICK_COUNT: u32 = 4;
 const PROBE_TICK: Duration = Duration::from_millis(45);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_PROBE_DELAY: Duration = Duration::from_secs(5);
+const MAX_PROBE_DELAY: Duration = Duration::from_secs(10);
 const SHARED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -187,7 +187,7 @@ impl Probe {
         } else {
             suspect_if_silent();
             let mut state = endpoint.state.lock();
-            state.next_probe_at = Instant::now() + state.probe_backoff.take_delay(Duration::ZERO);
+            state.next_probe_at = Instant::now() + state.probe_backoff.draw_delay();
         }
     }
 }

@@ -18,7 +18,6 @@
 //! # }
 //! ```
 
-mod backoff;
 mod client;
 mod endpoint;
 mod error;

@@ -10,7 +10,6 @@ from urllib.parse import quote
 
 import httpx
 
-from .router import Router
 from .transport import Transport
 from .values import Reply, Statement, Workflow, decode_reply, decode_workflow, encode_statement
 
@@ -106,8 +105,8 @@ class Client:
         limits = httpx.Limits(max_connections=None, max_keepalive_connections=None)
         tls_context = ssl.create_default_context(cafile=ca_file)
         self._http = httpx.Client(headers=headers, verify=tls_context, limits=limits, trust_env=False)
-        router = Router(self._http, [urls] if isinstance(urls, str) else urls, uses_only_given_urls)
-        self._transport = Transport(self._http, router, timeout_s, retry_timeout_s)
+        urls = [urls] if isinstance(urls, str) else urls
+        self._transport = Transport(self._http, urls, timeout_s, retry_timeout_s, uses_only_given_urls)
 
     def get_session(self, session_id: str) -> Session:
         """Sends nothing: the first successful write creates the session."""

@@ -1,6 +1,7 @@
 """Sending one idempotent request: its attempts, and what is known about their outcome."""
 
 import time
+from collections.abc import Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from decimal import Decimal
 from functools import partial
@@ -57,9 +58,16 @@ def has_succeeded(attempt: Future[httpx.Response]) -> bool:
 
 
 class Transport:
-    def __init__(self, http: httpx.Client, router: Router, timeout_s: float, retry_timeout_s: float) -> None:
+    def __init__(
+        self,
+        http: httpx.Client,
+        urls: Sequence[str],
+        timeout_s: float,
+        retry_timeout_s: float,
+        uses_only_given_urls: bool = False,
+    ) -> None:
         self._http = http
-        self._router = router
+        self._router = Router(http, urls, uses_only_given_urls)
         self._timeout_s = timeout_s
         self._retry_timeout_s = retry_timeout_s
         # Only sessions that were once deleted have an entry.
