@@ -54,6 +54,7 @@ impl Pages {
         config: PagesConfig,
     ) -> io::Result<Self> {
         let pack_store = PackStore::new(store.clone(), bulk, settings.cluster_id, config.read.clone())?;
+        pack_store.start_disk_cache_sweeps(settings.shard_count);
         let open_pacer = Arc::new(OpenPacer::new(config.max_opens_per_s));
         Ok(Self(Arc::new(Services {
             credit: Credit::new(&store, server, &settings),

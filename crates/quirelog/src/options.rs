@@ -42,9 +42,13 @@ pub struct ServeOptions {
     /// Memory for cached pack pages
     #[arg(long, env = "QUIRELOG_MEMORY_CACHE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "192MiB")]
     pub memory_cache: u64,
-    /// Disk space for cached bulk blocks, under --cache-dir
-    #[arg(long, env = "QUIRELOG_DISK_CACHE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "4GiB")]
-    pub disk_cache: u64,
+    /// Disk space for the local copy of sessions, under --cache-dir. 0 turns it off [default: four fifths of the free
+    /// space, shared with other serving processes on the disk]
+    #[arg(long, env = "QUIRELOG_DISK_CACHE", value_name = "SIZE", value_parser = parse_size_bytes)]
+    pub disk_cache: Option<u64>,
+    /// Bytes a second that all serving processes together may download to complete their local copies. 0 turns that off
+    #[arg(long, env = "QUIRELOG_FILL_RATE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "512MiB")]
+    pub fill_rate: u64,
     /// Memory for the pages that open sessions changed since their last checkpoint
     #[arg(long, env = "QUIRELOG_TAIL_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "384MiB")]
     pub tail_memory: u64,
@@ -146,11 +150,12 @@ impl ServeOptions {
         config.pages.max_opens_per_s = self.max_open_rate.get();
         config.pages.tail_memory_bytes = self.tail_memory;
         config.pages.read.memory_cache_bytes = self.memory_cache;
+        config.pages.read.fill_cluster_bytes_per_s = self.fill_rate;
         if let Some(directory) = &self.cache_dir {
             std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
             config.pool.temporary_directory = directory.clone();
             let disk_cache = DiskCacheConfig { directory: directory.clone(), size_bytes: self.disk_cache };
-            config.pages.read.disk_cache = (self.disk_cache > 0).then_some(disk_cache);
+            config.pages.read.disk_cache = (self.disk_cache != Some(0)).then_some(disk_cache);
         }
         Ok(config)
     }

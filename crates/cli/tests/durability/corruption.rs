@@ -66,9 +66,9 @@ async fn flipped_bit_in_the_cache_file_is_repaired_from_bulk_storage() {
         bulk.get_stats().await.unwrap().get_count - initial_count
     };
     wait_until("the disk cache serves a whole scan", async || (count_scan_requests().await == 0).then_some(())).await;
-    let cache_file = cluster.find_node("server-0").unwrap().cache_dir.clone().unwrap().join("bulk-blocks");
-    for offset in (0..cache_file.metadata().unwrap().len()).step_by(4096) {
-        flip_bit(&cache_file, offset);
+    let cache_directory = cluster.find_node("server-0").unwrap().cache_dir.clone().unwrap();
+    for path in list_files(&cache_directory) {
+        (0..path.metadata().unwrap().len()).step_by(4096).for_each(|offset| flip_bit(&path, offset));
     }
     assert!(count_scan_requests().await > 0, "the scan did not read the damaged cache file");
 }

@@ -42,10 +42,11 @@ pub async fn resume_cluster(cluster: &mut TestCluster) {
     cluster.wait_until_ready().await.unwrap();
 }
 
-/// Kills and starts every serving process, which discards all cached pages.
+/// Kills and starts every serving process, with empty caches.
 pub async fn restart_servers(cluster: &mut TestCluster) {
     for server in cluster.list_nodes(Role::Server) {
         cluster.kill_node(&server.name).unwrap();
+        std::fs::remove_dir_all(server.cache_dir.as_ref().unwrap()).unwrap();
         cluster.start_node(&server.name).unwrap();
     }
     cluster.wait_until_ready().await.unwrap();

@@ -197,6 +197,7 @@ pub async fn close_unused_sessions(engine: Arc<Engine>) {
             max_idle_ticks = if is_full { max_idle_ticks / 4 } else { (max_idle_ticks + 1).min(MAX_IDLE_TICKS) };
         }
         let routes = engine.membership.get_routes().clone();
+        engine.pages.pack_store().set_server_count(routes.map.servers.len());
         let is_idle = |session: &Arc<Session>| {
             let idle_ticks = tick.saturating_sub(session.last_used_tick.load(Ordering::Relaxed));
             Arc::strong_count(session) == 1

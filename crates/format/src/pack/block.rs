@@ -82,6 +82,14 @@ pub struct EncodedBlock {
 }
 
 impl EncodedBlock {
+    pub fn block(&self) -> &Block {
+        &self.block
+    }
+
+    pub fn iterate_page_numbers(&self) -> impl Iterator<Item = PageNumber> {
+        self.numbers.iter().copied().map(PageNumber)
+    }
+
     /// Compresses `pages`, then decompresses the result and compares it with them.
     pub fn encode(pages: &[Page], page_size: u32, compression: Compression) -> Result<Self, FormatError> {
         check_page_size(page_size)?;

@@ -91,11 +91,9 @@ impl PackIndex {
         let mut bytes = vec![VERSION, self.compression as u8];
         bytes.extend_from_slice(&self.page_size.to_le_bytes());
         bytes.extend_from_slice(&self.pages_per_block.to_le_bytes());
-        let mut start_offset = 0;
-        for block in &self.blocks {
-            bytes.extend_from_slice(&((block.end_offset - start_offset) as u32).to_le_bytes());
+        for (block, size_bytes) in self.blocks.iter().zip(self.iterate_block_sizes()) {
+            bytes.extend_from_slice(&size_bytes.to_le_bytes());
             bytes.extend_from_slice(&block.hash.to_le_bytes());
-            start_offset = block.end_offset;
         }
         self.pages.serialize_into(&mut bytes).expect("writing to a Vec cannot fail");
         bytes
@@ -130,6 +128,12 @@ impl PackIndex {
     pub fn get_byte_range(&self, blocks: Range<u32>) -> Range<u64> {
         let get_offset = |index: u32| index.checked_sub(1).map_or(0, |last| self.blocks[last as usize].end_offset);
         get_offset(blocks.start)..get_offset(blocks.end)
+    }
+
+    /// The stored size of each block, in bytes.
+    pub fn iterate_block_sizes(&self) -> impl Iterator<Item = u32> {
+        let ranges = (0..self.block_count()).map(|block_index| self.get_byte_range(block_index..block_index + 1));
+        ranges.map(|range| (range.end - range.start) as u32)
     }
 
     /// Checks `bytes` against the hash of block `block_index`, which must be below `block_count()`.

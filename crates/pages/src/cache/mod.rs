@@ -4,8 +4,8 @@
 mod disk;
 mod memory;
 
-pub(crate) use disk::DiskCache;
 pub use disk::DiskCacheConfig;
+pub(crate) use disk::{CachedPack, DiskCache, DraftPack};
 pub(crate) use memory::MemoryCache;
 use quirelog_format::{PackId, PackInfo};
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
-use quirelog_format::{PackId, PackInfo, Page, PageNumber, PageSource, Tier};
+use quirelog_format::{PackId, PackInfo, Page, PageNumber, Tier};
 use quirelog_protocol::shard::EditKind;
 use roaring::RoaringBitmap;
 
@@ -102,7 +102,7 @@ impl<'a> MergeInput<'a> {
 
     /// The cache is keyed by pack, so the pages in use must move with a merge.
     pub fn is_page_in_memory(&self, number: PageNumber) -> bool {
-        self.view.read_page(number).is_ok()
+        self.view.0.tail.get_version(number).is_some() || self.view.0.packs.get_page_from_memory(number).is_some()
     }
 
     pub async fn write_packs(mut self, mut builder: PackBuilder<'_>) -> Result<Vec<BuiltPack>> {

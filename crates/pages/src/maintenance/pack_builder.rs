@@ -169,7 +169,8 @@ async fn create_writer(session: &Session, tier: Tier, page_size: u32, hot_option
             let hold = session.reserve_pack().await?;
             quirelog_faults::reach("upload.reserved");
             let writer = session.services.pack_store.create_bulk_pack(session.ownership.uid, hold.id, page_size);
-            Writer::Bulk { writer: Box::new(writer), hold }
+            let packs = session.state.lock().snapshot.as_ref().map(|snapshot| snapshot.packs.clone());
+            Writer::Bulk { writer: Box::new(writer.inherit_use_counts(packs)), hold }
         }
     })
 }

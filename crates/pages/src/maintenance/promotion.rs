@@ -65,7 +65,7 @@ impl Session {
             let is_offered = promoted_pages.contains(number.0) || warm_pages.contains(number.0);
             if !is_offered
                 && number.0 <= view.0.state.page_count
-                && let Some(page) = view.0.packs.try_read_page(number)
+                && let Some(page) = view.0.packs.get_page_from_memory(number)
             {
                 warm_set.offer_page(&page, false);
             }

@@ -1,4 +1,5 @@
-//! Writes a bulk pack as a stream: batches of pages are compressed and checked in parallel, then uploaded in parts.
+//! Writes a bulk pack as a stream: batches of pages are compressed and checked in parallel, then uploaded in parts
+//! and written to the disk cache.
 
 use std::collections::VecDeque;
 
@@ -6,8 +7,9 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use quirelog_format::{EncodedBlock, FormatError, PackId, PackInfo, PackOptions, PackWriter, Page, SessionUid, Tier};
 
-use super::{PackError, PackStore};
+use super::{PackError, PackSet, PackStore};
 use crate::bulk::Upload;
+use crate::cache::DraftPack;
 
 const BLOCKS_PER_BATCH: usize = 16;
 const MAX_CONCURRENT_BATCHES: usize = 8;
@@ -26,6 +28,8 @@ pub struct BulkPackWriter {
     writer: PackWriter,
     upload: Upload,
     cached_pages: VecDeque<Page>,
+    local_copy: Option<DraftPack>,
+    replaced_packs: Option<PackSet>,
 }
 
 impl PackStore {
@@ -43,11 +47,19 @@ impl PackStore {
             writer: PackWriter::new(page_size, options),
             upload: Upload::new(self.0.bulk.clone(), self.get_object_key(uid, pack)),
             cached_pages: VecDeque::new(),
+            local_copy: self.0.disk.as_ref().map(|disk| disk.create_draft(uid, pack)),
+            replaced_packs: None,
         }
     }
 }
 
 impl BulkPackWriter {
+    /// Ranks each new block in the disk cache as high as the blocks of `packs` that its pages come from. Other blocks
+    /// are cached only if there is room.
+    pub fn inherit_use_counts(self, packs: Option<PackSet>) -> Self {
+        Self { replaced_packs: packs, ..self }
+    }
+
     pub async fn add_page(&mut self, page: Page) -> Result<(), PackError> {
         self.page_count += 1;
         self.batch.push(page);
@@ -82,6 +94,9 @@ impl BulkPackWriter {
         }
         self.store.cache_pages(&pack.info, self.cached_pages);
         self.upload.finish(pack.bytes).await?;
+        if let Some(local_copy) = self.local_copy {
+            local_copy.finish(&pack.info).await;
+        }
         Ok((pack.info, pack.index))
     }
 
@@ -97,7 +112,13 @@ impl BulkPackWriter {
         while self.encoding_batches.len() > max_remaining
             && let Some(batch) = self.encoding_batches.pop_front()
         {
-            for block in batch.await? {
+            let blocks = batch.await?;
+            if let Some(local_copy) = &mut self.local_copy {
+                let packs = self.replaced_packs.as_ref();
+                local_copy
+                    .append_blocks(blocks.iter().map(|block| (block.block().clone(), get_use_count(packs, block))));
+            }
+            for block in blocks {
                 self.writer.add_block(block)?;
             }
             while let Some(part) = self.writer.take_output(self.store.0.config.bulk.part_size_bytes.max(1)) {
@@ -106,4 +127,14 @@ impl BulkPackWriter {
         }
         Ok(())
     }
+}
+
+fn get_use_count(replaced_packs: Option<&PackSet>, block: &EncodedBlock) -> u8 {
+    let Some(packs) = replaced_packs else { return 0 };
+    let get_page_use_count = |number| {
+        // A step wrote this page recently.
+        let is_promoted = packs.find_page_tier(number) == Some(Tier::Hot);
+        packs.get_disk_use_count(number).unwrap_or(0).max(is_promoted.into())
+    };
+    block.iterate_page_numbers().map(get_page_use_count).max().unwrap_or(0)
 }

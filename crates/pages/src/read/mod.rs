@@ -4,17 +4,20 @@
 
 mod bulk_pack_writer;
 mod config;
+mod fill;
+mod fill_rate;
+mod local_copy;
 mod merged_reads;
 mod pack;
 mod pack_set;
 mod pack_store;
 mod page_stream;
-mod prefetch;
 mod read_ahead;
 mod scan_reader;
 
 pub use bulk_pack_writer::BulkPackWriter;
 pub use config::ReadConfig;
+pub use fill::FillRequest;
 pub use pack_set::PackSet;
 pub use pack_store::PackStore;
 pub use page_stream::PageSelection;

@@ -7,19 +7,20 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use quirelog_format::{Block, FormatError, ObjectKey, PackIndex, PackInfo, Page, PageNumber, SessionUid, Tier};
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
-use super::prefetch::PrefetchProgress;
 use super::{PackError, PackStore};
 use crate::bulk::Priority;
-use crate::cache::PackKey;
+use crate::cache::{CachedPack, PackKey};
 use crate::task::spawn_cancellable;
 
 pub(super) struct Pack {
     pub store: PackStore,
     pub info: PackInfo,
-    pub prefetch: tokio::sync::Mutex<PrefetchProgress>,
-    /// Read from the pack's tier for steps and scans.
-    pub demanded_bytes: AtomicU64,
+    /// `None` without a disk cache.
+    pub local_copy: Option<CachedPack>,
+    /// Demand reads that went to the pack's tier.
+    pub miss_count: AtomicU64,
     uid: SessionUid,
     index: OnceCell<Arc<PackIndex>>,
     /// Set once an edit has removed the pack, after which its cache entries are useless to new readers.
@@ -28,8 +29,9 @@ pub(super) struct Pack {
 
 impl Pack {
     pub fn new(store: &PackStore, uid: SessionUid, info: PackInfo) -> Self {
-        let (prefetch, demanded_bytes, index, is_removed) = Default::default();
-        Self { store: store.clone(), info, prefetch, demanded_bytes, uid, index, is_removed }
+        let (miss_count, index, is_removed) = Default::default();
+        let local_copy = store.0.disk.as_ref().map(|disk| disk.open_pack(uid, &info));
+        Self { store: store.clone(), info, local_copy, miss_count, uid, index, is_removed }
     }
 
     pub fn get_cache_key(&self) -> PackKey {
@@ -40,6 +42,10 @@ impl Pack {
         self.is_removed.store(true, Ordering::Relaxed);
     }
 
+    pub fn is_removed(&self) -> bool {
+        self.is_removed.load(Ordering::Relaxed)
+    }
+
     pub fn get_loaded_index(&self) -> Option<&Arc<PackIndex>> {
         self.index.get()
     }
@@ -47,17 +53,19 @@ impl Pack {
     /// Takes the index, and the blocks of a hot pack, from the whole hot blob.
     pub fn preload_blob(&self, blob: &Bytes) {
         match self.decode_hot_blob(blob.clone()) {
-            Ok(index) => drop(self.index.set(Arc::new(index))),
+            Ok(index) => drop(self.index.set(index)),
             Err(error) => tracing::warn!(pack = %self.info.id, %error, "ignoring a corrupt preloaded blob"),
         }
     }
 
-    fn decode_hot_blob(&self, blob: Bytes) -> Result<PackIndex, FormatError> {
+    fn decode_hot_blob(&self, blob: Bytes) -> Result<Arc<PackIndex>, FormatError> {
         if self.info.tier == Tier::Bulk {
-            return PackIndex::decode(&self.info, &blob);
+            return PackIndex::decode(&self.info, &blob).map(Arc::new);
         }
-        let index = PackIndex::decode_from_pack(&self.info, &blob)?;
-        self.store.0.memory.insert_blocks(self.get_cache_key(), 0, &index.verify_blocks(0..index.block_count(), blob)?);
+        let index = Arc::new(PackIndex::decode_from_pack(&self.info, &blob)?);
+        let blocks = index.verify_blocks(0..index.block_count(), blob)?;
+        self.store.0.memory.insert_blocks(self.get_cache_key(), 0, &blocks);
+        self.local_copy.iter().for_each(|local_copy| local_copy.insert_blocks(&index, 0, &blocks, 0));
         Ok(index)
     }
 
@@ -74,15 +82,15 @@ impl Pack {
     async fn initialize_index(&self) -> Result<&Arc<PackIndex>, PackError> {
         let PackInfo { id, tier, size_bytes, .. } = self.info;
         let load = || async {
-            let index = if tier == Tier::Hot && size_bytes <= u64::from(self.store.0.config.hot_read_bytes) {
+            if tier == Tier::Hot && size_bytes <= u64::from(self.store.0.config.hot_read_bytes) {
                 self.store.read_hot_range(id, 0..size_bytes, |blob| self.decode_hot_blob(blob)).await
             } else {
                 match self.read_index(Tier::Hot, Priority::Demand).await {
                     Err(PackError::Corrupt(_)) if tier == Tier::Bulk => self.read_index(tier, Priority::Demand).await,
                     result => result,
                 }
-            };
-            index.map(Arc::new)
+                .map(Arc::new)
+            }
         };
         self.index.get_or_try_init(load).await
     }
@@ -105,12 +113,30 @@ impl Pack {
         }
     }
 
-    /// Returns page `number`, which the pack holds, if it or its block is in memory.
+    /// Returns page `number`, which the pack holds, if it or its block is in the memory cache.
+    pub fn get_page_from_memory(&self, index: &PackIndex, number: PageNumber) -> Option<Page> {
+        self.find_page(index, number, |_| None)
+    }
+
+    /// Returns page `number`, which the pack holds, from either cache if that needs no wait for I/O.
     pub fn get_cached_page(&self, index: &PackIndex, number: PageNumber) -> Option<Page> {
+        self.find_page(index, number, |block_index| {
+            let local_copy = self.local_copy.as_ref()?;
+            local_copy.try_read_block(index, block_index).inspect(|_| local_copy.record_use(block_index))
+        })
+    }
+
+    fn find_page(
+        &self,
+        index: &PackIndex,
+        number: PageNumber,
+        read_block: impl FnOnce(u32) -> Option<Block>,
+    ) -> Option<Page> {
         let memory = &self.store.0.memory;
         memory.get_page(self.get_cache_key(), number).or_else(|| {
             let position = index.locate_page(number)?;
-            let block = memory.get_block(self.get_cache_key(), position.block_index)?;
+            let block = memory.get_block(self.get_cache_key(), position.block_index);
+            let block = block.or_else(|| read_block(position.block_index))?;
             // A block that does not decode counts as a miss here. The fetch that follows reports the cause.
             let page = block.read_page(number, position.index_in_block).ok()?;
             memory.insert_page(self.get_cache_key(), page.clone());
@@ -131,55 +157,78 @@ impl Pack {
             let range = index.get_byte_range(blocks.clone());
             let verify = |bytes| index.verify_blocks(blocks.clone(), bytes);
             match tier {
-                Tier::Bulk => store.0.bulk.read_range(key, range, priority, verify).await,
+                Tier::Bulk => {
+                    let started_at = Instant::now();
+                    let result = store.0.bulk.read_range(key, range, priority, verify).await;
+                    if let (Some(filler), Priority::Demand | Priority::Prefetch) = (&store.0.filler, priority) {
+                        filler.rate.lock().record_latency(started_at.elapsed());
+                    }
+                    result
+                }
                 Tier::Hot => store.read_hot_range(key.pack, range, verify).await,
             }
         };
         self.store.0.merged_reads.join_or_start(id, read).await
     }
 
-    /// Returns `blocks` from the caches, with at most one request for those that are missing. Fills no cache.
+    /// Returns `blocks` from the caches, with at most one request for those that are missing. It evicts nothing.
     pub async fn read_blocks(
         &self,
         index: &Arc<PackIndex>,
         blocks: Range<u32>,
         priority: Priority,
     ) -> Result<Vec<Block>, PackError> {
-        let (shared, key) = (&self.store.0, self.get_cache_key());
-        let mut found: Vec<_> = blocks.clone().map(|block_index| shared.memory.get_block(key, block_index)).collect();
-        if let (Some(disk), Tier::Bulk, true) = (&shared.disk, self.info.tier, found.iter().any(Option::is_none)) {
-            for (slot, block) in found.iter_mut().zip(disk.read_blocks(key, index, blocks.clone()).await) {
-                *slot = slot.take().or(block);
+        let get_block = |block_index| self.store.0.memory.get_block(self.get_cache_key(), block_index);
+        let in_memory: Vec<_> = blocks.clone().map(get_block).collect();
+        match &self.local_copy {
+            Some(local_copy) if in_memory.iter().any(Option::is_none) => {
+                let complete = |on_disk: Vec<Option<Block>>| {
+                    let found =
+                        on_disk.into_iter().zip(&in_memory).map(|(block, other)| block.or_else(|| other.clone()));
+                    self.read_missing_blocks(index, blocks.start, found.collect(), priority)
+                };
+                local_copy.read_blocks(index, blocks.clone(), complete).await
             }
+            _ => self.read_missing_blocks(index, blocks.start, in_memory, priority).await,
         }
+    }
+
+    /// Completes `found`, the blocks from `first_block_index` on, from the pack's tier.
+    async fn read_missing_blocks(
+        &self,
+        index: &Arc<PackIndex>,
+        first_block_index: u32,
+        mut found: Vec<Option<Block>>,
+        priority: Priority,
+    ) -> Result<Vec<Block>, PackError> {
         if let (Some(first), Some(last)) =
             (found.iter().position(Option::is_none), found.iter().rposition(Option::is_none))
         {
-            let missing = blocks.start + first as u32..blocks.start + last as u32 + 1;
-            if priority != Priority::Maintenance {
-                let range = index.get_byte_range(missing.clone());
-                self.demanded_bytes.fetch_add(range.end - range.start, Ordering::Relaxed);
+            let missing = first_block_index + first as u32..first_block_index + last as u32 + 1;
+            let is_demand = priority == Priority::Demand;
+            self.miss_count.fetch_add(is_demand.into(), Ordering::Relaxed);
+            let fetched = self.read_durable_blocks(index, missing.clone(), priority).await?;
+            // The input of a merge is about to be replaced.
+            if let Some(local_copy) = self.local_copy.as_ref().filter(|_| priority != Priority::Maintenance) {
+                local_copy.insert_blocks(index, missing.start, &fetched, is_demand.into());
             }
-            found.splice(first..=last, self.read_durable_blocks(index, missing, priority).await?.into_iter().map(Some));
+            found.splice(first..=last, fetched.into_iter().map(Some));
         }
         Ok(found.into_iter().flatten().collect())
     }
 
-    /// Returns `blocks` and puts them in the caches.
+    /// Returns `blocks` and puts them in the memory cache.
     pub async fn fetch_blocks(
         &self,
         index: &Arc<PackIndex>,
         blocks: Range<u32>,
         priority: Priority,
     ) -> Result<Vec<Block>, PackError> {
-        let (shared, key) = (&self.store.0, self.get_cache_key());
-        let fetched = self.read_blocks(index, blocks.clone(), priority).await?;
-        shared.memory.insert_blocks(key, blocks.start, &fetched);
-        if let (Some(disk), Tier::Bulk) = (&shared.disk, self.info.tier)
-            && !blocks.clone().all(|block_index| disk.contains_block(key, block_index))
-        {
-            disk.insert_blocks(key, blocks.start, fetched.clone());
+        if let (Some(local_copy), Priority::Demand) = (&self.local_copy, priority) {
+            blocks.clone().for_each(|block_index| local_copy.record_use(block_index));
         }
+        let fetched = self.read_blocks(index, blocks.clone(), priority).await?;
+        self.store.0.memory.insert_blocks(self.get_cache_key(), blocks.start, &fetched);
         Ok(fetched)
     }
 

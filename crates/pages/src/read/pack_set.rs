@@ -14,6 +14,7 @@ use quirelog_format::{Manifest, PackId, PackIndex, Page, PageNumber, SessionUid,
 use super::pack::Pack;
 use super::{PackError, PackStore};
 use crate::bulk::Priority;
+use crate::cache::CachedPack;
 
 /// Limit on the concurrent reads of one `fetch_pages` call.
 const MAX_CONCURRENT_READS: usize = 64;
@@ -37,12 +38,13 @@ impl PackSet {
         Self::build(store, uid, manifest, blobs, &[])
     }
 
-    /// Returns the set for a later manifest of the same session, keeping the loaded indexes. A hot pack that
-    /// `manifest` lacks leaves the memory cache when the last set that has it is dropped.
+    /// Returns the set for a later manifest of the same session, keeping the loaded indexes. A pack that
+    /// `manifest` lacks leaves the caches when the last set that has it is dropped.
     pub fn with_manifest(&self, manifest: Manifest, blobs: &[(PackId, Bytes)]) -> Self {
         for pack in &self.0.packs {
             if manifest.packs.iter().all(|info| info.id != pack.info.id) {
                 pack.mark_removed();
+                pack.local_copy.iter().for_each(CachedPack::mark_dead);
             }
         }
         Self::build(&self.0.store, self.0.uid, manifest, blobs, &self.0.packs)
@@ -76,7 +78,13 @@ impl PackSet {
         &self.0.manifest
     }
 
-    /// Returns the page if that needs no I/O.
+    /// Returns the page if it is in the memory cache.
+    pub fn get_page_from_memory(&self, number: PageNumber) -> Option<Page> {
+        let pack = self.find_candidates(number).next()?;
+        pack.get_page_from_memory(pack.get_loaded_index()?, number)
+    }
+
+    /// Returns the page if that needs no wait for I/O.
     pub fn try_read_page(&self, number: PageNumber) -> Option<Page> {
         let pack = self.find_candidates(number).next()?;
         pack.get_cached_page(pack.get_loaded_index()?, number)
@@ -136,7 +144,7 @@ impl PackSet {
     }
 
     /// The packs that hold page `number`, or might because their index is not loaded. Newest first.
-    fn find_candidates(&self, number: PageNumber) -> impl Iterator<Item = &Arc<Pack>> {
+    pub(super) fn find_candidates(&self, number: PageNumber) -> impl Iterator<Item = &Arc<Pack>> {
         self.0.packs.iter().rev().filter(move |pack| {
             (pack.info.first_page..=pack.info.last_page).contains(&number)
                 && pack.get_loaded_index().is_none_or(|index| index.contains(number))

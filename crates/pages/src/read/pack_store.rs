@@ -12,12 +12,13 @@ use quirelog_protocol::shard::{Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreError};
 use tokio::sync::Semaphore;
 
+use super::fill::Filler;
 use super::merged_reads::MergedReads;
-use super::prefetch::PrefetchBudget;
 use super::{PackError, ReadConfig};
 use crate::Damage;
 use crate::bulk::{BulkScheduler, BulkStore};
 use crate::cache::{DiskCache, MemoryCache};
+use crate::task::TaskHandle;
 
 /// Number of reads of a hot blob that must fail their checksum before it is reported as corrupt.
 const MAX_HOT_READ_ATTEMPTS: u32 = 3;
@@ -36,26 +37,31 @@ pub(crate) struct Shared {
     pub(super) disk: Option<Arc<DiskCache>>,
     /// One permit per byte.
     pub(super) read_ahead_budget: Arc<Semaphore>,
-    pub(super) prefetch_budget: PrefetchBudget,
+    pub(super) filler: Option<Arc<Filler>>,
+    _fill_task: Option<TaskHandle<()>>,
 }
 
 impl PackStore {
-    /// Fails only if the disk cache cannot be created.
+    /// Fails only if the disk cache's directory is not writable. With a disk cache, it needs a tokio runtime.
     pub fn new(
         store: Arc<dyn Store>,
         bulk_store: Arc<dyn BulkStore>,
         cluster: ClusterId,
         config: ReadConfig,
     ) -> io::Result<Self> {
+        let disk = config.disk_cache.as_ref().map(|disk_config| DiskCache::start(disk_config, cluster)).transpose()?;
+        let filled_disk = disk.clone().filter(|_| config.fill_cluster_bytes_per_s > 0);
+        let (filler, fill_task) = filled_disk.map(|disk| Filler::start(disk, &config)).unzip();
         Ok(Self(Arc::new(Shared {
             store,
             bulk: BulkScheduler::new(bulk_store, config.bulk.clone()),
             merged_reads: MergedReads::default(),
             cluster,
             memory: MemoryCache::new(config.memory_cache_bytes),
-            disk: config.disk_cache.as_ref().map(DiskCache::create).transpose()?,
+            disk,
             read_ahead_budget: Arc::new(Semaphore::new(config.total_read_ahead_bytes as usize)),
-            prefetch_budget: PrefetchBudget::new(&config),
+            filler,
+            _fill_task: fill_task,
             config,
         })))
     }

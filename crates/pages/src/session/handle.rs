@@ -181,6 +181,7 @@ impl OwnedSession {
         drained.map_err(|error| CommitError::not_committed(error.cause))?;
         let result = self.0.submit_command(Command::Delete(self.0.ownership)).await;
         self.0.mark_lost(Error::Fenced, None);
+        self.0.services.pack_store.remove_local_copy(self.uid());
         result.map(drop).map_err(CommitError::unknown)
     }
 }

@@ -30,12 +30,12 @@ use quirelog_protocol::shard::{
 };
 use quirelog_protocol::{StoreError, StoreFuture};
 use tokio::sync::Notify;
-use tokio::task::AbortHandle;
 pub use verify::Verification;
 
 use crate::credit::Account;
 use crate::maintenance::{Job, MaintenanceState, PageUsage};
 use crate::pages::Services;
+use crate::read::FillRequest;
 use crate::view::{Retention, Snapshot};
 use crate::{Error, Result};
 
@@ -52,6 +52,8 @@ pub(crate) struct Session {
     /// Signalled after each edit, and when the session is lost.
     pub changed: Notify,
     pub page_usage: Mutex<PageUsage>,
+    /// `None` once the session is lost.
+    fill_request: Mutex<Option<FillRequest>>,
 }
 
 pub(crate) struct State {
@@ -75,7 +77,6 @@ pub(crate) struct State {
     charged_bytes: u64,
     /// The use bit of the memory budget's clock sweep.
     was_used: bool,
-    prefetch: Option<AbortHandle>,
 }
 
 struct Loss {
@@ -120,12 +121,12 @@ impl Session {
                 loss_listener: None,
                 charged_bytes: 0,
                 was_used: true,
-                prefetch: None,
             }),
             edit_lock: Default::default(),
             job_locks: Default::default(),
             changed: Notify::new(),
             page_usage: Mutex::default(),
+            fill_request: Mutex::new(Some(FillRequest::default())),
         });
         session.install_image(image)?;
         Ok(session)
@@ -178,6 +179,7 @@ impl Session {
         drop(state);
 
         drop(snapshot);
+        self.fill_request.lock().take();
         if cause != Error::Fenced {
             tracing::warn!(session = %self.id, epoch = %self.ownership.epoch, %cause, "gave up the session");
         }

@@ -79,9 +79,6 @@ impl Session {
     /// Returns the snapshot, so that the caller can free it after unlocking.
     pub(super) fn take_snapshot(&self, state: &mut State) -> Option<Arc<Snapshot>> {
         let snapshot = state.snapshot.take()?;
-        if let Some(task) = state.prefetch.take() {
-            task.abort();
-        }
         self.services.memory.unregister_session(self.ownership);
         self.update_memory_charge(state);
         Some(snapshot)
@@ -130,18 +127,15 @@ impl Session {
         state.snapshot.is_some() && state.maintenance.is_checkpoint_pending()
     }
 
-    /// Notes pages that a step had to wait for: they are candidates for the warm set, and a sign that prefetch pays.
+    /// Notes pages that a step had to wait for: they are candidates for the warm set, and a sign that filling pays.
     pub fn record_misses(&self, snapshot: &Snapshot, numbers: &[PageNumber]) {
         let manifest = snapshot.packs.manifest();
         if manifest.packs.iter().all(|pack| pack.tier == Tier::Hot) {
             return;
         }
         self.record_page_usage(&snapshot.state, numbers.iter().map(|&number| (number, 1)));
-        let mut state = self.state.lock();
-        if state.snapshot.is_some() && state.prefetch.as_ref().is_none_or(tokio::task::AbortHandle::is_finished) {
-            let packs = snapshot.packs.clone();
-            let task = tokio::spawn(async move { packs.prefetch().await });
-            state.prefetch = Some(task.abort_handle());
+        if let Some(request) = &*self.fill_request.lock() {
+            snapshot.packs.record_misses(request, numbers);
         }
     }
 }

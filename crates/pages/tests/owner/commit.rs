@@ -2,7 +2,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use quirelog_format::{Lsn, PageNumber, PageReadError, PageSource, WorkflowSummary};
-use quirelog_pages::read::DiskCacheConfig;
 use quirelog_pages::{CommitError, Error, Outcome, PagesConfig};
 
 use crate::faulty_store::{Delivery, is_commit};
@@ -156,20 +155,4 @@ async fn blocking_source_reads_cold_pages() {
     let source = session.get_view().await.unwrap().create_blocking_source();
     let read = move || (1..=300).map(|number| source.read_page(PageNumber(number)).unwrap()).collect::<Vec<_>>();
     assert!(tokio::task::spawn_blocking(read).await.unwrap() == model.pages);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn miss_of_a_blocking_source_starts_prefetch() {
-    let cluster = Cluster::new();
-    let (session, mut model) = (cluster.open_session("a").await, Model::new(1));
-    model.resize(&session, 300).await;
-    session.promote().await.unwrap();
-    let (directory, mut config) = (tempfile::tempdir().unwrap(), create_config());
-    config.read.disk_cache = Some(DiskCacheConfig { directory: directory.path().into(), size_bytes: 16 << 20 });
-    config.read.prefetch_demand_share = 0.0;
-    let session = cluster.start_server(config).open_session("a").await;
-    let source = session.get_view().await.unwrap().create_blocking_source();
-    tokio::task::spawn_blocking(move || source.read_page(PageNumber(150)).unwrap()).await.unwrap();
-    let bulk_bytes: u64 = cluster.list_objects().await.iter().map(|object| object.size).sum();
-    wait_until(async || directory.path().join("bulk-blocks").metadata().unwrap().len() > bulk_bytes / 2).await;
 }

@@ -7,6 +7,7 @@ mod commit;
 mod faulty_store;
 mod fencing;
 mod fixture;
+mod local_copy;
 mod maintenance;
 mod memory;
 #[allow(dead_code)]

@@ -1,6 +1,7 @@
 //! Tests of pack reads, the bulk scheduler, the caches and garbage collection, below the level of sessions.
 
 mod disk_cache;
+mod fill;
 mod fixture;
 mod garbage;
 mod mock_bulk;

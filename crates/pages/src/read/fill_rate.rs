@@ -1,0 +1,94 @@
+//! The rate at which a process fills its local copy: its share of the cluster's budget, less while bulk storage is slow.
+//!
+//! Equal shares need no messages between processes. The budget may still exceed what bulk storage can deliver, so the
+//! rate starts low, rises in steps, and halves when reads take longer than they used to. journal/local-copy.md has the
+//! measurements.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// More takes a noticeable part of a core, and of the disk that steps read.
+const MAX_PROCESS_BYTES_PER_S: f64 = (64 << 20) as f64;
+const ADJUSTMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// After this long without filling, the rate starts again from `INITIAL_SHARE`.
+const IDLE_TIME: Duration = Duration::from_secs(30);
+const INITIAL_SHARE: f64 = 1.0 / 8.0;
+const MIN_SHARE: f64 = 1.0 / 128.0;
+const SHARE_STEP: f64 = 1.0 / 16.0;
+/// Weights of one sample in the recent latency and in the long-term one, whose minimum is the baseline.
+const RECENT_WEIGHT: f64 = 1.0 / 8.0;
+const LONG_TERM_WEIGHT: f64 = 1.0 / 32.0;
+/// Bulk storage is slow if the recent latency exceeds this factor of the baseline, plus the margin.
+const SLOW_FACTOR: f64 = 1.5;
+const SLOW_MARGIN_S: f64 = 0.010;
+/// A latency that stays high becomes the baseline: this doubles it in half an hour of filling.
+const BASELINE_GROWTH_PER_S: f64 = 1.0004;
+
+pub(super) struct FillRate {
+    cluster_bytes_per_s: f64,
+    server_count: usize,
+    /// Of this process's part of the budget.
+    share: f64,
+    adjusted_at: Instant,
+    has_failed: bool,
+    sample_count: f64,
+    /// Geometric means, since latencies have a long tail.
+    recent_latency_s: f64,
+    long_term_latency_s: f64,
+    baseline_latency_s: f64,
+}
+
+impl FillRate {
+    pub fn new(cluster_bytes_per_s: u64, now: Instant) -> Self {
+        Self {
+            cluster_bytes_per_s: cluster_bytes_per_s as f64,
+            server_count: 1,
+            share: INITIAL_SHARE,
+            adjusted_at: now,
+            has_failed: false,
+            sample_count: 0.0,
+            recent_latency_s: 1.0,
+            long_term_latency_s: 1.0,
+            baseline_latency_s: 1.0,
+        }
+    }
+
+    pub fn set_server_count(&mut self, server_count: usize) {
+        self.server_count = server_count.max(1);
+    }
+
+    pub fn record_failure(&mut self) {
+        self.has_failed = true;
+    }
+
+    /// Takes the time of a demand read or a fill request, with its queueing and its retries.
+    pub fn record_latency(&mut self, latency: Duration) {
+        self.sample_count += 1.0;
+        let latency_s = latency.as_secs_f64().max(1e-6);
+        let move_mean = |mean: f64, weight: f64| mean * (latency_s / mean).powf(weight.max(1.0 / self.sample_count));
+        self.recent_latency_s = move_mean(self.recent_latency_s, RECENT_WEIGHT);
+        self.long_term_latency_s = move_mean(self.long_term_latency_s, LONG_TERM_WEIGHT);
+        // The mean of the first few samples may be far too low to keep as a minimum.
+        if self.sample_count * RECENT_WEIGHT <= 2.0 || self.long_term_latency_s < self.baseline_latency_s {
+            self.baseline_latency_s = self.long_term_latency_s;
+        }
+    }
+
+    /// Returns the rate for the next request.
+    pub fn update_bytes_per_s(&mut self, now: Instant) -> f64 {
+        let elapsed = now - self.adjusted_at;
+        if elapsed >= ADJUSTMENT_INTERVAL {
+            let is_slow = self.recent_latency_s > SLOW_FACTOR * self.baseline_latency_s + SLOW_MARGIN_S;
+            self.share = if std::mem::take(&mut self.has_failed) || is_slow {
+                self.share / 2.0
+            } else {
+                self.share + SHARE_STEP.min(self.share)
+            };
+            self.share = self.share.clamp(MIN_SHARE, if elapsed > IDLE_TIME { INITIAL_SHARE } else { 1.0 });
+            self.baseline_latency_s *= BASELINE_GROWTH_PER_S.powf(elapsed.min(IDLE_TIME).as_secs_f64());
+            self.adjusted_at = now;
+        }
+        self.share * (self.cluster_bytes_per_s / self.server_count as f64).min(MAX_PROCESS_BYTES_PER_S)
+    }
+}
