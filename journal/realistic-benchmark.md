@@ -61,3 +61,8 @@ separate probes gives no p99.
 They ran on an oversubscribed machine, so they are no figures. With empty caches the released build took 30 s to recover from
 the start of a load of 1,500 steps/s, with steps of up to 22 s and no error: the default client's retries turn refusals into latency.
 That is why retries are now counted and printed.
+
+One ledger of 300 MiB with random keys and empty caches could not take 500 steps/s: it needed 0.56 GETs a step, one after another.
+
+A run of 12.5 minutes confirmed that pruning runs and that the audit still holds: after 11 minutes, the busiest ledger's journal
+began at its 1,912th entry. PostgreSQL's log showed one timed checkpoint every 30 s.
