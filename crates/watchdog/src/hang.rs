@@ -1,0 +1,70 @@
+//! Decides when code has hung, from samples of its thread.
+//!
+//! Only time for which the code is responsible counts: its CPU time, and the time in which it sleeps. Waiting for a CPU
+//! or a disk does not. Sleep is counted in the watchdog's ticks, of which a pause of the process takes one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::Pid;
+
+use crate::monitor::TICK;
+
+const TICKS_PER_SAMPLE: u32 = 50;
+
+pub trait HangListener: Send + Sync {
+    /// Called on the watchdog's thread, so it must not block. The code keeps running, and may still return.
+    fn report_hang(self: Arc<Self>, timeout: Duration);
+}
+
+pub struct HangTimer {
+    pub listener: Arc<dyn HangListener>,
+    pub timeout: Duration,
+    tick_count: u32,
+    used_time: Duration,
+    previous_cpu_time: Option<Duration>,
+}
+
+struct ThreadSample {
+    is_sleeping: bool,
+    cpu_time: Duration,
+}
+
+impl HangTimer {
+    pub fn new(listener: Arc<dyn HangListener>, timeout: Duration) -> Self {
+        Self { listener, timeout, tick_count: 0, used_time: Duration::ZERO, previous_cpu_time: None }
+    }
+
+    /// Returns whether the timeout has expired.
+    pub fn count_tick(&mut self, thread_id: Pid, is_excluded: bool) -> bool {
+        self.tick_count = (self.tick_count + 1) % TICKS_PER_SAMPLE;
+        if self.tick_count == 0 {
+            // Without /proc, all time counts.
+            let sample = sample_thread(thread_id);
+            self.add_sample(
+                sample.unwrap_or(ThreadSample { is_sleeping: true, cpu_time: Duration::ZERO }),
+                is_excluded,
+            );
+        }
+        self.used_time > self.timeout
+    }
+
+    fn add_sample(&mut self, sample: ThreadSample, is_excluded: bool) {
+        let previous_cpu_time = self.previous_cpu_time.replace(sample.cpu_time).unwrap_or(sample.cpu_time);
+        self.used_time += match sample.is_sleeping {
+            _ if is_excluded => Duration::ZERO,
+            true => TICK * TICKS_PER_SAMPLE,
+            false => sample.cpu_time.saturating_sub(previous_cpu_time),
+        };
+    }
+}
+
+/// Reads the fields `state`, `utime` and `stime` of proc_pid_stat(5).
+fn sample_thread(thread_id: Pid) -> Option<ThreadSample> {
+    let text = std::fs::read_to_string(format!("/proc/self/task/{}/stat", thread_id.as_raw_pid())).ok()?;
+    let mut fields = text.rsplit_once(") ")?.1.split(' ');
+    let is_sleeping = fields.next()? == "S";
+    let clock_tick_count: u64 = fields.skip(10).take(2).map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
+    let cpu_time = Duration::from_millis(clock_tick_count * 1_000 / rustix::param::clock_ticks_per_second());
+    Some(ThreadSample { is_sleeping, cpu_time })
+}
