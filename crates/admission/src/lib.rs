@@ -1,9 +1,53 @@
 //! Shares a serving process among its sessions.
+//!
+//! There are two mechanisms. The [`Scheduler`] orders the starts of work by the CPU time that each session has had. A
+//! [`Pool`] lends a resource that work keeps for a while. [`Admission`] holds the instances of a process.
 
+mod lane;
 mod pool;
+mod scheduler;
 
 pub use pool::{Permit, Pool, PoolExhausted};
 use quirelog_format::{SessionId, SessionUid};
+pub use scheduler::{Class, Refusal, Scheduler};
+use tokio::runtime::Handle;
+
+/// The blocking threads that the queries of one session may occupy.
+pub const MAX_SESSION_THREAD_COUNT: usize = 4;
+
+pub struct AdmissionLimits {
+    /// For requests, and the same again for replies.
+    pub request_memory_bytes: usize,
+    pub work_memory_bytes: usize,
+    pub thread_count: usize,
+}
+
+/// Everything that steps, queries, replays and transfers must wait for.
+pub struct Admission {
+    pub cpu: Scheduler,
+    /// Requests, from their first byte until their reply is built. It also bounds each session's queue of steps.
+    pub request_memory: Pool,
+    /// Replies, from before their step commits until their last byte is written. It is apart from `request_memory`, so
+    /// that clients that read slowly cannot get small requests refused.
+    pub reply_memory: Pool,
+    /// Replays of workflows, and imports.
+    pub work_memory: Pool,
+    /// Transactions that are too slow for a worker.
+    pub threads: Pool,
+}
+
+impl Admission {
+    /// For the workers of the current runtime.
+    pub fn new(limits: &AdmissionLimits) -> Self {
+        Self {
+            cpu: Scheduler::new(&Handle::current()),
+            request_memory: Pool::new("memory for requests", limits.request_memory_bytes),
+            reply_memory: Pool::new("memory for unsent replies", limits.request_memory_bytes),
+            work_memory: Pool::new("memory for replays and imports", limits.work_memory_bytes),
+            threads: Pool::with_session_limit("blocking threads", limits.thread_count, MAX_SESSION_THREAD_COUNT),
+        }
+    }
+}
 
 /// The session that work is charged to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -12,6 +56,11 @@ pub struct SessionKey(u64);
 impl SessionKey {
     /// For work that belongs to no session.
     pub const PROCESS: Self = Self(0);
+
+    /// A second account of the same session, so that its queries and its steps do not wait for each other.
+    pub fn to_query_key(self) -> Self {
+        Self(!self.0)
+    }
 }
 
 impl From<&SessionId> for SessionKey {

@@ -161,6 +161,12 @@ impl From<quirelog_pages::CommitError> for Error {
     }
 }
 
+impl From<quirelog_admission::PoolExhausted> for Error {
+    fn from(error: quirelog_admission::PoolExhausted) -> Self {
+        Self::new(ErrorCode::Overloaded, error.to_string())
+    }
+}
+
 impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
         quirelog_pages::Error::from(error).into()

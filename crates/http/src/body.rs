@@ -6,12 +6,14 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
 use hyper::body::Body;
+use quirelog_admission::Permit;
 use quirelog_engine::error::{Error, Result};
 use tokio::time::timeout;
 
-use super::budget::Reservation;
+use super::transfer::TransferTimer;
 
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
+/// What a request costs besides its body: its connection, its future and a small reply.
+pub const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SKIPPED_BYTES: u64 = 8 << 10;
 /// A smaller body is not scanned, which keeps the scan off the path of a typical step.
@@ -25,19 +27,20 @@ pub trait RequestBody: Body<Data = Bytes, Error: Display> + Unpin {}
 
 impl<B: Body<Data = Bytes, Error: Display> + Unpin> RequestBody for B {}
 
+/// `permit` grows as the bytes arrive, so a declared length holds no memory.
 pub async fn read_body(
     body: &mut impl RequestBody,
     max_bytes: usize,
-    reservation: &mut Reservation<'_>,
+    permit: &mut Permit,
+    mut timer: TransferTimer<'_>,
 ) -> Result<Bytes> {
-    let declared_bytes = body.size_hint().lower();
-    check_body_size(declared_bytes, max_bytes as u64)?;
-    reservation.cover_body(declared_bytes as usize)?;
+    check_body_size(body.size_hint().lower(), max_bytes as u64)?;
+    permit.try_resize(REQUEST_OVERHEAD_BYTES)?;
     let mut buffer = BytesMut::new();
-    while let Some(chunk) = read_chunk(body).await? {
+    while let Some(chunk) = read_chunk(body, &mut timer).await? {
         let size_bytes = buffer.len() + chunk.len();
         check_body_size(size_bytes as u64, max_bytes as u64)?;
-        reservation.cover_body(size_bytes)?;
+        permit.try_resize(REQUEST_OVERHEAD_BYTES + size_bytes)?;
         if buffer.is_empty() && body.is_end_stream() {
             return Ok(chunk);
         }
@@ -46,8 +49,8 @@ pub async fn read_body(
     Ok(buffer.freeze())
 }
 
-/// Adds the memory of the parsed form of `json` to its reservation. That can be 16 times the size of the text.
-pub fn reserve_parsed_memory(json: &[u8], reservation: &mut Reservation<'_>) -> Result<()> {
+/// Adds the memory of the parsed form of `json` to `permit`. That can be 16 times the size of the text.
+pub fn reserve_parsed_memory(json: &[u8], permit: &mut Permit) -> Result<()> {
     if json.len() < MIN_SCANNED_BYTES {
         return Ok(());
     }
@@ -66,15 +69,14 @@ pub fn reserve_parsed_memory(json: &[u8], reservation: &mut Reservation<'_>) -> 
             "the request body has too many values: parsed, they would exceed the limit of {MAX_PARSED_BYTES} bytes"
         )));
     }
-    reservation.cover_body(json.len() + parsed_bytes)
+    Ok(permit.try_resize(permit.amount() + parsed_bytes)?)
 }
 
-pub async fn read_chunk(body: &mut impl RequestBody) -> Result<Option<Bytes>> {
-    match timeout(CHUNK_TIMEOUT, body.frame()).await {
-        Ok(None) => Ok(None),
-        Ok(Some(Ok(frame))) => Ok(frame.into_data().ok()),
-        Ok(Some(Err(error))) => Err(Error::invalid_request(format!("cannot read the request body: {error}"))),
-        Err(_) => Err(Error::invalid_request(format!("no byte of the request body arrived for {CHUNK_TIMEOUT:?}"))),
+pub async fn read_chunk(body: &mut impl RequestBody, timer: &mut TransferTimer<'_>) -> Result<Option<Bytes>> {
+    match timer.wait_for_client(body.frame()).await? {
+        None => Ok(None),
+        Some(Ok(frame)) => Ok(frame.into_data().ok().inspect(|chunk| timer.record_progress(chunk.len()))),
+        Some(Err(error)) => Err(Error::invalid_request(format!("cannot read the request body: {error}"))),
     }
 }
 

@@ -10,6 +10,7 @@ use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderValue, Method};
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Result};
+use quirelog_engine::session::SMALL_IMPORT_BYTES;
 use quirelog_engine::task::run_to_completion;
 use quirelog_format::{Page, PageSource, SessionId};
 use quirelog_workflow::{EngineState, import_engine_state};
@@ -19,6 +20,7 @@ use serde_json::json;
 use super::body::{check_body_size, discard_body, read_chunk};
 use super::request::parse_session_id;
 use super::snapshots::TemporaryPin;
+use super::transfer::TransferTimer;
 use super::{Response, SessionRequest, build_json_response};
 use crate::security::SessionPrefix;
 
@@ -54,11 +56,20 @@ pub async fn import_database(engine: &Arc<Engine>, request: &SessionRequest) -> 
         }
     })?;
     let mut upload = request.take_upload().ok_or_else(|| Error::invalid_request("an import needs a body"))?;
+    let pool = &engine.runner.admission.request_memory;
+    let mut permit = pool.create_permit(session.get_key());
     let staging = async {
         check_body_size(upload.size_hint().lower(), engine.config.limits.sqlite.max_database_size_bytes)?;
-        let chunks =
-            stream::try_unfold(&mut upload, async |upload| Ok(read_chunk(upload).await?.map(|chunk| (chunk, upload))));
-        session.stage_import(chunks).await
+        let timer = TransferTimer::new(pool, engine.config.limits.transfer_timeout);
+        let chunks = stream::try_unfold((&mut upload, timer), async |(upload, mut timer)| {
+            Ok(read_chunk(upload, &mut timer).await?.map(|chunk| (chunk, (upload, timer))))
+        });
+        let charge_chunk = |chunk: Result<Bytes>| {
+            let size_bytes = permit.amount() + chunk.as_ref().map_or(0, Bytes::len);
+            permit.try_resize(size_bytes.min(SMALL_IMPORT_BYTES))?;
+            chunk
+        };
+        session.stage_import(chunks.map(charge_chunk)).await
     };
     let import = staging.await.inspect_err(|_| discard_body(upload))?;
     let commit = async move {
@@ -70,6 +81,7 @@ pub async fn import_database(engine: &Arc<Engine>, request: &SessionRequest) -> 
 
 /// Reads from a pin, so the export survives a failover of the session.
 pub async fn export_database(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
+    request.reply_memory.reserve_bytes(engine, 2 * CHUNK_BYTES)?;
     let pin = TemporaryPin::create(engine, &request.session).await?;
     let state = pin.view.state();
     let mut export = Export { pages: pin.view.stream_pages().fuse(), next_page: None, _pin: pin };

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, HttpBody, to_bytes};
 use http::{HeaderName, Request};
 use metrics::{Counter, counter};
+use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Outcome, Result};
 use quirelog_engine::idempotency_key::encode_forwarded_key;
 use tokio::time::{Instant, sleep, timeout};
@@ -54,6 +55,7 @@ impl Forwarder {
 
     pub async fn forward(
         &self,
+        engine: &Engine,
         request: &SessionRequest,
         owner_url: &str,
         assignment_version: u64,
@@ -78,6 +80,8 @@ impl Forwarder {
         })?;
         // The whole reply is read first, so that an owner that dies while sending it causes a retry.
         let (mut parts, body) = response.into_parts();
+        let reservation = request.reply_memory.wait_for_bytes(engine, body.size_hint().lower() as usize).await;
+        reservation.map_err(|error| error.with_outcome(Outcome::Unknown))?;
         let body = to_bytes(body, MAX_REPLY_BYTES).await.map_err(|error| fail(&error, Outcome::Unknown))?;
         if !parts.status.is_success() {
             return Err(serde_json::from_slice(&body).unwrap_or_else(|error| fail(&error, Outcome::Unknown)));

@@ -4,9 +4,7 @@
 // The depth of a connection's future exceeds the default limit when the compiler proves it `Send`.
 #![recursion_limit = "256"]
 
-mod admission;
 mod body;
-mod budget;
 mod cluster;
 mod database;
 mod forward;
@@ -16,6 +14,7 @@ mod listener;
 mod openapi;
 mod query;
 mod refusal;
+mod reply;
 mod request;
 mod response;
 mod route;
@@ -26,6 +25,7 @@ mod sessions;
 mod slot_map;
 mod snapshots;
 mod transactions;
+mod transfer;
 mod transport;
 mod workflows;
 
@@ -37,5 +37,4 @@ use response::{Response, build_json_response, build_raw_json_response};
 pub use route::Route;
 pub use routing::Router;
 pub use service::Service;
-use snapshots::SnapshotExecutors;
 pub use transport::{Transport, TransportError, create_tcp_transport};

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::future::{AbortHandle, Abortable};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
@@ -17,8 +18,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{unconstrained, yield_now};
 use tokio::time::{sleep, timeout};
 
-use super::Service;
 use super::inline_wakes::run_with_inline_wakes;
+use super::service::{Connection, Service};
 
 /// The pause after a failed accept, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -65,6 +66,7 @@ pub async fn serve_connections(mut listener: impl Listener, service: Arc<Service
             if accept_count % MAX_ACCEPTS_PER_POLL == 0 {
                 yield_now().await;
             }
+            service.wait_for_connection_turn().await;
             match unconstrained(listener.accept_connection()).await {
                 Ok(_) if connections.count() >= service.limits.max_connections => {
                     counter!("quirelog_http_refused_connections_total", "reason" => "limit").increment(1);
@@ -133,14 +135,19 @@ async fn serve_requests(
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
+    let (abort_handle, abort_registration) = AbortHandle::new_pair();
+    let context = Arc::new((service, Connection { has_node_certificate, abort_handle }));
     let has_request = AtomicBool::new(false);
     let handler = service_fn(|request| {
         has_request.store(true, Ordering::Relaxed);
-        let service = service.clone();
-        async move { Ok::<_, Infallible>(service.handle_request(request, has_node_certificate).await) }
+        let context = context.clone();
+        async move {
+            let (service, connection) = &*context;
+            Ok::<_, Infallible>(service.handle_request(request, connection).await)
+        }
     });
     let connection = watcher.watch(builder.serve_connection(TokioIo::new(stream), handler));
-    let mut connection = std::pin::pin!(run_with_inline_wakes(connection));
+    let mut connection = std::pin::pin!(Abortable::new(run_with_inline_wakes(connection), abort_registration));
     // hyper's own timeouts start only once the first bytes have told the HTTP version.
     if timeout(header_timeout, &mut connection).await.is_err() && has_request.load(Ordering::Relaxed) {
         // A connection's error is the client's disconnect or its protocol violation.

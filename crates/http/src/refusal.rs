@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue};
 use metrics::Counter;
+use quirelog_admission::Refusal;
 use quirelog_engine::error::{Error, ErrorCode};
 
 use super::Response;
@@ -10,12 +11,6 @@ use super::response::{build_encoded_problem_response, encode_problem, get_error_
 
 /// Tells a client to hold back its requests for all sessions of this process.
 const OVERLOAD_SCOPE: HeaderName = HeaderName::from_static("quirelog-overload-scope");
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Refusal {
-    ProcessBusy,
-    SlotBusy,
-}
 
 pub struct RefusalReplies {
     /// By `Refusal`: the error, and its encoding for a read and for a write.

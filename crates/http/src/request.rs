@@ -13,6 +13,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::incarnation::BoundSequence;
+use super::reply::ReplyMemory;
 use super::route::{Route, SESSIONS_PREFIX};
 
 const ENCODED_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-');
@@ -32,6 +33,7 @@ pub struct SessionRequest {
     /// The streamed body of an import. The attempt that takes it is the last.
     pub upload: Mutex<Option<Body>>,
     pub(super) bound_sequence: BoundSequence,
+    pub(super) reply_memory: ReplyMemory,
 }
 
 impl SessionRequest {
@@ -43,6 +45,7 @@ impl SessionRequest {
             .map_err(|error| Error::invalid_request(format!("invalid path: {error}")))?;
         let route = Route::resolve(&method, uri.path())?;
         Ok(Self {
+            reply_memory: ReplyMemory::new((&session).into()),
             session,
             route,
             uri,

@@ -17,8 +17,7 @@ use tokio::time::{Instant, timeout};
 
 use super::sessions::Maintenance;
 use super::{
-    Forwarder, Response, Route, SessionRequest, SnapshotExecutors, Transport, database, sessions, snapshots,
-    transactions, workflows,
+    Forwarder, Response, Route, SessionRequest, Transport, database, sessions, snapshots, transactions, workflows,
 };
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_millis(200));
@@ -33,7 +32,6 @@ const TOMBSTONE_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Router {
     pub engine: Arc<Engine>,
     pub(crate) workflows: Arc<Runtime>,
-    pub(crate) snapshot_executors: SnapshotExecutors,
     forwarder: Forwarder,
 }
 
@@ -43,7 +41,6 @@ impl Router {
         let router = Arc::new_cyclic(|router: &Weak<Self>| Self {
             workflows: Arc::new(Runtime::new(engine.clone(), registry, router.clone())),
             engine,
-            snapshot_executors: SnapshotExecutors::default(),
             forwarder: Forwarder::new(transport),
         });
         router.engine.start(Arc::<Runtime>::downgrade(&router.workflows)).await;
@@ -60,7 +57,7 @@ impl Router {
             Route::CloneSession => self.route_to_owner(&database::build_copy_request(request)?).boxed().await,
             Route::CreateSnapshot => snapshots::create_snapshot(&self.engine, request).boxed().await,
             Route::ListSnapshots => snapshots::list_snapshots(&self.engine, request).boxed().await,
-            Route::QuerySnapshot => snapshots::query_snapshot(self, request).boxed().await,
+            Route::QuerySnapshot => snapshots::query_snapshot(&self.engine, request).boxed().await,
             Route::ReleaseSnapshot => snapshots::release_snapshot(&self.engine, request).boxed().await,
             Route::ImportDatabase => self.route_import(request).boxed().await,
             Route::DeleteSession => self.route_delete(request).boxed().await,
@@ -137,7 +134,7 @@ impl Router {
         };
         tokio::select! {
             biased;
-            result = self.forwarder.forward(request, &url, assignment.version) => result,
+            result = self.forwarder.forward(&self.engine, request, &url, assignment.version) => result,
             // Without the control group, the slot of a paused owner never moves.
             error = self.forwarder.wait_until_unresponsive(&url) => Err(error),
             () = reassignment => {

@@ -1,47 +1,53 @@
 //! The entry point of every HTTP request: it authorizes, applies the limits, builds the reply's headers and records metrics.
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::AbortHandle;
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Request};
 use hyper::body::Incoming;
 use metrics::{Histogram, histogram};
 use parking_lot::Mutex;
-use quirelog_engine::error::{Error, Result};
+use quirelog_admission::{Class, Permit, SessionKey};
+use quirelog_engine::error::{Error, Outcome, Result};
 use quirelog_engine::idempotency_key::parse_key_header;
 use quirelog_engine::{Engine, Limits};
-use quirelog_format::{SessionId, SlotId};
+use quirelog_format::SessionId;
 use quirelog_workflow::MAX_BATCH_BYTES;
 use serde_json::json;
 
-use super::admission::AdmissionControl;
-use super::body::{discard_body, read_body, reserve_parsed_memory, skip_body};
-use super::budget::{RequestBudget, Reservation};
+use super::body::{REQUEST_OVERHEAD_BYTES, discard_body, read_body, reserve_parsed_memory, skip_body};
 use super::forward::{ASSIGNMENT_VERSION, BOUND_SEQUENCE, IDEMPOTENCY_KEY};
 use super::incarnation::BoundSequence;
 use super::openapi::build_document;
 use super::query::check_query_names;
 use super::refusal::RefusalReplies;
+use super::reply::ReplyMemory;
 use super::request::{parse_body, parse_session_id};
 use super::response::{build_problem_response, get_error_counter};
+use super::transfer::TransferTimer;
 use super::{Response, Route, Router, SessionRequest, build_json_response, cluster, database};
 use crate::security::{Security, SessionPrefix};
 
 const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
+
+/// What a request knows about its connection.
+pub struct Connection {
+    pub has_node_certificate: bool,
+    /// Closes it.
+    pub abort_handle: AbortHandle,
+}
 
 pub struct Service {
     /// Empty until the process has joined the cluster.
     pub router: OnceLock<Arc<Router>>,
     pub(super) limits: Limits,
     pub(super) security: Security,
-    budget: RequestBudget,
-    /// Apart from `budget`, so that clients that read slowly cannot get small requests refused.
-    reply_budget: Arc<RequestBudget>,
-    admission: AdmissionControl,
     refusal_replies: RefusalReplies,
     transaction_durations: Histogram,
     query_durations: Histogram,
@@ -53,9 +59,6 @@ impl Service {
             router: OnceLock::new(),
             limits: limits.clone(),
             security,
-            budget: RequestBudget::new(limits.request_memory_bytes),
-            reply_budget: Arc::new(RequestBudget::new(limits.request_memory_bytes)),
-            admission: AdmissionControl::new(),
             refusal_replies: RefusalReplies::new(),
             transaction_durations: histogram!("quirelog_request_duration_seconds", "route" => "transactions"),
             query_durations: histogram!("quirelog_request_duration_seconds", "route" => "query"),
@@ -65,14 +68,14 @@ impl Service {
     pub fn handle_request(
         &self,
         request: Request<Incoming>,
-        has_node_certificate: bool,
+        connection: &Connection,
     ) -> impl Future<Output = Response> {
         let is_head = request.method() == http::Method::HEAD;
-        self.serve_request(request, has_node_certificate)
+        self.serve_request(request, connection)
             .map(move |response| if is_head { remove_body(response) } else { response })
     }
 
-    async fn serve_request(&self, request: Request<Incoming>, has_node_certificate: bool) -> Response {
+    async fn serve_request(&self, request: Request<Incoming>, connection: &Connection) -> Response {
         let (parts, body) = request.into_parts();
         let is_forwarded = parts.headers.contains_key(ASSIGNMENT_VERSION);
         let route = Route::resolve(&parts.method, parts.uri.path());
@@ -82,7 +85,7 @@ impl Service {
             error.is_ownership_lost &= is_forwarded;
             build_problem_response(&error, is_write)
         };
-        let grant = self.security.authorize_request(route, &parts, has_node_certificate);
+        let grant = self.security.authorize_request(route, &parts, connection.has_node_certificate);
         let (route, prefix) = match grant.and_then(|grant| check_query_names(grant.0, &parts.uri).map(|()| grant)) {
             Ok(grant) => grant,
             Err(error) => {
@@ -97,7 +100,7 @@ impl Service {
             }
         };
         if !route.is_session_route() {
-            return Box::pin(self.serve_process_request(route, parts, body, prefix))
+            return Box::pin(self.serve_process_request(route, parts, body, prefix, connection))
                 .await
                 .unwrap_or_else(build_error_response);
         }
@@ -105,18 +108,22 @@ impl Service {
             Ok(session) => session,
             Err(error) => return build_error_response(error),
         };
-        let slot = session.slot();
-        let mut response = if let Err(refusal) = self.admission.admit_request(slot).await {
+        let router = match self.require_router() {
+            Ok(router) => router,
+            Err(error) => return build_error_response(error),
+        };
+        let (cpu, key) = (&router.engine.runner.admission.cpu, SessionKey::from(&session));
+        let mut response = if let Err(refusal) = cpu.admit_request(key).await {
             skip_body(body).await;
             self.refusal_replies.build_response(refusal, is_write)
         } else {
-            let result = self.serve_session_request(route, session.clone(), parts, body, prefix).await;
-            let result = result.and_then(|response| self.reply_budget.charge_reply(slot, response, is_write));
-            result.unwrap_or_else(build_error_response)
+            let work = pin!(self.serve_session_request(route, session.clone(), parts, body, prefix, connection));
+            cpu.measure_work(Class::Request, key, work).await.unwrap_or_else(build_error_response)
         };
-        if let Some(router) = self.router.get()
-            && let Some(url) = router.engine.membership.get_routes().find_owner_url(&session)
-        {
+        if response.status() == http::StatusCode::TOO_MANY_REQUESTS {
+            cpu.wait_for_turn(Class::Refusal, key).await;
+        }
+        if let Some(url) = router.engine.membership.get_routes().find_owner_url(&session) {
             response.headers_mut().insert(OWNER, url.clone());
         }
         response
@@ -129,10 +136,12 @@ impl Service {
         parts: Parts,
         body: Incoming,
         prefix: SessionPrefix,
+        connection: &Connection,
     ) -> Result<Response> {
         let started_at = Instant::now();
         let router = self.require_router()?;
-        let mut reservation = self.budget.create_reservation(session.slot());
+        let key = SessionKey::from(&session);
+        let mut permit = router.engine.runner.admission.request_memory.create_permit(key);
         let mut request = SessionRequest {
             idempotency_key: read_or_generate_key(&parts.headers, &router.engine)?,
             session,
@@ -140,6 +149,7 @@ impl Service {
             uri: parts.uri,
             body: Bytes::new(),
             upload: Mutex::default(),
+            reply_memory: ReplyMemory::new(key),
             bound_sequence: BoundSequence::from_header(read_integer_header(&parts.headers, BOUND_SEQUENCE)?),
         };
         if route == Route::ImportDatabase {
@@ -147,27 +157,31 @@ impl Service {
                 discard_body(body);
                 return Err(error);
             }
-            reservation.cover_body(self.limits.max_request_bytes / 4)?;
+            permit.try_resize(REQUEST_OVERHEAD_BYTES)?;
             *request.upload.get_mut() = Some(Body::new(body));
         } else {
-            request.body = self.read_body(request.route, body, &mut reservation).await?;
-            reserve_parsed_memory(&request.body, &mut reservation)?;
+            request.body = self.read_body(request.route, body, &mut permit).await?;
+            reserve_parsed_memory(&request.body, &mut permit)?;
         }
-        if let Some(version) = read_integer_header(&parts.headers, ASSIGNMENT_VERSION)? {
-            return router.serve_forwarded(&request, version).await;
-        }
-        if route == Route::CloneSession {
-            prefix.check_session(database::parse_clone_target(&request)?.as_str())?;
-        }
-        // Freed before the wait for durability, their memory is reused while it is still in the CPU's cache.
-        drop(parts.headers);
-        let result = router.call_session(&request).await;
-        match route {
-            Route::Transact => self.transaction_durations.record(started_at.elapsed()),
-            Route::Query => self.query_durations.record(started_at.elapsed()),
-            _ => {}
-        }
-        result
+        let result = if let Some(version) = read_integer_header(&parts.headers, ASSIGNMENT_VERSION)? {
+            router.serve_forwarded(&request, version).await
+        } else {
+            if route == Route::CloneSession {
+                prefix.check_session(database::parse_clone_target(&request)?.as_str())?;
+            }
+            // Freed before the wait for durability, their memory is reused while it is still in the CPU's cache.
+            drop(parts.headers);
+            let result = router.call_session(&request).await;
+            match route {
+                Route::Transact => self.transaction_durations.record(started_at.elapsed()),
+                Route::Query => self.query_durations.record(started_at.elapsed()),
+                _ => {}
+            }
+            result
+        };
+        // A transaction has reserved its reply already. Another write has committed, and its client must repeat it.
+        let result = request.reply_memory.attach_to_response(&router.engine, result?, &connection.abort_handle);
+        result.map_err(|error| error.with_outcome(Outcome::Unknown))
     }
 
     async fn serve_process_request(
@@ -176,6 +190,7 @@ impl Service {
         parts: Parts,
         body: Incoming,
         prefix: SessionPrefix,
+        connection: &Connection,
     ) -> Result<Response> {
         match route {
             Route::CheckHealth => Ok(build_json_response(&json!({"status": "ok"}))),
@@ -196,21 +211,32 @@ impl Service {
                 Err(Error::not_found("this build has no fault points"))
             }
             _ => {
-                let mut reservation = self.budget.create_reservation(SlotId(0));
-                let body = self.read_body(route, body, &mut reservation).await?;
+                let engine = &self.require_router()?.engine;
+                let mut permit = engine.runner.admission.request_memory.create_permit(SessionKey::PROCESS);
+                let body = self.read_body(route, body, &mut permit).await?;
                 if route == Route::ArmFaultPoints {
                     quirelog_faults::arm_points(parse_body(&body)?);
                     return Ok(build_json_response(&json!({})));
                 }
-                cluster::handle_request(&self.require_router()?.engine, route, &parts.uri, &body, prefix).await
+                let response = cluster::handle_request(engine, route, &parts.uri, &body, prefix).await?;
+                ReplyMemory::new(SessionKey::PROCESS).attach_to_response(engine, response, &connection.abort_handle)
             }
         }
     }
 
-    async fn read_body(&self, route: Route, mut body: Incoming, reservation: &mut Reservation<'_>) -> Result<Bytes> {
+    async fn read_body(&self, route: Route, mut body: Incoming, permit: &mut Permit) -> Result<Bytes> {
         // A refused batch would block its outbox for ever, so the limit on clients' requests does not apply to it.
         let max_bytes = if route == Route::DeliverMessages { MAX_BATCH_BYTES } else { self.limits.max_request_bytes };
-        read_body(&mut body, max_bytes, reservation).await.inspect_err(|_| discard_body(body))
+        let pool = &self.require_router()?.engine.runner.admission.request_memory;
+        let timer = TransferTimer::new(pool, self.limits.transfer_timeout);
+        read_body(&mut body, max_bytes, permit, timer).await.inspect_err(|_| discard_body(body))
+    }
+
+    /// While refusals wait, a new connection would only add to them, so it waits too, in the kernel's queue.
+    pub async fn wait_for_connection_turn(&self) {
+        if let Some(router) = self.router.get() {
+            router.engine.runner.admission.cpu.wait_for_turn(Class::Connection, SessionKey::PROCESS).await;
+        }
     }
 
     fn require_router(&self) -> Result<&Arc<Router>> {

@@ -1,40 +1,22 @@
 //! Snapshots: pins that any serving process can read.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::session::Executor;
 use quirelog_format::{Epoch, PageSource, PinId, SessionId, WorkflowSummary};
 use quirelog_pages::View;
 use quirelog_protocol::shard::{PinStatus, Query, Reply};
-use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use serde_json::json;
 
 use super::transactions::{execute_query, parse_statements};
-use super::{Response, Router, SessionRequest, build_json_response};
+use super::{Response, SessionRequest, build_json_response};
 
 const DEFAULT_TTL_MS: u64 = 60_000;
 const MAX_TTL_MS: u64 = 86_400_000;
-
-/// The executors of the sessions with a snapshot query in progress. Sharing one bounds a session's concurrent queries.
-#[derive(Default)]
-pub struct SnapshotExecutors(Mutex<FxHashMap<SessionId, Weak<Executor>>>);
-
-impl SnapshotExecutors {
-    fn get_executor(&self, engine: &Engine, session: &SessionId) -> Arc<Executor> {
-        let mut executors = self.0.lock();
-        executors.get(session).and_then(Weak::upgrade).unwrap_or_else(|| {
-            executors.retain(|_, executor| executor.strong_count() > 0);
-            let executor = Arc::new(Executor::new(&engine.runner, Epoch::default()));
-            executors.insert(session.clone(), Arc::downgrade(&executor));
-            executor
-        })
-    }
-}
 
 #[derive(Default, Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -71,12 +53,11 @@ pub async fn list_snapshots(engine: &Engine, request: &SessionRequest) -> Result
     })))
 }
 
-pub async fn query_snapshot(router: &Router, request: &SessionRequest) -> Result<Response> {
-    let engine = &router.engine;
+pub async fn query_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Response> {
     let list = parse_statements(request)?;
     let view = engine.pages.open_pin(&request.session, parse_snapshot_id(engine, request)?).await?;
-    let executor = router.snapshot_executors.get_executor(engine, &request.session);
-    executor.read(&view, WorkflowSummary::default(), |step| execute_query(step, &list)).await?
+    let executor = Executor::new(&engine.runner, (&request.session).into(), Epoch::default());
+    executor.read(&view, WorkflowSummary::default(), |step| execute_query(engine, request, step, &list)).await?
 }
 
 /// Succeeds if the snapshot is already gone, so that a client can retry.

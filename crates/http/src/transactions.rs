@@ -28,18 +28,17 @@ pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> 
     let list = parse_statements(request)?;
     let (key, request_hash) = (&request.idempotency_key, list.compute_hash());
     let session = engine.open_bound_session(request.get_target(), true).await?;
-    session.pages().wait_for_backlog_room().await?;
     let run_statements = |step: &mut Step<'_>| {
         if let Some(recorded) = step.find_keyed_step(key, request_hash)? {
             let mut reply = start_reply(recorded.lsn);
             reply.extend(restore_results(&recorded.reply));
-            return Ok::<_, Error>(reply);
+            return finish_reply(engine, request, reply);
         }
         let mut reply = start_reply(step.lsn());
         let results_offset = reply.len();
         step.execute_statements(&list.statements, &mut reply)?;
         step.append_keyed_journal("transaction", key, request_hash, &shorten_results(&reply[results_offset..]))?;
-        Ok(reply)
+        finish_reply(engine, request, reply)
     };
     // A transaction on a blocking thread suspends this task. A prefetch in the same task would stop too, and keep locks
     // and bulk permits that the transaction may wait for.
@@ -54,7 +53,7 @@ pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> 
     drop(prefetch);
     // The next request reuses this memory while it is still in the CPU's cache.
     drop(list);
-    Ok(finish_reply(gated.wait().await??))
+    Ok(build_raw_json_response(gated.wait().await??))
 }
 
 /// A run of the transaction finds one cold page at a time. Running each statement by itself finds the cold pages of
@@ -71,7 +70,7 @@ async fn prefetch_statements(session: Arc<Session>, body: Bytes) {
 pub async fn run_query(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
     let list = parse_statements(request)?;
     let session = engine.open_bound_session(request.get_target(), false).await?;
-    session.read(|step| execute_query(step, &list)).await?.wait().await?
+    session.read(|step| execute_query(engine, request, step, &list)).await?.wait().await?
 }
 
 pub fn parse_statements(request: &SessionRequest) -> Result<StatementList<'_>> {
@@ -80,10 +79,15 @@ pub fn parse_statements(request: &SessionRequest) -> Result<StatementList<'_>> {
     Ok(list)
 }
 
-pub fn execute_query(step: &mut Step<'_>, list: &StatementList<'_>) -> Result<Response> {
+pub fn execute_query(
+    engine: &Engine,
+    request: &SessionRequest,
+    step: &mut Step<'_>,
+    list: &StatementList<'_>,
+) -> Result<Response> {
     let mut reply = start_reply(step.lsn());
     step.execute_statements(&list.statements, &mut reply)?;
-    Ok(finish_reply(reply))
+    finish_reply(engine, request, reply).map(build_raw_json_response)
 }
 
 #[derive(Deserialize, schemars::JsonSchema)]
@@ -128,7 +132,7 @@ fn start_reply(lsn: Lsn) -> Vec<u8> {
     reply
 }
 
-fn finish_reply(mut reply: Vec<u8>) -> Response {
+fn finish_reply(engine: &Engine, request: &SessionRequest, mut reply: Vec<u8>) -> Result<Vec<u8>> {
     reply.push(b'}');
-    build_raw_json_response(reply)
+    request.reply_memory.reserve_bytes(engine, reply.len()).map(|()| reply)
 }

@@ -77,6 +77,10 @@ pub struct Entry {
 }
 
 impl Entry {
+    pub fn get_payload_size_bytes(&self) -> usize {
+        self.outcome.as_ref().map_or_else(|error| error.message().len(), String::len)
+    }
+
     pub fn build_cancellation() -> Self {
         let step = StepId { kind: EntryKind::Cancel, name: "cancel".into(), occurrence: 0 };
         Self { step, outcome: Ok("null".into()) }

@@ -238,7 +238,6 @@ impl SessionWorkflows<'_> {
         session: &Arc<Session>,
         body: impl Fn(&mut Step<'_>, &mut Vec<Task>) -> Result<i64> + Sync,
     ) -> Result<(i64, WorkflowInfo)> {
-        session.pages().wait_for_backlog_room().await?;
         let write = session.write(|step| {
             let mut tasks = Vec::new();
             let key = body(step, &mut tasks)?;

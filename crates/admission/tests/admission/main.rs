@@ -1,4 +1,5 @@
 mod pool;
+mod scheduler;
 
 use quirelog_admission::SessionKey;
 use quirelog_format::SessionUid;

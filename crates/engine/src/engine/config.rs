@@ -55,10 +55,14 @@ pub struct Limits {
     pub header_timeout: Duration,
     pub max_request_bytes: usize,
     pub max_result_bytes: usize,
-    /// Memory for all requests in progress. One slot's requests may use a quarter of it.
+    /// Memory for all requests in progress, and the same again for unsent replies.
     pub request_memory_bytes: usize,
-    /// Steps of one session that may be queued or running, and the same number of queries.
-    pub max_queued_steps: usize,
+    /// Memory for the replays of workflows and for imports.
+    pub work_memory_bytes: usize,
+    /// How long a client may keep a request's body or a reply waiting.
+    pub transfer_timeout: Duration,
+    /// How long a step may wait while its session is throttled.
+    pub throttle_timeout: Duration,
     /// Transactions of all sessions that may run on blocking threads at once.
     pub max_blocking_steps: usize,
     /// How long a transaction may occupy an async worker.
@@ -76,7 +80,9 @@ impl Default for Limits {
             max_request_bytes: 16 << 20,
             max_result_bytes: 32 << 20,
             request_memory_bytes: 256 << 20,
-            max_queued_steps: 2_048,
+            work_memory_bytes: 512 << 20,
+            transfer_timeout: Duration::from_secs(30),
+            throttle_timeout: Duration::from_secs(10),
             max_blocking_steps: 64,
             inline_budget: Duration::from_millis(5),
             retention: Duration::from_secs(45 * 86_400),

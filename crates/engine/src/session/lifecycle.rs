@@ -18,6 +18,10 @@ use crate::journal::drop_engine_tables;
 
 /// Execution timeout of an import, a clone and a vacuum, whose work is bounded by the size of the database.
 const REBUILD_TIMEOUT: Duration = Duration::from_secs(3_600);
+/// The permit of an import's request covers this much of its file.
+pub const SMALL_IMPORT_BYTES: usize = 2 << 20;
+/// The most that an import buffers, whatever the size of its file.
+const IMPORT_MEMORY_BYTES: usize = 150 << 20;
 
 impl Session {
     /// The page layer's handle, for maintenance.
@@ -44,10 +48,14 @@ impl Session {
     /// Uploads the SQLite database in `chunks` as packs. Unlike the other operations, it may be dropped at any point.
     pub async fn stage_import(&self, chunks: impl Stream<Item = Result<Bytes>>) -> Result<StagedImport> {
         let runner = &self.executor.runner;
-        let _permit = runner.import_permits.acquire().await;
+        let (mut received_bytes, mut permit) = (0, None);
         let mut chunks = std::pin::pin!(chunks);
         let (mut splitter, mut writer) = (FileSplitter::new(&runner.limits.sqlite), self.owned.start_import());
         while let Some(chunk) = chunks.try_next().await? {
+            received_bytes += chunk.len();
+            if received_bytes > SMALL_IMPORT_BYTES && permit.is_none() {
+                permit = Some(runner.admission.work_memory.acquire(self.get_key(), IMPORT_MEMORY_BYTES).await);
+            }
             let pages = self.convert_blocking_result(splitter.split_chunk::<Error>(&chunk), None)?;
             writer.add_pages(pages).await.map_err(|error| self.convert_error(error))?;
         }
@@ -150,7 +158,7 @@ impl Session {
         operation: impl FnOnce(&Self, &Limits) -> Result<T, SqliteError<E>> + Send + 'static,
     ) -> Result<T> {
         let runner = &self.executor.runner;
-        let _permit = runner.blocking_permits.acquire().await;
+        let _permit = runner.admission.threads.acquire(self.get_key(), 1).await;
         let limits = Limits { execution_timeout: REBUILD_TIMEOUT, ..runner.limits.sqlite };
         let session = self.clone();
         let result = tokio::task::spawn_blocking(move || operation(&session, &limits)).await;

@@ -15,6 +15,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 pub use gate::Gated;
+pub use lifecycle::SMALL_IMPORT_BYTES;
+use quirelog_admission::{Admission, SessionKey};
 use quirelog_format::{Lsn, PageSource, SessionId, WorkflowSummary, WriteSet, WrittenPages};
 use quirelog_pages::{CommitError, Gate, OwnedSession, View};
 use runner::{Execution, MAX_INLINE_MISS_COUNT};
@@ -22,15 +24,12 @@ pub use runner::{Executor, Runner};
 pub use step::Step;
 use step_error::Rerun;
 pub use step_error::{BodyError, StepError};
-use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::error::{Error, ErrorCode, Result};
 use crate::task::run_to_completion;
-
-/// Bounds the total wait for admission, so that a queue of steps on a throttled session fails together.
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// It is never evicted while another `Arc` to it exists. Once closed it stays closed; a reopen makes a new one.
 pub struct Session {
@@ -41,7 +40,8 @@ pub struct Session {
     owned: OwnedSession,
     executor: Executor,
     write_lock: Arc<Mutex<()>>,
-    write_queue: Semaphore,
+    /// The total time for which holders of the write lock have waited for the page layer to admit them.
+    throttled_us: AtomicU64,
     closed: CancellationToken,
     extension: OnceLock<Box<dyn Any + Send + Sync>>,
 }
@@ -54,10 +54,10 @@ impl Session {
         Self {
             assignment_version,
             last_used_tick: AtomicU64::new(0),
-            executor: Executor::new(runner, owned.epoch()),
+            executor: Executor::new(runner, owned.id().into(), owned.epoch()),
             owned,
             write_lock: Arc::default(),
-            write_queue: Semaphore::new(runner.limits.max_queued_steps),
+            throttled_us: AtomicU64::new(0),
             closed,
             extension: OnceLock::new(),
         }
@@ -65,6 +65,14 @@ impl Session {
 
     pub fn id(&self) -> &SessionId {
         self.owned.id()
+    }
+
+    pub fn get_key(&self) -> SessionKey {
+        self.executor.key
+    }
+
+    pub fn get_admission(&self) -> &Admission {
+        &self.executor.runner.admission
     }
 
     /// The state that the layer above keeps for this epoch. It is created on first use, and has one type per process.
@@ -112,15 +120,12 @@ impl Session {
         mut body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
         mut on_rerun: impl FnMut() + Send,
     ) -> Result<Gated<Result<T, E>>> {
-        let _queue_permit = self
-            .write_queue
-            .try_acquire()
-            .map_err(|_| Error::new(ErrorCode::Overloaded, "the session's queue of steps is full"))?;
+        self.owned.wait_for_backlog_room().await?;
         let mut execution = Execution::new(&self.executor);
         loop {
             let lock = self.admit_and_lock().await?;
             let view = self.get_view().await?;
-            let permit = execution.acquire_blocking_permit().await;
+            let permit = execution.acquire_thread(self.get_key()).await;
             let attempt = execution.write(&view, self.summary(), &mut body)?;
             drop(permit);
             match attempt {
@@ -188,17 +193,26 @@ impl Session {
         Gated::new(value, self.owned.confirm_view(view))
     }
 
+    /// The wait for the steps ahead in the queue has no timeout, since each has its own. Only the time for which they
+    /// were throttled counts, so that a queue of steps on a throttled session fails together.
     async fn admit_and_lock(&self) -> Result<OwnedMutexGuard<()>> {
-        let deadline = Instant::now() + ADMISSION_TIMEOUT;
         self.owned.admit_step().await.map_err(|error| self.convert_error(error))?;
         if let Ok(lock) = self.write_lock.clone().try_lock_owned() {
             return Ok(lock);
         }
+        let previous_throttled_us = self.throttled_us.load(Ordering::Relaxed);
         let lock = self.write_lock.clone().lock_owned().await;
-        // The steps that were ahead in the queue may have used up the window or the credit.
-        match timeout_at(deadline, self.owned.admit_step()).await {
+        let throttled_time = Duration::from_micros(self.throttled_us.load(Ordering::Relaxed) - previous_throttled_us);
+        let (started_at, throttle_timeout) = (Instant::now(), self.executor.runner.limits.throttle_timeout);
+        // Those steps may have used up the window or the credit.
+        let admission = timeout(throttle_timeout.saturating_sub(throttled_time), self.owned.admit_step()).await;
+        self.throttled_us.fetch_add(started_at.elapsed().as_micros() as u64, Ordering::Relaxed);
+        match admission {
             Ok(admission) => admission.map(|()| lock).map_err(|error| self.convert_error(error)),
-            Err(_) => Err(Error::new(ErrorCode::Overloaded, format!("no step was admitted in {ADMISSION_TIMEOUT:?}"))),
+            Err(_) => {
+                let detail = format!("the session's commits were held back for {throttle_timeout:?}");
+                Err(Error::new(ErrorCode::Overloaded, detail))
+            }
         }
     }
 

@@ -9,39 +9,34 @@ use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use metrics::{Counter, counter};
+use quirelog_admission::{Admission, AdmissionLimits, MAX_SESSION_THREAD_COUNT, Permit, SessionKey};
 use quirelog_format::{Epoch, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
 use quirelog_pages::View;
 use quirelog_sqlite::{ConnectionPool, Database, Error as SqliteError};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::Step;
 use super::step_error::{Attempt, BodyError, Rerun, classify_result};
 use crate::clock::Clock;
 use crate::engine::Limits;
-use crate::error::{Error, ErrorCode, Result};
+use crate::error::{Error, Result};
 use crate::journal::Journal;
 
 /// A scan misses on every block, and only a blocking source reads ahead.
 pub(super) const MAX_INLINE_MISS_COUNT: u32 = 16;
 /// Ends a transaction whose pages do not fit in the cache, where no thread may block.
 const MAX_MISS_COUNT: u32 = 100_000;
-/// Queries of one session that run at once inline, and the same number on blocking threads.
-const QUERY_CONCURRENCY: usize = 4;
 /// Shortens the inline budget of a query whose session already uses all its blocking threads. A flood of slow queries
 /// would otherwise hold a worker for a whole budget each.
 const BUSY_SESSION_BUDGET_DIVISOR: u32 = 10;
-/// Imports that receive their file at once. Each buffers up to about 150 MiB.
-const IMPORT_CONCURRENCY: usize = 8;
 
 /// What the transactions of all sessions share.
 pub struct Runner {
     pub limits: Limits,
+    pub admission: Admission,
     pub clock: Arc<dyn Clock>,
     /// Steps since the last heartbeat, by slot.
     pub step_counts: Box<[AtomicU32]>,
     pub(super) pool: ConnectionPool,
-    pub(super) blocking_permits: Semaphore,
-    pub(super) import_permits: Semaphore,
     /// False on a current-thread runtime.
     can_block: bool,
     miss_counter: Counter,
@@ -56,8 +51,11 @@ impl Runner {
             clock,
             step_counts: (0..SLOT_COUNT).map(|_| AtomicU32::new(0)).collect(),
             pool,
-            blocking_permits: Semaphore::new(limits.max_blocking_steps),
-            import_permits: Semaphore::new(IMPORT_CONCURRENCY),
+            admission: Admission::new(&AdmissionLimits {
+                request_memory_bytes: limits.request_memory_bytes,
+                work_memory_bytes: limits.work_memory_bytes,
+                thread_count: limits.max_blocking_steps,
+            }),
             limits,
             can_block: crate::task::can_block(),
             miss_counter: counter!("quirelog_transaction_page_misses_total"),
@@ -68,28 +66,24 @@ impl Runner {
     }
 }
 
-/// Runs transactions on the views of one session, and bounds the threads that its queries occupy.
+/// Runs transactions on the views of one session.
 pub struct Executor {
     pub(super) runner: Arc<Runner>,
     pub(super) database: Database,
     pub(super) journal: Journal,
     /// The default for a snapshot, which never writes.
     pub(super) epoch: Epoch,
-    query_queue: Semaphore,
-    inline_permits: Semaphore,
-    blocking_permits: Semaphore,
+    pub(super) key: SessionKey,
 }
 
 impl Executor {
-    pub fn new(runner: &Arc<Runner>, epoch: Epoch) -> Self {
+    pub fn new(runner: &Arc<Runner>, key: SessionKey, epoch: Epoch) -> Self {
         Self {
             runner: runner.clone(),
             database: runner.pool.create_database(),
             journal: Journal::default(),
             epoch,
-            query_queue: Semaphore::new(runner.limits.max_queued_steps),
-            inline_permits: Semaphore::new(QUERY_CONCURRENCY),
-            blocking_permits: Semaphore::new(QUERY_CONCURRENCY),
+            key,
         }
     }
 
@@ -100,23 +94,19 @@ impl Executor {
         summary: WorkflowSummary,
         mut body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
     ) -> Result<Result<T, E>> {
-        let _queue_permit = self
-            .query_queue
-            .try_acquire()
-            .map_err(|_| Error::new(ErrorCode::Overloaded, "the session's queue of queries is full"))?;
         let mut execution = Execution::new(self);
-        if self.blocking_permits.available_permits() == 0 {
+        let key = self.key.to_query_key();
+        if self.runner.admission.threads.get_session_amount(key) >= MAX_SESSION_THREAD_COUNT {
             execution.inline_budget /= BUSY_SESSION_BUDGET_DIVISOR;
         }
         loop {
-            let session_permits = if execution.is_blocking { &self.blocking_permits } else { &self.inline_permits };
-            let permits = (session_permits.acquire().await, execution.acquire_blocking_permit().await);
+            let permit = execution.acquire_thread(key).await;
             let attempt = execution.run(view, |source, limits| {
                 self.database.read(source, limits, |transaction| {
                     body(&mut Step::new(transaction.reborrow(), self, view.state().lsn, summary))
                 })
             })?;
-            drop(permits);
+            drop(permit);
             match attempt {
                 Ok(result) => return Ok(result),
                 Err(rerun) => execution.prepare_rerun(rerun, view.clone()).await?,
@@ -131,7 +121,7 @@ pub(super) struct Execution<'a> {
     miss_count: u32,
     has_bulk_miss: bool,
     inline_budget: Duration,
-    pub is_blocking: bool,
+    is_blocking: bool,
 }
 
 impl<'a> Execution<'a> {
@@ -140,8 +130,8 @@ impl<'a> Execution<'a> {
         Self { executor, miss_count: 0, has_bulk_miss: false, inline_budget, is_blocking: false }
     }
 
-    pub async fn acquire_blocking_permit(&self) -> Option<SemaphorePermit<'a>> {
-        if self.is_blocking { self.executor.runner.blocking_permits.acquire().await.ok() } else { None }
+    pub async fn acquire_thread(&self, key: SessionKey) -> Option<Permit> {
+        if self.is_blocking { Some(self.executor.runner.admission.threads.acquire(key, 1).await) } else { None }
     }
 
     pub fn write<T, E: BodyError>(

@@ -13,6 +13,7 @@ mod overload;
 mod request_forms;
 mod restore;
 mod security;
+mod slow_clients;
 mod snapshots;
 mod transactions;
 mod workflows;

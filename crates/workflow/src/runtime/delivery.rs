@@ -26,7 +26,7 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
             let due_calls = calls::list_due_calls(step.engine(), target, step.now_ms())?;
             Ok::<_, Error>((outbox::read_batch(step.engine(), target)?, due_calls))
         });
-        let (work, gate) = session.workflows().run_transaction(read).await?.split();
+        let (work, gate) = session.run_workflow_transaction(read).await?.split();
         let (batch, due_calls) = work?;
         if !due_calls.is_empty() {
             check_calls(runtime, session, target, &due_calls).await?;
@@ -58,7 +58,7 @@ async fn write_tables<T: Send>(session: &Session, body: impl Fn(&Step<'_>) -> Re
         let value = body(step)?;
         tables::update_summary(step).map(|()| value)
     });
-    session.workflows().run_transaction(write).await?.into_ungated()
+    session.run_workflow_transaction(write).await?.into_ungated()
 }
 
 async fn resolve_bindings(runtime: &Runtime, session: &Session, target: &SessionId, batch: MessageBatch) -> Result<()> {

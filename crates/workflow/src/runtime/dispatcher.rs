@@ -31,7 +31,8 @@ pub async fn dispatch_due_work(runtime: &Arc<Runtime>, session: &Arc<Session>) -
             has_early_expiry,
         ))
     });
-    let (runnable_keys, targets, expired_keys, has_early_expiry): (Vec<_>, Vec<_>, Vec<_>, bool) = due_work.await?;
+    let (runnable_keys, targets, expired_keys, has_early_expiry): (Vec<_>, Vec<_>, Vec<_>, bool) =
+        session.run_workflow_transaction(due_work).await?;
     let is_idle = runnable_keys.is_empty() && targets.is_empty();
     let is_truncated = runnable_keys.len().max(targets.len()) == limit as usize;
     session.workflows().has_backlog.store(is_truncated, Ordering::Relaxed);
@@ -50,7 +51,7 @@ pub async fn dispatch_due_work(runtime: &Arc<Runtime>, session: &Arc<Session>) -
             tables::update_summary(step)
         });
         // Waiting for durability paces the pruning of a long journal.
-        pruning.await?.wait().await??;
+        session.run_workflow_transaction(pruning).await?.wait().await??;
         wake_session(runtime, session);
     } else if has_early_expiry && is_idle {
         postpone_expiry(session).await?;
@@ -68,5 +69,5 @@ async fn postpone_expiry(session: &Session) -> Result<()> {
         // A summary is committed only with a change of the database.
         if step.summary() == previous_summary { Ok(()) } else { lifecycle::allocate_key(step.engine()).map(drop) }
     });
-    update.await?.wait().await?
+    session.run_workflow_transaction(update).await?.wait().await?
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use quirelog_admission::Permit;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Session;
 
@@ -24,9 +25,33 @@ pub struct LoadedWorkflow {
     pub is_cancel_requested: bool,
 }
 
+struct NeededMemory {
+    size_bytes: usize,
+}
+
 /// Returns `None` if the workflow is not due, or if this process lacks its code.
 pub async fn load_workflow(runtime: &Runtime, session: &Session, key: i64) -> Result<Option<LoadedWorkflow>> {
-    runtime.engine.pace_workflow_load().await;
+    let pool = &session.get_admission().work_memory;
+    let mut permit = pool.create_permit(session.get_key());
+    loop {
+        match replay_workflow(runtime, session, key, &mut permit).await? {
+            Ok(loaded) => return Ok(loaded),
+            Err(NeededMemory { size_bytes }) => {
+                drop(permit);
+                permit = pool.acquire(session.get_key(), size_bytes).await;
+            }
+        }
+    }
+}
+
+/// The code may keep every result that it is given, so `permit` grows to the expected size of the whole journal. If it
+/// cannot, the replay is abandoned, because one that waited halfway would hold memory that others need to finish.
+async fn replay_workflow(
+    runtime: &Runtime,
+    session: &Session,
+    key: i64,
+    permit: &mut Permit,
+) -> Result<Result<Option<LoadedWorkflow>, NeededMemory>> {
     let read = session.read_ungated(|step| {
         let db = step.engine();
         let is_due = |wake_at_ms| wake_at_ms <= step.now_ms();
@@ -37,13 +62,13 @@ pub async fn load_workflow(runtime: &Runtime, session: &Session, key: i64) -> Re
         let first_page = journal::read_entries(db, row.journal_key, 0, PAGE_ENTRY_COUNT)?;
         Ok(Some((row, lifecycle::read_source(db, key)?, entry_count, first_page)))
     });
-    let Some((row, source, entry_count, mut page)) = session.workflows().run_transaction(read).await? else {
-        return Ok(None);
+    let Some((row, source, entry_count, mut page)) = session.run_workflow_transaction(read).await? else {
+        return Ok(Ok(None));
     };
     let Some(definition) = runtime.registry.get_definition(&source.name) else {
         let reason =
             format!("workflow {:?} is not registered in serving process {}", source.name, runtime.engine.config.name);
-        return defer_workflow(session, key, &reason).await.map(|()| None);
+        return defer_workflow(session, key, &reason).await.map(|()| Ok(None));
     };
 
     let shared = SharedContext {
@@ -54,21 +79,29 @@ pub async fn load_workflow(runtime: &Runtime, session: &Session, key: i64) -> Re
         operations: Default::default(),
     };
     let context = Context { shared: Arc::new(shared) };
+    let (input_bytes, mut entry_bytes) = (source.input.len(), 0);
     let mut instance = (definition.start)(context, source.input);
     let mut next_index = 0;
     'replay: while next_index < entry_count {
         if next_index > 0 {
-            tokio::task::yield_now().await;
             let read = session.read_ungated(|step| {
                 journal::read_entries(step.engine(), row.journal_key, next_index, PAGE_ENTRY_COUNT)
             });
-            page = session.workflows().run_transaction(read).await?;
+            page = session.run_workflow_transaction(read).await?;
         }
         if page.last().is_none_or(|last| last.index + 1 != next_index + page.len() as u32) {
             let detail = format!("the journal of workflow key {key} has a gap at or after index {next_index}");
             return Err(Error::internal(detail));
         }
         next_index += page.len() as u32;
+        entry_bytes += page.iter().map(|stored| stored.entry.get_payload_size_bytes()).sum::<usize>();
+        let size_bytes = input_bytes + entry_bytes * entry_count as usize / next_index as usize;
+        // A journal that is larger than the pool would have to wait until it is alone.
+        let size_bytes = size_bytes.min(permit.pool().capacity() / 4);
+        // With a last page that is already in memory, finishing frees the most.
+        if next_index < entry_count && size_bytes > permit.amount() && permit.try_resize(size_bytes).is_err() {
+            return Ok(Err(NeededMemory { size_bytes }));
+        }
         for stored in page.drain(..) {
             if let Err(defect) = instance.replay(stored.index, stored.entry) {
                 instance.lock_operations().exit = Some(Exit::Paused(defect));
@@ -79,7 +112,11 @@ pub async fn load_workflow(runtime: &Runtime, session: &Session, key: i64) -> Re
     if entry_count > 0 {
         metrics::counter!("quirelog_workflow_replayed_entries_total").increment(next_index.into());
     }
-    Ok(Some(LoadedWorkflow { instance, entry_count, is_cancel_requested: row.cancellation == Cancellation::Requested }))
+    Ok(Ok(Some(LoadedWorkflow {
+        instance,
+        entry_count,
+        is_cancel_requested: row.cancellation == Cancellation::Requested,
+    })))
 }
 
 /// The delay equals the time since the first deferral, so it doubles with each one.
@@ -95,5 +132,5 @@ async fn defer_workflow(session: &Session, key: i64, reason: &str) -> Result<()>
         tables::update_summary(step)
     });
     metrics::counter!("quirelog_workflow_deferrals_total").increment(1);
-    session.workflows().run_transaction(write).await?.into_ungated()
+    session.run_workflow_transaction(write).await?.into_ungated()
 }

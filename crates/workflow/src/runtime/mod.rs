@@ -13,7 +13,7 @@ mod loader;
 mod writer;
 
 use std::panic::AssertUnwindSafe;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -21,6 +21,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use quirelog_admission::Class;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Session;
 use quirelog_engine::{Engine, SessionWaker};
@@ -71,11 +72,22 @@ impl SessionWaker for Runtime {
 
 pub trait WorkflowSession {
     fn workflows(&self) -> &SessionState;
+
+    /// Runs a task's `transaction` in the session's turn. This keeps a burst of due workflows out of the runtime's
+    /// queues, where requests and the store's replies would wait behind all of it.
+    fn run_workflow_transaction<F: Future + Send>(&self, transaction: F) -> impl Future<Output = F::Output> + Send;
 }
 
 impl WorkflowSession for Session {
     fn workflows(&self) -> &SessionState {
         self.get_extension()
+    }
+
+    async fn run_workflow_transaction<F: Future + Send>(&self, transaction: F) -> F::Output {
+        let _permit = self.workflows().transaction_permits.acquire().await;
+        let (cpu, key) = (&self.get_admission().cpu, self.get_key());
+        cpu.wait_for_turn(Class::Workflow, key).await;
+        cpu.measure_work(Class::Workflow, key, pin!(transaction)).await
     }
 }
 
@@ -130,11 +142,6 @@ impl Default for SessionState {
 }
 
 impl SessionState {
-    async fn run_transaction<T>(&self, transaction: impl Future<Output = T>) -> T {
-        let _permit = self.transaction_permits.acquire().await;
-        transaction.await
-    }
-
     pub(super) fn watch(&self, key: i64) -> Watcher<'_> {
         let mut watchers = self.watchers.lock();
         let (notify, watcher_count) = watchers.entry(key).or_default();
@@ -231,7 +238,7 @@ async fn run_task(runtime: &Arc<Runtime>, session: &Arc<Session>, task: &Task, n
 }
 
 fn take_notification(notify: &Notify) -> bool {
-    std::pin::pin!(notify.notified()).enable()
+    pin!(notify.notified()).enable()
 }
 
 async fn wait_for_retry(backoff: &mut Backoff, session: &Session, error: &Error) {

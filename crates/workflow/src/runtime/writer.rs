@@ -53,7 +53,7 @@ impl<'a> Writer<'a> {
     }
 
     pub fn buffer_entry(&mut self, entry: Entry, outgoing: Option<OutgoingMessage>) {
-        self.buffered_bytes += entry.outcome.as_ref().map_or_else(|error| error.message().len(), String::len);
+        self.buffered_bytes += entry.get_payload_size_bytes();
         self.buffered_bytes += outgoing.as_ref().map_or(0, |outgoing| outgoing.message.get_payload_size_bytes());
         self.buffer.push((entry, outgoing));
     }
@@ -100,7 +100,7 @@ impl<'a> Writer<'a> {
                 prepare_step(step);
                 self.run_body(step, &mut body)
             });
-            match self.session.workflows().run_transaction(write).await {
+            match self.session.run_workflow_transaction(write).await {
                 Ok(gated) => break gated.split(),
                 Err(error) => wait_for_retry(&mut backoff, self.session, &error).await,
             }

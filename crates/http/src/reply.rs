@@ -1,0 +1,137 @@
+//! Keeps a large reply inside the memory budget until its last byte is written, and disconnects a client that stops
+//! reading it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use bytes::Bytes;
+use futures::future::AbortHandle;
+use futures::{StreamExt, stream};
+use http::header::CONTENT_LENGTH;
+use parking_lot::Mutex;
+use quirelog_admission::{Permit, Pool, SessionKey};
+use quirelog_engine::Engine;
+use quirelog_engine::error::{Error, ErrorCode, Result};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::timeout;
+
+use super::Response;
+use super::transfer::TransferTimer;
+
+/// A smaller reply counts as part of its connection or stream.
+const MIN_CHARGED_BYTES: usize = 8 << 10;
+const PIECE_BYTES: usize = 128 << 10;
+/// The pieces that the connection may have before it has written the first.
+const WINDOW_PIECE_COUNT: u32 = 4;
+
+/// The permit for the reply to one request.
+pub struct ReplyMemory {
+    session: SessionKey,
+    permit: Mutex<Option<Permit>>,
+}
+
+/// Frees its slot in the window when the connection has written it.
+struct Piece {
+    bytes: Bytes,
+    _slot: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Piece {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+fn get_pool(engine: &Engine) -> &Pool {
+    &engine.runner.admission.reply_memory
+}
+
+impl ReplyMemory {
+    pub fn new(session: SessionKey) -> Self {
+        Self { session, permit: Mutex::default() }
+    }
+
+    /// A transaction calls it before it commits, so that a refusal leaves nothing behind.
+    pub fn reserve_bytes(&self, engine: &Engine, size_bytes: usize) -> Result<()> {
+        if size_bytes >= MIN_CHARGED_BYTES {
+            let mut permit = self.permit.lock();
+            permit.get_or_insert_with(|| get_pool(engine).create_permit(self.session)).try_resize(size_bytes)?;
+        }
+        Ok(())
+    }
+
+    /// As `reserve_bytes`, for a reply that another process holds in the meantime.
+    pub async fn wait_for_bytes(&self, engine: &Engine, size_bytes: usize) -> Result<()> {
+        if size_bytes >= MIN_CHARGED_BYTES {
+            *self.permit.lock() = None;
+            let permit =
+                timeout(engine.config.limits.transfer_timeout, get_pool(engine).acquire(self.session, size_bytes));
+            let refuse = |_| Error::new(ErrorCode::Overloaded, "too many large replies are waiting for their clients");
+            *self.permit.lock() = Some(permit.await.map_err(refuse)?);
+        }
+        Ok(())
+    }
+
+    /// Hands a large or streamed `response` to a task that holds the permit, and that closes `connection` on a timeout.
+    pub fn attach_to_response(
+        &self,
+        engine: &Engine,
+        mut response: Response,
+        connection: &AbortHandle,
+    ) -> Result<Response> {
+        if let Some(size_bytes) = response.body().size_hint().exact() {
+            if size_bytes < MIN_CHARGED_BYTES as u64 {
+                return Ok(response);
+            }
+            self.reserve_bytes(engine, size_bytes as usize)?;
+            response.headers_mut().insert(CONTENT_LENGTH, size_bytes.into());
+        }
+        let permit = self.permit.lock().take().unwrap_or_else(|| get_pool(engine).create_permit(self.session));
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let body = std::mem::replace(
+            response.body_mut(),
+            Body::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context))),
+        );
+        let (transfer_timeout, connection) = (engine.config.limits.transfer_timeout, connection.clone());
+        tokio::spawn(async move {
+            if let Err(error) = send_pieces(body, sender, permit.pool(), transfer_timeout).await {
+                tracing::debug!(%error, "closing a connection that does not read its reply");
+                metrics::counter!("quirelog_http_unread_replies_total").increment(1);
+                connection.abort();
+            }
+        });
+        Ok(response)
+    }
+}
+
+/// Returns once the connection has written or dropped all of `body`. An error means that the client is too slow.
+async fn send_pieces(
+    body: Body,
+    sender: mpsc::UnboundedSender<Result<Bytes, axum::Error>>,
+    pool: &Pool,
+    transfer_timeout: Duration,
+) -> Result<()> {
+    let (mut chunks, mut timer) = (body.into_data_stream(), TransferTimer::new(pool, transfer_timeout));
+    let window = Arc::new(Semaphore::new(WINDOW_PIECE_COUNT as usize));
+    loop {
+        let mut chunk = tokio::select! {
+            biased;
+            () = sender.closed() => break,
+            chunk = chunks.next() => match chunk {
+                Some(Ok(chunk)) => chunk,
+                Some(Err(error)) => break drop(sender.send(Err(error))),
+                None => break,
+            },
+        };
+        while !chunk.is_empty() {
+            let slot =
+                timer.wait_for_client(window.clone().acquire_owned()).await?.expect("the window is never closed");
+            let bytes = chunk.split_to(chunk.len().min(PIECE_BYTES));
+            timer.record_progress(bytes.len());
+            _ = sender.send(Ok(Bytes::from_owner(Piece { bytes, _slot: slot })));
+        }
+    }
+    drop((chunks, sender));
+    timer.wait_for_client(window.acquire_many(WINDOW_PIECE_COUNT)).await.map(drop)
+}
