@@ -18,6 +18,8 @@ use rand_chacha::ChaCha8Rng;
 static ALLOCATOR: quirelog_allocator::Allocator = quirelog_allocator::Allocator;
 
 const LEDGER_COUNT: usize = 50_000;
+/// The ledgers of one serving process of sixty.
+const PROCESS_LEDGER_COUNT: usize = 833;
 const STEPS_PER_THREAD: usize = 150_000;
 const SCHEMA: &str = "
     CREATE TABLE _quirelog_journal (lsn INTEGER PRIMARY KEY, committed_at_ms, kind, name, request_hash, reply);
@@ -28,6 +30,37 @@ const SCHEMA: &str = "
     CREATE INDEX posting_by_account ON posting (account_id);
     CREATE TABLE account (id INTEGER PRIMARY KEY, balance INTEGER NOT NULL DEFAULT 0);
     INSERT INTO account (id) VALUES (1), (2), (3);";
+
+/// How the ledgers of a case came to be.
+#[derive(Clone, Copy, Default)]
+struct History {
+    /// Tables that a migration added, each with an index and a few rows.
+    table_count: usize,
+    /// Whether each ledger had another size at that migration, which gives it its own root pages.
+    has_own_root_pages: bool,
+    is_analyzed: bool,
+}
+
+impl History {
+    fn build_sql(self, ledger_index: usize) -> String {
+        let mut sql = SCHEMA.to_owned();
+        if self.has_own_root_pages {
+            let sizes_bytes = [ledger_index % 29, ledger_index / 29].map(|page_count| 4096 * page_count);
+            for (index, size_bytes) in sizes_bytes.into_iter().enumerate() {
+                sql += &format!("CREATE TABLE document{index} (body); INSERT INTO document{index} VALUES (zeroblob({size_bytes}));");
+            }
+        }
+        for index in 0..self.table_count {
+            sql += &format!(
+                "CREATE TABLE record{index} (id INTEGER PRIMARY KEY, account_id INTEGER NOT NULL, amount INTEGER,
+                     currency TEXT NOT NULL DEFAULT 'EUR', memo TEXT, created_at INTEGER, updated_at INTEGER, status TEXT);
+                 CREATE INDEX record{index}_by_account ON record{index} (account_id, created_at);
+                 INSERT INTO record{index} (account_id) SELECT a.id * b.id * c.id FROM account a, account b, account c;"
+            );
+        }
+        sql
+    }
+}
 
 struct Invoice {
     id: i64,
@@ -137,15 +170,20 @@ impl Ledger {
 }
 
 /// Returns the mean microseconds per creation and per step, and the mean changed pages per step.
-fn run_thread(ledger_count: usize, get_pool: &impl Fn() -> ConnectionPool) -> [f64; 3] {
+fn run_thread(ledger_count: usize, history: History, get_pool: &impl Fn() -> ConnectionPool) -> [f64; 3] {
     let mut ledgers: Vec<_> = (0..ledger_count)
         .map(|_| Ledger { database: get_pool().create_database(), source: Arc::default(), expected_receivable: 0 })
         .collect();
-    let creation_time: Duration =
-        ledgers.iter().map(|ledger| ledger.write(|transaction| transaction.engine().execute_batch(SCHEMA)).0).sum();
+    let create_ledger = |(index, ledger): (usize, &Ledger)| {
+        ledger.write(|transaction| transaction.engine().execute_batch(&history.build_sql(index))).0
+    };
+    let creation_time: Duration = ledgers.iter().enumerate().map(create_ledger).sum();
     let mut random = ChaCha8Rng::seed_from_u64(1);
     for ledger in &mut ledgers {
         ledger.post_invoice(&Invoice::generate(1, &mut random));
+        if history.is_analyzed {
+            ledger.write(|transaction| transaction.engine().execute_batch("ANALYZE"));
+        }
     }
     let (mut step_time, mut page_count) = (Duration::ZERO, 0);
     for id in 2..STEPS_PER_THREAD + 2 {
@@ -193,13 +231,19 @@ fn run_bare_case(name: &str, ledger_count: usize) -> rusqlite::Result<()> {
     Ok(())
 }
 
-fn run_case(name: &str, ledger_count: usize, thread_count: usize, get_pool: impl Fn() -> ConnectionPool + Sync) {
+fn run_case(
+    name: &str,
+    ledger_count: usize,
+    thread_count: usize,
+    history: History,
+    get_pool: impl Fn() -> ConnectionPool + Sync,
+) {
     if !is_selected(name) {
         return;
     }
     let results: Vec<_> = std::thread::scope(|scope| {
         let threads: Vec<_> =
-            (0..thread_count).map(|_| scope.spawn(|| run_thread(ledger_count / thread_count, &get_pool))).collect();
+            (0..thread_count).map(|_| scope.spawn(|| run_thread(ledger_count / thread_count, history, &get_pool))).collect();
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()
     });
     let [creation_us, step_us, page_count] =
@@ -211,13 +255,26 @@ fn main() -> rusqlite::Result<()> {
     let create_pool =
         |max_idle_connections| ConnectionPool::new(PoolOptions { max_idle_connections, ..PoolOptions::default() });
     let (shared_pool, empty_pool) = (ConnectionPool::new(PoolOptions::default()), create_pool(0));
+    let history = History::default();
     run_bare_case("bare SQLite, one ledger", 1)?;
     run_bare_case("bare SQLite, rotating", LEDGER_COUNT)?;
-    run_case("one ledger", 1, 1, || shared_pool.clone());
-    run_case("shared pool, 1 thread", LEDGER_COUNT, 1, || shared_pool.clone());
-    run_case("shared pool, 8 threads", LEDGER_COUNT, 8, || shared_pool.clone());
-    run_case("connection per step", LEDGER_COUNT, 1, || empty_pool.clone());
+    run_case("one ledger", 1, 1, history, || shared_pool.clone());
+    run_case("shared pool, 1 thread", LEDGER_COUNT, 1, history, || shared_pool.clone());
+    run_case("shared pool, 8 threads", LEDGER_COUNT, 8, history, || shared_pool.clone());
+    run_case("connection per step", LEDGER_COUNT, 1, history, || empty_pool.clone());
+    for table_count in [50, 200] {
+        for (name, has_own_root_pages, is_analyzed) in
+            [("clones", false, false), ("migrated", true, false), ("analyzed", true, true)]
+        {
+            let history = History { table_count, has_own_root_pages, is_analyzed };
+            let pool = ConnectionPool::new(PoolOptions { spill_threshold_bytes: u64::MAX, schema_cache_bytes: 1 << 30, ..PoolOptions::default() });
+            run_case(&format!("{table_count} tables, {name}"), PROCESS_LEDGER_COUNT, 1, history, || pool.clone());
+            if let size_bytes @ 1.. = pool.get_schema_cache_bytes() {
+                println!("{:<32} {:6} MiB of cached schemas", "", size_bytes >> 20);
+            }
+        }
+    }
     // This case needs 16 GiB. Its pools are leaked, because closing a connection scans SQLite's list of all VFSes.
-    run_case("connection per session", LEDGER_COUNT, 1, || Box::leak(Box::new(create_pool(1))).clone());
+    run_case("connection per session", LEDGER_COUNT, 1, history, || Box::leak(Box::new(create_pool(1))).clone());
     Ok(())
 }

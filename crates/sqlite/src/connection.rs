@@ -21,6 +21,8 @@ use crate::{Error, Limits, PoolOptions, Transaction};
 /// With these two, an idle connection holds little memory whatever it last ran.
 const MAX_IDLE_CACHE_SIZE_BYTES: i32 = 512 << 10;
 const MAX_RETAINED_BYTES: i64 = 4 << 20;
+/// Keeps the pool bounded in a process where SQLite's allocations cannot be measured.
+const MIN_CONNECTION_BYTES: i64 = 64 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Access {
@@ -54,19 +56,33 @@ pub(crate) struct Request<'a> {
     pub limits: &'a Limits,
     pub access: Access,
     pub state: StateKey,
-    pub schema: Arc<SchemaFingerprint>,
+    pub schema: SchemaFingerprint,
+}
+
+impl Request<'_> {
+    pub fn get_connection_key(&self) -> ConnectionKey {
+        ConnectionKey { schema: self.schema, is_read_only: self.access == Access::Read }
+    }
+}
+
+/// What a connection and a transaction must have in common.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ConnectionKey {
+    schema: SchemaFingerprint,
+    is_read_only: bool,
 }
 
 pub(crate) struct PooledConnection {
     handle: Handle,
-    pub schema: Arc<SchemaFingerprint>,
-    is_read_only: bool,
+    pub key: ConnectionKey,
     reserved_object_count: i64,
-    /// Virtual tables and ANALYZE statistics cache table contents in the connection, which the fingerprint does not
-    /// cover. Such a connection serves only `state`.
+    /// Virtual tables cache table contents in the connection, which the fingerprint does not cover. Such a connection
+    /// serves only `state`.
     is_bound_to_state: bool,
     /// The state that the page cache holds pages of.
     state: StateKey,
+    /// Allocated by `open`: mostly the parsed schema, and cached pages.
+    initial_bytes: i64,
     /// Net allocation of all its transactions: mostly cached statements and pages.
     retained_bytes: i64,
     pub is_reusable: bool,
@@ -74,29 +90,40 @@ pub(crate) struct PooledConnection {
 
 impl PooledConnection {
     pub fn open(options: Arc<PoolOptions>, request: &Request) -> Result<Self, Failure> {
-        let _budget = MemoryBudget::start(request.limits);
+        let budget = MemoryBudget::start(request.limits);
         let context = Context::new(options);
         context.attach_source(request.source.clone(), request.limits);
         let mut handle = Handle::open(context)?;
-        let is_read_only = request.access == Access::Read;
-        let result = configure_connection(&mut handle, is_read_only);
+        let key = request.get_connection_key();
+        let result = configure_connection(&mut handle, key.is_read_only);
         let (reserved_object_count, is_bound_to_state) = handle.context().resolve_result(result)?;
         Ok(Self {
             handle,
-            schema: request.schema.clone(),
-            is_read_only,
+            key,
             reserved_object_count,
             is_bound_to_state,
             state: request.state,
+            initial_bytes: budget.get_used_bytes(),
             retained_bytes: 0,
             is_reusable: false,
         })
     }
 
     pub fn can_serve(&self, request: &Request) -> bool {
-        self.is_read_only == (request.access == Access::Read)
-            && (!self.is_bound_to_state || self.state == request.state)
-            && self.schema == request.schema
+        self.key == request.get_connection_key() && (!self.is_bound_to_state || self.state == request.state)
+    }
+
+    /// The id of the only database that the connection can serve, if it is bound to a state.
+    pub fn get_bound_database(&self) -> Option<u64> {
+        self.is_bound_to_state.then_some(self.state.database_id)
+    }
+
+    /// Frees the page cache, and returns the memory that remains: mostly the parsed schema and cached statements.
+    pub fn shrink_memory(&mut self) -> u64 {
+        let budget = MemoryBudget::start_unlimited();
+        self.handle.release_page_cache();
+        self.retained_bytes += budget.get_used_bytes();
+        (self.initial_bytes + self.retained_bytes).max(MIN_CONNECTION_BYTES) as u64
     }
 
     /// Runs one transaction. Afterwards `is_reusable` tells whether the connection may return to the pool.
@@ -198,7 +225,7 @@ fn configure_connection(handle: &mut Handle, is_read_only: bool) -> rusqlite::Re
          PRAGMA temp_store = FILE; PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON;
          PRAGMA query_only = {is_read_only};"
     ))?;
-    let sql = "SELECT count(*) FILTER (WHERE lower(type) = 'table' AND (rootpage < 2 OR name LIKE 'sqlite_stat_')), \
+    let sql = "SELECT count(*) FILTER (WHERE lower(type) = 'table' AND rootpage < 2), \
         coalesce(group_concat(sql), '') FROM sqlite_schema";
     let (is_bound_to_state, is_utf8) =
         handle.engine().query_row(sql, [], |row| Ok((row.get(0)?, row.get_ref(1)?.as_str().is_ok())))?;

@@ -12,6 +12,8 @@ use crate::error::Failure;
 use crate::schema::SchemaFingerprint;
 use crate::{ConnectionPool, Error, Limits, Transaction};
 
+const KNOWN_STATE_COUNT: usize = 4;
+
 /// A session's handle. Its transactions may run concurrently: each sees only its own `source`.
 pub struct Database {
     pool: ConnectionPool,
@@ -21,9 +23,9 @@ pub struct Database {
 
 /// Keyed by state rather than by schema cookie: after a rejected commit, one cookie can stand for two schemas.
 struct KnownSchema {
-    /// Before and after the last transaction.
-    states: [StateKey; 2],
-    schema: Arc<SchemaFingerprint>,
+    /// The last states that had `schema`, oldest first. A query may run on an older state than the next write.
+    states: [StateKey; KNOWN_STATE_COUNT],
+    schema: SchemaFingerprint,
 }
 
 impl Database {
@@ -75,19 +77,29 @@ impl Database {
         let mut connection = self.pool.acquire_connection(&request).map_err(Failure::widen)?;
         let result = connection.run(request, body);
         if connection.is_reusable {
-            // A reusable connection changed no schema. Adopting its fingerprint makes all sessions share one copy.
+            // A reusable connection changed no schema.
             let write_set = result.as_ref().ok().and_then(|(_, write_set)| write_set.as_ref());
-            let known = KnownSchema { states: [state, state.apply(write_set)], schema: connection.schema.clone() };
-            *self.known_schema.lock() = Some(known);
+            self.record_schema([state, state.apply(write_set)], schema);
             self.pool.release_connection(connection);
         }
         result
     }
 
-    fn get_schema(&self, source: &dyn PageSource, state: StateKey) -> Result<Arc<SchemaFingerprint>, Failure> {
-        if let Some(known) = self.known_schema.lock().as_ref().filter(|known| known.states.contains(&state)) {
-            return Ok(known.schema.clone());
+    fn record_schema(&self, states: [StateKey; 2], schema: SchemaFingerprint) {
+        let mut known = self.known_schema.lock();
+        known.take_if(|known| known.schema != schema);
+        let known = known.get_or_insert(KnownSchema { states: [states[0]; KNOWN_STATE_COUNT], schema });
+        for state in states {
+            let index = known.states.iter().position(|known_state| *known_state == state).unwrap_or(0);
+            known.states[index] = state;
+            known.states[index..].rotate_left(1);
         }
-        SchemaFingerprint::read(source).map(Arc::new)
+    }
+
+    fn get_schema(&self, source: &dyn PageSource, state: StateKey) -> Result<SchemaFingerprint, Failure> {
+        if let Some(known) = self.known_schema.lock().as_ref().filter(|known| known.states.contains(&state)) {
+            return Ok(known.schema);
+        }
+        SchemaFingerprint::read(source)
     }
 }

@@ -19,6 +19,7 @@ mod overlay;
 mod pool;
 mod sandbox;
 mod schema;
+mod schema_cache;
 mod temporary_file;
 mod transaction;
 

@@ -7,8 +7,10 @@ const MIB: u64 = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub struct PoolOptions {
-    /// Connections kept between transactions. With 0, every transaction opens its own.
+    /// Connections kept between transactions, with their cached pages. With 0, every transaction opens its own.
     pub max_idle_connections: usize,
+    /// Memory for further idle connections, which keep only their parsed schema and prepared statements.
+    pub schema_cache_bytes: u64,
     /// Page size of new databases: a power of two from 512 to 65536. Existing databases keep theirs.
     pub page_size: u32,
     /// SQLite's page cache per running transaction. A larger transaction moves dirty pages to its overlay.
@@ -24,6 +26,7 @@ impl Default for PoolOptions {
     fn default() -> Self {
         Self {
             max_idle_connections: 256,
+            schema_cache_bytes: 192 * MIB,
             page_size: 4096,
             cache_size_bytes: 4 * MIB,
             spill_threshold_bytes: MIB,

@@ -2,17 +2,17 @@
 //!
 //! Each thread returns connections to one shard and takes the most recently used match, so a busy thread keeps reusing
 //! a connection that is in its CPU's cache, under an uncontended lock. A full shard passes its oldest connection to
-//! another one, so a few threads can use the whole capacity.
+//! the process's `SchemaCache`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
 
 use parking_lot::Mutex;
 
-use crate::connection::{PooledConnection, Request};
+use crate::connection::{ConnectionKey, PooledConnection, Request};
 use crate::error::Failure;
 use crate::sandbox::initialize_sandbox;
+use crate::schema_cache::SchemaCache;
 use crate::{Database, PoolOptions, initialize_sqlite};
 
 const MIN_SHARD_CAPACITY: usize = 16;
@@ -27,25 +27,27 @@ struct Shared {
     options: Arc<PoolOptions>,
     shards: Vec<Shard>,
     shard_capacity: usize,
+    schema_cache: Mutex<SchemaCache>,
     open_count: AtomicUsize,
 }
 
 /// Least recently used first. Aligned so that no two shards share a cache line.
 #[derive(Default)]
 #[repr(align(128))]
-struct Shard(Mutex<Vec<(Instant, PooledConnection)>>);
+struct Shard(Mutex<Vec<(ConnectionKey, Box<PooledConnection>)>>);
 
 impl Shard {
-    /// Returns the connection that no longer fits. Closing it is slow, so that happens outside the lock.
-    fn push_connection(&self, connection: PooledConnection, capacity: usize) -> Option<PooledConnection> {
-        let mut connections = self.0.lock();
-        connections.push((Instant::now(), connection));
-        (connections.len() > capacity).then(|| connections.remove(0).1)
+    fn take_connection(&self, request: &Request) -> Option<Box<PooledConnection>> {
+        let (mut connections, requested_key) = (self.0.lock(), request.get_connection_key());
+        let index = connections.iter().rposition(|(key, connection)| *key == requested_key && connection.can_serve(request))?;
+        Some(connections.remove(index).1)
     }
 
-    fn get_oldest_time_if_full(&self, capacity: usize) -> Option<Instant> {
-        let connections = self.0.lock();
-        connections.first().filter(|_| connections.len() >= capacity).map(|(pushed_at, _)| *pushed_at)
+    /// Returns the connection that no longer fits.
+    fn push_connection(&self, connection: Box<PooledConnection>, capacity: usize) -> Option<Box<PooledConnection>> {
+        let mut connections = self.0.lock();
+        connections.push((connection.key, connection));
+        (connections.len() > capacity).then(|| connections.remove(0).1)
     }
 }
 
@@ -60,6 +62,7 @@ impl ConnectionPool {
         let shared = Shared {
             shards: (0..shard_count).map(|_| Shard::default()).collect(),
             shard_capacity: options.max_idle_connections / shard_count,
+            schema_cache: Mutex::default(),
             open_count: AtomicUsize::new(0),
             options: Arc::new(options),
         };
@@ -76,26 +79,31 @@ impl ConnectionPool {
         self.shared.open_count.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn acquire_connection(&self, request: &Request) -> Result<PooledConnection, Failure> {
-        let (earlier_shards, later_shards) = self.shared.shards.split_at(self.get_shard_index());
-        for shard in later_shards.iter().chain(earlier_shards) {
-            let mut connections = shard.0.lock();
-            if let Some(index) = connections.iter().rposition(|(_, connection)| connection.can_serve(request)) {
-                return Ok(connections.remove(index).1);
-            }
-        }
-        self.shared.open_count.fetch_add(1, Ordering::Relaxed);
-        metrics::counter!("quirelog_sqlite_connections_opened_total").increment(1);
-        PooledConnection::open(self.shared.options.clone(), request)
+    /// The part of `PoolOptions::schema_cache_bytes` that is in use.
+    pub fn get_schema_cache_bytes(&self) -> u64 {
+        self.shared.schema_cache.lock().size_bytes
     }
 
-    pub(crate) fn release_connection(&self, connection: PooledConnection) {
-        let Shared { shards, shard_capacity, .. } = &*self.shared;
-        let own_index = self.get_shard_index();
-        let Some(displaced) = shards[own_index].push_connection(connection, *shard_capacity) else { return };
-        let other_shards = shards[..own_index].iter().chain(&shards[own_index + 1..]);
-        if let Some(shard) = other_shards.min_by_key(|shard| shard.get_oldest_time_if_full(*shard_capacity)) {
-            shard.push_connection(displaced, *shard_capacity);
+    pub(crate) fn acquire_connection(&self, request: &Request) -> Result<Box<PooledConnection>, Failure> {
+        let Shared { shards, schema_cache, open_count, options, .. } = &*self.shared;
+        let idle_connection = (shards[self.get_shard_index()].take_connection(request))
+            .or_else(|| schema_cache.lock().take_connection(request))
+            .or_else(|| shards.iter().find_map(|shard| shard.take_connection(request)));
+        if let Some(connection) = idle_connection {
+            return Ok(connection);
+        }
+        open_count.fetch_add(1, Ordering::Relaxed);
+        metrics::counter!("quirelog_sqlite_connections_opened_total").increment(1);
+        PooledConnection::open(options.clone(), request).map(Box::new)
+    }
+
+    pub(crate) fn release_connection(&self, connection: Box<PooledConnection>) {
+        let Shared { shards, shard_capacity, schema_cache, options, .. } = &*self.shared;
+        let displaced = shards[self.get_shard_index()].push_connection(connection, *shard_capacity);
+        if let Some(mut connection) = displaced.filter(|_| *shard_capacity > 0) {
+            let size_bytes = connection.shrink_memory();
+            let evicted = schema_cache.lock().insert_connection(connection, size_bytes, options.schema_cache_bytes);
+            drop(evicted);
         }
     }
 

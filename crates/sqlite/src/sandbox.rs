@@ -16,6 +16,7 @@ pub(crate) use foreign_keys::check_foreign_keys;
 use rusqlite::{Connection, Row, ffi};
 
 use crate::error::create_sql_error;
+use crate::schema::is_statistics_table;
 
 const RESERVED_PREFIX: &str = "_quirelog_";
 /// `RESERVED_PREFIX` as the right-hand side of LIKE, which ignores letter case as SQLite's name lookup does.
@@ -118,6 +119,8 @@ impl Sandbox {
 /// the update of its schema row instead.
 fn is_schema_change(action: c_int, first: &str) -> bool {
     match action {
+        // Statistics are part of the schema fingerprint.
+        ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE if is_statistics_table(first) => true,
         ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => matches!(first, "sqlite_master" | "sqlite_temp_master"),
         ffi::SQLITE_CREATE_TABLE | ffi::SQLITE_CREATE_VIEW => false,
         ffi::SQLITE_ANALYZE => true,

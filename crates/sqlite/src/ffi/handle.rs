@@ -85,6 +85,13 @@ impl Handle {
         };
     }
 
+    /// Like `reset_page_cache`, and also frees the preallocated pages.
+    pub fn release_page_cache(&self) {
+        self.reset_page_cache();
+        // SAFETY: the connection is open.
+        unsafe { ffi::sqlite3_db_release_memory(self.owner.raw) };
+    }
+
     pub fn get_page_cache_size_bytes(&self) -> c_int {
         self.get_status(ffi::SQLITE_DBSTATUS_CACHE_USED)
     }
@@ -167,6 +174,9 @@ impl Owner {
                 self.connection.insert(Connection::open_with_flags_and_vfs("quirelog", flags, vfs.name())?);
             self.raw = connection.handle();
             connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
+            // Lookaside memory was a third of an idle connection, and saved no time over mimalloc.
+            let no_buffer = ptr::null_mut::<u8>();
+            check_result_code(ffi::sqlite3_db_config(self.raw, ffi::SQLITE_DBCONFIG_LOOKASIDE, no_buffer, 0, 0))?;
             install_hooks(self.raw, self.context)?;
             install_counters(self.raw, self.context)?;
             install_math_functions(self.raw)?;

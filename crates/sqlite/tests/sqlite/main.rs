@@ -1,4 +1,5 @@
 mod capture;
+mod distinct_schemas;
 mod failures;
 mod fixture;
 mod foreign_keys;
