@@ -65,9 +65,12 @@ pub struct ServeOptions {
     /// the other sessions more meanwhile
     #[arg(long, env = "QUIRELOG_MAX_OPEN_RATE", value_name = "COUNT", default_value = "600")]
     pub max_open_rate: NonZeroU32,
-    /// SQLite connections kept between transactions
+    /// SQLite connections kept between transactions with their cached pages
     #[arg(long, env = "QUIRELOG_MAX_IDLE_CONNECTIONS", value_name = "COUNT", default_value = "256")]
     pub max_idle_connections: usize,
+    /// Memory for the parsed schemas and prepared statements of sessions that cannot share them
+    #[arg(long, env = "QUIRELOG_SCHEMA_CACHE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "192MiB")]
+    pub schema_cache: u64,
 
     /// Largest request body, other than an import
     #[arg(long, env = "QUIRELOG_MAX_REQUEST_SIZE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "16MiB")]
@@ -147,6 +150,7 @@ impl ServeOptions {
         config.limits.sqlite.max_memory_bytes = self.sql_memory / 2;
         config.limits.sqlite.max_database_size_bytes = self.max_database_size;
         config.pool.max_idle_connections = self.max_idle_connections;
+        config.pool.schema_cache_bytes = self.schema_cache;
         config.pages.max_opens_per_s = self.max_open_rate.get();
         config.pages.tail_memory_bytes = self.tail_memory;
         config.pages.read.memory_cache_bytes = self.memory_cache;

@@ -47,7 +47,9 @@ impl History {
         if self.has_own_root_pages {
             let sizes_bytes = [ledger_index % 29, ledger_index / 29].map(|page_count| 4096 * page_count);
             for (index, size_bytes) in sizes_bytes.into_iter().enumerate() {
-                sql += &format!("CREATE TABLE document{index} (body); INSERT INTO document{index} VALUES (zeroblob({size_bytes}));");
+                sql += &format!(
+                    "CREATE TABLE document{index} (body); INSERT INTO document{index} VALUES (zeroblob({size_bytes}));"
+                );
             }
         }
         for index in 0..self.table_count {
@@ -242,8 +244,9 @@ fn run_case(
         return;
     }
     let results: Vec<_> = std::thread::scope(|scope| {
-        let threads: Vec<_> =
-            (0..thread_count).map(|_| scope.spawn(|| run_thread(ledger_count / thread_count, history, &get_pool))).collect();
+        let threads: Vec<_> = (0..thread_count)
+            .map(|_| scope.spawn(|| run_thread(ledger_count / thread_count, history, &get_pool)))
+            .collect();
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()
     });
     let [creation_us, step_us, page_count] =
@@ -267,7 +270,11 @@ fn main() -> rusqlite::Result<()> {
             [("clones", false, false), ("migrated", true, false), ("analyzed", true, true)]
         {
             let history = History { table_count, has_own_root_pages, is_analyzed };
-            let pool = ConnectionPool::new(PoolOptions { spill_threshold_bytes: u64::MAX, schema_cache_bytes: 1 << 30, ..PoolOptions::default() });
+            let pool = ConnectionPool::new(PoolOptions {
+                spill_threshold_bytes: u64::MAX,
+                schema_cache_bytes: 1 << 30,
+                ..PoolOptions::default()
+            });
             run_case(&format!("{table_count} tables, {name}"), PROCESS_LEDGER_COUNT, 1, history, || pool.clone());
             if let size_bytes @ 1.. = pool.get_schema_cache_bytes() {
                 println!("{:<32} {:6} MiB of cached schemas", "", size_bytes >> 20);

@@ -39,7 +39,8 @@ struct Shard(Mutex<Vec<(ConnectionKey, Box<PooledConnection>)>>);
 impl Shard {
     fn take_connection(&self, request: &Request) -> Option<Box<PooledConnection>> {
         let (mut connections, requested_key) = (self.0.lock(), request.get_connection_key());
-        let index = connections.iter().rposition(|(key, connection)| *key == requested_key && connection.can_serve(request))?;
+        let index =
+            connections.iter().rposition(|(key, connection)| *key == requested_key && connection.can_serve(request))?;
         Some(connections.remove(index).1)
     }
 

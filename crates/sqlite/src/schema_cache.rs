@@ -10,9 +10,13 @@ use crate::connection::{ConnectionKey, PooledConnection, Request};
 /// Tells apart the connections that have one key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Slot {
-    Shared { sequence: u64 },
+    Shared {
+        sequence: u64,
+    },
     /// A connection that serves one state replaces the earlier one of its database.
-    Bound { database_id: u64 },
+    Bound {
+        database_id: u64,
+    },
 }
 
 struct Entry {
@@ -47,7 +51,9 @@ impl SchemaCache {
     ) -> Vec<PooledConnection> {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
-        let slot = connection.get_bound_database().map_or(Slot::Shared { sequence }, |database_id| Slot::Bound { database_id });
+        let slot = connection
+            .get_bound_database()
+            .map_or(Slot::Shared { sequence }, |database_id| Slot::Bound { database_id });
         let key = (connection.key, slot);
         let mut evicted = Vec::from_iter(self.remove_entry(key).map(|connection| *connection));
         self.entries.insert(key, Entry { connection, size_bytes, sequence });

@@ -30,7 +30,8 @@ fn databases_with_one_schema_share_one_connection() {
 
 #[test]
 fn idle_connections_are_bounded() {
-    let pool = ConnectionPool::new(PoolOptions { max_idle_connections: 2, schema_cache_bytes: 0, ..PoolOptions::default() });
+    let pool =
+        ConnectionPool::new(PoolOptions { max_idle_connections: 2, schema_cache_bytes: 0, ..PoolOptions::default() });
     let databases = [0, 1, 2].map(|index| TestDatabase::create(&pool, &format!("CREATE TABLE t{index} (a)")));
     let initial_count = pool.opened_connection_count();
     for index in [0, 1, 0, 1, 2, 1, 0] {
