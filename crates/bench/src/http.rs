@@ -33,7 +33,7 @@ pub struct HttpPool {
     should_retry: bool,
 }
 
-type Connection = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub type Connection = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 struct Server {
     address: String,
@@ -55,6 +55,17 @@ impl Server {
         headers.extend(options.token.iter().map(|token| format!("Authorization: Bearer {token}\r\n")));
         let permits = Semaphore::new(MAX_CONNECTIONS_PER_SERVER);
         Ok(Self { address: address.into(), headers, tls, permits, idle_connections: Mutex::default() })
+    }
+
+    /// Returns its buffer, empty, for the response.
+    async fn write_request(&self, connection: &mut Connection, request: &[u8]) -> anyhow::Result<Vec<u8>> {
+        let request_line_length = request.iter().position(|&byte| byte == b'\n').context("no request line")? + 1;
+        let (request_line, remainder) = request.split_at(request_line_length);
+        let mut buffer = [request_line, self.headers.as_bytes(), remainder].concat();
+        connection.write_all(&buffer).await?;
+        connection.flush().await?;
+        buffer.clear();
+        Ok(buffer)
     }
 
     async fn connect(&self) -> anyhow::Result<Connection> {
@@ -105,10 +116,22 @@ impl HttpPool {
         })
     }
 
-    /// Sends each request once, on up to `max_connection_count` connections per server.
-    pub fn without_retries(mut self, max_connection_count: usize) -> Self {
-        self.servers.iter_mut().for_each(|server| server.permits = Semaphore::new(max_connection_count));
+    /// Sends each request once.
+    pub fn without_retries(self) -> Self {
         Self { should_retry: false, ..self }
+    }
+
+    /// Opens up to `max_connection_count` connections per server.
+    pub fn with_connection_limit(mut self, max_connection_count: usize) -> Self {
+        self.servers.iter_mut().for_each(|server| server.permits = Semaphore::new(max_connection_count));
+        self
+    }
+
+    /// Writes `request` to the first server on a new connection, and reads nothing.
+    pub async fn start_request(&self, request: &[u8]) -> anyhow::Result<Connection> {
+        let mut connection = self.servers[0].connect().await?;
+        self.servers[0].write_request(&mut connection, request).await?;
+        Ok(connection)
     }
 
     /// Returns the body of a 2xx response. `request` must be safe to repeat. Any value of `owner` is valid; replies update it.
@@ -149,12 +172,7 @@ impl HttpPool {
             Some(connection) => connection,
             None => server.connect().await?,
         };
-        let request_line_length = request.iter().position(|&byte| byte == b'\n').context("no request line")? + 1;
-        let (request_line, remainder) = request.split_at(request_line_length);
-        let mut buffer = [request_line, server.headers.as_bytes(), remainder].concat();
-        connection.write_all(&buffer).await?;
-        connection.flush().await?;
-        buffer.clear();
+        let mut buffer = server.write_request(&mut connection, request).await?;
         loop {
             buffer.reserve(READ_SIZE_BYTES);
             ensure!(connection.read_buf(&mut buffer).await? > 0, "{} closed the connection", server.address);

@@ -2,33 +2,33 @@
 //!
 //! The steps are those of `post-invoice`. A step that got `overloaded` must be absent from its ledger.
 
+mod abuse;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use abuse::Abuse;
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use quirelog_client::{Client, ClientOptions, Outcome, Statement};
-use rand::distr::{Alphanumeric, SampleString};
+use quirelog_client::{Client, ClientOptions, Outcome};
+use quirelog_dev::{Node, Role};
 use rand::rngs::SmallRng;
-use uuid::Uuid;
 
 use crate::cluster::{BenchCluster, ClusterOptions};
+use crate::cpu::CpuSample;
+use crate::fleet::cluster::read_memory_mib;
 use crate::http::{HttpPool, StatusError};
-use crate::load::{LatencyStats, LoadPlan, run_open_loop};
+use crate::load::{LoadPlan, run_open_loop};
 use crate::post_invoice::{Backend, ExpectedTotals, Invoice, QuirelogBackend, Transport, create_invoice_generator};
 
 /// Closed-loop clients that measure the capacity.
 const CAPACITY_CLIENT_COUNT: usize = 256;
 /// For each of the two clients. With the retrying client's 512, they stay below a serving process's default limit.
 const MAX_CONNECTION_COUNT: usize = 7_900;
-/// The share of the capacity that the ordinary ledgers offer beside the abusive one.
-const ORDINARY_LOAD: f64 = 0.25;
-const SLOW_QUERY_ROW_COUNT: u64 = 300_000;
-const LARGE_REQUEST_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct OverloadOptions {
@@ -44,9 +44,12 @@ pub struct OverloadOptions {
     /// The offered rate of each phase of ordinary steps, as a multiple of the capacity
     #[arg(long, value_name = "FACTOR", value_delimiter = ',', default_value = "0.5,2,0.5")]
     pub loads: Vec<f64>,
-    /// What the abusive ledger gets in each later phase
-    #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "steps,slow-queries,large-requests")]
+    /// What runs beside the ordinary steps in each later phase
+    #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "steps,slow-queries,large-requests,stalled-uploads,unread-replies")]
     pub abuses: Vec<Abuse>,
+    /// The rate of the ordinary steps in those phases, as a multiple of the capacity
+    #[arg(long, value_name = "FACTOR", default_value_t = 0.5)]
+    pub ordinary_load: f64,
     /// What sends the load
     #[arg(long, default_value = "plain")]
     pub client: ClientKind,
@@ -58,17 +61,12 @@ pub struct OverloadOptions {
 pub enum ClientKind {
     /// HTTP/1.1 requests that are each sent once, whatever the server answers
     Plain,
+    /// The same, but a refused request is sent again after 20 ms, and the delay doubles
+    PlainRetrying,
     /// The Rust client without retries
     Rust,
     /// The Rust client with its defaults
     RustRetrying,
-}
-
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-pub enum Abuse {
-    Steps,
-    SlowQueries,
-    LargeRequests,
 }
 
 struct Run {
@@ -77,6 +75,9 @@ struct Run {
     backend: QuirelogBackend,
     ordinary_client: QuirelogBackend,
     abusive_client: QuirelogBackend,
+    raw_client: HttpPool,
+    /// Empty with `--urls`.
+    servers: Vec<Node>,
     expected_totals: ExpectedTotals,
     next_invoice_id: AtomicI64,
     /// Steps that may or may not have committed.
@@ -96,8 +97,11 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
     let backend = QuirelogBackend::create_ledgers(&cluster, Transport::create_pool(&cluster)?, ledger_count).await?;
     let create_client = || {
         let (urls, defaults) = (&cluster.urls, cluster.client_options.clone());
+        let create_pool =
+            || HttpPool::new(urls, &defaults).map(|pool| pool.with_connection_limit(MAX_CONNECTION_COUNT));
         let transport = match options.client {
-            ClientKind::Plain => Transport::Pool(HttpPool::new(urls, &defaults)?.without_retries(MAX_CONNECTION_COUNT)),
+            ClientKind::Plain => Transport::Pool(create_pool()?.without_retries()),
+            ClientKind::PlainRetrying => Transport::Pool(create_pool()?),
             ClientKind::Rust => {
                 let options = ClientOptions { retry_timeout: Duration::ZERO, ..defaults };
                 Transport::Clients(vec![Client::with_options(urls, options)?])
@@ -109,6 +113,8 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
     let run = Arc::new(Run {
         ordinary_client: create_client()?,
         abusive_client: create_client()?,
+        raw_client: HttpPool::new(&cluster.urls, &cluster.client_options)?,
+        servers: cluster.local.iter().flat_map(|(cluster, _)| cluster.list_nodes(Role::Server)).collect(),
         options,
         backend,
         expected_totals: ExpectedTotals::new(ledger_count),
@@ -127,7 +133,7 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
     }
     for &abuse in &run.options.abuses {
         let (ordinary, abusive) =
-            tokio::try_join!(run.offer_steps(ORDINARY_LOAD * capacity), run.offer_abuse(abuse, capacity))?;
+            tokio::try_join!(run.offer_steps(run.options.ordinary_load * capacity), run.offer_abuse(abuse, capacity))?;
         let (success_count, error_count) = (abusive.get_success_count(), abusive.error_count);
         lines.push(format!("beside {abuse:?} ({success_count} served, {error_count} not): {ordinary}"));
     }
@@ -140,6 +146,10 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
 }
 
 impl Run {
+    fn sample_cpu(&self) -> CpuSample {
+        CpuSample::take(self.servers.iter().filter_map(|server| Some(("server", server.pid?))).collect())
+    }
+
     async fn measure_capacity(&self) -> anyhow::Result<f64> {
         let create_invoice = create_invoice_generator(self.options.ledgers as usize)?;
         let start = Instant::now();
@@ -161,7 +171,7 @@ impl Run {
     async fn offer_steps(self: &Arc<Self>, rate_per_s: f64) -> anyhow::Result<String> {
         let OverloadOptions { ledgers, duration, deadline, .. } = self.options;
         let (run, create_invoice) = (self.clone(), create_invoice_generator(ledgers as usize)?);
-        let start = Instant::now();
+        let (start, cpu_at_start) = (Instant::now(), self.sample_cpu());
         let create_request = move |rng: &mut SmallRng, _| {
             let (run, invoice) = (run.clone(), create_invoice(rng, run.next_invoice_id.fetch_add(1, Relaxed)));
             (0, async move {
@@ -173,6 +183,10 @@ impl Run {
         };
         let [mut stats] = run_open_loop(LoadPlan::new(rate_per_s, duration, 1 << 20), create_request).await?;
         let drain_ms = start.elapsed().saturating_sub(duration).as_millis();
+        let cpu_s: f64 = self.sample_cpu().compute_seconds_since(&cpu_at_start).values().sum();
+        let cpu_per_step_us = 1e6 * cpu_s / stats.get_success_count() as f64;
+        let peaks_mib = self.servers.iter().map(|server| read_memory_mib(server, "VmHWM"));
+        let peak_mib = peaks_mib.collect::<Result<Vec<_>, _>>()?.into_iter().fold(0.0, f64::max);
         let goodput = stats.count_successes_within(deadline) as f64 / duration.as_secs_f64();
         let throughput = self.acknowledged_count.swap(0, Relaxed) as f64 / duration.as_secs_f64();
         let overloaded_count = self.overloaded_count.swap(0, Relaxed);
@@ -181,34 +195,9 @@ impl Run {
         Ok(format!(
             "offered {rate_per_s:.0}/s, throughput {throughput:.0}/s, goodput {goodput:.0}/s, \
              acknowledged p50 {p50:.1} p99 {p99:.1} ms, {overloaded_count} overloaded, \
-             {other_error_count} other errors, drained in {drain_ms} ms"
+             {other_error_count} other errors, drained in {drain_ms} ms, \
+             {cpu_per_step_us:.0} us of serving CPU per step, peak memory so far {peak_mib:.0} MiB"
         ))
-    }
-
-    async fn offer_abuse(self: &Arc<Self>, abuse: Abuse, capacity: f64) -> anyhow::Result<LatencyStats> {
-        let (rate_per_s, max_in_flight_count) = match abuse {
-            Abuse::Steps => (2.0 * capacity, MAX_CONNECTION_COUNT as u32),
-            Abuse::SlowQueries => (1_000.0, 256),
-            Abuse::LargeRequests => (100.0, 64),
-        };
-        let (run, create_invoice) = (self.clone(), create_invoice_generator(1)?);
-        // Alternating between two documents changes every page.
-        let large_bodies = Arc::new([(); 2].map(|()| create_large_body()));
-        let create_request = move |rng: &mut SmallRng, _| {
-            let invoice = create_invoice(rng, run.next_invoice_id.fetch_add(1, Relaxed));
-            let (run, large_bodies, ledger_index) = (run.clone(), large_bodies.clone(), run.options.ledgers as usize);
-            (0, async move {
-                let (client, large_body) = (&run.abusive_client, &large_bodies[invoice.invoice_id as usize % 2]);
-                let result = match abuse {
-                    Abuse::Steps => run.post_invoice_once(client, Invoice { ledger_index, ..invoice }).await,
-                    Abuse::SlowQueries => run.run_slow_query(ledger_index).await,
-                    Abuse::LargeRequests => client.transact(ledger_index, Uuid::now_v7(), large_body).await.map(drop),
-                };
-                result.is_ok()
-            })
-        };
-        let plan = LoadPlan::new(rate_per_s, self.options.duration, max_in_flight_count);
-        run_open_loop(plan, create_request).await.map(|[stats]| stats)
     }
 
     async fn post_invoice_once(&self, client: &QuirelogBackend, invoice: Invoice) -> anyhow::Result<()> {
@@ -222,14 +211,6 @@ impl Run {
             }
         }
         result
-    }
-
-    async fn run_slow_query(&self, ledger_index: usize) -> anyhow::Result<()> {
-        let sql = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?) SELECT count(*) FROM n";
-        let statement = Statement::new(sql).bind(SLOW_QUERY_ROW_COUNT);
-        let [row_count]: [serde_json::Value; 1] = self.abusive_client.query_row(ledger_index, statement).await?;
-        self.wrong_answer_count.fetch_add(u64::from(row_count != SLOW_QUERY_ROW_COUNT), Relaxed);
-        Ok(())
     }
 
     async fn check_ledgers(&self) -> anyhow::Result<()> {
@@ -253,12 +234,4 @@ fn is_overloaded(error: &anyhow::Error) -> bool {
     error.downcast_ref::<StatusError>().is_some_and(|error| error.status == 429)
         || (error.downcast_ref::<quirelog_client::Error>())
             .is_some_and(|error| error.code() == Some("overloaded") && error.outcome() == Outcome::NotCommitted)
-}
-
-fn create_large_body() -> [Statement; 2] {
-    let document = Alphanumeric.sample_string(&mut rand::rng(), LARGE_REQUEST_BYTES);
-    [
-        Statement::new("CREATE TABLE IF NOT EXISTS attachment (attachment_id INTEGER PRIMARY KEY, document TEXT)"),
-        Statement::new("INSERT OR REPLACE INTO attachment VALUES (1, ?)").bind(document),
-    ]
 }

@@ -1,6 +1,7 @@
 //! Workflows across several processes and under faults of the infrastructure.
 
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -217,4 +218,49 @@ async fn result_of_an_external_call_is_journaled_at_the_size_limit() {
     assert_eq!(workflow["output"], json!([MAX_DATABASE_SIZE_BYTES, expected_error]), "{workflow}");
     assert_eq!(CALL_COUNT.load(Ordering::Relaxed), 1);
     api.transact("a", &[&build_bulk_insert(500)]).await.expect_error(413, "limit_exceeded");
+}
+
+/// The workflows that hold some but not all of their results, and the most that did so at once.
+static LOADING_COUNT: AtomicU32 = AtomicU32::new(0);
+static MAX_LOADING_COUNT: AtomicU32 = AtomicU32::new(0);
+
+struct Loading;
+
+impl Drop for Loading {
+    fn drop(&mut self) {
+        LOADING_COUNT.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+/// Has a journal of 4 MiB when it waits.
+async fn collect_documents(context: Context, (): ()) -> quirelog::Result<usize> {
+    let (mut documents, mut loading) = (Vec::new(), None);
+    for _ in 0..8 {
+        documents.push(context.transact("read", |_| Ok("x".repeat(512 << 10))).await?);
+        loading.get_or_insert_with(|| {
+            MAX_LOADING_COUNT.fetch_max(LOADING_COUNT.fetch_add(1, Ordering::Relaxed) + 1, Ordering::Relaxed);
+            Loading
+        });
+    }
+    drop(loading);
+    context.sleep("wait", Duration::from_secs(3_600)).await?;
+    Ok(documents.iter().map(String::len).sum())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replays_of_large_journals_take_turns_within_their_memory() {
+    let create_app = || App::new().workflow("collect", collect_documents);
+    let cluster = Cluster::start_app(1, create_app, |config| config.limits.work_memory_bytes = 16 << 20).await;
+    let (api, paths) =
+        (cluster.api(0), Vec::from_iter((0..24).map(|index| format!("/v1/sessions/s{index}/workflows/w"))));
+    for path in &paths {
+        api.send("PUT", path, None, r#"{"name": "collect"}"#).await.expect_ok();
+        wait_until(async || api.get(path).await.expect_ok()["status"] == "waiting").await;
+    }
+    cluster.clock.offset_ms.store(7_200_000, Ordering::Relaxed);
+    for path in &paths {
+        assert_eq!(api.get(&format!("{path}?wait_ms=50000")).await.expect_ok()["output"], 4 << 20);
+    }
+    // Three journals fit beside the quarter that stays free for small ones.
+    assert!((1..=3).contains(&MAX_LOADING_COUNT.load(Ordering::Relaxed)), "{MAX_LOADING_COUNT:?}");
 }

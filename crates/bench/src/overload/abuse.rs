@@ -1,0 +1,102 @@
+//! What misbehaving clients and ledgers do beside the ordinary load.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use quirelog_client::Statement;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::SmallRng;
+use serde_json::json;
+use uuid::Uuid;
+
+use super::{MAX_CONNECTION_COUNT, Run};
+use crate::http::encode_request;
+use crate::load::{LatencyStats, LoadPlan, run_open_loop};
+use crate::post_invoice::{Invoice, create_invoice_generator};
+
+const SLOW_QUERY_ROW_COUNT: u64 = 300_000;
+const LARGE_REQUEST_BYTES: usize = 4 << 20;
+/// With the 8 KiB that each request is charged, a sixteenth of the default `--request-memory`.
+const STALLED_UPLOAD_BYTES: usize = (16 << 20) - (8 << 10);
+const UNREAD_REPLY_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Abuse {
+    /// Steps on one ledger at twice the capacity
+    Steps,
+    /// 1,000 queries/s of 300,000 rows on one ledger
+    SlowQueries,
+    /// 100 steps/s of 4 MiB on one ledger
+    LargeRequests,
+    /// 100 requests/s that declare 16 MiB and send one byte, each for another session
+    StalledUploads,
+    /// 10 steps/s whose replies of 16 MiB are never read, each on another session
+    UnreadReplies,
+}
+
+impl Run {
+    pub(super) async fn offer_abuse(self: &Arc<Self>, abuse: Abuse, capacity: f64) -> anyhow::Result<LatencyStats> {
+        let (rate_per_s, max_in_flight_count) = match abuse {
+            Abuse::Steps => (2.0 * capacity, MAX_CONNECTION_COUNT as u32),
+            Abuse::SlowQueries => (1_000.0, 256),
+            Abuse::LargeRequests | Abuse::StalledUploads => (100.0, 64),
+            Abuse::UnreadReplies => (10.0, 64),
+        };
+        let (run, create_invoice) = (self.clone(), create_invoice_generator(1)?);
+        // Alternating between two documents changes every page.
+        let large_bodies = Arc::new([(); 2].map(|()| create_large_body()));
+        // They are closed at the end of the phase.
+        let connections = Arc::new(Mutex::new(Vec::new()));
+        let create_request = move |rng: &mut SmallRng, _| {
+            let invoice = create_invoice(rng, run.next_invoice_id.fetch_add(1, Relaxed));
+            let (run, large_bodies, connections) = (run.clone(), large_bodies.clone(), connections.clone());
+            (0, async move {
+                let (client, ledger_index) = (&run.abusive_client, run.options.ledgers as usize);
+                let large_body = &large_bodies[invoice.invoice_id as usize % 2];
+                let start_request = async |request: Vec<u8>| {
+                    run.raw_client.start_request(&request).await.map(|connection| connections.lock().push(connection))
+                };
+                let result = match abuse {
+                    Abuse::Steps => run.post_invoice_once(client, Invoice { ledger_index, ..invoice }).await,
+                    Abuse::SlowQueries => run.run_slow_query(ledger_index).await,
+                    Abuse::LargeRequests => client.transact(ledger_index, Uuid::now_v7(), large_body).await.map(drop),
+                    Abuse::StalledUploads => start_request(encode_stalled_upload()).await,
+                    Abuse::UnreadReplies => start_request(encode_step_with_large_reply()).await,
+                };
+                result.is_ok()
+            })
+        };
+        let plan = LoadPlan::new(rate_per_s, self.options.duration, max_in_flight_count);
+        run_open_loop(plan, create_request).await.map(|[stats]| stats)
+    }
+
+    async fn run_slow_query(&self, ledger_index: usize) -> anyhow::Result<()> {
+        let sql = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?) SELECT count(*) FROM n";
+        let statement = Statement::new(sql).bind(SLOW_QUERY_ROW_COUNT);
+        let [row_count]: [serde_json::Value; 1] = self.abusive_client.query_row(ledger_index, statement).await?;
+        self.wrong_answer_count.fetch_add(u64::from(row_count != SLOW_QUERY_ROW_COUNT), Relaxed);
+        Ok(())
+    }
+}
+
+fn create_large_body() -> [Statement; 2] {
+    let document = Alphanumeric.sample_string(&mut rand::rng(), LARGE_REQUEST_BYTES);
+    [
+        Statement::new("CREATE TABLE IF NOT EXISTS attachment (attachment_id INTEGER PRIMARY KEY, document TEXT)"),
+        Statement::new("INSERT OR REPLACE INTO attachment VALUES (1, ?)").bind(document),
+    ]
+}
+
+fn create_step_path() -> String {
+    format!("/v1/sessions/abuse-{}/transactions", Uuid::new_v4())
+}
+
+fn encode_stalled_upload() -> Vec<u8> {
+    format!("POST {} HTTP/1.1\r\nContent-Length: {STALLED_UPLOAD_BYTES}\r\n\r\n{{", create_step_path()).into_bytes()
+}
+
+fn encode_step_with_large_reply() -> Vec<u8> {
+    let body = json!({"statements": [{"sql": format!("SELECT printf('%.*c', {UNREAD_REPLY_BYTES}, 'a')")}]});
+    encode_request("POST", &create_step_path(), None, &body.to_string())
+}
