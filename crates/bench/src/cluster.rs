@@ -5,10 +5,11 @@ use std::path::PathBuf;
 use anyhow::Context;
 use quirelog_client::ClientOptions;
 use quirelog_dev::{DevOptions, LocalCluster, Node, Role, find_quirelog_binary};
+use quirelog_testkit::enable_tls;
 use tempfile::TempDir;
 
 use crate::cpu::{RoleProcess, read_allowed_cores, set_allowed_cores};
-use crate::credentials::{CredentialOptions, enable_tls};
+use crate::credentials::CredentialOptions;
 use crate::floor::FloorProbe;
 
 #[derive(Clone, Debug, clap::Args)]

@@ -1,12 +1,10 @@
 //! What a client needs to reach a cluster that has TLS and tokens.
 
-use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use quirelog_client::ClientOptions;
-use quirelog_dev::DevOptions;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
@@ -33,22 +31,6 @@ impl CredentialOptions {
             ..ClientOptions::default()
         })
     }
-}
-
-/// Creates certificates and a token in the data directory of `options`, and makes its nodes require them.
-pub fn enable_tls(options: &mut DevOptions, binary: &Path) -> anyhow::Result<ClientOptions> {
-    let (binary, directory) = (binary.canonicalize()?, options.data_dir.canonicalize()?);
-    let run_command = |arguments: &str| {
-        let output = Command::new(&binary).args(arguments.split(' ')).current_dir(&directory).output()?;
-        ensure!(output.status.success(), "`{arguments}` failed: {}", String::from_utf8_lossy(&output.stderr));
-        Ok(String::from_utf8(output.stdout)?.trim().to_owned())
-    };
-    run_command("certificates --dir=. node=127.0.0.1")?;
-    let token = run_command("token create --tokens=tokens.toml --name=bench --scope=admin")?;
-    let ca_certificates = std::fs::read(directory.join("ca.crt"))?;
-    options.server_arguments.push(format!("--tokens={}", directory.join("tokens.toml").display()));
-    options.certificate_directory = Some(directory);
-    Ok(ClientOptions { token: Some(token), ca_certificates: Some(ca_certificates), ..ClientOptions::default() })
 }
 
 pub fn build_tls_connector(options: &ClientOptions) -> anyhow::Result<TlsConnector> {

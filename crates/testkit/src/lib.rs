@@ -3,10 +3,14 @@
 
 mod cluster;
 mod probes;
+mod proxy;
+mod tls;
 mod wait;
 
 pub use cluster::TestCluster;
 pub use probes::{BulkProbe, read_metric, sum_samples};
+pub use proxy::{LinkFault, StoreNetwork, TcpProxy};
 pub use quirelog_dev::{DevOptions, Node, Role, Signal};
 pub use quirelog_s3::{FaultSettings, Stats};
+pub use tls::enable_tls;
 pub use wait::wait_until;

@@ -32,7 +32,9 @@ pub enum FleetCommand {
     /// Apply the fleet workload without faults, at one or more rates
     Steady(steady::SteadyOptions),
     /// Kill a serving process under the fleet workload, and time the next commit on each of its ledgers
-    F2(node_failure::NodeFailureOptions),
+    F2(node_failure::ServerFailureOptions),
+    /// Delay or lose the packets that one serving process sends to the store, under the fleet workload
+    SlowServer(node_failure::SlowServerOptions),
     /// Kill the store node that leads the most groups under the fleet workload
     StoreKill(node_failure::NodeFailureOptions),
     /// Slow down and then stop bulk storage under the fleet workload, with a tight hot budget
@@ -54,6 +56,7 @@ pub async fn run_fleet_command(command: FleetCommand) -> anyhow::Result<()> {
         FleetCommand::Steady(options) => steady::run_scenario(options).await,
         FleetCommand::Generator(options) => remote_generator::run_generator(options).await,
         FleetCommand::F2(options) => node_failure::run_server_failure(options).await,
+        FleetCommand::SlowServer(options) => node_failure::run_slow_server(options).await,
         FleetCommand::StoreKill(options) => node_failure::run_store_failure(options).await,
         FleetCommand::F3(options) => bulk_slowdown::run_scenario(options).await,
         FleetCommand::StorageCost(options) => storage_cost::run_scenario(options).await,

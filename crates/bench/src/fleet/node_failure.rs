@@ -9,8 +9,11 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
+use quirelog_client::{Method, Request};
 use quirelog_dev::Signal;
 use quirelog_process::parse_duration;
+use quirelog_testkit::{LinkFault, StoreNetwork};
+use serde_json::json;
 use tokio::time::{sleep, sleep_until};
 
 use super::cluster::BYTES_PER_MIB;
@@ -24,10 +27,11 @@ const RECOVERY_S: f64 = 10.0;
 const MAX_CLOCK_OFFSET: Duration = Duration::from_millis(50);
 /// The bytes that each ledger has read from bulk storage are counted from this long before the failure.
 const READ_COUNT_MARGIN: Duration = Duration::from_millis(200);
+const MAP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CONCURRENT_STATUS_COUNT: usize = 128;
 
 #[derive(clap::Args)]
-pub struct NodeFailureOptions {
+struct LoadOptions {
     #[command(flatten)]
     fleet: FleetOptions,
     /// Duration of the load before the baseline
@@ -39,27 +43,57 @@ pub struct NodeFailureOptions {
     /// Duration of the load after the failure
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "20s")]
     after: Duration,
+}
+
+#[derive(clap::Args)]
+pub struct NodeFailureOptions {
+    #[command(flatten)]
+    load: LoadOptions,
     /// Send SIGSTOP instead of SIGKILL, so that no connection closes
     #[arg(long)]
     silent: bool,
 }
 
-impl NodeFailureOptions {
+#[derive(clap::Args)]
+pub struct ServerFailureOptions {
+    #[command(flatten)]
+    failure: NodeFailureOptions,
+    /// Send no signal, but block each worker at its next commit. Needs a --binary of the `faults` profile
+    #[arg(long, conflicts_with_all = ["silent", "tls", "urls"])]
+    hang: bool,
+}
+
+#[derive(clap::Args)]
+pub struct SlowServerOptions {
+    #[command(flatten)]
+    load: LoadOptions,
+    /// Added to what the process sends
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "0s")]
+    delay: Duration,
+    /// The share of its packets that arrive only after a retransmission timeout
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
+    loss_percent: u8,
+}
+
+impl LoadOptions {
     fn get_failure_delay(&self) -> Duration {
         self.warm_up + self.before
     }
+}
 
+impl NodeFailureOptions {
     fn get_signal(&self) -> (Signal, &'static str) {
         if self.silent { (Signal::STOP, "SIGSTOP") } else { (Signal::KILL, "SIGKILL") }
     }
 }
 
-pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<()> {
+pub async fn run_server_failure(ServerFailureOptions { failure, hang }: ServerFailureOptions) -> anyhow::Result<()> {
+    let ((signal, signal_name), options) = (failure.get_signal(), failure.load);
     let (mut cluster, fleet) = Fleet::create("f2", &options.fleet).await?;
     let failure_time = tokio::time::Instant::from_std(fleet.monitor.started_at) + options.get_failure_delay();
     ensure!(cluster.base.urls.len() >= 2, "this scenario needs at least 2 serving processes");
     let victim_name = cluster.find_server_name(&cluster.base.urls[0]).await?;
-    let (signal, signal_name) = options.get_signal();
+    let victim_client = cluster.create_client(&cluster.base.urls[..1], options.after, Duration::ZERO)?;
 
     let script = async {
         sleep(options.warm_up + options.before / 4).await;
@@ -74,9 +108,12 @@ pub async fn run_server_failure(options: NodeFailureOptions) -> anyhow::Result<(
         let probes = try_join_all(moved_uids.iter().map(|(&index, uid)| Probe::prepare(&fleet, index, uid))).await?;
         sleep_until(failure_time).await;
         let stats_before = cluster.bulk.get_stats().await?;
-        let failed_at_s = fleet.record_event(signal_name);
+        let failed_at_s = fleet.record_event(if hang { "hang" } else { signal_name });
         let mut failed_at = failure_time.into_std();
-        if let Some((processes, _)) = &mut cluster.base.local {
+        if hang {
+            let points = json!({"commit.prepared": "hang"});
+            victim_client.send(Request::new(Method::PUT, "/_fault_points").with_body(points)).await?;
+        } else if let Some((processes, _)) = &mut cluster.base.local {
             failed_at = Instant::now();
             processes.signal_node(&victim_name, signal)?;
         } else {
@@ -184,9 +221,39 @@ async fn probe_ledgers(fleet: &std::sync::Arc<Fleet>, probes: Vec<Probe>, failed
     Ok(())
 }
 
-pub async fn run_store_failure(options: NodeFailureOptions) -> anyhow::Result<()> {
+pub async fn run_slow_server(options: SlowServerOptions) -> anyhow::Result<()> {
+    let fault = LinkFault { delay: options.delay, loss_ratio: f64::from(options.loss_percent) / 100.0 };
+    let options = options.load;
+    let (mut cluster, fleet) = Fleet::create("slow-server", &options.fleet).await?;
+    let network = StoreNetwork::install(cluster.get_processes()?).await?;
+    cluster.restart_servers().await?;
+    let victim = cluster.get_processes()?.nodes()[0].clone();
+    let script = async {
+        sleep(options.get_failure_delay()).await;
+        tokio::task::block_in_place(|| network.set_fault(&victim, fault))?;
+        let (failed_at_s, mut was_member) = (fleet.record_event("slow network"), true);
+        while fleet.get_time_s() < failed_at_s + options.after.as_secs_f64() {
+            let status = fleet.monitor.client.get_cluster().await?;
+            let is_member = status["nodes"].as_array().into_iter().flatten().any(|node| node["name"] == victim.name);
+            if is_member != std::mem::replace(&mut was_member, is_member) {
+                let event = if is_member { "rejoined" } else { "excluded" };
+                println!("{} {event} after {:.1} s", victim.name, fleet.record_event(event) - failed_at_s);
+            }
+            sleep(MAP_POLL_INTERVAL).await;
+        }
+        Ok(failed_at_s)
+    };
+    let failed_at_s = fleet.run_load(options.get_failure_delay() + options.after, script).await?;
+    fleet.print_latency("baseline", failed_at_s - options.before.as_secs_f64()..failed_at_s - 1.0, |_| true);
+    fleet.print_latency("first 10 s", failed_at_s..failed_at_s + RECOVERY_S, |_| true);
+    fleet.print_latency("after 10 s", failed_at_s + RECOVERY_S.., |_| true);
+    network.set_fault(&victim, LinkFault::default())?;
+    fleet.finish().await.map(drop)
+}
+
+pub async fn run_store_failure(failure: NodeFailureOptions) -> anyhow::Result<()> {
+    let ((signal, signal_name), options) = (failure.get_signal(), failure.load);
     let (mut cluster, fleet) = Fleet::create("store-kill", &options.fleet).await?;
-    let (signal, signal_name) = options.get_signal();
     let script = async {
         sleep(options.get_failure_delay()).await;
         if cluster.base.local.is_some() {

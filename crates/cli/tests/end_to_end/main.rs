@@ -13,3 +13,4 @@ mod random_sql;
 mod reference;
 mod resource_limits;
 mod session_routes;
+mod unhealthy_server;
