@@ -211,7 +211,7 @@ impl Client {
         let mut stalled_attempt = None;
         loop {
             let mut attempt = run_attempt(endpoint.clone(), bound_sequence, attempt_timeout);
-            let wait_for_stall = router.wait_for_stall(&endpoint, session);
+            let wait_for_stall = router.wait_for_stall(&endpoint, session, stalled_attempt.is_some());
             let Failure { error, retry_after, current_sequence } = tokio::select! {
                 biased;
                 Some(Ok(value)) = OptionFuture::from(stalled_attempt.as_mut()) => return Ok(value),

@@ -16,9 +16,12 @@ use crate::pools::Pools;
 
 /// A request is late, and a process is probed, after this long without a reply.
 pub(crate) const LATE_REPLY_DELAY: Duration = Duration::from_millis(100);
-/// A probe is overdue after this many waits of `PROBE_TICK` plus a round trip. A pause of the client counts as one.
+/// A probe is overdue after this many waits of `PROBE_TICK`, plus twice the slowest recent probe. A pause of the client
+/// counts as one wait.
 const PROBE_TICK_COUNT: u32 = 4;
 const PROBE_TICK: Duration = Duration::from_millis(45);
+/// A slow probe counts half as much after this long.
+const ROUND_TRIP_HALF_LIFE: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(10);
 const SHARED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -49,10 +52,19 @@ struct State {
     is_probing: bool,
     next_probe_at: Instant,
     probe_backoff: Backoff,
-    min_round_trip: Option<Duration>,
+    /// The round trip of the slowest recent probe, and when it ended.
+    slowest_probe: (Duration, Instant),
     reply_count: u64,
     /// Set once `get_shared_pool` has waited for the current connection.
     handshake: Arc<OnceCell<()>>,
+}
+
+impl State {
+    /// High for a distant or starved process, so that one wrong suspicion prevents the next.
+    fn estimate_round_trip(&self) -> Duration {
+        let (round_trip, measured_at) = self.slowest_probe;
+        round_trip.mul_f64(0.5_f64.powf(measured_at.elapsed().div_duration_f64(ROUND_TRIP_HALF_LIFE)))
+    }
 }
 
 impl Endpoint {
@@ -65,7 +77,7 @@ impl Endpoint {
             is_probing: false,
             next_probe_at: Instant::now(),
             probe_backoff: create_probe_backoff(),
-            min_round_trip: None,
+            slowest_probe: (Duration::ZERO, Instant::now()),
             reply_count: 0,
             handshake: Arc::default(),
         };
@@ -132,7 +144,7 @@ impl Endpoint {
         let mut state = self.state.lock();
         if !state.is_probing && Instant::now() >= state.next_probe_at {
             state.is_probing = true;
-            let tick = PROBE_TICK + state.min_round_trip.unwrap_or_default();
+            let tick = PROBE_TICK + state.estimate_round_trip() * 2 / PROBE_TICK_COUNT;
             drop(state);
             tokio::spawn(Probe(self.clone()).run(tick));
         }
@@ -181,9 +193,8 @@ impl Probe {
         };
         if let Some(round_trip) = round_trip {
             endpoint.record_reply();
-            let min_round_trip = &mut endpoint.state.lock().min_round_trip;
-            // The reply of a process that was paused is no measure of the network.
-            *min_round_trip = Some(round_trip.min(min_round_trip.unwrap_or(LATE_REPLY_DELAY)));
+            let mut state = endpoint.state.lock();
+            state.slowest_probe = (round_trip.max(state.estimate_round_trip()), Instant::now());
         } else {
             suspect_if_silent();
             let mut state = endpoint.state.lock();

@@ -96,14 +96,20 @@ impl Router {
     }
 
     /// Resolves with the endpoint for another copy of an attempt, once the attempt's process has stopped replying or has
-    /// left the cluster. Behind a load balancer the process is unknown, so any departure counts.
-    pub async fn wait_for_stall(self: &Arc<Self>, endpoint: &Arc<Endpoint>, session: Option<&str>) -> Arc<Endpoint> {
+    /// left the cluster. Behind a load balancer the process is unknown, so any departure counts. For an attempt that is
+    /// itself a copy, only a departure counts: otherwise a starved cluster would get copy after copy.
+    pub async fn wait_for_stall(
+        self: &Arc<Self>,
+        endpoint: &Arc<Endpoint>,
+        session: Option<&str>,
+        is_copy: bool,
+    ) -> Arc<Endpoint> {
         let (started_at, departure_count) = (Instant::now(), endpoint.get_departure_count());
         sleep(LATE_REPLY_DELAY).await;
         loop {
             endpoint.start_probe_if_due();
             let has_departed = endpoint.get_departure_count() != departure_count;
-            if has_departed || endpoint.is_suspected() {
+            if has_departed || (endpoint.is_suspected() && !is_copy) {
                 match self.find_usable_endpoint(session, Some(endpoint)) {
                     Some(other) => return other,
                     None if has_departed => return endpoint.clone(),

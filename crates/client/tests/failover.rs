@@ -188,6 +188,24 @@ async fn first_attempt_can_still_succeed_after_a_wrong_suspicion() {
 }
 
 #[tokio::test]
+async fn copy_is_sent_again_only_when_its_process_has_left_the_cluster() {
+    let [owner, other, third] = start_servers().await;
+    owner.set_members(&[&owner, &other, &third]);
+    let client = create_client(&[&owner, &other], false);
+    learn_slot_map(&client, &owner).await;
+    owner.mode.send_replace(Mode::Silent);
+    other.mode.send_replace(Mode::HoldingSteps);
+    let step = tokio::spawn(send_step(client.clone(), "late"));
+    wait_until(async || other.list_steps("late").len() == 1).await;
+    other.mode.send_replace(Mode::Silent);
+    // The client asks `third` for the map only while it suspects both given URLs.
+    wait_until(async || third.list_requests("/v1/slots").len() >= 3).await;
+    assert_eq!(third.list_steps("late"), []);
+    third.set_members(&[&third]);
+    step.await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn delete_is_not_sent_again() {
     let [owner, other] = start_servers().await;
     let client = create_client(&[&owner, &other], false);

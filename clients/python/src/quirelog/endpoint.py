@@ -5,6 +5,7 @@ error, or when neither a probe of /healthz nor any other request gets a reply. A
 that is busy or overloaded is not suspected.
 """
 
+import math
 import threading
 import time
 from concurrent.futures import wait
@@ -20,9 +21,12 @@ Origin = Literal["given", "named", "forbidden"]
 
 # A request is late, and a process is probed, after this long without a reply.
 LATE_REPLY_DELAY_S = 0.1
-# A probe is overdue after this many waits of PROBE_TICK_S plus a round trip. A pause of the client counts as one.
+# A probe is overdue after this many waits of PROBE_TICK_S, plus twice the slowest recent probe. A pause of the client
+# counts as one wait.
 PROBE_TICK_COUNT = 4
 PROBE_TICK_S = 0.045
+# A slow probe counts half as much after this long.
+ROUND_TRIP_HALF_LIFE_S = 10.0
 PROBE_TIMEOUT_S = 2.0
 MAX_PROBE_DELAY_S = 5.0
 
@@ -41,7 +45,8 @@ class Endpoint:
         self._probe_lock = threading.Lock()
         self._probe_backoff = Backoff(LATE_REPLY_DELAY_S, MAX_PROBE_DELAY_S)
         self._next_probe_at = self._last_reply_at = time.monotonic()
-        self._min_round_trip_s: float | None = None
+        # The round trip of the slowest recent probe, and when it ended.
+        self._slowest_probe = (0.0, time.monotonic())
 
     def check_usable(self) -> bool:
         """Returns whether a new request may go here. A suspected endpoint is probed in the background."""
@@ -61,17 +66,22 @@ class Endpoint:
         if time.monotonic() >= self._next_probe_at and self._probe_lock.acquire(blocking=False):
             run_in_background(self._run_probe).add_done_callback(lambda _: self._probe_lock.release())
 
+    def _estimate_round_trip_s(self) -> float:
+        """High for a distant or starved process, so that one wrong suspicion prevents the next."""
+        round_trip_s, measured_at = self._slowest_probe
+        return round_trip_s * math.pow(0.5, (time.monotonic() - measured_at) / ROUND_TRIP_HALF_LIFE_S)
+
     def _run_probe(self) -> None:
         started_at = time.monotonic()
         probe = run_in_background(self._check_health)
         for _ in range(PROBE_TICK_COUNT):
-            wait([probe], PROBE_TICK_S + (self._min_round_trip_s or 0))
+            wait([probe], PROBE_TICK_S + self._estimate_round_trip_s() * 2 / PROBE_TICK_COUNT)
         if not (probe.done() and probe.result()) and self._last_reply_at < started_at:
             self.is_suspected = True
         if probe.result():
             self.record_reply()
-            # The reply of a process that was paused is no measure of the network.
-            self._min_round_trip_s = min(time.monotonic() - started_at, self._min_round_trip_s or LATE_REPLY_DELAY_S)
+            now = time.monotonic()
+            self._slowest_probe = (max(now - started_at, self._estimate_round_trip_s()), now)
         else:
             self._next_probe_at = time.monotonic() + self._probe_backoff.take_delay_s()
 

@@ -73,15 +73,18 @@ class Router:
                 self._owners[slot] = self._members[owner_url] = self._find_or_create_endpoint(source, owner_url)
             self._start_map_fetch_if_due(source)
 
-    def check_late_attempt(self, endpoint: Endpoint, session_id: str | None, departure_count: int) -> Endpoint | None:
+    def check_late_attempt(
+        self, endpoint: Endpoint, session_id: str | None, departure_count: int, is_copy: bool
+    ) -> Endpoint | None:
         """Returns the endpoint for another copy, if the attempt's process has stopped replying or has left the cluster.
 
         `departure_count` is the endpoint's at the start of the attempt. Behind a load balancer the process is unknown,
-        so any departure counts.
+        so any departure counts. For an attempt that is itself a copy, only a departure counts: otherwise a starved
+        cluster would get copy after copy.
         """
         endpoint.start_probe_if_due()
         has_departed = endpoint.departure_count != departure_count
-        if has_departed or endpoint.is_suspected:
+        if has_departed or (endpoint.is_suspected and not is_copy):
             other = self._find_usable_endpoint(session_id, next(self._turns), excluded=endpoint)
             if other or has_departed:
                 return other or endpoint

@@ -159,7 +159,8 @@ class Transport:
             if attempt.done() or (stalled_attempt and has_succeeded(stalled_attempt)):
                 return None
             now = time.monotonic()
-            if now < deadline and (other := self._router.check_late_attempt(endpoint, session_id, departure_count)):
+            other = self._router.check_late_attempt(endpoint, session_id, departure_count, stalled_attempt is not None)
+            if other and now < deadline:
                 return other
             interval_s = min((now - started_at) / STALL_CHECK_DIVISOR, MAX_STALL_CHECK_INTERVAL_S)
 
