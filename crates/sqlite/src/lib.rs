@@ -21,6 +21,7 @@ mod sandbox;
 mod schema;
 mod schema_cache;
 mod temporary_file;
+mod text_search;
 mod transaction;
 
 pub use database::Database;

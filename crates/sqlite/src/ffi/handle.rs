@@ -15,6 +15,7 @@ use super::counters::install_counters;
 use super::hooks::install_hooks;
 use super::math::install_math_functions;
 use super::random_blob::install_random_blob;
+use super::text_functions::install_text_functions;
 use super::vfs::Vfs;
 use crate::context::Context;
 
@@ -181,6 +182,7 @@ impl Owner {
             install_counters(self.raw, self.context)?;
             install_math_functions(self.raw)?;
             install_random_blob(self.raw)?;
+            install_text_functions(self.raw, self.context)?;
             let (user, engine) = (Connection::from_handle(self.raw)?, Connection::from_handle(self.raw)?);
             user.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
             engine.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);

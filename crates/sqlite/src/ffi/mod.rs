@@ -7,6 +7,7 @@ mod handle;
 mod hooks;
 mod math;
 mod random_blob;
+mod text_functions;
 mod vfs;
 
 use std::ffi::{CStr, c_int};

@@ -9,3 +9,4 @@ mod math;
 mod random_blob;
 mod random_sql;
 mod sandbox;
+mod text_functions;
