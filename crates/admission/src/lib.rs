@@ -19,6 +19,7 @@ pub struct AdmissionLimits {
     /// For requests, and the same again for replies.
     pub request_memory_bytes: usize,
     pub work_memory_bytes: usize,
+    /// For queries, and the same again for steps.
     pub thread_count: usize,
 }
 
@@ -32,8 +33,10 @@ pub struct Admission {
     pub reply_memory: Pool,
     /// Replays of workflows, and imports.
     pub work_memory: Pool,
-    /// Transactions that are too slow for a worker.
-    pub threads: Pool,
+    /// Queries that are too slow for a worker, or wait for storage. Such a thread is cheap, so the pool only ends a flood.
+    pub query_threads: Pool,
+    /// The same for steps. They have their own, so that no number of queries delays one.
+    pub step_threads: Pool,
 }
 
 impl Admission {
@@ -44,7 +47,12 @@ impl Admission {
             request_memory: Pool::new("memory for requests", limits.request_memory_bytes),
             reply_memory: Pool::new("memory for unsent replies", limits.request_memory_bytes),
             work_memory: Pool::new("memory for replays and imports", limits.work_memory_bytes),
-            threads: Pool::with_session_limit("blocking threads", limits.thread_count, MAX_SESSION_THREAD_COUNT),
+            query_threads: Pool::with_session_limit(
+                "threads for queries",
+                limits.thread_count,
+                MAX_SESSION_THREAD_COUNT,
+            ),
+            step_threads: Pool::new("threads for steps", limits.thread_count),
         }
     }
 }
@@ -56,11 +64,6 @@ pub struct SessionKey(u64);
 impl SessionKey {
     /// For work that belongs to no session.
     pub const PROCESS: Self = Self(0);
-
-    /// A second account of the same session, so that its queries and its steps do not wait for each other.
-    pub fn to_query_key(self) -> Self {
-        Self(!self.0)
-    }
 }
 
 impl From<&SessionId> for SessionKey {

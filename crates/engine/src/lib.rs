@@ -2,6 +2,7 @@
 //!
 //! It knows neither workflows nor HTTP. Applications use it through the `quirelog` crate.
 
+pub mod cancellation;
 pub mod clock;
 mod engine;
 pub mod error;

@@ -138,4 +138,9 @@ pub trait PageSource: Send + Sync {
     fn borrow_page(&self, _number: PageNumber) -> Option<&Page> {
         None
     }
+
+    /// Whether the transaction that reads this source should stop, because nobody waits for its result.
+    fn is_cancelled(&self) -> bool {
+        false
+    }
 }

@@ -7,12 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use metrics::{counter, gauge};
+use quirelog_engine::cancellation::run_cancellable;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{unconstrained, yield_now};
@@ -141,10 +143,13 @@ async fn serve_requests(
     let handler = service_fn(|request| {
         has_request.store(true, Ordering::Relaxed);
         let context = context.clone();
-        async move {
+        // A step is not cancelled: its client may come back for the result, under the same idempotency key.
+        let is_query = request.uri().path().ends_with("/query");
+        let response = async move {
             let (service, connection) = &*context;
             Ok::<_, Infallible>(service.handle_request(request, connection).await)
-        }
+        };
+        if is_query { run_cancellable(Box::pin(response)).left_future() } else { response.right_future() }
     });
     let connection = watcher.watch(builder.serve_connection(TokioIo::new(stream), handler));
     let mut connection = std::pin::pin!(Abortable::new(run_with_inline_wakes(connection), abort_registration));

@@ -157,6 +157,9 @@ impl Context {
         if let Err(failure) = self.timer.borrow_mut().check_limits(&self.limits.get()) {
             self.record_failure(failure);
         }
+        if self.source.borrow().as_ref().is_some_and(|source| source.is_cancelled()) {
+            self.record_failure(Failure::Cancelled);
+        }
         self.has_failed()
     }
 }

@@ -22,6 +22,9 @@ pub enum Error<E> {
     InlineBudgetExceeded,
     #[error("the transaction exceeded its execution timeout of {0:?}")]
     Timeout(Duration),
+    /// See `PageSource::is_cancelled`.
+    #[error("the transaction was cancelled")]
+    Cancelled,
     #[error(transparent)]
     Limit(LimitExceeded),
     /// A statement rolled back the whole transaction, and the closure returned `Ok` regardless.
@@ -67,6 +70,7 @@ impl<E> Error<E> {
             Self::Page(error) => Error::Page(error),
             Self::InlineBudgetExceeded => Error::InlineBudgetExceeded,
             Self::Timeout(timeout) => Error::Timeout(timeout),
+            Self::Cancelled => Error::Cancelled,
             Self::Limit(limit) => Error::Limit(limit),
             Self::RolledBack => Error::RolledBack,
             Self::InvalidDatabase(reason) => Error::InvalidDatabase(reason),

@@ -1,15 +1,13 @@
 //! Bounds the memory of each transaction, and of all transactions of the process together.
 //!
 //! A transaction runs on one thread from start to end, so a thread-local counter bounds it without a lock. Its first
-//! `PRIVATE_BYTES` are its own, so large transactions never make a small one fail. It borrows the rest from the process.
+//! bytes are its own, so large transactions never make a small one fail. It borrows the rest from the process.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use crate::LimitExceeded;
 
-/// Twice the default page cache of a transaction.
-const PRIVATE_BYTES: i64 = 8 << 20;
 const MIN_BORROWED_BYTES: i64 = 1 << 20;
 const UNLIMITED_BYTES: i64 = i64::MAX / 4;
 
@@ -64,7 +62,7 @@ impl MemoryBudget {
     pub fn start(limits: &crate::Limits) -> Self {
         let [limit_bytes, process_limit_bytes] = [limits.max_memory_bytes, limits.max_process_memory_bytes]
             .map(|size_bytes| size_bytes.min(UNLIMITED_BYTES as u64) as i64);
-        let private_bytes = limit_bytes.min(PRIVATE_BYTES);
+        let private_bytes = limit_bytes.min(limits.private_memory_bytes.into());
         // Nothing interrupts a function while it builds a large value, so an async worker runs none.
         let limit_bytes = if limits.inline_budget.is_some() { private_bytes } else { limit_bytes };
         Self::open_account(Account { private_bytes, limit_bytes, process_limit_bytes, ..Account::UNLIMITED })

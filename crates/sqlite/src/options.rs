@@ -40,7 +40,7 @@ pub struct Limits {
     /// CPU time of the transaction's thread. An inline transaction gets `Error::InlineBudgetExceeded` instead.
     pub execution_timeout: Duration,
     /// Set on an async worker, with a non-blocking source. A transaction that runs longer, or needs a temporary file
-    /// or more than 8 MiB, fails with `Error::InlineBudgetExceeded`.
+    /// or more than its private memory, fails with `Error::InlineBudgetExceeded`.
     pub inline_budget: Option<Duration>,
     /// A database cannot grow beyond this size, and no temporary file beyond twice this size.
     pub max_database_size_bytes: u64,
@@ -48,8 +48,10 @@ pub struct Limits {
     pub max_value_size_bytes: u32,
     /// Heap memory that SQLite may allocate during the transaction.
     pub max_memory_bytes: u64,
-    /// The same for all transactions of the process together, not counting the first 8 MiB of each.
+    /// The same for all transactions of the process together, not counting their private memory.
     pub max_process_memory_bytes: u64,
+    /// What the transaction can allocate whatever the others use. The default is twice its page cache.
+    pub private_memory_bytes: u32,
 }
 
 impl Default for Limits {
@@ -61,6 +63,7 @@ impl Default for Limits {
             max_value_size_bytes: 64 << 20,
             max_memory_bytes: 512 * MIB,
             max_process_memory_bytes: 1024 * MIB,
+            private_memory_bytes: 8 << 20,
         }
     }
 }

@@ -13,6 +13,7 @@ use super::Context;
 use super::entry::{Defect, Entry, EntryKind, Outcome};
 use super::operations::{ActiveTransaction, Exit, OperationId, Operations, Queue};
 use super::registry::WorkflowFuture;
+use super::runtime::HangGuard;
 use super::step::CONNECTION;
 
 /// Bounds the polls between two steps, since a future inside a `run` attempt may wake itself forever.
@@ -43,6 +44,7 @@ pub struct FutureInstance {
     context: Context,
     wake_flag: Arc<WakeFlag>,
     waker: Waker,
+    hang_guard: Arc<HangGuard>,
 }
 
 #[derive(Default)]
@@ -68,9 +70,9 @@ impl WakeFlag {
 }
 
 impl FutureInstance {
-    pub fn new(context: Context, future: WorkflowFuture) -> Self {
+    pub fn new(context: Context, future: WorkflowFuture, hang_guard: Arc<HangGuard>) -> Self {
         let wake_flag = Arc::new(WakeFlag { is_set: AtomicBool::new(true), notify: Notify::new() });
-        Self { future: Some(future), context, waker: wake_flag.clone().into(), wake_flag }
+        Self { future: Some(future), context, waker: wake_flag.clone().into(), wake_flag, hang_guard }
     }
 
     fn poll_until_idle(&mut self) {
@@ -80,13 +82,23 @@ impl FutureInstance {
                 return;
             }
             let mut context = std::task::Context::from_waker(&self.waker);
-            let exit = match catch_unwind(AssertUnwindSafe(|| future.as_mut().poll(&mut context))) {
+            let poll = AssertUnwindSafe(|| future.as_mut().poll(&mut context));
+            let exit = match self.hang_guard.run_code(|| catch_unwind(poll)) {
                 Ok(Poll::Pending) => continue,
                 Ok(Poll::Ready(result)) => result.map_or_else(Exit::Paused, Exit::Returned),
                 Err(payload) => Exit::Paused(Defect::from_panic(payload)),
             };
             self.future = None;
             self.lock_operations().exit.get_or_insert(exit);
+        }
+    }
+}
+
+impl Drop for FutureInstance {
+    /// The destructors of the function's variables are application code too.
+    fn drop(&mut self) {
+        if let Some(future) = self.future.take() {
+            self.hang_guard.run_code(|| drop(future));
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Applications use it through the `quirelog` crate, whose `workflow` module has the guide.
 
+mod application_runtime;
 mod concurrency;
 mod context;
 mod engine_state;

@@ -1,6 +1,7 @@
 //! An application's workflow functions, by name, behind a JSON interface.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use serde::Serialize;
@@ -8,13 +9,16 @@ use serde::de::DeserializeOwned;
 
 use super::entry::{Defect, Outcome, encode_value};
 use super::instance::{FutureInstance, Instance};
+use super::runtime::HangGuard;
 use super::{Context, Result, sql_script};
 
 pub type WorkflowFuture = BoxFuture<'static, Result<Outcome, Defect>>;
 
+type StartFunction = dyn Fn(Context, String, Arc<HangGuard>) -> Box<dyn Instance> + Send + Sync;
+
 pub(crate) struct Definition {
     pub validate_input: fn(&str) -> Result<(), String>,
-    pub start: Box<dyn Fn(Context, String) -> Box<dyn Instance> + Send + Sync>,
+    pub start: Box<StartFunction>,
 }
 
 pub struct Registry {
@@ -60,7 +64,7 @@ impl Definition {
         O: Serialize,
         F: Future<Output = Result<O>> + Send,
     {
-        let start = move |context: Context, input: String| -> Box<dyn Instance> {
+        let start = move |context: Context, input: String, hang_guard| -> Box<dyn Instance> {
             let (function, shared_context) = (function.clone(), context.clone());
             let future = Box::pin(async move {
                 let parsed_input = parse_input(&input).map_err(Defect)?;
@@ -69,7 +73,7 @@ impl Definition {
                     .await
                     .map_or_else(|error| Ok(Err(error)), |output| encode_value(&output))
             });
-            Box::new(FutureInstance::new(shared_context, future))
+            Box::new(FutureInstance::new(shared_context, future, hang_guard))
         };
         Self { validate_input: |input| parse_input::<I>(input).map(drop), start: Box::new(start) }
     }

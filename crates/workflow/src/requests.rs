@@ -64,7 +64,7 @@ impl SessionWorkflows<'_> {
         let start_hash = hash_request(&[name], input)? as i64;
         // A repeated request succeeds even where the code is missing, so this error waits for the lookup.
         let validation = match self.runtime.registry.get_definition(name) {
-            Some(definition) => (definition.validate_input)(input),
+            Some(definition) => quirelog_watchdog::run_watched(|| (definition.validate_input)(input)),
             None => Err(format!(
                 "workflow {name:?} is not registered; known: {}",
                 self.runtime.registry.list_names().join(", ")

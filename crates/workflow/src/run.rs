@@ -9,6 +9,7 @@ use quirelog_faults::{Defect, has_defect};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::application_runtime::run_attempt;
 use super::context::convert_to_ms;
 use super::entry::{EntryKind, encode_result};
 use super::operations::Request;
@@ -98,7 +99,8 @@ impl Context {
         loop {
             let step = self.register(EntryKind::Run, name, Request::StartAttempt { not_before_ms });
             let result = step.wait_for_attempt(async {
-                let result = run_with_timeout(policy.attempt_timeout, body(attempt.clone())).await;
+                let call = run_attempt(policy.attempt_timeout, || body(attempt.clone()));
+                let result = run_with_timeout(policy.attempt_timeout, call).await;
                 encode_result(result.map_err(|mut error| {
                     if !error.is_terminal() && attempt.number < policy.max_attempts {
                         let backoff_ms = policy.draw_backoff_ms(attempt.number);

@@ -63,7 +63,7 @@ pub struct Limits {
     pub transfer_timeout: Duration,
     /// How long a step may wait while its session is throttled.
     pub throttle_timeout: Duration,
-    /// Transactions of all sessions that may run on blocking threads at once.
+    /// Steps of all sessions that may run on blocking threads at once, and the same number of queries.
     pub max_blocking_steps: usize,
     /// How long a transaction may occupy an async worker.
     pub inline_budget: Duration,
@@ -83,7 +83,7 @@ impl Default for Limits {
             work_memory_bytes: 512 << 20,
             transfer_timeout: Duration::from_secs(30),
             throttle_timeout: Duration::from_secs(10),
-            max_blocking_steps: 64,
+            max_blocking_steps: 512,
             inline_budget: Duration::from_millis(5),
             retention: Duration::from_secs(45 * 86_400),
             sqlite: quirelog_sqlite::Limits::default(),

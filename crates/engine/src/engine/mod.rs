@@ -181,6 +181,10 @@ impl Engine {
         session.slot().shard(self.membership.get_routes().map.settings.shard_count)
     }
 
+    pub fn is_owner(&self, id: &SessionId) -> bool {
+        !self.stopped.is_cancelled() && self.require_assignment(id).is_ok()
+    }
+
     /// Returns the version of the assignment that gives this process the slot of `id`.
     fn require_assignment(&self, id: &SessionId) -> Result<u64> {
         let assignment = self.membership.get_routes().get_assignment(id);

@@ -10,6 +10,7 @@ use futures::{Stream, TryStreamExt};
 use quirelog_format::{Lsn, PageSource, WorkflowSummary};
 use quirelog_pages::{BlockingSource, OwnedSession, StagedImport, View};
 use quirelog_sqlite::{Error as SqliteError, FileSplitter, Limits};
+use quirelog_watchdog::run_watched;
 
 use super::step_error::classify_result;
 use super::{Session, Step};
@@ -128,7 +129,7 @@ impl Session {
     }
 
     pub async fn delete(&self) -> Result<()> {
-        let _lock = self.write_lock.lock().await;
+        let _lock = self.wait_for_write_lock().await?;
         self.require_present().await?;
         self.owned.delete().await.map_err(|error| self.convert_error(error))
     }
@@ -158,10 +159,10 @@ impl Session {
         operation: impl FnOnce(&Self, &Limits) -> Result<T, SqliteError<E>> + Send + 'static,
     ) -> Result<T> {
         let runner = &self.executor.runner;
-        let _permit = runner.admission.threads.acquire(self.get_key(), 1).await;
+        let _permit = runner.admission.step_threads.acquire(self.get_key(), 1).await;
         let limits = Limits { execution_timeout: REBUILD_TIMEOUT, ..runner.limits.sqlite };
         let session = self.clone();
-        let result = tokio::task::spawn_blocking(move || operation(&session, &limits)).await;
+        let result = tokio::task::spawn_blocking(move || run_watched(|| operation(&session, &limits))).await;
         let result = result.map_err(|error| Error::unavailable(format!("operation aborted: {error}")))?;
         self.convert_blocking_result(result, Some(source))
     }

@@ -3,6 +3,7 @@
 //! Writes are serialized by the write lock, which is held while SQL runs but not while a short step waits for a page
 //! or for durability. Every future here may be dropped at any await without leaving half a step.
 
+mod blocking_pages;
 mod gate;
 mod lifecycle;
 mod runner;
@@ -125,7 +126,7 @@ impl Session {
         loop {
             let lock = self.admit_and_lock().await?;
             let view = self.get_view().await?;
-            let permit = execution.acquire_thread(self.get_key()).await;
+            let permit = execution.acquire_thread(&self.get_admission().step_threads).await;
             let attempt = execution.write(&view, self.summary(), &mut body)?;
             drop(permit);
             match attempt {
@@ -201,7 +202,7 @@ impl Session {
             return Ok(lock);
         }
         let previous_throttled_us = self.throttled_us.load(Ordering::Relaxed);
-        let lock = self.write_lock.clone().lock_owned().await;
+        let lock = self.wait_for_write_lock().await?;
         let throttled_time = Duration::from_micros(self.throttled_us.load(Ordering::Relaxed) - previous_throttled_us);
         let (started_at, throttle_timeout) = (Instant::now(), self.executor.runner.limits.throttle_timeout);
         // Those steps may have used up the window or the credit.
@@ -214,6 +215,12 @@ impl Session {
                 Err(Error::new(ErrorCode::Overloaded, detail))
             }
         }
+    }
+
+    /// Ends with the epoch, because a workflow that has hung in its transaction never releases the lock.
+    async fn wait_for_write_lock(&self) -> Result<OwnedMutexGuard<()>> {
+        let lock = self.closed.run_until_cancelled(self.write_lock.clone().lock_owned()).await;
+        lock.ok_or_else(|| Error::ownership_lost("the session's epoch has ended"))
     }
 
     async fn get_view(&self) -> Result<View> {

@@ -2,6 +2,7 @@
 //!
 //! A transaction first runs inline, on the worker that received it, over pages in memory. After a miss it fetches the
 //! page and runs again. After too many misses, or past the inline budget, it runs once more on a thread that may block.
+//! The watchdog replaces a worker that an inline run holds for longer, as a closure or one SQL function can.
 
 use std::convert::identity;
 use std::sync::Arc;
@@ -9,13 +10,17 @@ use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use metrics::{Counter, counter};
-use quirelog_admission::{Admission, AdmissionLimits, MAX_SESSION_THREAD_COUNT, Permit, SessionKey};
+use quirelog_admission::{Admission, AdmissionLimits, MAX_SESSION_THREAD_COUNT, Permit, Pool, SessionKey};
 use quirelog_format::{Epoch, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
 use quirelog_pages::View;
 use quirelog_sqlite::{ConnectionPool, Database, Error as SqliteError};
+use quirelog_watchdog::{run_blocking, run_watched};
+use tokio_util::sync::CancellationToken;
 
 use super::Step;
+use super::blocking_pages::BlockingPages;
 use super::step_error::{Attempt, BodyError, Rerun, classify_result};
+use crate::cancellation::prepare_cancellation;
 use crate::clock::Clock;
 use crate::engine::Limits;
 use crate::error::{Error, Result};
@@ -28,6 +33,8 @@ const MAX_MISS_COUNT: u32 = 100_000;
 /// Shortens the inline budget of a query whose session already uses all its blocking threads. A flood of slow queries
 /// would otherwise hold a worker for a whole budget each.
 const BUSY_SESSION_BUDGET_DIVISOR: u32 = 10;
+/// The threads of each pool whose transactions have private memory. Further ones borrow all of theirs from the process.
+const PRIVATE_MEMORY_THREAD_COUNT: usize = 32;
 
 /// What the transactions of all sessions share.
 pub struct Runner {
@@ -95,12 +102,15 @@ impl Executor {
         mut body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
     ) -> Result<Result<T, E>> {
         let mut execution = Execution::new(self);
-        let key = self.key.to_query_key();
-        if self.runner.admission.threads.get_session_amount(key) >= MAX_SESSION_THREAD_COUNT {
+        let threads = &self.runner.admission.query_threads;
+        if threads.get_session_amount(self.key) >= MAX_SESSION_THREAD_COUNT {
             execution.inline_budget /= BUSY_SESSION_BUDGET_DIVISOR;
         }
         loop {
-            let permit = execution.acquire_thread(key).await;
+            if execution.is_blocking {
+                execution.cancellation = prepare_cancellation().await;
+            }
+            let permit = execution.acquire_thread(threads).await;
             let attempt = execution.run(view, |source, limits| {
                 self.database.read(source, limits, |transaction| {
                     body(&mut Step::new(transaction.reborrow(), self, view.state().lsn, summary))
@@ -122,16 +132,31 @@ pub(super) struct Execution<'a> {
     has_bulk_miss: bool,
     inline_budget: Duration,
     is_blocking: bool,
+    has_private_memory: bool,
+    cancellation: Option<CancellationToken>,
 }
 
 impl<'a> Execution<'a> {
     pub fn new(executor: &'a Executor) -> Self {
         let inline_budget = executor.runner.limits.inline_budget;
-        Self { executor, miss_count: 0, has_bulk_miss: false, inline_budget, is_blocking: false }
+        Self {
+            executor,
+            miss_count: 0,
+            has_bulk_miss: false,
+            inline_budget,
+            is_blocking: false,
+            has_private_memory: true,
+            cancellation: None,
+        }
     }
 
-    pub async fn acquire_thread(&self, key: SessionKey) -> Option<Permit> {
-        if self.is_blocking { Some(self.executor.runner.admission.threads.acquire(key, 1).await) } else { None }
+    pub async fn acquire_thread(&mut self, threads: &Pool) -> Option<Permit> {
+        if !self.is_blocking {
+            return None;
+        }
+        let permit = threads.acquire(self.executor.key, 1).await;
+        self.has_private_memory = threads.get_used_amount() <= PRIVATE_MEMORY_THREAD_COUNT;
+        Some(permit)
     }
 
     pub fn write<T, E: BodyError>(
@@ -179,11 +204,16 @@ impl<'a> Execution<'a> {
         if !self.is_blocking {
             let inline_budget = runner.can_block.then_some(self.inline_budget);
             let limits = quirelog_sqlite::Limits { inline_budget, ..runner.limits.sqlite };
-            return classify_result(transaction(view.to_source(), &limits), None, identity);
+            return classify_result(run_watched(|| transaction(view.to_source(), &limits)), None, identity);
         }
         runner.blocking_counter.increment(1);
         let source = view.create_blocking_source();
-        let result = tokio::task::block_in_place(|| transaction(source.clone(), &runner.limits.sqlite));
+        let pages = Arc::new(BlockingPages::new(source.clone(), self.cancellation.clone()));
+        let mut limits = runner.limits.sqlite;
+        if !self.has_private_memory {
+            limits.private_memory_bytes = 0;
+        }
+        let result = run_blocking(|| transaction(pages, &limits));
         classify_result(result, Some(&source), identity)
     }
 }

@@ -55,6 +55,7 @@ pub(super) fn classify_result<T, B, E: From<StepError>>(
             let cause = source.and_then(BlockingSource::take_error);
             return Err(cause.map_or_else(|| Error::unavailable(error.to_string()), Error::from));
         }
+        Err(SqliteError::Cancelled) => return Err(Error::unavailable("the query was cancelled")),
         Err(SqliteError::Io(error)) => return Err(error.into()),
         Err(SqliteError::Timeout(timeout)) => {
             Error::new(ErrorCode::StepTimeout, format!("the transaction exceeded its execution timeout of {timeout:?}"))

@@ -15,5 +15,6 @@ mod restore;
 mod security;
 mod slow_clients;
 mod snapshots;
+mod stuck_code;
 mod transactions;
 mod workflows;

@@ -6,7 +6,7 @@ use quirelog_admission::Permit;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Session;
 
-use super::{Runtime, WorkflowSession};
+use super::{HangGuard, Runtime, WorkflowSession};
 use crate::Context;
 use crate::context::SharedContext;
 use crate::instance::Instance;
@@ -30,7 +30,10 @@ struct NeededMemory {
 }
 
 /// Returns `None` if the workflow is not due, or if this process lacks its code.
-pub async fn load_workflow(runtime: &Runtime, session: &Session, key: i64) -> Result<Option<LoadedWorkflow>> {
+pub async fn load_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, key: i64) -> Result<Option<LoadedWorkflow>> {
+    if runtime.hung_workflows.contains(session.id(), key) {
+        return Ok(None);
+    }
     let pool = &session.get_admission().work_memory;
     let mut permit = pool.create_permit(session.get_key());
     loop {
@@ -47,8 +50,8 @@ pub async fn load_workflow(runtime: &Runtime, session: &Session, key: i64) -> Re
 /// The code may keep every result that it is given, so `permit` grows to the expected size of the whole journal. If it
 /// cannot, the replay is abandoned, because one that waited halfway would hold memory that others need to finish.
 async fn replay_workflow(
-    runtime: &Runtime,
-    session: &Session,
+    runtime: &Arc<Runtime>,
+    session: &Arc<Session>,
     key: i64,
     permit: &mut Permit,
 ) -> Result<Result<Option<LoadedWorkflow>, NeededMemory>> {
@@ -71,6 +74,7 @@ async fn replay_workflow(
         return defer_workflow(session, key, &reason).await.map(|()| Ok(None));
     };
 
+    let hang_guard = HangGuard::new(runtime, session, key, source.id.clone());
     let shared = SharedContext {
         session_id: session.id().clone(),
         workflow_id: source.id,
@@ -80,7 +84,7 @@ async fn replay_workflow(
     };
     let context = Context { shared: Arc::new(shared) };
     let (input_bytes, mut entry_bytes) = (source.input.len(), 0);
-    let mut instance = (definition.start)(context, source.input);
+    let mut instance = (definition.start)(context, source.input, hang_guard);
     let mut next_index = 0;
     'replay: while next_index < entry_count {
         if next_index > 0 {

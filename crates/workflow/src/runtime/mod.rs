@@ -9,6 +9,7 @@ mod binding;
 mod delivery;
 mod dispatcher;
 mod executor;
+mod hang;
 mod loader;
 mod writer;
 
@@ -20,6 +21,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+pub use hang::HangGuard;
+use hang::HungWorkflows;
 use parking_lot::Mutex;
 use quirelog_admission::Class;
 use quirelog_engine::error::{Error, Result};
@@ -51,11 +54,12 @@ pub struct Runtime {
     pub(crate) engine: Arc<Engine>,
     pub(crate) registry: Arc<Registry>,
     peer: Weak<dyn Peer>,
+    hung_workflows: HungWorkflows,
 }
 
 impl Runtime {
     pub fn new(engine: Arc<Engine>, registry: Arc<Registry>, peer: Weak<dyn Peer>) -> Self {
-        Self { engine, registry, peer }
+        Self { engine, registry, peer, hung_workflows: HungWorkflows::default() }
     }
 
     /// Returns once `batch` is durable in `target`, which this process must own.

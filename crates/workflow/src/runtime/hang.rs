@@ -1,0 +1,96 @@
+//! Pauses a workflow whose code does not return.
+//!
+//! Its thread cannot be stopped, and may hold the session's lock. So the session's epoch ends, which fences that thread,
+//! and the next epoch stores the pause. Until then this process does not load the workflow.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quirelog_engine::error::Result;
+use quirelog_engine::session::Session;
+use quirelog_format::SessionId;
+use quirelog_watchdog::{HangListener, run_with_hang_timeout};
+use rustc_hash::FxHashSet;
+use tokio::runtime::Handle;
+
+use super::{RETRY_BACKOFF, Runtime, WorkflowSession};
+use crate::tables::{self, lifecycle};
+
+/// The hang timeout exceeds the step timeout by half, and by at least this, so that slow SQL fails only its step.
+const MIN_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
+
+/// The hung workflows whose pause is not durable yet, by session and key.
+#[derive(Default)]
+pub struct HungWorkflows(Mutex<FxHashSet<(SessionId, i64)>>);
+
+impl HungWorkflows {
+    pub fn contains(&self, session: &SessionId, key: i64) -> bool {
+        let workflows = self.0.lock();
+        !workflows.is_empty() && workflows.contains(&(session.clone(), key))
+    }
+}
+
+/// Runs the application code of one workflow in memory.
+pub struct HangGuard {
+    runtime: Arc<Runtime>,
+    session: Arc<Session>,
+    key: i64,
+    workflow_id: String,
+    tokio_runtime: Handle,
+}
+
+impl HangGuard {
+    pub(super) fn new(runtime: &Arc<Runtime>, session: &Arc<Session>, key: i64, workflow_id: String) -> Arc<Self> {
+        let (runtime, session) = (runtime.clone(), session.clone());
+        Arc::new(Self { runtime, session, key, workflow_id, tokio_runtime: Handle::current() })
+    }
+
+    pub fn run_code<T>(self: &Arc<Self>, code: impl FnOnce() -> T) -> T {
+        let step_timeout = self.runtime.engine.config.limits.sqlite.execution_timeout;
+        let timeout = step_timeout.saturating_add((step_timeout / 2).max(MIN_TIMEOUT_MARGIN));
+        run_with_hang_timeout(timeout, self.clone(), code)
+    }
+
+    /// Gives up once another process owns the session. That one detects the hang again.
+    async fn pause_workflow(self: Arc<Self>, reason: String) {
+        let (engine, id) = (&self.runtime.engine, self.session.id());
+        tracing::error!(session = %id, workflow_id = self.workflow_id, reason, "pausing a hung workflow");
+        let mut backoff = RETRY_BACKOFF;
+        while let Err(error) = self.write_pause(&reason).await {
+            tracing::warn!(session = %id, %error, "cannot pause a hung workflow");
+            if !error.is_retryable() || !engine.is_owner(id) {
+                break;
+            }
+            tokio::time::sleep(backoff.draw_delay()).await;
+        }
+        self.runtime.hung_workflows.0.lock().remove(&(id.clone(), self.key));
+    }
+
+    async fn write_pause(&self, reason: &str) -> Result<()> {
+        let session = self.runtime.engine.open_session(self.session.id(), false).await?;
+        let write = session.write(|step| {
+            step.remove_size_limit();
+            let (db, now_ms) = (step.engine(), step.now_ms());
+            // The session may have been deleted and created again.
+            let row = if tables::has_tables(db)? { lifecycle::find_by_id(db, &self.workflow_id)? } else { None };
+            let Some(row) = row.filter(|row| row.key == self.key && row.status.is_active()) else { return Ok(()) };
+            row.mark_paused(db, reason)?;
+            row.release_successor(db, now_ms)?;
+            tables::update_summary(step)
+        });
+        write.await?.wait().await??;
+        metrics::counter!("quirelog_workflow_pauses_total").increment(1);
+        session.workflows().notify_watchers(self.key);
+        Ok(())
+    }
+}
+
+impl HangListener for HangGuard {
+    fn report_hang(self: Arc<Self>, timeout: Duration) {
+        self.runtime.hung_workflows.0.lock().insert((self.session.id().clone(), self.key));
+        self.session.abandon();
+        let reason = format!("the code hung: it computed or blocked for more than {timeout:?} without awaiting");
+        self.tokio_runtime.clone().spawn(self.pause_workflow(reason));
+    }
+}
