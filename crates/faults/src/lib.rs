@@ -80,6 +80,17 @@ pub enum Defect {
     NoEpochCheckOnRead,
     VoteFromOldDisk,
     NoErrorCorrection,
+    /// An open ends the previous epoch while its owner can still commit directly.
+    EndEpochWithoutSeal,
+    VoteOnSealedEpoch,
+    VoteBeforeFsync,
+    /// A restarted replica votes before it has applied its log again.
+    VoteDuringReplay,
+    /// A commit buffer on an old disk counts as intact.
+    KeepBufferId,
+    CollectFromLeaderOnly,
+    /// The leader pins, edits and reports a session without its buffered records.
+    SkipCollection,
     /// A shard answers although it lacks a batch that it acknowledged.
     NoHistoryCheck,
     IgnoreEvidenceOfLoss,

@@ -82,9 +82,9 @@ impl From<StoreError> for Error {
             StoreError::Rejected(Rejection::Fenced { .. } | Rejection::StaleAssignment { .. }) => Self::Fenced,
             StoreError::Rejected(Rejection::PinExpired) => Self::PinExpired,
             StoreError::Rejected(Rejection::HotTierFull) => Self::HotTierFull,
-            StoreError::Rejected(rejection @ (Rejection::ValueMissing | Rejection::RolledBack)) => {
-                Self::StoreUnavailable(rejection.to_string())
-            }
+            StoreError::Rejected(
+                rejection @ (Rejection::ValueMissing | Rejection::RolledBack | Rejection::EpochEnding),
+            ) => Self::StoreUnavailable(rejection.to_string()),
             StoreError::Rejected(Rejection::ValueLost) => Damage::from_lost_value(None).into(),
             StoreError::Rejected(rejection @ Rejection::TooManyPins { .. }) => Self::PinLimit(rejection),
             StoreError::Rejected(

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, decode_sequence, encode_message};
 use crate::control::{ClusterMap, ControlReply, ControlRequest, NodeId};
-use crate::shard::{Command, Query, Rejection, Reply};
+use crate::shard::{Command, KnownHistory, Ownership, Query, Rejection, Reply, Votes};
 
 /// A Raft group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,6 +69,10 @@ pub enum RequestBody {
     /// A connection's first request, which asks the listener to connect it to this other node. After `Done`, every
     /// frame goes to that node and comes from it. Any other answer is a failure.
     Relay(NodeId),
+    /// Answered by any replica with `Votes`, once it has stored the `Command::Commit`s of `batch` in its commit buffer.
+    VoteOnCommits { shard: ShardId, known: KnownHistory, batch: CommandBatch },
+    /// Answered by any replica with `Votes` on whether each epoch is current.
+    VoteOnEpochs { shard: ShardId, known: KnownHistory, ownerships: Vec<Ownership> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +97,7 @@ pub enum ResponseBody {
     Failed(String),
     /// The replicas that the node holds now, the control group's included.
     ReplicaCount(u32),
+    Votes(Votes),
     /// The node's wall clock.
     Time {
         unix_ms: u64,

@@ -11,7 +11,9 @@ mod storage;
 
 pub use control::{ControlMachine, ControlSupervisor, SupervisorConfig};
 pub use memory_store::MemoryStore;
-pub use shard::{Answer, MissingValue, PendingRead, ShardMachine, ShardSupervisor};
+pub use shard::{
+    Answer, DirectCommits, EpochStatus, MissingValue, PendingRead, ShardMachine, ShardSupervisor, validate_record,
+};
 pub use storage::{
     MAX_KEY_BYTES, MemoryStorage, ScanVisitor, StateChanges, StateStorage, StateWrite, StorageError, is_value_intact,
 };

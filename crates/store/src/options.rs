@@ -52,8 +52,19 @@ pub struct StoreOptions {
     /// can crash and resume without the silent peer, which in turn can rejoin only while the remaining one runs.
     #[arg(long, env = "QUIRELOG_RESTRICT_QUORUM_AFTER", value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
     pub restrict_quorum_after: Duration,
+    /// How commits reach a quorum in the shards that this node leads. Use the same value on every node.
+    #[arg(long, env = "QUIRELOG_COMMIT_PATH", value_enum, default_value_t = CommitPath::Direct)]
+    pub commit_path: CommitPath,
     #[command(flatten)]
     pub tls: TlsOptions,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum CommitPath {
+    /// The serving process writes to all replicas, and two of them acknowledge.
+    Direct,
+    /// The serving process writes to the shard's leader, which replicates.
+    Leader,
 }
 
 /// Options of [`initialize_store`](crate::initialize_store). All but `data_dir` and `node_id` must be the same on

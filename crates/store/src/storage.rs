@@ -17,6 +17,16 @@ pub struct GroupId(pub u32);
 
 impl GroupId {
     pub const CONTROL: Self = Self(0);
+    const BUFFER_LOG_BIT: u32 = 1 << 31;
+
+    /// The id under which the log stores this group's commit buffer. It is no group's own id.
+    pub fn get_buffer_log(self) -> Self {
+        Self(self.0 | Self::BUFFER_LOG_BIT)
+    }
+
+    pub fn is_buffer_log(self) -> bool {
+        self.0 & Self::BUFFER_LOG_BIT != 0
+    }
 
     /// The shard that this group replicates, or `None` for the control group.
     pub fn to_shard(self) -> Option<ShardId> {

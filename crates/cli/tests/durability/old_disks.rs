@@ -77,8 +77,12 @@ async fn restored_replica_without_a_witness_never_answers_without_the_newest_ste
 #[cfg(debug_assertions)]
 #[should_panic(expected = "row count of acme")]
 async fn voting_from_an_old_disk_loses_steps() {
-    let mut cluster =
-        start_cluster(3, |options| options.wrapper.push("QUIRELOG_DEFECT=vote_from_old_disk".into())).await;
+    let mut cluster = start_cluster(3, |options| {
+        options.wrapper.push("QUIRELOG_DEFECT=vote_from_old_disk".into());
+        // Otherwise the takeover would still wait for the commit buffer of the absent node.
+        options.store_arguments.push("--commit-path=leader".into());
+    })
+    .await;
     roll_back_one_of_two_copies(&mut cluster, true).await.check_rows().await.unwrap();
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quirelog_format::ShardId;
+use quirelog_format::{Lsn, ShardId};
 use tokio::sync::{mpsc, oneshot};
 
 use super::driver::Event;
@@ -11,7 +11,7 @@ use crate::codec::encode_message;
 use crate::control::{ControlReply, ControlRequest};
 use crate::envelope::GroupId;
 use crate::net::MAX_FRAME_BYTES;
-use crate::shard::{Command, Query, Rejection, Reply};
+use crate::shard::{Command, Query, RecordId, Rejection, Reply};
 use crate::{StoreError, StoreFuture};
 
 /// Assumed size of a reply whose size the request does not state: a listing, or the manifest and tail of an image.
@@ -19,18 +19,35 @@ const ESTIMATED_REPLY_BYTES: usize = 64 << 10;
 /// Memory that a queued call takes besides its encoded command.
 const CALL_OVERHEAD_BYTES: usize = 256;
 const MAX_COMMAND_BYTES: usize = MAX_FRAME_BYTES / 4;
-/// The waits of a call whose reply needs a damaged value, while the leader fetches a copy.
-const REPAIR_DELAYS_MS: [u64; 10] = [25, 50, 100, 200, 400, 800, 1_000, 1_000, 1_000, 1_000];
+/// The waits of a call while the leader ends a sealed epoch, or fetches a copy of a damaged value.
+const RETRY_DELAYS_MS: [u64; 16] = [1, 2, 3, 5, 10, 15, 25, 50, 100, 200, 400, 800, 1_000, 1_000, 1_000, 1_000];
 
 type ReplySender<T> = oneshot::Sender<Result<T, StoreError>>;
 
 pub(super) enum Call {
-    Command { encoded: Vec<u8>, reply_bytes: usize, sender: ReplySender<Reply> },
-    Query { query: Query, reply_bytes: usize, sender: ReplySender<Reply> },
-    Control { request: ControlRequest, sender: ReplySender<ControlReply> },
+    /// `record` is set if a quorum may acknowledge the command without the leader.
+    Command {
+        encoded: Vec<u8>,
+        record: Option<RecordId>,
+        reply_bytes: usize,
+        sender: ReplySender<Reply>,
+    },
+    Query {
+        query: Query,
+        reply_bytes: usize,
+        sender: ReplySender<Reply>,
+    },
+    Control {
+        request: ControlRequest,
+        sender: ReplySender<ControlReply>,
+    },
 }
 
 impl Call {
+    pub fn is_votable(&self) -> bool {
+        matches!(self, Self::Command { record: Some(_), .. } | Self::Query { query: Query::CheckEpoch(_), .. })
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         match self {
             Self::Command { encoded, .. } => CALL_OVERHEAD_BYTES + encoded.len(),
@@ -85,8 +102,8 @@ impl Caller {
 
     pub fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
         match command {
-            Command::Open(_) | Command::Pin { .. } | Command::Snapshot { .. } => {
-                self.retry_until_repaired(move |caller| caller.send_command(shard, &command))
+            Command::Open(_) | Command::Delete(_) | Command::Pin { .. } | Command::Snapshot { .. } => {
+                self.retry_until_ready(move |caller| caller.send_command(shard, &command))
             }
             _ => self.send_command(shard, &command),
         }
@@ -95,22 +112,25 @@ impl Caller {
     pub fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
         match query {
             Query::ReadBlob { .. } | Query::LoadSession { .. } | Query::LoadPin { .. } => {
-                self.retry_until_repaired(move |caller| caller.send_query(shard, query.clone()))
+                self.retry_until_ready(move |caller| caller.send_query(shard, query.clone()))
             }
             _ => self.send_query(shard, query),
         }
     }
 
     /// The retries are new calls, so the other calls of the lane do not wait for them, and they end with the future.
-    fn retry_until_repaired(
+    fn retry_until_ready(
         &self,
         send_call: impl Fn(&Self) -> StoreFuture<Reply> + Send + 'static,
     ) -> StoreFuture<Reply> {
-        let (caller, mut reply, mut delays_ms) = (self.clone(), send_call(self), REPAIR_DELAYS_MS.into_iter());
+        let (caller, mut reply, mut delays_ms) = (self.clone(), send_call(self), RETRY_DELAYS_MS.into_iter());
         Box::pin(async move {
             loop {
                 let result = reply.await;
-                let Err(StoreError::Rejected(rejection @ Rejection::ValueMissing)) = result else { return result };
+                let Err(StoreError::Rejected(rejection @ (Rejection::ValueMissing | Rejection::EpochEnding))) = result
+                else {
+                    return result;
+                };
                 let delay_ms = delays_ms.next().ok_or_else(|| StoreError::Unavailable(rejection.to_string()))?;
                 tokio::time::sleep(Duration::from_millis(delay_ms)).await;
                 reply = send_call(&caller);
@@ -130,7 +150,12 @@ impl Caller {
             let message = format!("command of {} bytes exceeds the limit of {MAX_COMMAND_BYTES} bytes", encoded.len());
             return Box::pin(std::future::ready(Err(Rejection::Invalid(message).into())));
         }
-        self.enqueue_call(GroupId::Shard(shard), kind, |sender| Call::Command { encoded, reply_bytes, sender })
+        // The first record makes the session visible to opens, which read only the log.
+        let record = match command {
+            Command::Commit(record) if record.state.lsn > Lsn(1) => Some(record.into()),
+            _ => None,
+        };
+        self.enqueue_call(GroupId::Shard(shard), kind, |sender| Call::Command { encoded, record, reply_bytes, sender })
     }
 
     fn send_query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {

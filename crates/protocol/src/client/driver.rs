@@ -1,4 +1,4 @@
-//! Routes lanes to leaders over links.
+//! Routes lanes over links: a quorum lane to all replicas, and any other to its group's leader.
 //!
 //! All batches in flight for a group went to its presumed leader. A slow or silent leader is not abandoned on a
 //! timeout, because resending would add to its load: the driver probes the other replicas, and switches only when one
@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use metrics::{Counter, Histogram, counter, histogram};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior};
@@ -17,10 +18,12 @@ use super::congestion::Congestion;
 use super::history::Histories;
 use super::lane::{Lane, LaneKey, LaneKind};
 use super::link::{Destination, Link, LinkKey, Purpose, TrafficClass};
+use super::quorum_lane::QuorumLane;
+use crate::codec::encode_message;
 use crate::control::{ClusterMap, NodeId};
-use crate::envelope::{GroupId, RequestBody, Response, ResponseBody};
+use crate::envelope::{GroupId, Request, RequestBody, Response, ResponseBody};
 use crate::net::{FrameSender, Transport};
-use crate::shard::Rejection;
+use crate::shard::{MIN_MEMBER_COUNT, Rejection, Votes};
 
 const MAX_EVENTS_PER_TURN: usize = 4096;
 /// Stale hints can form a cycle, so after this many redirects in a row the driver waits for a probe.
@@ -48,6 +51,8 @@ pub(super) struct Driver {
     map: watch::Receiver<Arc<ClusterMap>>,
     routes: BTreeMap<GroupId, Route>,
     lanes: BTreeMap<LaneKey, Lane>,
+    /// In front of the lanes with the same keys.
+    quorum_lanes: BTreeMap<LaneKey, QuorumLane>,
     histories: Histories,
     links: Links,
     /// Lanes that may have become able to send during this turn.
@@ -58,6 +63,8 @@ pub(super) struct Driver {
     sent_batches: Counter,
     sent_calls: Counter,
     resent_calls: Counter,
+    quorum_calls: Counter,
+    quorum_fallbacks: Counter,
     commit_durations: Histogram,
 }
 
@@ -79,6 +86,14 @@ impl Links {
             self.open.insert(key, Link::open(key, destination, self.events.clone()));
         }
         self.open.get_mut(&key).filter(|link| link.is_connected())
+    }
+
+    /// The `replicas` that can be asked for votes now, if they can be a quorum.
+    fn list_voters(&mut self, mut replicas: Vec<NodeId>, config: &StoreClientConfig) -> Vec<NodeId> {
+        replicas.retain(|&node| {
+            self.get_or_open(LinkKey { node, class: TrafficClass::Commit }).is_some_and(|link| link.can_vote(config))
+        });
+        if replicas.len() < MIN_MEMBER_COUNT { Vec::new() } else { replicas }
     }
 
     fn remove_link(&mut self, key: LinkKey) {
@@ -106,6 +121,7 @@ impl Driver {
             config,
             routes,
             lanes: BTreeMap::new(),
+            quorum_lanes: BTreeMap::new(),
             histories,
             links: Links {
                 transport,
@@ -122,6 +138,8 @@ impl Driver {
             sent_batches: counter!("quirelog_store_client_batches_total"),
             sent_calls: counter!("quirelog_store_client_calls_total"),
             resent_calls: counter!("quirelog_store_client_resent_calls_total"),
+            quorum_calls: counter!("quirelog_store_client_quorum_calls_total"),
+            quorum_fallbacks: counter!("quirelog_store_client_quorum_fallbacks_total"),
             commit_durations: histogram!("quirelog_commit_batch_seconds"),
         }
     }
@@ -139,6 +157,7 @@ impl Driver {
             let now = Instant::now();
             events.drain(..).for_each(|event| self.handle_event(event, now));
             while let Some(key) = self.ready_lanes.pop_first() {
+                self.advance_quorum_lane(key, now);
                 self.send_batches(key, now);
             }
         }
@@ -146,14 +165,14 @@ impl Driver {
 
     fn handle_event(&mut self, event: Event, now: Instant) {
         match event {
-            Event::Call(key, call) if self.routes.contains_key(&key.group) => {
-                self.lanes.entry(key).or_insert_with(|| Lane::new(key, self.histories.clone())).push_call(
-                    call,
-                    now,
-                    &self.config,
-                );
-                self.ready_lanes.insert(key);
-            }
+            Event::Call(key, call) if self.routes.contains_key(&key.group) => match (key.group, key.kind) {
+                (GroupId::Shard(shard), LaneKind::Commit | LaneKind::EpochCheck) => {
+                    let create_lane = || QuorumLane::new(shard, self.histories.clone(), now);
+                    self.quorum_lanes.entry(key).or_insert_with(create_lane).push_call(call);
+                    self.ready_lanes.insert(key);
+                }
+                _ => self.push_leader_call(key, call, now),
+            },
             Event::Call(key, call) => call.fail(Rejection::Invalid(format!("{} does not exist", key.group)).into()),
             Event::Connected(key, sender) => {
                 if self.links.open.get_mut(&key).is_some_and(|link| link.set_connected(sender)) {
@@ -189,6 +208,13 @@ impl Driver {
                     self.ready_lanes.insert(key);
                 }
             }
+            Some(Purpose::Vote(key)) => {
+                let votes = if let ResponseBody::Votes(votes) = body { votes } else { Votes::Abstained };
+                if let Some(lane) = self.quorum_lanes.get_mut(&key) {
+                    lane.record_votes(id, link.node, votes, now);
+                    self.ready_lanes.insert(key);
+                }
+            }
             Some(Purpose::Probe(group)) if self.probed_groups.contains(&group) => match body {
                 ResponseBody::Done if self.routes[&group].leader != Some(link.node) => {
                     self.change_leader(group, Some(link.node));
@@ -208,6 +234,10 @@ impl Driver {
     }
 
     fn requeue_link(&mut self, key: LinkKey) {
+        for (lane_key, lane) in self.quorum_lanes.iter_mut().filter(|_| key.class == TrafficClass::Commit) {
+            lane.stop_awaiting(key.node);
+            self.ready_lanes.insert(*lane_key);
+        }
         let lanes = self.lanes.keys().filter(|lane| self.get_link_key(**lane) == Some(key));
         self.requeue_lanes(lanes.copied().collect());
     }
@@ -221,6 +251,45 @@ impl Driver {
 
     fn get_link_key(&self, lane: LaneKey) -> Option<LinkKey> {
         Some(LinkKey { node: self.routes[&lane.group].leader?, class: lane.kind.get_traffic_class() })
+    }
+
+    fn push_leader_call(&mut self, key: LaneKey, call: Call, now: Instant) {
+        let lane = self.lanes.entry(key).or_insert_with(|| Lane::new(key, self.histories.clone()));
+        lane.push_call(call, now, &self.config);
+        self.ready_lanes.insert(key);
+    }
+
+    fn advance_quorum_lane(&mut self, key: LaneKey, now: Instant) {
+        let Some(lane) = self.quorum_lanes.get_mut(&key).filter(|lane| !lane.is_idle()) else { return };
+        let mut leader_calls = Vec::new();
+        while let Some(decision) = lane.take_decision(now, &self.config) {
+            if key.kind == LaneKind::Commit && decision.acknowledged_count > 0 {
+                self.commit_durations.record(decision.duration);
+            }
+            self.quorum_calls.increment(decision.acknowledged_count as u64);
+            self.quorum_fallbacks
+                .increment(decision.leader_calls.iter().filter(|call| call.is_votable()).count() as u64);
+            leader_calls.extend(decision.leader_calls);
+        }
+        if lane.has_queued_calls() {
+            let replicas = get_replicas(&self.map.borrow(), key.group).to_vec();
+            let voters = self.links.list_voters(replicas, &self.config);
+            leader_calls.extend(std::iter::from_fn(|| lane.take_leader_call(now, !voters.is_empty())));
+            while !voters.is_empty() && lane.can_send(now, &self.config) {
+                self.last_request_id += 1;
+                let id = self.last_request_id;
+                let (body, call_count) = lane.start_batch(id, voters.clone(), now, &self.config);
+                let request = Bytes::from(encode_message(&Request { id, body }));
+                for &node in &voters {
+                    if let Some(link) = self.links.open.get_mut(&LinkKey { node, class: TrafficClass::Commit }) {
+                        link.send_encoded_request(id, request.clone(), Purpose::Vote(key));
+                    }
+                }
+                self.sent_batches.increment(1);
+                self.sent_calls.increment(call_count as u64);
+            }
+        }
+        leader_calls.into_iter().for_each(|call| self.push_leader_call(key, call, now));
     }
 
     fn send_batches(&mut self, key: LaneKey, now: Instant) {
@@ -243,6 +312,7 @@ impl Driver {
             link.check_liveness(self.last_request_id, &self.config);
         }
         self.lanes.values_mut().for_each(|lane| lane.expire_calls(now, &self.config));
+        self.ready_lanes.extend(self.quorum_lanes.iter().filter(|(_, lane)| !lane.is_idle()).map(|(key, _)| *key));
         self.probed_groups.clear();
         for (&key, lane) in self.lanes.iter().filter(|(_, lane)| !lane.is_idle()) {
             let link = self.get_link_key(key).and_then(|link| self.links.open.get(&link));

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use quirelog_format::ShardId;
 
-use crate::shard::{Command, KnownHistory, Query, Receipt, WriterId};
+use crate::shard::{Command, KnownHistory, Query, Receipt, RecordId, WriterId};
 
 /// Shared by a client and its forks.
 #[derive(Clone)]
@@ -22,11 +22,19 @@ impl Histories {
     }
 
     pub fn create_command(&self, shard: ShardId) -> Command {
-        Command::ExtendHistory { writer: self.writer, known: self.lock()[usize::from(shard.0)] }
+        Command::ExtendHistory { writer: self.writer, known: self.get_known(shard) }
     }
 
     pub fn create_query(&self, shard: ShardId) -> Query {
-        Query::CheckHistory(self.lock()[usize::from(shard.0)])
+        Query::CheckHistory(self.get_known(shard))
+    }
+
+    pub fn get_known(&self, shard: ShardId) -> KnownHistory {
+        self.lock()[usize::from(shard.0)]
+    }
+
+    pub fn record_quorum(&self, shard: ShardId, record: RecordId) {
+        self.lock()[usize::from(shard.0)].buffered = Some(record);
     }
 
     pub fn record_acknowledgement(&self, shard: ShardId, receipt: Receipt) {

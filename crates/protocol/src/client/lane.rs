@@ -109,7 +109,7 @@ impl Lane {
 
     pub fn can_send(&self, config: &StoreClientConfig) -> bool {
         let extra_batch_count = match self.key.kind {
-            LaneKind::Commit => (self.queue.len() / CALLS_PER_EXTRA_BATCH).min(MAX_EXTRA_BATCH_COUNT),
+            LaneKind::Commit => count_extra_batches(self.queue.len()),
             _ => 0,
         };
         !self.queue.is_empty() && self.in_flight.len() < self.key.kind.get_window(config) + extra_batch_count
@@ -200,6 +200,10 @@ impl Lane {
             _ => calls.for_each(|call| call.fail(create_mismatch_error())),
         }
     }
+}
+
+pub(super) fn count_extra_batches(queued_call_count: usize) -> usize {
+    (queued_call_count / CALLS_PER_EXTRA_BATCH).min(MAX_EXTRA_BATCH_COUNT)
 }
 
 /// A reader checks a blob against its hash, and a leader answers a batch of blob reads without asking its followers.

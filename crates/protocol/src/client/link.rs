@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::select_ok;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -16,7 +17,7 @@ use super::StoreClientConfig;
 use super::congestion::Congestion;
 use super::driver::Event;
 use super::lane::LaneKey;
-use crate::codec::decode_message;
+use crate::codec::{decode_message, encode_message};
 use crate::control::{ClusterMap, NodeId};
 use crate::envelope::{GroupId, Request, RequestBody};
 use crate::net::{Connection, FrameSender, Identity, Transport, wait_after_refusal};
@@ -26,6 +27,7 @@ const RELAY_DELAY: Duration = Duration::from_millis(300);
 /// How often a relayed link tries the direct path.
 const DIRECT_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RELAY_COUNT: usize = 3;
+const MAX_PENDING_VOTE_COUNT: usize = 8_192;
 
 /// How to reach a link's node.
 pub(super) struct Destination {
@@ -131,6 +133,7 @@ pub(super) struct LinkKey {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
     Batch(LaneKey),
+    Vote(LaneKey),
     Probe(GroupId),
     Ping,
 }
@@ -187,11 +190,20 @@ impl Link {
 
     /// A request that cannot be queued closes the link, which makes the driver resend.
     pub fn send_request(&mut self, id: u64, body: RequestBody, purpose: Purpose) {
+        self.send_encoded_request(id, encode_message(&Request { id, body }).into(), purpose);
+    }
+
+    pub fn send_encoded_request(&mut self, id: u64, request: Bytes, purpose: Purpose) {
         let Some(sender) = &self.sender else { return };
         self.pending.insert(id, purpose);
-        if sender.send_message(&Request { id, body }).is_err() {
+        if sender.send_frame(request).is_err() {
             sender.close();
         }
+    }
+
+    /// Whether the node keeps up well enough to be asked for a vote, which a quorum may not need.
+    pub fn can_vote(&self, config: &StoreClientConfig) -> bool {
+        self.is_responsive(config) && self.pending.len() < MAX_PENDING_VOTE_COUNT
     }
 
     pub fn record_response(&mut self, id: u64) -> Option<Purpose> {

@@ -8,6 +8,7 @@ mod history;
 mod lane;
 mod link;
 mod map_watcher;
+mod quorum_lane;
 
 use std::sync::Arc;
 use std::time::Duration;

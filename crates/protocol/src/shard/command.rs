@@ -6,7 +6,7 @@ use quirelog_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{CreditClass, KnownHistory, WriterId};
+use super::{CreditClass, EnsembleCommand, KnownHistory, WriterId};
 use crate::control::ServerId;
 
 /// Upper bound on one commit record's deltas, on one hot blob, and on the inline blobs of one edit together.
@@ -61,6 +61,43 @@ pub enum Command {
     /// Starts every batch of a `StoreClient`. Replies `Receipt`. If the shard lacks a receipt of `known`, it rejects
     /// this and every later request with `RolledBack`, until a forced recovery.
     ExtendHistory { writer: WriterId, known: KnownHistory },
+    /// As `Commit`, for a record from the leader's commit buffer. It may have been acknowledged already, so it is never
+    /// refused for lack of credit.
+    CommitBuffered(CommitRecord),
+    /// Replies `Done`.
+    Ensemble(EnsembleCommand),
+}
+
+impl Command {
+    /// Whether `Store` keeps the command in call order with the others.
+    pub fn is_ordered(&self) -> bool {
+        !matches!(self, Self::Open(_) | Self::Stage { .. } | Self::ExtendHistory { .. })
+    }
+
+    /// Whether the log must hold every acknowledged record first. An open, a close and a delete seal the epoch instead.
+    pub fn depends_on_commits(&self) -> bool {
+        match self {
+            Self::Commit(_)
+            | Self::Edit(_)
+            | Self::Pin { .. }
+            | Self::Snapshot { .. }
+            | Self::RequestCredit { .. }
+            | Self::DeleteWithoutTombstone(_) => true,
+            Self::Open(_)
+            | Self::Close(_)
+            | Self::Delete(_)
+            | Self::Reserve { .. }
+            | Self::Stage { .. }
+            | Self::Release { .. }
+            | Self::RenewPin(_)
+            | Self::Unpin(_)
+            | Self::ForgetGarbage(_)
+            | Self::Leader(_)
+            | Self::ExtendHistory { .. }
+            | Self::CommitBuffered(_)
+            | Self::Ensemble(_) => false,
+        }
+    }
 }
 
 /// A leader's decision that depends on time or on the cluster map. `sequence` identifies the last renewal that the

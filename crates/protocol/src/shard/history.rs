@@ -2,7 +2,10 @@
 //!
 //! A log index or a term is no such evidence: a shard that was restored from a backup reaches the same ones again.
 
+use quirelog_format::{CommitRecord, Lsn};
 use serde::{Deserialize, Serialize};
+
+use super::Ownership;
 
 /// One run of a store client. A collision can only hide a rollback, never report a false one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,4 +34,18 @@ pub struct KnownHistory {
     pub acknowledged: Receipt,
     /// From the marker object in bulk storage.
     pub recorded: Receipt,
+    /// The last record that a quorum acknowledged to the sender directly, which yields no receipt.
+    pub buffered: Option<RecordId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordId {
+    pub ownership: Ownership,
+    pub lsn: Lsn,
+}
+
+impl From<&CommitRecord> for RecordId {
+    fn from(record: &CommitRecord) -> Self {
+        Self { ownership: Ownership { uid: record.uid, epoch: record.epoch }, lsn: record.state.lsn }
+    }
 }

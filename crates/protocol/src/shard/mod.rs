@@ -2,6 +2,7 @@
 
 mod command;
 mod credit;
+mod ensemble;
 mod history;
 mod query;
 mod reply;
@@ -9,7 +10,8 @@ mod tombstone;
 
 pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
 pub use credit::{CREDIT_VALIDITY_MS, CreditClass, get_reclaimable_bytes, get_record_charge};
-pub use history::{KnownHistory, Receipt, WriterId};
+pub use ensemble::{BufferId, Ensemble, EnsembleCommand, MIN_MEMBER_COUNT, Members, Quorum, Votes};
+pub use history::{KnownHistory, Receipt, RecordId, WriterId};
 pub use query::{Query, SessionFilter};
 pub use reply::{
     CreditGrant, DueSession, GarbageObject, PackStatus, PinList, PinStatus, Rejection, Reply, SessionImage,

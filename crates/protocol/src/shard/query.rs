@@ -38,6 +38,27 @@ pub enum Query {
     CheckHistory(KnownHistory),
 }
 
+impl Query {
+    /// Whether the log must hold every acknowledged record first. A wake time is polled, so it may be listed late.
+    pub fn depends_on_commits(&self) -> bool {
+        match self {
+            Self::LoadSession { .. }
+            | Self::GetSession(_)
+            | Self::ListSessions { .. }
+            | Self::GetUsage
+            | Self::ListPins(_) => true,
+            Self::CheckEpoch(_)
+            | Self::LoadPin { .. }
+            | Self::ReadBlob { .. }
+            | Self::ListDue { .. }
+            | Self::ListGarbage { .. }
+            | Self::GetPackStatuses(_)
+            | Self::GetTombstone(_)
+            | Self::CheckHistory(_) => false,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SessionFilter {
     All,

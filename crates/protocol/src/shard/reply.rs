@@ -44,6 +44,10 @@ pub enum Rejection {
     /// An earlier record is missing. The epoch is intact: resend from `expected_lsn`.
     #[error("commit record is out of order: expected LSN {expected_lsn}")]
     OutOfOrder { expected_lsn: Lsn },
+    /// An open or a delete has sealed the current epoch, which ends once the leader has collected its records. Repeat
+    /// the command.
+    #[error("the session's previous epoch has not ended yet")]
+    EpochEnding,
     #[error("pin has expired or was released")]
     PinExpired,
     #[error("pack {0} has no hot blob")]

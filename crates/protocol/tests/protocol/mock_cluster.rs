@@ -13,7 +13,7 @@ use quirelog_protocol::envelope::{RequestBody, ResponseBody};
 use quirelog_protocol::net::{
     Connection, ConnectionHandler, ConnectionId, Identity, Responder, Stream, Transport, serve_connection,
 };
-use quirelog_protocol::shard::{Command, Query, Rejection, Reply};
+use quirelog_protocol::shard::{Command, Query, Rejection, Reply, Votes};
 use quirelog_protocol::{StoreClient, StoreClientConfig};
 use tokio::task::JoinSet;
 
@@ -159,6 +159,9 @@ impl ClusterState {
         let not_leader = ResponseBody::NotLeader { leader: self.leader };
         let body = match request {
             RequestBody::GetMap => ResponseBody::Map(create_map(self.map_version)),
+            RequestBody::VoteOnCommits { .. } | RequestBody::VoteOnEpochs { .. } => {
+                ResponseBody::Votes(Votes::NoEnsemble)
+            }
             _ if self.leader != Some(node) => not_leader,
             RequestBody::Commands { .. } if self.dropped_batch_count > 0 => {
                 self.dropped_batch_count -= 1;

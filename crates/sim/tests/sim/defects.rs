@@ -36,6 +36,26 @@ fn acknowledgement_before_fsync_is_caught() {
 }
 
 #[test]
+fn epoch_that_ends_without_a_seal_is_caught() {
+    assert_defect_caught(Suite::Pages, Defect::EndEpochWithoutSeal, Check::SingleOwner);
+}
+
+#[test]
+fn vote_on_a_sealed_epoch_is_caught() {
+    assert_defect_caught(Suite::Pages, Defect::VoteOnSealedEpoch, Check::SingleOwner);
+}
+
+#[test]
+fn vote_before_fsync_is_caught() {
+    assert_defect_caught(Suite::Pages, Defect::VoteBeforeFsync, Check::Durability);
+}
+
+#[test]
+fn collection_from_the_leader_alone_is_caught() {
+    assert_defect_caught(Suite::Pages, Defect::CollectFromLeaderOnly, Check::Durability);
+}
+
+#[test]
 fn vote_from_old_disk_is_caught() {
     assert_defect_caught(Suite::Pages, Defect::VoteFromOldDisk, Check::Durability);
 }

@@ -124,18 +124,21 @@ impl Budget {
         if size_bytes <= self.get_free_bytes(hot_bytes, purpose) { Ok(()) } else { Err(Rejection::HotTierFull) }
     }
 
-    /// Pays for a record with the account's credit, and with free room for what the credit does not cover.
-    pub fn spend_credit(&mut self, hot_bytes: u64, key: AccountKey, charge_bytes: u64) -> Result<(), Rejection> {
-        let balance_bytes = self.accounts.get(&key).map_or(0, |account| account.balance_bytes);
-        if charge_bytes > balance_bytes {
-            self.check_room(hot_bytes, Purpose::Step(key.1), charge_bytes - balance_bytes)?;
-        }
+    pub fn get_balance_bytes(&self, key: AccountKey) -> u64 {
+        self.accounts.get(&key).map_or(0, |account| account.balance_bytes)
+    }
+
+    /// A record is paid with the account's credit, and with free room for what the credit does not cover.
+    pub fn check_credit(&self, hot_bytes: u64, key: AccountKey, charge_bytes: u64) -> Result<(), Rejection> {
+        self.check_room(hot_bytes, Purpose::Step(key.1), charge_bytes.saturating_sub(self.get_balance_bytes(key)))
+    }
+
+    pub fn spend_credit(&mut self, key: AccountKey, charge_bytes: u64) {
         if let Some(account) = self.accounts.get_mut(&key) {
-            let spent_bytes = charge_bytes.min(balance_bytes);
+            let spent_bytes = charge_bytes.min(account.balance_bytes);
             account.balance_bytes -= spent_bytes;
             self.credit_bytes -= spent_bytes;
         }
-        Ok(())
     }
 
     pub fn return_credit(&mut self, key: AccountKey, returned_bytes: u64) {

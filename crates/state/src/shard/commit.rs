@@ -7,7 +7,8 @@ use quirelog_protocol::shard::{MAX_BLOB_BYTES, Ownership, Rejection, get_record_
 use super::{ShardMachine, ensure_valid};
 
 impl ShardMachine {
-    pub(super) fn commit_record(&mut self, record: CommitRecord) -> Result<(), Rejection> {
+    /// With `may_overdraw`, the record is accepted even if it exceeds its credit and the free room.
+    pub(super) fn commit_record(&mut self, record: CommitRecord, may_overdraw: bool) -> Result<(), Rejection> {
         let lsn = record.state.lsn;
         let owned_session = self
             .sessions
@@ -31,18 +32,15 @@ impl ShardMachine {
             ensure_valid!(is_copy, "another record was accepted at LSN {lsn}");
             return Ok(());
         }
-        ensure_valid!(
-            record.previous_checksum == session.state.checksum,
-            "previous_checksum of LSN {lsn} is {:?}, expected {:?}",
-            record.previous_checksum,
-            session.state.checksum
-        );
-        validate_next_state(&session.state, &record.state)?;
-        ensure_valid!(record.deltas.len() <= MAX_BLOB_BYTES, "deltas of LSN {lsn} exceed {MAX_BLOB_BYTES} bytes");
+        validate_record(&session.state, &record)?;
 
         let charge_bytes = get_record_charge(&record);
         let budget = &mut self.header.budget;
-        budget.spend_credit(self.index.hot_bytes, (owner.server, budget.get_class(&record.state)), charge_bytes)?;
+        let account = (owner.server, budget.get_class(&record.state));
+        if !may_overdraw {
+            budget.check_credit(self.index.hot_bytes, account, charge_bytes)?;
+        }
+        budget.spend_credit(account, charge_bytes);
 
         let entry_before = session.get_index_entry();
         session.state = record.state;
@@ -53,6 +51,19 @@ impl ShardMachine {
         self.index.replace_entry(session, &entry_before, &session.get_index_entry());
         Ok(())
     }
+}
+
+/// Whether `record` follows `current`.
+pub fn validate_record(current: &DatabaseState, record: &CommitRecord) -> Result<(), Rejection> {
+    let lsn = record.state.lsn;
+    ensure_valid!(
+        record.previous_checksum == current.checksum,
+        "previous_checksum of LSN {lsn} is {:?}, expected {:?}",
+        record.previous_checksum,
+        current.checksum
+    );
+    ensure_valid!(record.deltas.len() <= MAX_BLOB_BYTES, "deltas of LSN {lsn} exceed {MAX_BLOB_BYTES} bytes");
+    validate_next_state(current, &record.state)
 }
 
 pub fn validate_next_state(current: &DatabaseState, next: &DatabaseState) -> Result<(), Rejection> {

@@ -11,6 +11,7 @@ use quirelog_format::{
 use quirelog_protocol::shard::{OpenRequest, Ownership, Rejection, ShardSequence};
 use serde::{Deserialize, Serialize};
 
+use super::ensemble::Ending;
 use super::packs::PackState;
 use super::read::ImageReply;
 use super::session::{Owner, Session};
@@ -70,6 +71,9 @@ impl ShardMachine {
         if !create {
             self.find_visible_session(&id)?;
         }
+        if let Some(&uid) = self.uids_by_id.get(&id) {
+            self.seal_epoch(Ownership { uid, epoch: self.sessions[&uid].epoch }, Ending::Close)?;
+        }
         let uid = *self.uids_by_id.entry(id).or_insert_with_key(|id| {
             let uid = SessionUid::new(shard, self.header.allocate_sequence());
             self.sessions.insert(uid, Box::new(Session::new(id.clone(), uid)));
@@ -90,6 +94,12 @@ impl ShardMachine {
         Ok(self.read_current_image(&self.sessions[&uid], preload_bytes, ImageReply::Opened(Epoch(sequence))))
     }
 
+    pub(super) fn request_close(&mut self, ownership: Ownership) {
+        if self.seal_epoch(ownership, Ending::Close).is_ok() {
+            self.close_session(ownership);
+        }
+    }
+
     pub(super) fn close_session(&mut self, ownership: Ownership) {
         match self.find_owned_session(ownership) {
             Ok(session) if session.is_visible() => {
@@ -103,6 +113,7 @@ impl ShardMachine {
     /// For a forced recovery: ends every epoch, whose owner may be ahead of this state, and skips the ids that the lost
     /// history may have allocated.
     pub fn start_generation(&mut self) {
+        self.dissolve_ensemble();
         let owned_sessions = self.sessions.values().filter(|session| session.owner.is_some());
         let ownerships: Vec<_> =
             owned_sessions.map(|session| Ownership { uid: session.uid, epoch: session.epoch }).collect();
@@ -117,7 +128,7 @@ impl ShardMachine {
     pub(super) fn expire_epoch(&mut self, ownership: Ownership, sequence: u64) {
         let owner = self.find_owned_session(ownership).ok().and_then(|session| session.owner);
         if owner.is_some_and(|owner| owner.activity_sequence == sequence) {
-            self.close_session(ownership);
+            self.request_close(ownership);
         }
     }
 

@@ -14,9 +14,14 @@ use serde::{Deserialize, Serialize};
 use super::ShardMachine;
 
 const MAX_WRITER_COUNT: usize = 1024;
-/// The defects of Raft must show as lost steps, which the check would turn into refusals.
-const DISABLING_DEFECTS: [Defect; 3] =
-    [Defect::NoHistoryCheck, Defect::VoteFromOldDisk, Defect::AcknowledgeBeforeFsync];
+/// The defects of replication must show as lost steps, which the check would turn into refusals.
+const DISABLING_DEFECTS: [Defect; 5] = [
+    Defect::NoHistoryCheck,
+    Defect::VoteFromOldDisk,
+    Defect::AcknowledgeBeforeFsync,
+    Defect::VoteBeforeFsync,
+    Defect::CollectFromLeaderOnly,
+];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
@@ -54,7 +59,7 @@ impl ShardMachine {
     }
 
     /// Returns the receipt of the last batch.
-    pub(super) fn check_history(&self, known: KnownHistory) -> Result<Receipt, Rejection> {
+    pub fn check_history(&self, known: KnownHistory) -> Result<Receipt, Rejection> {
         if self.find_missing_receipt(known).is_some() {
             return Err(Rejection::RolledBack);
         }
@@ -82,6 +87,9 @@ impl ShardMachine {
         let receipts = [known.acknowledged, known.recorded].into_iter();
         let is_enabled = !DISABLING_DEFECTS.into_iter().any(has_defect);
         let is_missing = |receipt: &Receipt| is_enabled && !self.history.includes_receipt(*receipt, generation);
-        receipts.filter(is_missing).chain(self.history.missing_receipt).max()
+        let missing_record = known.buffered.filter(|record| is_enabled && self.lacks_record(*record));
+        let record_receipt = missing_record
+            .map(|record| Receipt { generation: get_generation(record.ownership.epoch.0), ..Receipt::default() });
+        receipts.filter(is_missing).chain(record_receipt).chain(self.history.missing_receipt).max()
     }
 }

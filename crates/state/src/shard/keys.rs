@@ -6,6 +6,7 @@ use quirelog_protocol::shard::ShardSequence;
 pub const HEADER: &[u8] = b"h";
 pub const REMOVED_EPOCHS: &[u8] = b"e";
 pub const HISTORY: &[u8] = b"r";
+pub const DIRECT_COMMITS: &[u8] = b"q";
 pub const MISSING_VALUES: &[u8] = b"m";
 pub const SLOT_VERSION_PREFIX: &[u8] = b"v";
 pub const SESSION_PREFIX: &[u8] = b"s";
@@ -21,6 +22,7 @@ pub const BLOB_CHUNK_BYTES: usize = 256 << 10;
 pub enum Key {
     RemovedEpochs,
     History,
+    DirectCommits,
     MissingValues,
     SlotVersion(SlotId),
     Session(SessionUid),
@@ -38,6 +40,7 @@ impl Key {
         Some(match prefix {
             REMOVED_EPOCHS => Self::RemovedEpochs,
             HISTORY => Self::History,
+            DIRECT_COMMITS => Self::DirectCommits,
             MISSING_VALUES => Self::MissingValues,
             SLOT_VERSION_PREFIX => Self::SlotVersion(SlotId(parse_u16(0)?)),
             SESSION_PREFIX => Self::Session(SessionUid(parse_u64(0)?)),

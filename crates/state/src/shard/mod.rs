@@ -6,6 +6,7 @@
 mod budget;
 mod commit;
 mod edit;
+mod ensemble;
 mod epoch;
 mod history;
 mod index;
@@ -33,6 +34,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::budget::Budget;
+pub use self::commit::validate_record;
+use self::ensemble::Ending;
+pub use self::ensemble::{DirectCommits, EpochStatus};
 use self::epoch::EndedEpochs;
 use self::history::History;
 use self::index::SessionIndex;
@@ -77,6 +81,7 @@ impl Header {
 pub struct ShardMachine {
     header: Header,
     history: History,
+    direct_commits: DirectCommits,
     /// Includes deleted sessions that still have pins.
     sessions: FxHashMap<SessionUid, Box<Session>>,
     /// The highest assignment version that an open has carried.
@@ -107,6 +112,7 @@ impl ShardMachine {
         Self {
             header,
             history: History::default(),
+            direct_commits: DirectCommits::default(),
             sessions: FxHashMap::default(),
             slot_versions: BTreeMap::new(),
             removed_epochs: EndedEpochs::default(),
@@ -124,17 +130,25 @@ impl ShardMachine {
     /// A log entry may hold any number of commands: epochs come from the machine's own counter.
     pub fn apply(&mut self, command: Command) -> Result<Answer, Rejection> {
         // A leader would propose a rejected decision again and again.
-        if !matches!(command, Command::ExtendHistory { .. } | Command::Leader(_)) {
+        if !matches!(
+            command,
+            Command::ExtendHistory { .. } | Command::Leader(_) | Command::CommitBuffered(_) | Command::Ensemble(_)
+        ) {
             self.require_current_history()?;
         }
         match command {
             Command::ExtendHistory { writer, known } => {
                 return Ok(Answer::Ready(Reply::Receipt(self.extend_history(writer, known)?)));
             }
-            Command::Commit(record) => self.commit_record(record)?,
+            Command::Commit(record) => self.commit_record(record, false)?,
+            Command::CommitBuffered(record) => self.commit_record(record, true)?,
+            Command::Ensemble(command) => self.change_ensemble(command),
             Command::Open(request) => return self.open_session(request),
-            Command::Close(ownership) => self.close_session(ownership),
-            Command::Delete(ownership) => self.delete_with_tombstone(ownership)?,
+            Command::Close(ownership) => self.request_close(ownership),
+            Command::Delete(ownership) => {
+                self.seal_epoch(ownership, Ending::Delete)?;
+                self.delete_with_tombstone(ownership)?;
+            }
             Command::DeleteWithoutTombstone(ownership) => self.delete_session(ownership)?,
             Command::Reserve { ownership, count } => {
                 return Ok(Answer::Ready(Reply::Reserved(self.reserve_packs(ownership, count)?)));

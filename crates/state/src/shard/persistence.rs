@@ -36,6 +36,7 @@ pub struct Unflushed {
     pub changed_tombstones: BTreeMap<ShardSequence, Option<SessionId>>,
     pub has_removed_epochs: bool,
     pub has_history: bool,
+    pub has_direct_commits: bool,
     /// Segments and blob chunks.
     pub deleted_keys: Vec<Vec<u8>>,
     pub has_missing_values: bool,
@@ -59,6 +60,9 @@ impl ShardMachine {
             if has_defect(Defect::FlushForgetsRemovedEpochs) {
                 self.removed_epochs = Default::default();
             }
+        }
+        if unflushed.has_direct_commits {
+            writes.push(encode_value(keys::DIRECT_COMMITS.to_vec(), &self.direct_commits));
         }
         if unflushed.has_history {
             writes.push(encode_value(keys::HISTORY.to_vec(), &self.history));
@@ -115,6 +119,9 @@ impl ShardMachine {
         let mut machine = Self::from_header(header);
         if let Some(value) = storage.get(keys::REMOVED_EPOCHS)? {
             machine.removed_epochs = decode_value(keys::REMOVED_EPOCHS, value)?;
+        }
+        if let Some(value) = storage.get(keys::DIRECT_COMMITS)? {
+            machine.direct_commits = decode_value(keys::DIRECT_COMMITS, value)?;
         }
         if let Some(value) = storage.get(keys::HISTORY)? {
             machine.history = decode_value(keys::HISTORY, value)?;

@@ -55,6 +55,7 @@ impl ShardMachine {
     pub fn discard_value(&mut self, key: &[u8]) {
         match Key::parse(key) {
             Some(Key::RemovedEpochs) => self.unflushed.has_removed_epochs = true,
+            Some(Key::DirectCommits) => self.unflushed.has_direct_commits = true,
             Some(Key::History) => self.unflushed.has_history = true,
             Some(Key::MissingValues) => self.unflushed.has_missing_values = true,
             Some(Key::SlotVersion(slot)) => drop(self.unflushed.changed_slots.insert(slot)),

@@ -13,6 +13,7 @@ impl ShardMachine {
         let Self {
             header,
             history,
+            direct_commits,
             sessions,
             slot_versions,
             removed_epochs,
@@ -27,6 +28,15 @@ impl ShardMachine {
         } = self;
         let sessions: BTreeMap<_, _> =
             sessions.iter().map(|(uid, session)| (uid, (session, session.tail.get_entries()))).collect();
-        xxh3_64(&serialize_value(&(header, history, sessions, slot_versions, removed_epochs, tombstones, garbage)))
+        xxh3_64(&serialize_value(&(
+            header,
+            history,
+            direct_commits,
+            sessions,
+            slot_versions,
+            removed_epochs,
+            tombstones,
+            garbage,
+        )))
     }
 }

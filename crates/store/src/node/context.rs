@@ -1,12 +1,14 @@
 //! What the replicas of one partition share: the clock, the cluster map and the outputs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use quirelog_protocol::control::{ClusterMap, NodeId};
+use quirelog_protocol::envelope::ResponseBody;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::Responder;
 use super::config::{NodeConfig, TICK_MS};
 use super::job::Job;
 use super::message::{GroupMessage, PeerMessage};
@@ -44,6 +46,8 @@ pub struct Context {
     last_sequence: u64,
     /// Messages by the log sequence number that they wait for.
     held_messages: BTreeMap<u64, Vec<(NodeId, PeerMessage)>>,
+    /// Responses with the log sequence number that each waits for, in ascending order.
+    held_responses: VecDeque<(u64, Responder, ResponseBody)>,
     random: ChaCha8Rng,
 }
 
@@ -63,6 +67,7 @@ impl Context {
             persisted_sequence: 0,
             last_sequence: 0,
             held_messages: BTreeMap::new(),
+            held_responses: VecDeque::new(),
             random,
         }
     }
@@ -114,6 +119,15 @@ impl Context {
         }
     }
 
+    /// Answers once the log write numbered `sequence` is durable.
+    pub fn respond_after(&mut self, sequence: u64, responder: Responder, response: ResponseBody) {
+        if sequence <= self.persisted_sequence {
+            return responder(response);
+        }
+        let index = self.held_responses.partition_point(|(held_sequence, ..)| *held_sequence <= sequence);
+        self.held_responses.insert(index, (sequence, responder, response));
+    }
+
     /// Queues `write` and returns its sequence number.
     pub fn write_log(&mut self, write: LogWrite) -> u64 {
         self.last_sequence += 1;
@@ -124,6 +138,11 @@ impl Context {
 
     pub fn release_messages(&mut self, persisted_sequence: u64) {
         self.persisted_sequence = self.persisted_sequence.max(persisted_sequence);
+        while let Some((_, responder, response)) =
+            self.held_responses.pop_front_if(|(sequence, ..)| *sequence <= self.persisted_sequence)
+        {
+            responder(response);
+        }
         let still_held = self.held_messages.split_off(&(self.persisted_sequence + 1));
         for (to, message) in std::mem::replace(&mut self.held_messages, still_held).into_values().flatten() {
             self.send_to_node(to, message);

@@ -4,11 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use protobuf::ProtobufEnum;
+use quirelog_format::CommitRecord;
 use quirelog_protocol::control::{ClusterMap, NodeId, StoreInfo};
+use quirelog_protocol::shard::BufferId;
 use quirelog_state::MissingValue;
 use raft::eraftpb::{EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
+use super::commit_buffer::BufferSummary;
 use super::incarnation::Incarnation;
 use super::restriction::RestrictionRequest;
 use super::verification::ReplicaReport;
@@ -78,6 +81,34 @@ pub enum MemberMessage {
         report: Box<ReplicaReport>,
     },
     Presence(Presence),
+    CollectionRequest(CollectionRequest),
+    BufferReport(BufferReport),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectionId {
+    pub term: u64,
+    pub sequence: u64,
+}
+
+/// Asks for the buffered commit records that the leader lacks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CollectionRequest {
+    pub id: CollectionId,
+    /// What the leader had applied when the collection began.
+    pub start_index: u64,
+    /// The recipient's buffer according to the ensemble.
+    pub member_buffer: Option<BufferId>,
+    pub summary: BufferSummary,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BufferReport {
+    pub id: CollectionId,
+    pub buffer: BufferId,
+    /// Whether the sender keeps up with the log well enough to join an ensemble.
+    pub is_current: bool,
+    pub records: Vec<CommitRecord>,
 }
 
 /// Sent by a verified replica to the other members at every heartbeat. Followers do not hear each other through Raft.

@@ -1,6 +1,7 @@
 //! The core of a store node. After `open` it does no I/O and reads no clock: [`Input`]s go in, [`Outputs`] come out,
 //! and the same inputs give the same outputs.
 
+mod commit_buffer;
 mod config;
 mod context;
 mod discovery;
@@ -78,6 +79,8 @@ pub fn get_request_group(request: &RequestBody) -> GroupId {
     match request {
         RequestBody::Commands { shard, .. }
         | RequestBody::Queries { shard, .. }
+        | RequestBody::VoteOnCommits { shard, .. }
+        | RequestBody::VoteOnEpochs { shard, .. }
         | RequestBody::ProbeLeader(envelope::GroupId::Shard(shard)) => GroupId::from(*shard),
         _ => GroupId::CONTROL,
     }
@@ -175,6 +178,7 @@ impl Node {
         let is_replica_ready = |replica: &Replica| {
             let status = replica.get_status();
             status.is_caught_up
+                && replica.is_in_ensemble()
                 && !replica.is_excluded_by_others(&self.context)
                 && status.leader.is_some()
                 && status.membership.voters.contains(&config.node)
@@ -221,10 +225,18 @@ impl Node {
             return responder(self.context.map.clone().map_or_else(failure, ResponseBody::Map));
         }
         self.update_replica(get_request_group(&body), |replica, context| {
-            let Some(responder) = replica.admit_request(context, responder) else { return };
+            let is_for_leader = !matches!(body, RequestBody::VoteOnCommits { .. } | RequestBody::VoteOnEpochs { .. });
+            let responder = if is_for_leader { replica.admit_request(context, responder) } else { Some(responder) };
+            let Some(responder) = responder else { return };
             match body {
                 RequestBody::Commands { batch, .. } => replica.propose_commands(context, batch, responder),
                 RequestBody::Queries { queries, .. } => replica.handle_queries(context, queries, responder),
+                RequestBody::VoteOnCommits { known, batch, .. } => {
+                    replica.vote_on_commits(context, known, batch, responder)
+                }
+                RequestBody::VoteOnEpochs { known, ownerships, .. } => {
+                    responder(ResponseBody::Votes(replica.vote_on_epochs(known, ownerships)))
+                }
                 RequestBody::Control(request) => {
                     replica.handle_control_request(context, connection, request, responder)
                 }

@@ -1,12 +1,14 @@
 //! Forced recovery of the groups whose other members are lost for good. It runs on the disks of a stopped node.
 //!
-//! The surviving replica applies its log up to any damage, becomes the only voter, and skips far ahead in terms, log indexes and
+//! The surviving replica applies its log up to any damage and its commit buffer, becomes the only voter, and skips far ahead in terms, log indexes and
 //! ids. So nothing that the lost history allocated is used again, and any other replica can rejoin only by snapshot.
 //! Each group changes with one atomic write of its applied state; the next start resets the log to match.
 
 use quirelog_protocol::control::NodeId;
+use quirelog_protocol::shard::Command;
 use raft::eraftpb::EntryType;
 
+use super::commit_buffer::CommitBuffer;
 use super::machine::{LoadedState, Machine};
 use super::record::{AppliedRecord, LogPosition, LogRecord, Membership};
 use super::replica::read_readable_entries;
@@ -91,7 +93,14 @@ fn recover_group(
         }
     }
     match &mut machine {
-        Machine::Shard(machine) => machine.start_generation(),
+        Machine::Shard(machine) => {
+            let mut buffer = CommitBuffer::load(disks, group)?.map(|(buffer, _)| buffer);
+            for record in buffer.as_mut().map(|buffer| buffer.take_proposals(machine)).unwrap_or_default() {
+                // The buffer has checked that each record follows the one before.
+                let _ = machine.apply(Command::CommitBuffered(record));
+            }
+            machine.start_generation();
+        }
         Machine::Control(machine) => machine.start_generation(lost_nodes),
     }
     let position = LogPosition {

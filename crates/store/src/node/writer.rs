@@ -59,8 +59,10 @@ impl LogWriter {
     pub fn write(&mut self, writes: &[LogWrite]) -> DiskResult<()> {
         self.stamp.sequence += 1;
         self.disks.log.write(self.stamp, writes)?;
-        let is_verified =
-            |write: &LogWrite| LogRecord::decode(&write.record).is_ok_and(|record| record.vote_floor.is_some());
+        let is_verified = |write: &LogWrite| {
+            !write.group.is_buffer_log()
+                && LogRecord::decode(&write.record).is_ok_and(|record| record.vote_floor.is_some())
+        };
         self.is_witnessed = self.is_witnessed || writes.iter().any(is_verified);
         if self.is_witnessed { self.disks.witness.write(self.stamp) } else { Ok(()) }
     }
@@ -70,7 +72,7 @@ impl LogWriter {
 pub(super) fn read_log_records(disks: &Disks) -> DiskResult<BTreeMap<GroupId, LogRecord>> {
     let groups = disks.applied.list_groups().into_iter();
     let mut records = BTreeMap::from_iter(groups.map(|group| (group, LogRecord::create_lost(Loss::DamagedLog))));
-    for (group, bytes) in disks.log.read_records()? {
+    for (group, bytes) in disks.log.read_records()?.into_iter().filter(|(group, _)| !group.is_buffer_log()) {
         let mut record = LogRecord::decode(&bytes)?;
         if disks.log.has_lost_writes() {
             (record.vote_floor, record.loss, record.is_loss_accepted) = (None, Some(Loss::DamagedLog), false);

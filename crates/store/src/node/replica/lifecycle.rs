@@ -10,6 +10,7 @@ use super::Replica;
 use super::flush::FlushState;
 use super::presence::PresenceState;
 use super::repair::Repair;
+use crate::node::commit_buffer::CommitBuffer;
 use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
 use crate::node::log::GroupLog;
@@ -26,16 +27,26 @@ impl Replica {
     /// Loads a replica at start. Blocks on `disks`.
     pub fn open(context: &mut Context, disks: &Disks, group: GroupId, mut record: LogRecord) -> DiskResult<Self> {
         if record.is_discarded {
-            return Ok(Self::create(context, group, record, LoadedState::default(), Vec::new(), false));
+            let buffer = CommitBuffer::create(context, group);
+            return Ok(Self::create(context, group, record, buffer, LoadedState::default(), Vec::new(), false));
         }
         record.resume_log();
+        let mut buffer = match CommitBuffer::load(disks, group)? {
+            Some((buffer, true)) => buffer,
+            Some((mut buffer, false)) => {
+                buffer.replace_id(context);
+                buffer
+            }
+            None => CommitBuffer::create(context, group),
+        };
+        buffer.replay_position = record.get_last_position();
         let result = LoadedState::load(disks, group).and_then(|state| {
             record.update_membership(&state.applied.membership);
             Ok((read_unapplied_entries(disks, group, &record, state.applied.position)?, state))
         });
         match result {
-            Ok((entries, state)) => Ok(Self::create(context, group, record, state, entries, true)),
-            Err(error) => Self::create_unloaded(context, group, record, error),
+            Ok((entries, state)) => Ok(Self::create(context, group, record, buffer, state, entries, true)),
+            Err(error) => Self::create_unloaded(context, group, record, buffer, error),
         }
     }
 
@@ -44,6 +55,7 @@ impl Replica {
         context: &mut Context,
         group: GroupId,
         mut record: LogRecord,
+        buffer: CommitBuffer,
         error: DiskError,
     ) -> DiskResult<Self> {
         if record.known_membership.voters == [context.config.node] || !matches!(error, DiskError::Corrupt(_)) {
@@ -54,12 +66,13 @@ impl Replica {
         record.vote_floor = None;
         record.retain_log();
         context.write_log(record.to_write(group));
-        let replica = Self::create(context, group, record, LoadedState::default(), Vec::new(), false);
+        let replica = Self::create(context, group, record, buffer, LoadedState::default(), Vec::new(), false);
         Ok(Self { load_error: Some(error), ..replica })
     }
 
     pub fn create_empty(context: &mut Context, group: GroupId) -> Self {
-        Self::create(context, group, LogRecord::create_lost(Loss::Empty), LoadedState::default(), Vec::new(), false)
+        let (record, buffer) = (LogRecord::create_lost(Loss::Empty), CommitBuffer::create(context, group));
+        Self::create(context, group, record, buffer, LoadedState::default(), Vec::new(), false)
     }
 
     /// `unapplied_entries` are the entries of `record` after `state`, if the log contains that position. Otherwise the
@@ -68,6 +81,7 @@ impl Replica {
         context: &mut Context,
         group: GroupId,
         mut record: LogRecord,
+        mut buffer: CommitBuffer,
         state: LoadedState,
         unapplied_entries: Vec<Entry>,
         is_stored: bool,
@@ -85,6 +99,9 @@ impl Replica {
         if record.vote_floor.is_none() {
             record.begin_incarnation(context);
         }
+        if record.vote_floor.is_none() || !buffer.is_stored() {
+            buffer.replace_id(context);
+        }
         let write_sequence =
             if is_stored { context.write_log(LogWrite { clear, ..record.to_write(group) }) } else { 0 };
         let config = raft::Config {
@@ -98,7 +115,7 @@ impl Replica {
             max_committed_size_per_ready: MAX_APPLY_BYTES_PER_READY,
             check_quorum: true,
             pre_vote: true,
-            // Followers answer no requests, so they can learn the commit index from the next append or heartbeat.
+            // `announce_commit_index` tells the followers where they cannot wait for the next append or heartbeat.
             skip_bcast_commit: true,
             ..Default::default()
         };
@@ -129,6 +146,8 @@ impl Replica {
             repair: Repair::new(applied.index),
             download: None,
             leadership: None,
+            buffer,
+            collection_request: None,
         };
         state.damage.inspect(|error| replica.schedule_scrub(error));
         replica.publish_map(context);
@@ -138,8 +157,15 @@ impl Replica {
 
     /// Handles an error that `repair` cannot, such as an installed snapshot that does not load.
     pub(super) fn handle_disk_error(&mut self, context: &mut Context, error: DiskError) -> DiskResult<()> {
-        *self = Self::create_unloaded(context, self.group, self.raft.store().record.clone(), error)?;
+        let buffer = self.take_buffer(context);
+        *self = Self::create_unloaded(context, self.group, self.raft.store().record.clone(), buffer, error)?;
         Ok(())
+    }
+
+    /// For the replica that replaces this one.
+    pub(super) fn take_buffer(&mut self, context: &mut Context) -> CommitBuffer {
+        self.buffer.replay_position = self.buffer.replay_position.max(self.applied);
+        std::mem::replace(&mut self.buffer, CommitBuffer::create(context, self.group))
     }
 
     /// Deletes a replica that `membership` no longer lists.
@@ -153,7 +179,8 @@ impl Replica {
         record.update_membership(&membership);
         record.reset_log(LogPosition::default());
         context.write_log(LogWrite { clear: true, ..record.to_write(group) });
-        *self = Self::create(context, group, record, LoadedState::default(), Vec::new(), false);
+        let buffer = CommitBuffer::create(context, group);
+        *self = Self::create(context, group, record, buffer, LoadedState::default(), Vec::new(), false);
         self.spawn_job(context, JobKind::Write, move |disks| {
             disks.applied.begin_staging(group)?;
             disks.applied.install_staged(group).map(|()| Outcome::Done)

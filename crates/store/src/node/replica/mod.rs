@@ -3,6 +3,7 @@
 //! A message that promises something about the log is sent only after that log write is durable. A leader's appends
 //! promise nothing, so they travel in parallel with its own fsync.
 
+mod collection;
 mod control;
 mod diagnosis;
 mod election;
@@ -17,6 +18,7 @@ mod repair;
 mod replication;
 mod requests;
 mod snapshot;
+mod voting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -33,11 +35,12 @@ pub use self::presence::RestrictionStatus;
 use self::repair::{Repair, RepairStatus};
 use self::requests::Leadership;
 use self::snapshot::Download;
+use super::commit_buffer::CommitBuffer;
 use super::context::Context;
 use super::job::{Completion, Job, JobKind, Outcome};
 use super::log::GroupLog;
 use super::machine::Machine;
-use super::message::{GroupMessage, MemberMessage};
+use super::message::{CollectionRequest, GroupMessage, MemberMessage};
 use super::record::{LogPosition, Loss, Membership};
 use super::state_view::StateView;
 use super::verification::{Reports, has_lost_majority};
@@ -79,6 +82,9 @@ pub struct Replica {
     repair: Repair,
     download: Option<Download>,
     leadership: Option<Box<Leadership>>,
+    buffer: CommitBuffer,
+    /// The last request from a leader that this replica has not answered yet.
+    collection_request: Option<(NodeId, CollectionRequest)>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -97,6 +103,10 @@ pub struct ReplicaStatus {
     #[serde(flatten)]
     pub repair: RepairStatus,
     pub membership: Membership,
+    /// The replicas that acknowledge direct commits. Empty if commits go through the leader.
+    pub ensemble: Vec<NodeId>,
+    /// The bytes of directly received commit records that the replica has not yet applied from the log.
+    pub buffered_bytes: u64,
     /// Whether the replica may vote without restriction; see `verification`.
     pub is_caught_up: bool,
     pub first_index: u64,
@@ -122,6 +132,8 @@ impl Replica {
             restriction: self.get_restriction_status(),
             repair: self.get_repair_status(),
             membership: log.membership.clone(),
+            ensemble: self.get_ensemble().iter().flat_map(|ensemble| ensemble.members.keys()).copied().collect(),
+            buffered_bytes: self.buffer.get_size_bytes(),
             is_caught_up: self.is_caught_up(),
             first_index: log.record.get_base().index + 1,
             last_index: log.record.last_index,
@@ -175,6 +187,8 @@ impl Replica {
                 self.handle_report(context, from, *report);
             }
             MemberMessage::Report { .. } => {}
+            MemberMessage::CollectionRequest(request) => self.collection_request = Some((from, request)),
+            MemberMessage::BufferReport(report) => self.handle_buffer_report(context, from, report),
             MemberMessage::Presence(presence) => self.handle_presence(context, from, presence),
         }
     }
@@ -203,6 +217,8 @@ impl Replica {
             self.request_missing_values(context);
             self.maintain_storage(context);
         }
+        self.prune_buffer(context);
+        self.tick_collector(context);
     }
 
     /// An error is fatal to the node.

@@ -112,7 +112,9 @@ impl Replica {
         self.update_monitor(context);
         let (raft, Some(leadership)) = (&self.raft.raft, &self.leadership) else { return };
         let placement = context.get_placement(self.group);
-        if placement.is_empty() || raft.has_pending_conf() || raft.lead_transferee.is_some() {
+        // A membership change would enter the log ahead of the queued entries, whose indexes have been predicted.
+        let has_queued_entries = self.predict_last_index() > raft.raft_log.last_index();
+        if placement.is_empty() || has_queued_entries || raft.has_pending_conf() || raft.lead_transferee.is_some() {
             return;
         }
         let (node, membership, monitor) = (self.get_node(), &self.raft.store().membership, &leadership.monitor);
@@ -129,7 +131,9 @@ impl Replica {
             Some((ConfChangeType::AddNode, *learner))
         } else {
             let surplus_voter = membership.voters.iter().filter(is_surplus).find(|voter| **voter != node);
-            surplus_voter.filter(|_| is_placed && has_stable_majority).map(|voter| (ConfChangeType::RemoveNode, *voter))
+            surplus_voter
+                .filter(|voter| is_placed && has_stable_majority && !self.is_ensemble_member(**voter))
+                .map(|voter| (ConfChangeType::RemoveNode, *voter))
         };
         if let Some((change_type, member)) = change {
             // A membership change is safe only after an entry of this term has committed.

@@ -193,7 +193,9 @@ impl Replica {
         }
         let granted_request = presence.request.filter(|request| {
             request.sequence > self.get_restrictions().get_granted_sequence(from)
-                && request.requirement.is_none_or(|requirement| self.meets_requirement(requirement))
+                && request
+                    .requirement
+                    .is_none_or(|requirement| self.meets_requirement(requirement) && self.is_ensemble_within(from))
         });
         if let Some(request) = granted_request {
             self.raft.mut_store().record.restrictions.grant_request(from, request);

@@ -94,6 +94,7 @@ impl Replica {
     pub(super) fn process_readies(&mut self, context: &mut Context) -> DiskResult<()> {
         loop {
             self.update_leadership(context);
+            self.advance_collector(context);
             self.submit_requests(context);
             if !self.raft.has_ready() {
                 break;
@@ -101,6 +102,7 @@ impl Replica {
             self.process_ready(context)?;
         }
         self.clear_loss_if_caught_up(context);
+        self.answer_collection_if_ready(context);
         self.start_log_reads(context);
         self.start_scrub_if_due(context);
         self.start_flush_if_due(context);

@@ -14,6 +14,7 @@ use raft::ReadState;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
+use super::collection::{Collector, HeldRequest};
 use super::control::ControlLeadership;
 use super::garbage::{ReleaseIndexes, is_deletion_query};
 use super::placement::ProgressMonitor;
@@ -34,6 +35,7 @@ pub struct Leadership {
     pub(super) uploads: BTreeMap<NodeId, Upload>,
     pub(super) monitor: ProgressMonitor,
     pub(super) control: Option<ControlLeadership>,
+    pub(super) collector: Collector,
     shard_supervisor: ShardSupervisor,
     release_indexes: ReleaseIndexes,
     /// Not yet in the log.
@@ -44,6 +46,8 @@ pub struct Leadership {
     proposal_bytes: usize,
     /// Queries that wait for a read index to be requested.
     queued_reads: Vec<Read>,
+    /// The index that those queries must see, whatever their read index is.
+    queued_read_index: u64,
     read_batches: VecDeque<ReadBatch>,
     read_count: usize,
     last_batch_id: u64,
@@ -53,6 +57,7 @@ type Read = (Vec<Query>, Responder);
 
 struct ReadBatch {
     id: u64,
+    min_index: u64,
     /// The commit index at arrival, once a quorum has confirmed the leadership.
     confirmed_index: Option<u64>,
     reads: Vec<Read>,
@@ -64,22 +69,29 @@ impl Leadership {
         self.queued_entries.push((data, responder));
     }
 
+    pub(super) fn queue_read(&mut self, queries: Vec<Query>, responder: Responder, min_index: u64) {
+        self.read_count += 1;
+        self.queued_reads.push((queries, responder));
+        self.queued_read_index = self.queued_read_index.max(min_index);
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         self.count_requests() == 0
     }
 
     fn count_requests(&self) -> usize {
-        self.queued_entries.len() + self.proposed_entries.len() + self.read_count
+        self.queued_entries.len() + self.proposed_entries.len() + self.read_count + self.collector.count_requests()
     }
 }
 
 impl Replica {
     /// Creates or drops the leader's state after raft-rs has changed role.
-    pub(super) fn update_leadership(&mut self, context: &Context) {
+    pub(super) fn update_leadership(&mut self, context: &mut Context) {
         let term = Some(self.raft.raft.term).filter(|_| self.is_leader());
         if self.leadership.as_ref().map(|leadership| leadership.term) == term {
             return;
         }
+        self.buffer.reset_proposals();
         self.leadership = term.map(|term| {
             tracing::debug!(group = %self.group, term, "became leader");
             metrics::counter!("quirelog_store_elections_won_total").increment(1);
@@ -88,12 +100,14 @@ impl Replica {
                 uploads: BTreeMap::new(),
                 monitor: ProgressMonitor::default(),
                 control: (self.group == GroupId::CONTROL).then(|| ControlLeadership::new(context.config.supervisor)),
+                collector: Collector::new(context.generate_random()),
                 shard_supervisor: ShardSupervisor::default(),
                 release_indexes: ReleaseIndexes::default(),
                 queued_entries: Vec::new(),
                 proposed_entries: VecDeque::new(),
                 proposal_bytes: 0,
                 queued_reads: Vec::new(),
+                queued_read_index: 0,
                 read_batches: VecDeque::new(),
                 read_count: 0,
                 last_batch_id: 0,
@@ -116,15 +130,33 @@ impl Replica {
     /// A replica stops at an entry that it cannot decode, so such a batch must not reach the log.
     pub fn propose_commands(&mut self, context: &Context, batch: CommandBatch, responder: Responder) {
         match batch.decode() {
-            Ok(_) => self.propose_entry(context, batch.0, responder),
+            Ok(commands) => {
+                let Some(responder) = self.admit_entry(context, &batch.0, responder) else { return };
+                let is_ordered = commands.iter().any(Command::is_ordered);
+                let must_hold = self.prepare_commands(&commands);
+                let Some(leadership) = &mut self.leadership else { return };
+                if must_hold || (is_ordered && leadership.collector.get_held_command_bytes() > 0) {
+                    leadership.collector.hold_request(HeldRequest::Commands(batch, responder));
+                } else {
+                    leadership.queue_entry(batch.0, Some(responder));
+                }
+            }
             Err(error) => responder(ResponseBody::Failed(error.to_string())),
         }
     }
 
-    /// `data` becomes one log entry unchanged. An empty entry is never applied, so it is answered here.
+    /// `data` becomes one log entry unchanged.
     pub(super) fn propose_entry(&mut self, context: &Context, data: Bytes, responder: Responder) {
-        let leader = self.get_leader();
-        let Some(leadership) = &mut self.leadership else { return };
+        if let (Some(responder), Some(leadership)) = (self.admit_entry(context, &data, responder), &mut self.leadership)
+        {
+            leadership.queue_entry(data, Some(responder));
+        }
+    }
+
+    /// Returns `responder` unless it has been answered. An empty entry is never applied, so it is answered here.
+    fn admit_entry(&self, context: &Context, data: &Bytes, responder: Responder) -> Option<Responder> {
+        let (leader, leadership) = (self.get_leader(), self.leadership.as_ref()?);
+        let proposal_bytes = leadership.proposal_bytes + leadership.collector.get_held_command_bytes();
         if data.is_empty() {
             responder(ResponseBody::Replies(Vec::new()));
         } else if data.len() > MAX_ENTRY_BYTES {
@@ -132,24 +164,31 @@ impl Replica {
                 "batch has {} bytes, but the limit is {MAX_ENTRY_BYTES}",
                 data.len()
             )));
-        } else if leadership.proposal_bytes >= context.config.max_proposal_bytes {
+        } else if proposal_bytes >= context.config.max_proposal_bytes {
             responder(ResponseBody::NotLeader { leader });
         } else {
-            leadership.queue_entry(data, Some(responder));
+            return Some(responder);
         }
+        None
     }
 
     pub fn handle_queries(&mut self, context: &mut Context, queries: Vec<Query>, responder: Responder) {
-        let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else {
-            return;
-        };
+        let Some(machine) = self.get_shard_machine() else { return };
         // A blob never changes, so one that is present needs no proof of leadership.
         if queries.iter().all(|query| matches!(query, Query::ReadBlob { .. }) && machine.query(query).is_ok()) {
-            self.answer_queries(context, &queries, responder);
-        } else {
-            leadership.read_count += 1;
-            leadership.queued_reads.push((queries, responder));
+            return self.answer_queries(context, &queries, responder);
         }
+        match (self.prepare_queries(&queries), &mut self.leadership) {
+            (Some(min_index), Some(leadership)) => leadership.queue_read(queries, responder, min_index),
+            (None, Some(leadership)) => leadership.collector.hold_request(HeldRequest::Queries(queries, responder)),
+            (_, None) => {}
+        }
+    }
+
+    /// The index of the last entry once the queued ones are in the log. Nothing else enters it before them.
+    pub(super) fn predict_last_index(&self) -> u64 {
+        let queued_count = self.leadership.as_ref().map_or(0, |leadership| leadership.queued_entries.len());
+        self.raft.raft.raft_log.last_index() + queued_count as u64
     }
 
     /// Hands raft-rs all queued entries as one proposal, and all queued queries as one read index request.
@@ -172,7 +211,12 @@ impl Replica {
         if !leadership.queued_reads.is_empty() && self.raft.raft.commit_to_current_term() {
             leadership.last_batch_id += 1;
             let (id, reads) = (leadership.last_batch_id, std::mem::take(&mut leadership.queued_reads));
-            leadership.read_batches.push_back(ReadBatch { id, confirmed_index: None, reads });
+            leadership.read_batches.push_back(ReadBatch {
+                id,
+                min_index: leadership.queued_read_index,
+                confirmed_index: None,
+                reads,
+            });
             self.raft.read_index([leadership.term, id].map(u64::to_le_bytes).concat());
         }
     }
@@ -211,7 +255,9 @@ impl Replica {
                 leadership.read_batches[position].confirmed_index = Some(state.index);
             }
         }
-        let is_ready = |batch: &mut ReadBatch| batch.confirmed_index.is_some_and(|index| index <= self.applied.index);
+        let is_ready = |batch: &mut ReadBatch| {
+            batch.confirmed_index.is_some_and(|index| index.max(batch.min_index) <= self.applied.index)
+        };
         let reads: Vec<_> = std::iter::from_fn(|| leadership.read_batches.pop_front_if(is_ready))
             .flat_map(|batch| batch.reads)
             .collect();

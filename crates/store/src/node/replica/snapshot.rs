@@ -206,7 +206,8 @@ impl Replica {
             Vec::new()
         };
         (record.is_discarded, record.retained_log) = (false, None);
-        *self = Self::create(context, self.group, record, state, unapplied_entries, true);
+        let buffer = self.take_buffer(context);
+        *self = Self::create(context, self.group, record, buffer, state, unapplied_entries, true);
         counter!("quirelog_store_snapshots_installed_total").increment(1);
         self.report_commit_index(context, leader, snapshot.term);
     }

@@ -65,6 +65,7 @@ pub struct Cluster {
     pub stalled_jobs: BTreeSet<u64>,
     /// `None` is the default.
     restriction_delay_ticks: Option<u64>,
+    is_on_leader_path: bool,
     pub fatal_errors: BTreeMap<u64, DiskError>,
     pub snapshot_chunk_count: usize,
     pub message_hash: DefaultHasher,
@@ -107,7 +108,15 @@ impl Cluster {
     }
 
     pub fn create_with_restriction_delay(node_count: u64, restriction_delay_ticks: Option<u64>) -> Self {
-        let mut cluster = Self { restriction_delay_ticks, ..Self::default() };
+        Self::start(Self { restriction_delay_ticks, ..Self::default() }, node_count)
+    }
+
+    /// Without direct commits, for a script that counts log entries or expects a defect of Raft to show.
+    pub fn create_on_leader_path(node_count: u64, restriction_delay_ticks: Option<u64>) -> Self {
+        Self::start(Self { restriction_delay_ticks, is_on_leader_path: true, ..Self::default() }, node_count)
+    }
+
+    fn start(mut cluster: Self, node_count: u64) -> Self {
         for node in 1..=node_count {
             format_disks(&cluster.get_disk(node).to_disks(), NodeId(node), SETTINGS, list_founders(node_count))
                 .unwrap();
@@ -133,6 +142,7 @@ impl Cluster {
         (config.max_message_bytes, config.entry_cache_bytes, config.max_proposal_bytes) = (1 << 10, 1 << 10, 8 << 10);
         (config.flush_bytes, config.retention_bytes, config.retention_ticks) = (4 << 10, 16 << 10, 1_000);
         config.restriction_delay_ticks = self.restriction_delay_ticks.unwrap_or(config.restriction_delay_ticks);
+        config.has_direct_commits = !self.is_on_leader_path;
         let disks = self.get_disk(id).to_disks();
         let opened =
             LogWriter::open(disks.clone(), config.seed).and_then(|writer| Ok((writer, Node::open(config, 0, &disks)?)));
@@ -323,7 +333,9 @@ impl Cluster {
                     let leader = cluster.find_leader(get_request_group(&body));
                     pending = leader.map(|leader| cluster.send_request(leader, body.clone()));
                 }
-                Some(Some(ResponseBody::Replies(replies))) if replies == [Err(Rejection::ValueMissing)] => {
+                Some(Some(ResponseBody::Replies(replies)))
+                    if matches!(replies[..], [Err(Rejection::ValueMissing | Rejection::EpochEnding)]) =>
+                {
                     pending = None
                 }
                 Some(response) => answer = response,

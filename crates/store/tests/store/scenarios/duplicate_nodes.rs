@@ -35,7 +35,7 @@ fn replaced_process_does_not_vote_until_it_has_caught_up() {
 #[cfg(debug_assertions)]
 #[should_panic(expected = "OutOfOrder")]
 fn two_voting_processes_with_one_node_id_are_detected() {
-    let mut cluster = Cluster::create(3);
+    let mut cluster = Cluster::create_on_leader_path(3, None);
     set_thread_defect(Some(Defect::NoIncarnationCheck));
     commit_with_a_second_process(&mut cluster);
     cluster.assert_nothing_lost();

@@ -3,6 +3,8 @@
 mod cluster;
 mod control;
 mod damage;
+mod direct_commits;
+mod direct_load;
 mod disk_faults;
 mod duplicate_nodes;
 mod garbage;

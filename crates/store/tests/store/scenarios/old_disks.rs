@@ -222,7 +222,7 @@ fn empty_disks_never_form_a_cluster() {
 /// its sender, and then loses its own unsynced copy. No report shows the entry, so no replica may have applied it.
 #[test]
 fn entry_that_no_report_shows_is_never_applied() {
-    let mut cluster = Cluster::create(3);
+    let mut cluster = Cluster::create_on_leader_path(3, None);
     let [leader, restored, late] = cluster.get_roles();
     cluster.run_ticks(10);
     let backup = cluster.copy_disk(restored);

@@ -13,6 +13,34 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::cluster::{Cluster, PendingResponse, SHARD};
+use super::direct_load::DirectLoad;
+
+#[derive(Clone, Copy)]
+enum CommitPath {
+    Leader,
+    Direct,
+}
+
+enum Load {
+    Leader(Option<PendingResponse>),
+    Direct(Box<DirectLoad>),
+}
+
+impl CommitPath {
+    fn create_cluster(self, node_count: u64, restriction_delay_ticks: Option<u64>) -> Cluster {
+        match self {
+            Self::Leader => Cluster::create_on_leader_path(node_count, restriction_delay_ticks),
+            Self::Direct => Cluster::create_with_restriction_delay(node_count, restriction_delay_ticks),
+        }
+    }
+
+    fn create_load(self, cluster: &mut Cluster, node_count: u64, seed: u64) -> Load {
+        match self {
+            Self::Leader => Load::Leader(None),
+            Self::Direct => Load::Direct(Box::new(DirectLoad::new(cluster, node_count, seed))),
+        }
+    }
+}
 
 fn toggle_node(nodes: &mut BTreeSet<u64>, node: u64) {
     if !nodes.remove(&node) {
@@ -28,19 +56,20 @@ fn move_replicas_away(cluster: &mut Cluster, node: u64) {
     cluster.send_request(leader, RequestBody::Control(ControlRequest::Change(command)));
 }
 
-fn run_random_faults(seed: u64) -> u64 {
+fn run_random_faults(seed: u64, path: CommitPath) -> u64 {
     // With five nodes, the replicas also move.
     let node_count = if seed.is_multiple_of(2) { 3 } else { 5 };
-    inject_random_faults(seed, Cluster::create(node_count), node_count)
+    inject_random_faults(seed, path, node_count, node_count)
 }
 
-/// Nodes up to `node_count` that `cluster` lacks join during the faults. Only one node ever loses data, since two lost
+/// The nodes after `founder_count` join during the faults. Only one node ever loses data, since two lost
 /// disks can hold the only copies of a record. Returns a hash of all messages.
-fn inject_random_faults(seed: u64, mut cluster: Cluster, node_count: u64) -> u64 {
+fn inject_random_faults(seed: u64, path: CommitPath, founder_count: u64, node_count: u64) -> u64 {
+    let mut cluster = path.create_cluster(founder_count, None);
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let unreliable_node = random.random_range(1..=node_count);
     let mut backups = vec![DiskImage::default()];
-    let mut pending: Option<PendingResponse> = None;
+    let mut load = path.create_load(&mut cluster, node_count, seed);
     for _ in 0..6_000 {
         let node = random.random_range(1..=node_count);
         let is_running = cluster.list_running_nodes().contains(&node);
@@ -57,19 +86,19 @@ fn inject_random_faults(seed: u64, mut cluster: Cluster, node_count: u64) -> u64
             64..400 => cluster.advance_clock(),
             _ => {}
         }
-        run_round_under_load(&mut cluster, &mut pending);
+        run_round_under_load(&mut cluster, &mut load);
     }
-    assert_recovery(cluster, node_count)
+    assert_recovery(cluster, load, node_count)
 }
 
 /// Keeps one node down or cut off for most of the time, for long enough that the others restrict their quorums, while
 /// those crash, stop as planned and lose data.
-fn run_faults_beside_absent_voter(seed: u64) -> u64 {
+fn run_faults_beside_absent_voter(seed: u64, path: CommitPath) -> u64 {
     let node_count = if seed.is_multiple_of(4) { 4 } else { 3 };
-    let mut cluster = Cluster::create_with_restriction_delay(node_count, Some(20));
+    let mut cluster = path.create_cluster(node_count, Some(20));
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let unreliable_node = random.random_range(1..=node_count);
-    let (mut backups, mut pending) = (vec![DiskImage::default()], None);
+    let (mut backups, mut load) = (vec![DiskImage::default()], path.create_load(&mut cluster, node_count, seed));
     for _ in 0..15_000 {
         let [node, other_node] = [(); 2].map(|()| random.random_range(1..=node_count));
         let is_running = cluster.list_running_nodes().contains(&node);
@@ -96,12 +125,16 @@ fn run_faults_beside_absent_voter(seed: u64) -> u64 {
             1_000.. => cluster.advance_clock(),
             _ => {}
         }
-        run_round_under_load(&mut cluster, &mut pending);
+        run_round_under_load(&mut cluster, &mut load);
     }
-    assert_recovery(cluster, node_count)
+    assert_recovery(cluster, load, node_count)
 }
 
-fn run_round_under_load(cluster: &mut Cluster, pending: &mut Option<PendingResponse>) {
+fn run_round_under_load(cluster: &mut Cluster, load: &mut Load) {
+    let pending = match load {
+        Load::Leader(pending) => pending,
+        Load::Direct(load) => return load.run_round(cluster),
+    };
     cluster.run_round();
     match pending.as_ref().map(PendingResponse::poll_response) {
         Some(None) => return,
@@ -112,11 +145,14 @@ fn run_round_under_load(cluster: &mut Cluster, pending: &mut Option<PendingRespo
 }
 
 /// Ends all faults, and returns a hash of all messages.
-fn assert_recovery(mut cluster: Cluster, node_count: u64) -> u64 {
+fn assert_recovery(mut cluster: Cluster, load: Load, node_count: u64) -> u64 {
     (cluster.isolated_nodes, cluster.stalled_logs, cluster.stalled_jobs) = Default::default();
     cluster.partitioned_pairs.clear();
     let running_nodes = cluster.list_running_nodes();
     (1..=node_count).filter(|node| !running_nodes.contains(node)).for_each(|node| cluster.start_node(node));
+    if let Load::Direct(mut load) = load {
+        load.assert_nothing_lost(&mut cluster);
+    }
     cluster.assert_nothing_lost();
     if node_count == 3 {
         (1..=3).for_each(|node| cluster.assert_replica_complete(node));
@@ -127,10 +163,12 @@ fn assert_recovery(mut cluster: Cluster, node_count: u64) -> u64 {
 }
 
 /// `QUIRELOG_SEED_COUNT` lengthens the search, and `QUIRELOG_FIRST_SEED` moves it.
-fn assert_all_seeds_pass(run_seed: fn(u64) -> u64) {
+fn assert_all_seeds_pass(run_seed: fn(u64, CommitPath) -> u64) {
     let seed_count = std::env::var("QUIRELOG_SEED_COUNT").map_or(30, |count| count.parse().unwrap());
     let first_seed = std::env::var("QUIRELOG_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
-    let has_failed = |&seed: &u64| std::panic::catch_unwind(|| run_seed(seed)).is_err();
+    let has_failed = |&seed: &u64| {
+        std::panic::catch_unwind(|| [CommitPath::Leader, CommitPath::Direct].map(|path| run_seed(seed, path))).is_err()
+    };
     let failed_seeds: Vec<_> = (first_seed..first_seed + seed_count).filter(has_failed).collect();
     assert_eq!(failed_seeds, [0u64; 0]);
 }
@@ -142,7 +180,7 @@ fn random_faults_lose_no_acknowledged_record() {
 
 #[test]
 fn random_faults_while_two_voters_grow_to_three_lose_no_acknowledged_record() {
-    assert_all_seeds_pass(|seed| inject_random_faults(seed, Cluster::create(2), 3));
+    assert_all_seeds_pass(|seed, path| inject_random_faults(seed, path, 2, 3));
 }
 
 #[test]
@@ -154,11 +192,35 @@ fn random_faults_beside_an_absent_voter_lose_no_acknowledged_record() {
 #[cfg(debug_assertions)]
 fn random_faults_detect_an_ignored_restriction() {
     set_thread_defect(Some(Defect::IgnoreQuorumRestriction));
-    assert!((0..100).any(|seed| std::panic::catch_unwind(|| run_faults_beside_absent_voter(seed)).is_err()));
+    assert!(
+        (0..100)
+            .any(|seed| std::panic::catch_unwind(|| run_faults_beside_absent_voter(seed, CommitPath::Leader)).is_err())
+    );
+}
+
+#[cfg(debug_assertions)]
+fn assert_direct_records_get_lost(defect: Defect) {
+    set_thread_defect(Some(defect));
+    let loses_record = |seed| {
+        let panic = std::panic::catch_unwind(|| run_random_faults(seed, CommitPath::Direct)).err();
+        panic.is_some_and(|panic| panic.downcast_ref::<String>().is_some_and(|message| message.contains("is lost")))
+    };
+    assert!((0..300).any(loses_record), "{defect:?} loses no record");
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn random_faults_detect_defects_of_direct_commits() {
+    use Defect::*;
+    [EndEpochWithoutSeal, VoteOnSealedEpoch, CollectFromLeaderOnly, SkipCollection, VoteBeforeFsync]
+        .into_iter()
+        .for_each(assert_direct_records_get_lost);
 }
 
 #[test]
 fn equal_seeds_give_equal_messages() {
-    assert_eq!(run_random_faults(1), run_random_faults(1));
-    assert_ne!(run_random_faults(1), run_random_faults(2));
+    for path in [CommitPath::Leader, CommitPath::Direct] {
+        assert_eq!(run_random_faults(1, path), run_random_faults(1, path));
+        assert_ne!(run_random_faults(1, path), run_random_faults(2, path));
+    }
 }

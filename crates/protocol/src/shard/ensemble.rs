@@ -1,0 +1,71 @@
+//! The replicas that acknowledge a shard's direct commits, and the rules by which their answers add up.
+//!
+//! An owner sends a commit record to every replica, which stores it in its commit buffer. The record is durable once a
+//! quorum of one ensemble has acknowledged it. The leader moves it into the Raft log later.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::Ownership;
+use crate::control::NodeId;
+
+/// Identifies a replica's commit buffer. Random, and replaced whenever the buffer may have lost a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BufferId(pub u64);
+
+/// A sole replica is the leader, so a direct commit would save nothing.
+pub const MIN_MEMBER_COUNT: usize = 2;
+
+pub type Members = BTreeMap<NodeId, BufferId>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ensemble {
+    /// Unique in the shard.
+    pub id: u64,
+    pub members: Members,
+}
+
+impl Ensemble {
+    pub fn get_quorum(&self) -> Quorum {
+        Quorum { ensemble_id: self.id, vote_count: self.members.len() / 2 + 1 }
+    }
+
+    /// Whether the buffers in `reports` hold every acknowledged record between them: those that are provably intact
+    /// intersect every quorum, or all members have reported, of which at most one may have lost its data.
+    pub fn is_covered_by(&self, reports: &Members) -> bool {
+        let intact_count = self.members.iter().filter(|(node, id)| reports.get(node) == Some(id)).count();
+        intact_count + self.get_quorum().vote_count > self.members.len()
+            || self.members.keys().all(|node| reports.contains_key(node))
+    }
+}
+
+/// Votes add up only if they name the same quorum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quorum {
+    pub ensemble_id: u64,
+    pub vote_count: usize,
+}
+
+/// One replica's answer to a batch of direct commits or epoch checks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Votes {
+    /// For each call, whether the replica acknowledges it. A refusal says nothing about the call's outcome.
+    Cast { quorum: Quorum, is_acknowledged: Vec<bool> },
+    /// The replica is not a member of an open ensemble just now.
+    Abstained,
+    /// The shard has no ensemble, so its commits go through the leader.
+    NoEnsemble,
+}
+
+/// A leader's decision about direct commits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EnsembleCommand {
+    /// The members acknowledge nothing more.
+    Close,
+    /// Opens the next ensemble, or none if there are no members. The log holds every record that the last one
+    /// acknowledged.
+    Replace(Members),
+    /// Ends a sealed epoch. The log holds every record of it that was acknowledged.
+    EndSealedEpoch(Ownership),
+}

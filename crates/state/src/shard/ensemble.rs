@@ -1,0 +1,123 @@
+//! What the log decides about direct commits: who acknowledges them, and when an epoch may end.
+//!
+//! While there is an ensemble, an acknowledged record may be missing from the log. So an epoch ends in two steps: it is
+//! sealed, after which replicas acknowledge none of its records, and it ends once the leader has collected them.
+
+use std::collections::BTreeMap;
+
+use quirelog_faults::{Defect, has_defect};
+use quirelog_format::{CommitRecord, DatabaseState, get_generation};
+use quirelog_protocol::shard::{Ensemble, EnsembleCommand, Ownership, RecordId, Rejection, get_record_charge};
+use serde::{Deserialize, Serialize};
+
+use super::ShardMachine;
+use super::session::Session;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectCommits {
+    pub ensemble: Option<Ensemble>,
+    pub is_closing: bool,
+    pub seals: BTreeMap<Ownership, Ending>,
+}
+
+/// What happens to a sealed epoch once its records are in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Close,
+    Delete,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EpochStatus {
+    /// This replica has not applied the open yet.
+    Unknown,
+    Current {
+        state: DatabaseState,
+        is_sealed: bool,
+    },
+    Ended,
+}
+
+impl ShardMachine {
+    pub fn get_direct_commits(&self) -> &DirectCommits {
+        &self.direct_commits
+    }
+
+    pub fn get_epoch_status(&self, ownership: Ownership) -> EpochStatus {
+        match self.sessions.get(&ownership.uid) {
+            Some(session) if session.epoch == ownership.epoch && session.owner.is_some() => EpochStatus::Current {
+                state: session.state,
+                is_sealed: self.direct_commits.seals.contains_key(&ownership),
+            },
+            _ if ownership.epoch.0 > self.header.last_sequence => EpochStatus::Unknown,
+            _ => EpochStatus::Ended,
+        }
+    }
+
+    /// Whether the owner of the record's session holds enough credit for it.
+    pub fn has_credit_for(&self, record: &CommitRecord) -> bool {
+        let budget = &self.header.budget;
+        self.sessions.get(&record.uid).and_then(|session| session.owner).is_some_and(|owner| {
+            budget.get_balance_bytes((owner.server, budget.get_class(&record.state))) >= get_record_charge(record)
+        })
+    }
+
+    /// Whether the log should hold the acknowledged `record` and does not. A forced recovery accepts every loss.
+    pub fn lacks_record(&self, RecordId { ownership, lsn }: RecordId) -> bool {
+        get_generation(ownership.epoch.0) >= get_generation(self.header.last_sequence)
+            && match self.get_epoch_status(ownership) {
+                EpochStatus::Unknown => true,
+                EpochStatus::Current { state, .. } => state.lsn < lsn,
+                EpochStatus::Ended => self.find_ended_epoch(ownership).is_some_and(|ended| ended.last_lsn < lsn),
+            }
+    }
+
+    /// Succeeds if the epoch has ended or can end at once. Otherwise seals it.
+    pub(super) fn seal_epoch(&mut self, ownership: Ownership, ending: Ending) -> Result<(), Rejection> {
+        // No replica acknowledges a session's first record.
+        if !self.find_owned_session(ownership).is_ok_and(Session::is_visible) {
+            return Ok(());
+        }
+        let direct_commits = &mut self.direct_commits;
+        let is_sealed = direct_commits.seals.contains_key(&ownership);
+        if (direct_commits.ensemble.is_none() && !is_sealed) || has_defect(Defect::EndEpochWithoutSeal) {
+            return Ok(());
+        }
+        direct_commits.seals.entry(ownership).or_insert(ending);
+        self.unflushed.has_direct_commits = true;
+        Err(Rejection::EpochEnding)
+    }
+
+    pub(super) fn change_ensemble(&mut self, command: EnsembleCommand) {
+        self.unflushed.has_direct_commits = true;
+        match command {
+            EnsembleCommand::Close => self.direct_commits.is_closing = self.direct_commits.ensemble.is_some(),
+            EnsembleCommand::Replace(members) => {
+                let id = self.header.allocate_sequence();
+                self.direct_commits.ensemble = (!members.is_empty()).then_some(Ensemble { id, members });
+                self.direct_commits.is_closing = false;
+            }
+            EnsembleCommand::EndSealedEpoch(ownership) => {
+                if let Some(ending) = self.direct_commits.seals.remove(&ownership) {
+                    self.end_epoch(ownership, ending);
+                }
+            }
+        }
+    }
+
+    /// For a forced recovery: the other members are lost, so no record can be collected any more.
+    pub(super) fn dissolve_ensemble(&mut self) {
+        self.unflushed.has_direct_commits = true;
+        for (ownership, ending) in std::mem::take(&mut self.direct_commits).seals {
+            self.end_epoch(ownership, ending);
+        }
+    }
+
+    fn end_epoch(&mut self, ownership: Ownership, ending: Ending) {
+        match ending {
+            Ending::Close => self.close_session(ownership),
+            // The repeated command gets the reply.
+            Ending::Delete => drop(self.delete_with_tombstone(ownership)),
+        }
+    }
+}

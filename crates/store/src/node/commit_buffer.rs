@@ -1,0 +1,273 @@
+//! The commit records that a replica has received from their owners and has not yet applied from the Raft log.
+//!
+//! The buffer is stored as a log of its own beside the group's Raft log, and shares its fsyncs. A record leaves it once
+//! the replica has applied it or the end of its epoch. A record that lacks its predecessor was never acknowledged, so
+//! it may also expire.
+
+use std::collections::BTreeMap;
+
+use quirelog_faults::{Defect, has_defect};
+use quirelog_format::{CommitRecord, DatabaseState, Lsn};
+use quirelog_protocol::codec::{decode_message, encode_message};
+use quirelog_protocol::shard::{BufferId, Ownership, RecordId, get_record_charge};
+use quirelog_state::{EpochStatus, ShardMachine, validate_record};
+use serde::{Deserialize, Serialize};
+
+use super::config::to_ticks;
+use super::context::Context;
+use super::record::{LogPosition, decode_record, encode_record};
+use crate::storage::{DiskError, DiskResult, Disks, Entry, GroupId, LogWrite};
+
+/// How long a record may wait for its predecessor, and how long an idle buffer keeps dead entries on disk.
+const EXPIRY_TICKS: u64 = to_ticks(1_000);
+
+/// The last LSN up to which a buffer holds every record of each epoch, in ascending order of the epochs.
+pub type BufferSummary = Vec<(Ownership, Lsn)>;
+
+/// Rewritten with every change to the buffer's log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct BufferRecord {
+    id: BufferId,
+    first_index: u64,
+    next_index: u64,
+}
+
+struct BufferedRecord {
+    record: CommitRecord,
+    /// The entry of the buffer's log that holds it.
+    log_index: u64,
+    received_tick: u64,
+}
+
+/// The buffered records of one epoch.
+#[derive(Default)]
+struct Chain {
+    records: BTreeMap<Lsn, BufferedRecord>,
+    /// The last state that the applied state and the records lead to without a gap.
+    complete_state: DatabaseState,
+    /// The last LSN that this replica has proposed in its current term as the leader.
+    proposed_lsn: Lsn,
+}
+
+impl Chain {
+    fn advance(&mut self, applied_state: DatabaseState) {
+        if applied_state.lsn > self.complete_state.lsn {
+            self.complete_state = applied_state;
+        }
+        while let Some(BufferedRecord { record, .. }) = self.records.get(&self.complete_state.lsn.next())
+            && validate_record(&self.complete_state, record).is_ok()
+        {
+            self.complete_state = record.state;
+        }
+    }
+
+    fn list_records_after(&self, lsn: Lsn) -> impl Iterator<Item = &CommitRecord> {
+        self.records.range(lsn.next()..).map(|(_, buffered)| &buffered.record)
+    }
+}
+
+pub struct CommitBuffer {
+    /// The replica may once have applied its log up to here, and votes only when it has done so again.
+    pub replay_position: LogPosition,
+    log: GroupId,
+    is_stored: bool,
+    record: BufferRecord,
+    chains: BTreeMap<Ownership, Chain>,
+    size_bytes: u64,
+    /// The bytes inserted since the last call of `take_proposals`.
+    unproposed_bytes: u64,
+    /// The first index that is stored. The next write removes the entries from there to `record.first_index`.
+    stored_first_index: u64,
+    /// The sequence number of the last log write, and its tick.
+    write_sequence: u64,
+    write_tick: u64,
+}
+
+impl CommitBuffer {
+    pub fn create(context: &mut Context, group: GroupId) -> Self {
+        Self::from_record(
+            group,
+            BufferRecord { id: BufferId(context.generate_random()), first_index: 1, next_index: 1 },
+        )
+    }
+
+    fn from_record(group: GroupId, record: BufferRecord) -> Self {
+        Self {
+            replay_position: LogPosition::default(),
+            log: group.get_buffer_log(),
+            is_stored: false,
+            record,
+            chains: BTreeMap::new(),
+            size_bytes: 0,
+            unproposed_bytes: 0,
+            stored_first_index: record.first_index,
+            write_sequence: 0,
+            write_tick: 0,
+        }
+    }
+
+    /// Also returns whether every stored record was readable. Blocks on `disks`.
+    pub fn load(disks: &Disks, group: GroupId) -> DiskResult<Option<(Self, bool)>> {
+        let log = group.get_buffer_log();
+        let Some((_, bytes)) = disks.log.read_records()?.into_iter().find(|(id, _)| *id == log) else {
+            return Ok(None);
+        };
+        let (mut buffer, mut is_intact) = (Self::from_record(group, decode_record(&bytes)?), true);
+        buffer.is_stored = true;
+        for index in buffer.record.first_index..buffer.record.next_index {
+            match disks.log.read_entries(log, index..index + 1, 1) {
+                Ok(entries) => {
+                    let records: Vec<CommitRecord> = decode_message(&entries[0].data)
+                        .map_err(|error| DiskError::Incompatible(format!("entry {index} of {log}: {error}")))?;
+                    records.into_iter().for_each(|record| buffer.add_record(record, index, 0));
+                }
+                Err(DiskError::Corrupt(reason)) => {
+                    tracing::error!(%group, index, reason, "cannot read an entry of the commit buffer");
+                    is_intact = false;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Some((buffer, is_intact)))
+    }
+
+    pub fn get_id(&self) -> BufferId {
+        self.record.id
+    }
+
+    pub fn is_stored(&self) -> bool {
+        self.is_stored
+    }
+
+    /// Ends the buffer's membership in every ensemble so far. It keeps the records that it still has.
+    pub fn replace_id(&mut self, context: &mut Context) {
+        if !has_defect(Defect::KeepBufferId) {
+            self.record.id = BufferId(context.generate_random());
+        }
+        if self.log != GroupId::CONTROL.get_buffer_log() {
+            self.write_log(context, Vec::new());
+        }
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    pub fn get_unproposed_bytes(&self) -> u64 {
+        self.unproposed_bytes
+    }
+
+    /// Everything that the buffer holds is durable once the log write with this sequence number is.
+    pub fn get_write_sequence(&self) -> u64 {
+        self.write_sequence
+    }
+
+    pub fn insert_records(&mut self, context: &mut Context, mut records: Vec<CommitRecord>) {
+        records.retain(|record| {
+            self.chains
+                .get(&RecordId::from(record).ownership)
+                .is_none_or(|chain| !chain.records.contains_key(&record.state.lsn))
+        });
+        if records.is_empty() {
+            return;
+        }
+        let index = self.record.next_index;
+        self.record.next_index += 1;
+        self.write_log(context, vec![Entry { index, data: encode_message(&records).into(), ..Default::default() }]);
+        records.into_iter().for_each(|record| self.add_record(record, index, context.tick));
+    }
+
+    fn add_record(&mut self, record: CommitRecord, log_index: u64, received_tick: u64) {
+        let records = &mut self.chains.entry(RecordId::from(&record).ownership).or_default().records;
+        records.entry(record.state.lsn).or_insert_with(|| {
+            self.size_bytes += get_record_charge(&record);
+            self.unproposed_bytes += get_record_charge(&record);
+            BufferedRecord { record, log_index, received_tick }
+        });
+    }
+
+    fn write_log(&mut self, context: &mut Context, entries: Vec<Entry>) {
+        let truncate_before = Some(self.record.first_index).filter(|&index| index > self.stored_first_index);
+        self.stored_first_index = self.record.first_index;
+        let (record, clear) = (encode_record(&self.record), !std::mem::replace(&mut self.is_stored, true));
+        self.write_sequence = context.write_log(LogWrite { group: self.log, clear, entries, truncate_before, record });
+        self.write_tick = context.tick;
+    }
+
+    /// The last LSN that `applied_state` and the buffered records of its epoch reach without a gap.
+    pub fn find_complete_lsn(&mut self, ownership: Ownership, applied_state: DatabaseState) -> Lsn {
+        let Some(chain) = self.chains.get_mut(&ownership) else { return applied_state.lsn };
+        chain.advance(applied_state);
+        chain.complete_state.lsn
+    }
+
+    /// Drops what `machine` has applied or would refuse. `may_expire` is false while the replica has applied less than
+    /// it once had, when an acknowledged record can seem to lack its predecessor.
+    pub fn prune(&mut self, context: &mut Context, machine: &ShardMachine, may_expire: bool) {
+        let mut first_index = self.record.next_index;
+        self.chains.retain(|&ownership, chain| {
+            let applied_lsn = match machine.get_epoch_status(ownership) {
+                EpochStatus::Current { state, .. } => {
+                    chain.advance(state);
+                    state.lsn
+                }
+                EpochStatus::Unknown => Lsn(0),
+                EpochStatus::Ended => Lsn(u64::MAX),
+            };
+            chain.records.retain(|&lsn, buffered| {
+                let has_expired = lsn > chain.complete_state.lsn
+                    && may_expire
+                    && context.tick - buffered.received_tick >= EXPIRY_TICKS;
+                let is_needed = lsn > applied_lsn && !has_expired;
+                if is_needed {
+                    first_index = first_index.min(buffered.log_index);
+                } else {
+                    self.size_bytes -= get_record_charge(&buffered.record);
+                }
+                is_needed
+            });
+            !chain.records.is_empty()
+        });
+        self.record.first_index = first_index;
+        if first_index > self.stored_first_index && context.tick - self.write_tick >= EXPIRY_TICKS {
+            self.write_log(context, Vec::new());
+        }
+    }
+
+    /// Returns the records that `machine` will accept in this order, and that this leader has not proposed yet.
+    pub fn take_proposals(&mut self, machine: &ShardMachine) -> Vec<CommitRecord> {
+        self.unproposed_bytes = 0;
+        let mut proposals = Vec::new();
+        for (&ownership, chain) in &mut self.chains {
+            let EpochStatus::Current { state, .. } = machine.get_epoch_status(ownership) else { continue };
+            chain.advance(state);
+            let records = chain.list_records_after(chain.proposed_lsn.max(state.lsn));
+            proposals.extend(records.take_while(|record| record.state.lsn <= chain.complete_state.lsn).cloned());
+            chain.proposed_lsn = chain.complete_state.lsn;
+        }
+        proposals
+    }
+
+    /// The proposals of an earlier term may have been dropped.
+    pub fn reset_proposals(&mut self) {
+        self.chains.values_mut().for_each(|chain| chain.proposed_lsn = Lsn(0));
+    }
+
+    pub fn create_summary(&self) -> BufferSummary {
+        self.chains.iter().map(|(&ownership, chain)| (ownership, chain.complete_state.lsn)).collect()
+    }
+
+    /// The records that neither `summary` nor `machine` covers.
+    pub fn list_records_beyond(&self, summary: &BufferSummary, machine: Option<&ShardMachine>) -> Vec<CommitRecord> {
+        let chains = self.chains.iter().filter_map(|(ownership, chain)| {
+            let applied_lsn = match machine.map(|machine| machine.get_epoch_status(*ownership)) {
+                Some(EpochStatus::Ended) => return None,
+                Some(EpochStatus::Current { state, .. }) => state.lsn,
+                Some(EpochStatus::Unknown) | None => Lsn(0),
+            };
+            let index = summary.binary_search_by_key(ownership, |(ownership, _)| *ownership);
+            Some(chain.list_records_after(index.map_or(Lsn(0), |index| summary[index].1).max(applied_lsn)))
+        });
+        chains.flatten().cloned().collect()
+    }
+}

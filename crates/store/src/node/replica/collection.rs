@@ -1,0 +1,358 @@
+//! The leader's side of direct commits: it moves buffered records into the log, and chooses the ensemble.
+//!
+//! A *collection* asks the replicas for the records that the leader lacks. Once their reports cover the ensemble, the
+//! leader holds every record that was acknowledged before the collection began, and all that ever will be for an epoch
+//! that was sealed, or an ensemble that was closed, by then. It proposes them, and then what was waiting for them.
+
+use std::collections::BTreeMap;
+
+use quirelog_faults::{Defect, has_defect};
+use quirelog_protocol::control::NodeId;
+use quirelog_protocol::envelope::CommandBatch;
+use quirelog_protocol::shard::{
+    BufferId, Command, EnsembleCommand, KnownHistory, MIN_MEMBER_COUNT, Members, Query, RecordId, WriterId,
+};
+use quirelog_state::DirectCommits;
+
+use super::Replica;
+use crate::node::Responder;
+use crate::node::context::Context;
+use crate::node::machine::Machine;
+use crate::node::message::{BufferReport, CollectionId, CollectionRequest, MemberMessage};
+
+/// Buffered records are proposed on every tick, and sooner once there are this many bytes of them. Larger entries
+/// delay the votes that share their thread and their fsync.
+const PROPOSAL_BYTES: u64 = 32 << 10;
+const MAX_RECORD_BYTES_PER_ENTRY: usize = 1 << 20;
+
+/// A request whose answer may depend on acknowledged records.
+pub enum HeldRequest {
+    Commands(CommandBatch, Responder),
+    Queries(Vec<Query>, Responder),
+}
+
+struct Collection {
+    sequence: u64,
+    /// The leader's applied index and state at the start.
+    start_index: u64,
+    direct_commits: DirectCommits,
+    reports: Members,
+    requests: Vec<HeldRequest>,
+}
+
+#[derive(Default)]
+pub struct Collector {
+    /// Numbers the entries of buffered records, so that a rollback behind them shows as one behind a client's batch does.
+    writer: WriterId,
+    running: Option<Collection>,
+    /// They arrived after the running collection began.
+    waiting_requests: Vec<HeldRequest>,
+    held_command_bytes: usize,
+    last_sequence: u64,
+    is_due: bool,
+    /// The last index of the entries that change the ensemble or the seals. No collection starts before it is applied.
+    decision_index: u64,
+    /// The buffer that each replica reported last, and the tick of that report.
+    buffers: BTreeMap<NodeId, (BufferId, u64)>,
+    tick_count: u64,
+    /// The commit index that the followers were last sent on purpose.
+    announced_index: u64,
+}
+
+impl Collector {
+    pub fn new(random: u64) -> Self {
+        Self { writer: WriterId::from_random(random), ..Self::default() }
+    }
+
+    pub fn count_requests(&self) -> usize {
+        self.waiting_requests.len() + self.running.as_ref().map_or(0, |collection| collection.requests.len())
+    }
+
+    pub fn get_held_command_bytes(&self) -> usize {
+        self.held_command_bytes
+    }
+
+    pub fn hold_request(&mut self, request: HeldRequest) {
+        if let HeldRequest::Commands(batch, _) = &request {
+            self.held_command_bytes += batch.0.len();
+        }
+        self.waiting_requests.push(request);
+    }
+}
+
+impl Replica {
+    /// Whether the log may lack an acknowledged record. A leader that has not applied its predecessors' entries, or its
+    /// own decisions, cannot tell.
+    fn may_lack_records(&self) -> bool {
+        let (Some(leadership), Some(machine)) = (&self.leadership, self.get_shard_machine()) else { return false };
+        machine.get_direct_commits().ensemble.is_some()
+            || !self.raft.raft.apply_to_current_term()
+            || self.applied.index < leadership.collector.decision_index
+    }
+
+    /// Returns whether `commands` must wait for a collection. If not, the record that they name is proposed first.
+    pub(super) fn prepare_commands(&mut self, commands: &[Command]) -> bool {
+        let known = commands.first().and_then(|command| match command {
+            Command::ExtendHistory { known, .. } => Some(known),
+            _ => None,
+        });
+        self.prepare_request(commands.iter().any(Command::depends_on_commits), known).is_none()
+    }
+
+    /// Returns the index that `queries` must see, or `None` if they must wait for a collection.
+    pub(super) fn prepare_queries(&mut self, queries: &[Query]) -> Option<u64> {
+        let known = queries.first().and_then(|query| match query {
+            Query::CheckHistory(known) => Some(known),
+            _ => None,
+        });
+        self.prepare_request(queries.iter().any(Query::depends_on_commits), known)
+    }
+
+    /// The shard takes the absence of the sender's last acknowledged record for a rollback, so that must be applied first.
+    fn prepare_request(&mut self, depends_on_commits: bool, known: Option<&KnownHistory>) -> Option<u64> {
+        if !self.may_lack_records() {
+            return Some(0);
+        }
+        if depends_on_commits && !has_defect(Defect::SkipCollection) {
+            return None;
+        }
+        let is_unapplied =
+            |record: &RecordId| self.get_shard_machine().is_some_and(|machine| machine.lacks_record(*record));
+        match known.and_then(|known| known.buffered).filter(is_unapplied) {
+            None => Some(0),
+            Some(record) if self.holds_record(record) => {
+                self.propose_buffered_records();
+                Some(self.predict_last_index())
+            }
+            Some(_) => None,
+        }
+    }
+
+    pub(super) fn tick_collector(&mut self, context: &mut Context) {
+        let Some(leadership) = self.leadership.as_mut().filter(|_| self.group.to_shard().is_some()) else { return };
+        leadership.collector.tick_count += 1;
+        if context.is_heartbeat_tick() {
+            // A periodic collection finds the records that never reached the leader, and replaced buffers.
+            leadership.collector.is_due = true;
+            self.request_buffer_reports(context);
+            self.reconcile_ensemble(context);
+        }
+        self.propose_buffered_records();
+    }
+
+    /// Proposes buffered records, and starts or finishes a collection, where that is due.
+    pub(super) fn advance_collector(&mut self, context: &mut Context) {
+        if self.leadership.is_none() || self.group.to_shard().is_none() {
+            return;
+        }
+        self.announce_commit_index();
+        if self.buffer.get_unproposed_bytes() >= PROPOSAL_BYTES {
+            self.propose_buffered_records();
+        }
+        self.finish_collection_if_covered(context);
+        self.start_collection_if_due(context);
+        self.finish_collection_if_covered(context);
+    }
+
+    /// Followers vote by their applied state, so they must not wait for the next append to learn of an open or a seal.
+    fn announce_commit_index(&mut self) {
+        let has_ensemble = self.get_ensemble().is_some();
+        if let Some(leadership) = self.leadership.as_mut().filter(|_| has_ensemble)
+            && std::mem::replace(&mut leadership.collector.announced_index, self.applied.index) < self.applied.index
+        {
+            self.raft.raft.bcast_append();
+        }
+    }
+
+    fn propose_buffered_records(&mut self) {
+        let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else {
+            return;
+        };
+        let mut records = self.buffer.take_proposals(machine).into_iter().peekable();
+        while records.peek().is_some() {
+            let mut size_bytes = 0;
+            let mut commands =
+                vec![Command::ExtendHistory { writer: leadership.collector.writer, known: KnownHistory::default() }];
+            while let Some(record) = records.next_if(|_| size_bytes < MAX_RECORD_BYTES_PER_ENTRY) {
+                size_bytes += record.deltas.len();
+                commands.push(Command::CommitBuffered(record));
+            }
+            leadership.queue_entry(CommandBatch::encode(&commands).0, None);
+        }
+    }
+
+    fn start_collection_if_due(&mut self, context: &mut Context) {
+        let node = self.get_node();
+        let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else {
+            return;
+        };
+        let (collector, direct_commits) = (&mut leadership.collector, machine.get_direct_commits());
+        let is_due = collector.is_due
+            || !collector.waiting_requests.is_empty()
+            || !direct_commits.seals.is_empty()
+            || direct_commits.is_closing;
+        let is_state_current = self.raft.raft.apply_to_current_term() && self.applied.index >= collector.decision_index;
+        if !is_due || !is_state_current || collector.running.is_some() {
+            return;
+        }
+        collector.is_due = false;
+        collector.last_sequence += 1;
+        collector.running = Some(Collection {
+            sequence: collector.last_sequence,
+            start_index: self.applied.index,
+            direct_commits: direct_commits.clone(),
+            reports: Members::from([(node, self.buffer.get_id())]),
+            requests: std::mem::take(&mut collector.waiting_requests),
+        });
+        metrics::counter!("quirelog_store_collections_total").increment(1);
+        self.propose_buffered_records();
+        self.request_buffer_reports(context);
+    }
+
+    /// Asks each replica that has not answered the running collection.
+    fn request_buffer_reports(&mut self, context: &mut Context) {
+        let Some(leadership) = &self.leadership else { return };
+        let Some(collection) = &leadership.collector.running else { return };
+        let members = collection.direct_commits.ensemble.as_ref().map(|ensemble| &ensemble.members);
+        let summary = self.buffer.create_summary();
+        let voters = self.raft.store().membership.voters.iter();
+        for &node in voters.filter(|node| !collection.reports.contains_key(node)) {
+            let request = CollectionRequest {
+                id: CollectionId { term: leadership.term, sequence: collection.sequence },
+                start_index: collection.start_index,
+                member_buffer: members.and_then(|members| members.get(&node).copied()),
+                summary: summary.clone(),
+            };
+            self.send_to_member(context, 0, node, MemberMessage::CollectionRequest(request));
+        }
+    }
+
+    /// A member answers once it has applied what the leader had, seals included. Any other replica answers at once,
+    /// since it votes on nothing in this ensemble.
+    pub(super) fn answer_collection_if_ready(&mut self, context: &mut Context) {
+        let is_ready = |(_, request): &mut (NodeId, CollectionRequest)| {
+            self.applied.index >= request.start_index || request.member_buffer != Some(self.buffer.get_id())
+        };
+        let Some((leader, request)) = self.collection_request.take_if(is_ready) else { return };
+        let report = BufferReport {
+            id: request.id,
+            buffer: self.buffer.get_id(),
+            is_current: self.applied.index >= request.start_index && self.is_caught_up(),
+            records: self.buffer.list_records_beyond(&request.summary, self.get_shard_machine()),
+        };
+        self.send_to_member(context, 0, leader, MemberMessage::BufferReport(report));
+    }
+
+    /// A late report no longer counts, but its records are as good as any.
+    pub(super) fn handle_buffer_report(&mut self, context: &mut Context, from: NodeId, report: BufferReport) {
+        let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.term == report.id.term) else {
+            return;
+        };
+        let collector = &mut leadership.collector;
+        if report.is_current {
+            collector.buffers.insert(from, (report.buffer, context.tick));
+        } else if collector.buffers.get(&from).is_none_or(|(buffer, _)| *buffer != report.buffer) {
+            collector.buffers.insert(from, (report.buffer, 0));
+        }
+        if let Some(collection) = collector.running.as_mut().filter(|running| running.sequence == report.id.sequence) {
+            collection.reports.insert(from, report.buffer);
+        }
+        self.buffer.insert_records(context, report.records);
+    }
+
+    fn finish_collection_if_covered(&mut self, context: &mut Context) {
+        let is_covered = |collection: &mut Collection| {
+            let ensemble = collection.direct_commits.ensemble.as_ref();
+            ensemble.is_none_or(|ensemble| ensemble.is_covered_by(&collection.reports))
+                || has_defect(Defect::CollectFromLeaderOnly)
+        };
+        let Some(leadership) = &mut self.leadership else { return };
+        let Some(Collection { direct_commits, requests, .. }) = leadership.collector.running.take_if(is_covered) else {
+            return;
+        };
+        self.propose_buffered_records();
+        let mut decisions: Vec<_> = direct_commits.seals.into_keys().map(EnsembleCommand::EndSealedEpoch).collect();
+        if direct_commits.is_closing {
+            decisions.push(EnsembleCommand::Replace(self.choose_members(context)));
+        }
+        self.propose_decisions(decisions);
+        let min_index = self.predict_last_index();
+        let Some(leadership) = &mut self.leadership else { return };
+        for request in requests {
+            match request {
+                HeldRequest::Commands(batch, responder) => {
+                    leadership.collector.held_command_bytes -= batch.0.len();
+                    leadership.queue_entry(batch.0, Some(responder));
+                }
+                HeldRequest::Queries(queries, responder) => leadership.queue_read(queries, responder, min_index),
+            }
+        }
+    }
+
+    fn propose_decisions(&mut self, decisions: Vec<EnsembleCommand>) {
+        let index = self.predict_last_index() + 1;
+        let Some(leadership) = self.leadership.as_mut().filter(|_| !decisions.is_empty()) else { return };
+        let commands: Vec<_> = decisions.into_iter().map(Command::Ensemble).collect();
+        leadership.queue_entry(CommandBatch::encode(&commands).0, None);
+        leadership.collector.decision_index = index;
+    }
+
+    /// The voters that the placement keeps and that are alive. A member stays while its buffer is the same, and any
+    /// other replica joins once it keeps up with the log.
+    fn choose_members(&self, context: &Context) -> Members {
+        let (Some(leadership), Some(machine)) = (&self.leadership, self.get_shard_machine()) else {
+            return Members::new();
+        };
+        let (collector, placement) = (&leadership.collector, context.get_placement(self.group));
+        let members = machine.get_direct_commits().ensemble.as_ref().map(|ensemble| &ensemble.members);
+        let choose_buffer = |node: NodeId| {
+            if node == self.get_node() {
+                return Some(self.buffer.get_id());
+            }
+            let is_live =
+                self.is_follower_live(context, node.0) || collector.tick_count < context.config.election_ticks;
+            let member_buffer = members.and_then(|members| members.get(&node).copied()).filter(|_| is_live);
+            let Some(&(buffer, current_tick)) = collector.buffers.get(&node) else { return member_buffer };
+            let keeps_up =
+                is_live && current_tick > 0 && context.tick - current_tick <= 2 * context.config.heartbeat_ticks;
+            (keeps_up || member_buffer == Some(buffer)).then_some(buffer)
+        };
+        let voters = self.raft.store().membership.voters.iter().filter(|voter| placement.contains(voter));
+        let chosen: Members = voters.filter_map(|&node| Some((node, choose_buffer(node)?))).collect();
+        if context.config.has_direct_commits && chosen.len() >= MIN_MEMBER_COUNT { chosen } else { Members::new() }
+    }
+
+    fn reconcile_ensemble(&mut self, context: &Context) {
+        let (Some(leadership), Some(machine)) = (&self.leadership, self.get_shard_machine()) else { return };
+        let direct_commits = machine.get_direct_commits();
+        let is_state_current =
+            self.raft.raft.apply_to_current_term() && self.applied.index >= leadership.collector.decision_index;
+        if !is_state_current || direct_commits.is_closing || context.map.is_none() {
+            return;
+        }
+        let members = self.choose_members(context);
+        let decision = match &direct_commits.ensemble {
+            Some(ensemble) if ensemble.members != members => EnsembleCommand::Close,
+            None if !members.is_empty() => EnsembleCommand::Replace(members.clone()),
+            _ => return,
+        };
+        tracing::info!(group = %self.group, members = ?members.keys(), "changing the ensemble");
+        metrics::counter!("quirelog_store_ensemble_changes_total").increment(1);
+        self.propose_decisions(vec![decision]);
+    }
+
+    /// Whether a collection could do without `node`'s peers, other than this replica.
+    pub(super) fn is_ensemble_within(&self, node: NodeId) -> bool {
+        let ensemble = self.get_ensemble();
+        ensemble.is_none_or(|ensemble| ensemble.members.keys().all(|member| [node, self.get_node()].contains(member)))
+    }
+
+    /// A replica is removed, which deletes its buffer, only once no collection can need it.
+    pub(super) fn is_ensemble_member(&self, node: NodeId) -> bool {
+        let is_deciding = self.leadership.as_ref().is_some_and(|leadership| {
+            !self.raft.raft.apply_to_current_term() || self.applied.index < leadership.collector.decision_index
+        });
+        let ensemble = self.get_ensemble();
+        is_deciding || ensemble.is_some_and(|ensemble| ensemble.members.contains_key(&node))
+    }
+}

@@ -1,0 +1,119 @@
+//! Any replica's answers to an owner that commits, or confirms its epoch, directly with a quorum.
+//!
+//! A vote is a promise to report the record to every later collection, and to have cast it before applying the seal of
+//! its epoch or the close of its ensemble.
+
+use quirelog_faults::{Defect, has_defect};
+use quirelog_format::DatabaseState;
+use quirelog_protocol::envelope::{CommandBatch, ResponseBody};
+use quirelog_protocol::shard::{Command, Ensemble, KnownHistory, Ownership, Quorum, RecordId, Votes};
+use quirelog_state::{EpochStatus, ShardMachine};
+
+use super::Replica;
+use crate::node::Responder;
+use crate::node::context::Context;
+use crate::node::machine::Machine;
+
+impl Replica {
+    pub(super) fn get_shard_machine(&self) -> Option<&ShardMachine> {
+        let Some((Machine::Shard(machine), _)) = &self.state else { return None };
+        Some(machine)
+    }
+
+    pub(super) fn get_ensemble(&self) -> Option<&Ensemble> {
+        self.get_shard_machine()?.get_direct_commits().ensemble.as_ref()
+    }
+
+    /// Whether the replica has applied all that it may have applied before its start, seals included.
+    pub(super) fn has_replayed_log(&self) -> bool {
+        self.applied >= self.buffer.replay_position
+    }
+
+    /// Whether the ensemble, if there is one, names this replica's buffer.
+    pub fn is_in_ensemble(&self) -> bool {
+        let ensemble = self.get_ensemble();
+        ensemble.is_none_or(|ensemble| ensemble.members.get(&self.get_node()) == Some(&self.buffer.get_id()))
+    }
+
+    /// Whether the replica has applied `record`, or holds it and all before it.
+    pub(super) fn holds_record(&mut self, record: RecordId) -> bool {
+        let Some((Machine::Shard(machine), _)) = &self.state else { return false };
+        match machine.get_epoch_status(record.ownership) {
+            EpochStatus::Current { state, .. } => record.lsn <= self.buffer.find_complete_lsn(record.ownership, state),
+            EpochStatus::Unknown | EpochStatus::Ended => !machine.lacks_record(record),
+        }
+    }
+
+    /// A replica that lacks something that the owner knows to be acknowledged is behind, or was rolled back.
+    fn find_quorum(&mut self, known: KnownHistory) -> Result<Quorum, Votes> {
+        let holds_record = known.buffered.is_none_or(|record| self.holds_record(record));
+        let machine = self.get_shard_machine().ok_or(Votes::Abstained)?;
+        let has_history = holds_record && machine.check_history(KnownHistory { buffered: None, ..known }).is_ok();
+        let direct_commits = machine.get_direct_commits();
+        let has_replayed_log = self.has_replayed_log() || has_defect(Defect::VoteDuringReplay);
+        match &direct_commits.ensemble {
+            _ if !has_replayed_log || direct_commits.is_closing || !self.is_in_ensemble() => Err(Votes::Abstained),
+            Some(ensemble) if has_history => Ok(ensemble.get_quorum()),
+            Some(_) => Err(Votes::Abstained),
+            None => Err(Votes::NoEnsemble),
+        }
+    }
+
+    /// A replica that abstains keeps the records too: the leader proposes them, and a later vote needs them.
+    pub fn vote_on_commits(
+        &mut self,
+        context: &mut Context,
+        known: KnownHistory,
+        batch: CommandBatch,
+        responder: Responder,
+    ) {
+        let quorum = self.find_quorum(known);
+        let (Some((Machine::Shard(machine), _)), Ok(commands)) = (&self.state, batch.decode()) else {
+            return responder(ResponseBody::Votes(Votes::Abstained));
+        };
+        let has_room = self.buffer.get_size_bytes() < context.config.max_proposal_bytes as u64;
+        let (mut candidates, mut records) = (Vec::with_capacity(commands.len()), Vec::with_capacity(commands.len()));
+        for command in commands {
+            let Command::Commit(record) = command else { return responder(ResponseBody::Votes(Votes::Abstained)) };
+            let RecordId { ownership, lsn } = RecordId::from(&record);
+            let is_admitted = has_room && quorum != Err(Votes::NoEnsemble) && machine.has_credit_for(&record);
+            let applied_state = find_unsealed_state(machine, ownership).filter(|_| is_admitted);
+            records.extend(applied_state.filter(|state| lsn > state.lsn).map(|_| record));
+            candidates.push(applied_state.map(|state| (ownership, state, lsn)));
+        }
+        self.buffer.insert_records(context, records);
+        let quorum = match quorum {
+            Ok(quorum) => quorum,
+            Err(votes) => return responder(ResponseBody::Votes(votes)),
+        };
+        let is_acknowledged = candidates.into_iter().map(|candidate| {
+            candidate.is_some_and(|(ownership, state, lsn)| lsn <= self.buffer.find_complete_lsn(ownership, state))
+        });
+        let votes = ResponseBody::Votes(Votes::Cast { quorum, is_acknowledged: is_acknowledged.collect() });
+        let sequence = if has_defect(Defect::VoteBeforeFsync) { 0 } else { self.buffer.get_write_sequence() };
+        context.respond_after(sequence, responder, votes);
+    }
+
+    pub fn vote_on_epochs(&mut self, known: KnownHistory, ownerships: Vec<Ownership>) -> Votes {
+        let (quorum, machine) = match (self.find_quorum(known), self.get_shard_machine()) {
+            (Ok(quorum), Some(machine)) => (quorum, machine),
+            (quorum, _) => return quorum.err().unwrap_or(Votes::Abstained),
+        };
+        let is_current = |ownership| find_unsealed_state(machine, ownership).is_some();
+        Votes::Cast { quorum, is_acknowledged: ownerships.into_iter().map(is_current).collect() }
+    }
+
+    pub(super) fn prune_buffer(&mut self, context: &mut Context) {
+        let may_expire = self.has_replayed_log();
+        if let Some((Machine::Shard(machine), _)) = &self.state {
+            self.buffer.prune(context, machine, may_expire);
+        }
+    }
+}
+
+fn find_unsealed_state(machine: &ShardMachine, ownership: Ownership) -> Option<DatabaseState> {
+    match machine.get_epoch_status(ownership) {
+        EpochStatus::Current { state, is_sealed } if !is_sealed || has_defect(Defect::VoteOnSealedEpoch) => Some(state),
+        _ => None,
+    }
+}
