@@ -6,6 +6,7 @@
 mod health;
 mod load;
 mod placement;
+mod returning;
 mod slots;
 mod supervisor;
 
@@ -192,7 +193,7 @@ impl ControlMachine {
         map.servers.insert(server, info);
         self.reassign_slots(map);
         if self.is_starting {
-            let moves = plan_count_moves(map, &self.pinned_slots, usize::MAX);
+            let moves = plan_count_moves(map, |slot| !self.pinned_slots.contains_key(&slot), usize::MAX);
             self.apply_moves(map, &moves);
         }
     }

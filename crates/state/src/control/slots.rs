@@ -63,7 +63,7 @@ struct ServerSlots {
 /// Plans moves that bring slot counts within one of each other, or give a server `max_moves_per_server` slots.
 pub fn plan_count_moves(
     map: &ClusterMap,
-    pinned_slots: &BTreeMap<SlotId, u64>,
+    is_movable: impl Fn(SlotId) -> bool,
     max_moves_per_server: usize,
 ) -> Vec<SlotMove> {
     let shard_count = map.settings.shard_count;
@@ -72,7 +72,7 @@ pub fn plan_count_moves(
         for &slot in &slots {
             let (slot_count, movable_slots) = &mut shards[usize::from(slot.shard(shard_count).0)];
             *slot_count += 1;
-            movable_slots.extend((!pinned_slots.contains_key(&slot)).then_some(slot));
+            movable_slots.extend(is_movable(slot).then_some(slot));
         }
         ServerSlots { server, slot_count: slots.len(), received_count: 0, shards }
     };

@@ -12,6 +12,7 @@ use quirelog_protocol::control::{ControlCommand, NodeId, ServerHealth, ServerId,
 use super::ControlMachine;
 use super::health::HealthMonitor;
 use super::load::LoadBalancer;
+use super::returning::FormerOwners;
 use super::slots::plan_count_moves;
 
 /// A longer gap between ticks means that the leader was paused.
@@ -59,6 +60,7 @@ pub struct ControlSupervisor {
     /// The number of servers, and when it last changed.
     membership: (usize, u64),
     next_rebalance_ms: u64,
+    former_owners: FormerOwners,
     load_balancer: LoadBalancer,
     health_monitor: HealthMonitor,
     recent_proposals: Vec<(u64, ControlCommand)>,
@@ -75,6 +77,7 @@ impl ControlSupervisor {
             pin_start_times_ms: BTreeMap::new(),
             membership: (0, 0),
             next_rebalance_ms: 0,
+            former_owners: FormerOwners::default(),
             load_balancer: LoadBalancer::new(),
             health_monitor: HealthMonitor::new(config.server_timeout_ms.saturating_mul(2)),
             recent_proposals: Vec::new(),
@@ -191,6 +194,7 @@ impl ControlSupervisor {
     }
 
     fn rebalance_slots(&mut self, now_ms: u64, machine: &ControlMachine, commands: &mut Vec<ControlCommand>) {
+        self.former_owners.observe_map(now_ms, &machine.map);
         let server_count = machine.map.servers.values().filter(|info| !info.is_draining).count();
         if server_count != self.membership.0 {
             self.membership = (server_count, now_ms);
@@ -208,7 +212,11 @@ impl ControlSupervisor {
         }
         self.next_rebalance_ms = now_ms + REBALANCE_INTERVAL_MS;
         let max_moves_per_server = usize::from(SLOT_COUNT).div_ceil(server_count * JOIN_ROUND_COUNT);
-        let mut moves = plan_count_moves(&machine.map, &machine.pinned_slots, max_moves_per_server);
+        let mut moves = self.former_owners.plan_moves(now_ms, machine, max_moves_per_server);
+        if moves.is_empty() {
+            let is_movable = |slot| !machine.pinned_slots.contains_key(&slot);
+            moves = plan_count_moves(&machine.map, is_movable, max_moves_per_server);
+        }
         if moves.is_empty() {
             moves = self.load_balancer.plan_moves(machine);
         }

@@ -11,6 +11,7 @@ use rand_distr::{Distribution, Poisson};
 use crate::fixture::{SETTINGS, assert_invalid};
 
 const SHARD_COUNT: u16 = 8;
+const RESTARTED_ID_OFFSET: u64 = 1_000;
 
 pub fn create_server_info(server: u64) -> ServerInfo {
     ServerInfo { name: format!("server-{server}"), url: String::new(), is_draining: false }
@@ -311,4 +312,72 @@ fn control_machine_loads_what_it_flushed() {
     let mut storage = MemoryStorage::default();
     storage.write_changes(cluster.machine.flush());
     assert_eq!(ControlMachine::load(&storage).unwrap().unwrap(), cluster.machine);
+}
+
+impl Cluster {
+    /// Starts the process named after `server` again, with a new id.
+    fn restart_server(&mut self, server: u64) {
+        self.live_servers.insert(server + RESTARTED_ID_OFFSET, create_server_info(server));
+    }
+
+    fn kill_server(&mut self, server: u64) {
+        self.live_servers.remove(&server);
+        self.supervisor.record_disconnect(ServerId(server));
+        self.run_for(100);
+    }
+
+    fn list_owner_names(&self) -> Vec<String> {
+        let map = self.get_map();
+        map.slots.iter().map(|assignment| map.servers[&assignment.server.unwrap()].name.clone()).collect()
+    }
+}
+
+#[test]
+fn rolling_restart_gives_each_server_its_slots_back() {
+    let mut cluster = Cluster::start(5);
+    cluster.run_for(6_000);
+    let expected_names = cluster.list_owner_names();
+    for server in 0..5 {
+        cluster.live_servers.get_mut(&server).unwrap().is_draining = server % 2 == 0;
+        cluster.run_for(1_000);
+        cluster.kill_server(server);
+        cluster.restart_server(server);
+        // The next one stops before this one has all of its slots.
+        cluster.run_for(4_000);
+    }
+    cluster.run_for(20_000);
+    assert!(cluster.list_owner_names() == expected_names);
+}
+
+#[test]
+fn restart_of_all_servers_gives_each_its_slots_back() {
+    for start_interval_ms in [300, 30_000] {
+        let mut cluster = Cluster::start(4);
+        cluster.run_for(6_000);
+        let expected_names = cluster.list_owner_names();
+        (0..4).for_each(|server| cluster.kill_server(server));
+        for server in [2, 0, 3, 1] {
+            cluster.restart_server(server);
+            cluster.run_for(start_interval_ms);
+        }
+        cluster.run_for(2_000);
+        assert!(cluster.list_owner_names() == expected_names, "start_interval_ms {start_interval_ms}");
+    }
+}
+
+#[test]
+fn server_that_returns_to_a_larger_cluster_gets_only_its_share() {
+    let mut cluster = Cluster::start(2);
+    cluster.run_for(6_000);
+    let former_slots = BTreeSet::from_iter(cluster.get_slots(0));
+    cluster.kill_server(0);
+    cluster.live_servers.extend([2, 3].map(|server| (server, create_server_info(server))));
+    cluster.run_for(20_000);
+    cluster.restart_server(0);
+    cluster.run_for(20_000);
+    cluster.assert_balanced();
+    assert!(cluster.get_slots(RESTARTED_ID_OFFSET).iter().all(|slot| former_slots.contains(slot)));
+    let map = cluster.get_map();
+    cluster.run_for(10_000);
+    assert_eq!(cluster.get_map(), map);
 }
