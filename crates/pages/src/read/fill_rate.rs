@@ -19,11 +19,14 @@ const SHARE_STEP: f64 = 1.0 / 16.0;
 /// Weights of one sample in the recent latency and in the long-term one, whose minimum is the baseline.
 const RECENT_WEIGHT: f64 = 1.0 / 8.0;
 const LONG_TERM_WEIGHT: f64 = 1.0 / 32.0;
-/// Bulk storage is slow if the recent latency exceeds this factor of the baseline, plus the margin.
-const SLOW_FACTOR: f64 = 1.5;
-const SLOW_MARGIN_S: f64 = 0.010;
-/// A latency that stays high becomes the baseline: this doubles it in half an hour of filling.
-const BASELINE_GROWTH_PER_S: f64 = 1.0004;
+/// Bulk storage is slow if the recent latency exceeds this factor of the baseline.
+const SLOW_FACTOR: f64 = 1.8;
+/// The usual latency of S3. Below it, a ratio of latencies says more about scheduling than about bulk storage.
+const MIN_BASELINE_S: f64 = 0.025;
+/// A latency that stays high although filling has all but stopped has another cause. The baseline then follows it,
+/// up to a limit above which bulk storage is impaired and steps need all of it.
+const BASELINE_GROWTH_PER_S: f64 = 1.03;
+const MAX_GROWN_BASELINE_S: f64 = 0.125;
 
 pub(super) struct FillRate {
     cluster_bytes_per_s: f64,
@@ -71,7 +74,7 @@ impl FillRate {
         self.long_term_latency_s = move_mean(self.long_term_latency_s, LONG_TERM_WEIGHT);
         // The mean of the first few samples may be far too low to keep as a minimum.
         if self.sample_count * RECENT_WEIGHT <= 2.0 || self.long_term_latency_s < self.baseline_latency_s {
-            self.baseline_latency_s = self.long_term_latency_s;
+            self.baseline_latency_s = self.long_term_latency_s.max(MIN_BASELINE_S);
         }
     }
 
@@ -79,16 +82,58 @@ impl FillRate {
     pub fn update_bytes_per_s(&mut self, now: Instant) -> f64 {
         let elapsed = now - self.adjusted_at;
         if elapsed >= ADJUSTMENT_INTERVAL {
-            let is_slow = self.recent_latency_s > SLOW_FACTOR * self.baseline_latency_s + SLOW_MARGIN_S;
+            let is_slow = self.recent_latency_s > SLOW_FACTOR * self.baseline_latency_s;
             self.share = if std::mem::take(&mut self.has_failed) || is_slow {
                 self.share / 2.0
             } else {
                 self.share + SHARE_STEP.min(self.share)
             };
             self.share = self.share.clamp(MIN_SHARE, if elapsed > IDLE_TIME { INITIAL_SHARE } else { 1.0 });
-            self.baseline_latency_s *= BASELINE_GROWTH_PER_S.powf(elapsed.min(IDLE_TIME).as_secs_f64());
+            if self.share == MIN_SHARE && self.baseline_latency_s < MAX_GROWN_BASELINE_S {
+                let growth = BASELINE_GROWTH_PER_S.powf(elapsed.as_secs_f64());
+                self.baseline_latency_s = (growth * self.baseline_latency_s).min(MAX_GROWN_BASELINE_S);
+            }
             self.adjusted_at = now;
         }
         self.share * (self.cluster_bytes_per_s / self.server_count as f64).min(MAX_PROCESS_BYTES_PER_S)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs `seconds` of filling at the latency that `get_latency_ms` gives for the rate, and returns the mean share.
+    fn simulate(rate: &mut FillRate, seconds: u32, get_latency_ms: impl Fn(f64) -> f64) -> f64 {
+        let run_second = |_| {
+            let latency = Duration::from_secs_f64(get_latency_ms(rate.share) / 1000.0);
+            (0..8).for_each(|_| rate.record_latency(latency));
+            rate.update_bytes_per_s(rate.adjusted_at + ADJUSTMENT_INTERVAL) / MAX_PROCESS_BYTES_PER_S
+        };
+        (0..seconds).map(run_second).sum::<f64>() / f64::from(seconds)
+    }
+
+    fn start_at_full_rate(latency_ms: f64) -> FillRate {
+        let mut rate = FillRate::new(u64::MAX, Instant::now());
+        simulate(&mut rate, 20, |_| latency_ms);
+        assert_eq!(rate.share, 1.0);
+        rate
+    }
+
+    #[test]
+    fn rate_stays_below_the_capacity_of_a_congested_link() {
+        let mut rate = start_at_full_rate(30.0);
+        let mean_share = simulate(&mut rate, 3_600, |share| if share > 0.4 { 100.0 } else { 30.0 });
+        assert!((0.2..0.4).contains(&mean_share), "{mean_share}");
+    }
+
+    #[test]
+    fn rate_recovers_from_a_lasting_rise_in_latency_unless_bulk_storage_is_impaired() {
+        for (initial_ms, later_ms, expected_share) in [(1.0, 30.0, 1.0), (30.0, 90.0, 1.0), (30.0, 2_000.0, MIN_SHARE)]
+        {
+            let mut rate = start_at_full_rate(initial_ms);
+            simulate(&mut rate, 60, |_| later_ms);
+            assert_eq!(simulate(&mut rate, 600, |_| later_ms), expected_share, "{initial_ms} to {later_ms} ms");
+        }
     }
 }
