@@ -50,6 +50,8 @@ pub struct SessionStatus {
     pub size_bytes: u64,
     pub hot_bytes: u64,
     pub bulk_bytes: u64,
+    /// The part of `bulk_bytes` that is not on the owner's disk. `None` if the owner did not report it.
+    pub uncached_bytes: Option<u64>,
 }
 
 /// Which serving process owns each slot.

@@ -27,6 +27,8 @@ const MAP_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(500);
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long the reply to a delete waits for this process to read the tombstone.
 const TOMBSTONE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a session's status waits for the owner to report its local copy.
+const OWNER_STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// An engine and its workflow runtime, as a member of the cluster.
 pub struct Router {
@@ -51,7 +53,7 @@ impl Router {
     pub async fn call_session(&self, request: &SessionRequest) -> Result<Response> {
         // These routes read the shard or a pin, which any process can do.
         match request.route {
-            Route::GetSession => sessions::get_status(&self.engine, request).boxed().await,
+            Route::GetSession => self.route_status(request).boxed().await,
             Route::ExportDatabase => database::export_database(&self.engine, request).boxed().await,
             Route::MoveSession => sessions::move_session(&self.engine, request).boxed().await,
             Route::CloneSession => self.route_to_owner(&database::build_copy_request(request)?).boxed().await,
@@ -76,6 +78,18 @@ impl Router {
             return Err(Error::ownership_lost(format!("this process does not hold slot assignment {version}")));
         }
         self.serve_on_owner(request).await
+    }
+
+    /// Only the owner knows the state of its local copy. If it does not answer, the status omits that.
+    async fn route_status(&self, request: &SessionRequest) -> Result<Response> {
+        let status = sessions::fetch_status(&self.engine, &request.session).await?;
+        if sessions::count_uncached_bytes(&self.engine, &status).is_none() {
+            let assignment = self.engine.membership.get_routes().get_assignment(&request.session);
+            if let Ok(Ok(response)) = timeout(OWNER_STATUS_TIMEOUT, self.forward_to_owner(request, assignment)).await {
+                return Ok(response);
+            }
+        }
+        Ok(sessions::build_status_response(&self.engine, &status))
     }
 
     /// A refusal would consume the upload, so the first attempt must know of every earlier delete.
@@ -152,6 +166,7 @@ impl Router {
         let run_maintenance = |maintenance| sessions::run_maintenance(&self.engine, request, maintenance).boxed();
         let handler = match request.route {
             Route::Transact => return transactions::run_transaction(&self.engine, request).await,
+            Route::GetSession => sessions::get_status(&self.engine, request).boxed(),
             Route::Query => transactions::run_query(&self.engine, request).boxed(),
             Route::ListJournal => transactions::list_journal(&self.engine, request).boxed(),
             Route::ImportDatabase => database::import_database(&self.engine, request).boxed(),

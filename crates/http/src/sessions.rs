@@ -24,10 +24,22 @@ use super::{Response, SessionRequest, build_json_response};
 use crate::security::SessionPrefix;
 
 pub async fn get_status(engine: &Engine, request: &SessionRequest) -> Result<Response> {
-    Ok(build_json_response(&describe_session(engine, &fetch_status(engine, &request.session).await?)))
+    Ok(build_status_response(engine, &fetch_status(engine, &request.session).await?))
 }
 
-async fn fetch_status(engine: &Engine, session: &SessionId) -> Result<SessionStatus> {
+pub fn build_status_response(engine: &Engine, status: &SessionStatus) -> Response {
+    build_json_response(&describe_session(engine, status))
+}
+
+/// The bytes that the session's owner would have to read from bulk storage, if this process knows them.
+pub fn count_uncached_bytes(engine: &Engine, status: &SessionStatus) -> Option<u64> {
+    let is_owner =
+        engine.membership.get_routes().get_assignment(&status.session).server == Some(engine.membership.server);
+    let is_known = is_owner || status.manifest.packs.iter().all(|pack| pack.tier == Tier::Hot);
+    is_known.then(|| engine.pages.pack_store().count_uncached_bulk_bytes(status.uid, &status.manifest))
+}
+
+pub async fn fetch_status(engine: &Engine, session: &SessionId) -> Result<SessionStatus> {
     let reply = engine.store.query(engine.find_shard(session), Query::GetSession(session.clone())).await;
     match reply.map_err(Error::from) {
         Ok(Reply::Status(status)) if status.state.lsn != Lsn(0) => Ok(*status),
@@ -48,6 +60,7 @@ fn describe_session(engine: &Engine, status: &SessionStatus) -> Value {
         "size_bytes": status.state.size_bytes(),
         "hot_bytes": status.hot_bytes,
         "bulk_bytes": status.bulk_bytes,
+        "uncached_bytes": count_uncached_bytes(engine, status),
         "tail_bytes": status.tail_bytes,
         "checkpoint_lsn": status.manifest.state.lsn,
         "hot_pack_count": count_packs(Tier::Hot),
@@ -137,7 +150,7 @@ pub async fn move_session(engine: &Engine, request: &SessionRequest) -> Result<R
     find_server(engine, &server_name)?;
     let status = fetch_status(engine, &request.session).await?;
     change_cluster(engine, ControlCommand::MoveSlot { slot: request.session.slot(), server_name }).await?;
-    Ok(build_json_response(&describe_session(engine, &status)))
+    Ok(build_status_response(engine, &status))
 }
 
 #[derive(Clone, Copy)]

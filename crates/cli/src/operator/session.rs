@@ -25,6 +25,7 @@ const STATUS_FIELDS: &[&str] = &[
     "lsn",
     "checkpoint_lsn",
     "size_bytes",
+    "uncached_bytes",
     "slot",
     "shard",
     "wake_at",

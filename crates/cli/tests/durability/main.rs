@@ -11,6 +11,7 @@ mod forced_recovery;
 mod history;
 mod identity;
 mod ledger;
+mod local_copy;
 mod membership;
 mod nodes;
 mod old_disks;

@@ -181,7 +181,7 @@ fn describe_results(generator: &mut SchemaGenerator) -> Schema {
 fn describe_status() -> Schema {
     describe_object(json!({
         "id": "string", "uid": "string", "owner": ["string", "null"], "epoch": "integer", "lsn": "integer",
-        "checkpoint_lsn": "integer",
+        "checkpoint_lsn": "integer", "uncached_bytes": ["integer", "null"],
         "size_bytes": "integer", "hot_bytes": "integer", "bulk_bytes": "integer", "tail_bytes": "integer",
         "hot_pack_count": "integer", "bulk_pack_count": "integer", "slot": "integer", "shard": "integer",
         "wake_at": ["string", "null"], "paused_workflow_count": "integer", "failed_workflow_count": "integer",
