@@ -18,6 +18,12 @@ pub(crate) fn spawn_cancellable<T: Send + 'static, E: Send + 'static>(
     TaskHandle(AbortOnDropHandle::new(tokio::spawn(future)))
 }
 
+impl<T, E> TaskHandle<T, E> {
+    pub fn is_finished(&self) -> bool {
+        self.0.is_finished()
+    }
+}
+
 impl<T, E: From<PackError>> Future for TaskHandle<T, E> {
     type Output = Result<T, E>;
 

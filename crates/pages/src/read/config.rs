@@ -20,8 +20,8 @@ pub struct ReadConfig {
     pub scan_request_bytes: u32,
     /// Limit on the stored bytes that one scan has requested and not yet consumed.
     pub scan_read_ahead_bytes: u64,
-    /// The same limit for all scans together. It excludes the first two units of each scan, and the few that
-    /// are decompressed for its consumer.
+    /// Memory for the read-ahead of all scans together, stored or decompressed. Once it is used up, each scan continues
+    /// with about three times `scan_request_bytes`.
     pub total_read_ahead_bytes: u64,
     /// A session's local copy is filled once it has missed this many pages in bulk storage.
     pub fill_min_miss_count: u64,

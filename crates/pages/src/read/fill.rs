@@ -189,14 +189,9 @@ impl SessionProgress {
     /// the last are absent.
     fn take_blocks(&mut self, pack: &Pack, index: &PackIndex, request_bytes: u64) -> Option<Range<u32>> {
         let progress = self.packs.iter_mut().find(|progress| progress.pack.info.id == pack.info.id)?;
-        let unrequested = 0..std::mem::take(&mut progress.end_block_index).min(index.block_count());
-        let mut absent = unrequested.rev().filter(|&block_index| !pack.is_block_on_disk(block_index));
-        let last = absent.next()?;
-        let fits = |&first: &u32| {
-            let range = index.get_byte_range(first..last + 1);
-            range.end - range.start <= request_bytes
-        };
-        progress.end_block_index = absent.take_while(fits).last().unwrap_or(last);
-        Some(progress.end_block_index..last + 1)
+        let end_block_index = std::mem::take(&mut progress.end_block_index).min(index.block_count());
+        let blocks = pack.find_absent_blocks(index, end_block_index, request_bytes)?;
+        progress.end_block_index = blocks.start;
+        Some(blocks)
     }
 }

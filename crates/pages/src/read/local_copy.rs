@@ -32,6 +32,22 @@ impl Pack {
         self.local_copy.as_ref().is_some_and(|local_copy| local_copy.contains_block(block_index))
     }
 
+    /// Returns the highest blocks below `end_block_index` whose first and last are not on disk, about `request_bytes` of them.
+    pub fn find_absent_blocks(
+        &self,
+        index: &PackIndex,
+        end_block_index: u32,
+        request_bytes: u64,
+    ) -> Option<Range<u32>> {
+        let mut absent = (0..end_block_index).rev().filter(|&block_index| !self.is_block_on_disk(block_index));
+        let last = absent.next()?;
+        let fits = |&first: &u32| {
+            let range = index.get_byte_range(first..last + 1);
+            range.end - range.start <= request_bytes
+        };
+        Some(absent.take_while(fits).last().unwrap_or(last)..last + 1)
+    }
+
     /// Downloads `blocks` to the disk cache, and returns whether it stored them. At `Priority::Prefetch` they take only
     /// free room.
     pub async fn save_blocks(

@@ -4,6 +4,7 @@
 
 mod bulk_pack_writer;
 mod config;
+mod download;
 mod fill;
 mod fill_rate;
 mod local_copy;
@@ -13,6 +14,7 @@ mod pack_set;
 mod pack_store;
 mod page_stream;
 mod read_ahead;
+mod read_ahead_budget;
 mod scan_reader;
 
 pub use bulk_pack_writer::BulkPackWriter;
@@ -20,7 +22,9 @@ pub use config::ReadConfig;
 pub use fill::FillRequest;
 pub use pack_set::PackSet;
 pub use pack_store::PackStore;
+pub(crate) use page_stream::BatchRead;
 pub use page_stream::PageSelection;
+pub(crate) use read_ahead::PageBatch;
 pub use scan_reader::ScanReader;
 
 pub use crate::bulk::PackError;

@@ -26,7 +26,7 @@ pub struct PackSet(pub(super) Arc<Contents>);
 
 pub(super) struct Contents {
     pub store: PackStore,
-    uid: SessionUid,
+    pub uid: SessionUid,
     manifest: Manifest,
     /// In the manifest's order, oldest first.
     pub packs: Vec<Arc<Pack>>,

@@ -4,13 +4,14 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::read_ahead_budget::create_read_ahead_pool;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use quirelog_admission::Pool;
 use quirelog_format::{ClusterId, FormatError, ObjectKey, PackId, PackIndex, PackInfo, Page, SessionUid, Tier};
 use quirelog_protocol::shard::{Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreError};
-use tokio::sync::Semaphore;
 
 use super::fill::Filler;
 use super::merged_reads::MergedReads;
@@ -35,8 +36,7 @@ pub(crate) struct Shared {
     pub(super) config: ReadConfig,
     pub memory: MemoryCache,
     pub(super) disk: Option<Arc<DiskCache>>,
-    /// One permit per byte.
-    pub(super) read_ahead_budget: Arc<Semaphore>,
+    pub(super) read_ahead_memory: Pool,
     pub(super) filler: Option<Arc<Filler>>,
     _fill_task: Option<TaskHandle<()>>,
 }
@@ -59,7 +59,7 @@ impl PackStore {
             cluster,
             memory: MemoryCache::new(config.memory_cache_bytes),
             disk,
-            read_ahead_budget: Arc::new(Semaphore::new(config.total_read_ahead_bytes as usize)),
+            read_ahead_memory: create_read_ahead_pool(&config),
             filler,
             _fill_task: fill_task,
             config,

@@ -4,14 +4,18 @@ use std::ops::RangeInclusive;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use quirelog_format::{PackId, Page};
+use quirelog_format::{PackId, Page, PageNumber};
 use roaring::RoaringBitmap;
 
-use super::read_ahead::{ReadAhead, StoredPage};
+use super::read_ahead::{InitialWindow, PageBatch, ReadAhead};
+use super::read_ahead_budget::ReadAheadBudget;
 use super::{PackError, PackSet};
 use crate::bulk::Priority;
+use crate::task::{TaskHandle, spawn_cancellable};
 
 const MAX_CONCURRENT_DECODES: usize = 4;
+/// A short walk is likely to be repeated, so its blocks enter the memory cache. A long one would only evict others.
+const MAX_CACHED_BATCH_PAGE_COUNT: usize = 128;
 
 #[derive(Clone, Debug)]
 pub struct PageSelection {
@@ -25,7 +29,32 @@ pub struct PageSelection {
     pub fill_caches: bool,
 }
 
+/// A read of known pages that runs in the background.
+pub(crate) type BatchRead = TaskHandle<PageBatch>;
+
 impl PackSet {
+    /// Starts reading a prefix of `numbers` into memory, in file order and so with as few requests as possible.
+    /// Returns the length of the prefix: as much as the read-ahead budget allows, and at least `min_page_count`.
+    pub(crate) fn start_batch_read(&self, numbers: &[PageNumber], min_page_count: usize) -> (usize, BatchRead) {
+        let (budget, page_size) = (ReadAheadBudget::new(self), u64::from(self.manifest().state.page_size));
+        let mut page_count = numbers.len();
+        let budget = loop {
+            match budget.try_reserve_pages(page_count as u64 * page_size) {
+                Some(permit) => break Some(permit),
+                None if page_count <= min_page_count => break None,
+                None => page_count = (page_count / 2).max(min_page_count),
+            }
+        };
+        let filter = numbers[..page_count].iter().map(|number| number.0).collect();
+        let (pages, priority) = (1..=self.manifest().state.page_count, Priority::Scan);
+        let fill_caches = page_count <= MAX_CACHED_BATCH_PAGE_COUNT;
+        let selection = PageSelection { packs: None, pages, priority, bypass_caches: false, fill_caches };
+        let batches = self.stream_batches(selection, Some(filter), InitialWindow::Full);
+        let read =
+            async move { Ok(PageBatch { pages: batches.map_ok(|batch| batch.pages).try_concat().await?, budget }) };
+        (page_count, spawn_cancellable(read))
+    }
+
     /// Yields the selected pages in ascending order, skipping those that no selected pack holds. It ends at the
     /// first error. Dropping it cancels its requests.
     pub fn stream_pages(&self, selection: PageSelection) -> BoxStream<'static, Result<Page, PackError>> {
@@ -46,29 +75,34 @@ impl PackSet {
         selection: PageSelection,
         filter: Option<RoaringBitmap>,
     ) -> BoxStream<'static, Result<Page, PackError>> {
-        self.stream_segments(selection, filter).map_ok(|pages| stream::iter(pages).map(Ok)).try_flatten().boxed()
+        let flatten_batch = |PageBatch { pages, budget }| {
+            stream::iter(pages).map(move |page| {
+                let _budget = &budget;
+                Ok(page)
+            })
+        };
+        self.stream_batches(selection, filter, InitialWindow::SlowStart).map_ok(flatten_batch).try_flatten().boxed()
     }
 
-    /// Yields the same pages in segments, which are decompressed in parallel ahead of the consumer.
-    pub(super) fn stream_segments(
+    /// Yields the same pages in batches, which are decompressed in parallel ahead of the consumer.
+    pub(super) fn stream_batches(
         &self,
         selection: PageSelection,
         filter: Option<RoaringBitmap>,
-    ) -> BoxStream<'static, Result<Vec<Page>, PackError>> {
+        initial_window: InitialWindow,
+    ) -> BoxStream<'static, Result<PageBatch, PackError>> {
         let (set, store) = (self.clone(), self.0.store.clone());
-        let segments = async move {
-            let read_ahead = ReadAhead::start(&set, &selection, filter).await?;
+        let batches = async move {
+            let read_ahead = ReadAhead::start(&set, &selection, filter, initial_window).await?;
             Ok::<_, PackError>(stream::try_unfold(read_ahead, |mut read_ahead| async move {
-                Ok(read_ahead.read_next_segment().await?.map(|segment| (segment, read_ahead)))
+                Ok(read_ahead.read_next_batch().await?.map(|batch| (batch, read_ahead)))
             }))
         };
         // `buffered` keeps an error behind the pages before it, which `try_buffered` would not.
-        let decoded = segments.try_flatten_stream().map(move |segment| {
-            store.start_computation(move || segment?.iter().map(StoredPage::decode).collect::<Result<Vec<_>, _>>())
-        });
+        let decoded = batches.try_flatten_stream().map(move |batch| store.start_computation(move || batch?.decode()));
         let until_error =
             stream::try_unfold(decoded.buffered(MAX_CONCURRENT_DECODES).boxed(), |mut decoded| async move {
-                Ok(decoded.try_next().await?.map(|pages| (pages, decoded)))
+                Ok(decoded.try_next().await?.map(|batch| (batch, decoded)))
             });
         until_error.fuse().boxed()
     }

@@ -1,8 +1,10 @@
 //! Reads a set of pages in ascending order, ahead of their consumer.
 //!
 //! Each pack is read in runs of nearby blocks, one request per run, so no block is requested twice however the packs
-//! interleave. The consumer takes segments of consecutive pages. The number of segments requested ahead grows by one
-//! for each that is taken, and so doubles with every round trip. Blocks stay compressed until they are consumed.
+//! interleave. The consumer takes segments of consecutive pages. Blocks stay compressed until they are consumed.
+//!
+//! A stream may hold only as many bytes as remain free in the process's budget, so `n` streams settle at equal shares.
+//! Without budget, it reads one segment at a time and hands it over in small parts.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -10,33 +12,55 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{Shared, try_join_all};
+use quirelog_admission::Permit;
 use quirelog_format::{Block, PackIndex, Page, PageNumber, PagePosition};
 use roaring::RoaringBitmap;
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::pack::Pack;
+use super::read_ahead_budget::ReadAheadBudget;
 use super::{PackError, PackSet, PackStore, PageSelection};
 use crate::task::{TaskHandle, spawn_cancellable};
 
-/// Number of segments that a scan starts with, and that it may hold even if the process's budget is used up.
-const MIN_SEGMENT_COUNT: usize = 2;
 /// A run reads through up to this many unneeded blocks instead of starting another request.
 const MAX_GAP_BLOCKS: u32 = 4;
 /// Bounds the work of planning one run when pages compress to almost nothing.
 const MAX_RUN_BLOCKS: u32 = 256;
-/// Bounds the number of segments in that case.
-const MAX_COMPRESSION_RATIO: u64 = 8;
+/// Charged for each planned page, which bounds the number of segments in that case.
+const PLANNED_PAGE_BYTES: u64 = 64;
+/// A stream without budget hands over a segment in this many parts.
+const SEGMENT_PART_COUNT: u32 = 8;
+
+/// How many bytes a stream requests before its consumer has taken any.
+#[derive(Clone, Copy)]
+pub(super) enum InitialWindow {
+    /// One request, doubling with every round trip, for a consumer that may stop early.
+    SlowStart,
+    Full,
+}
+
+/// Pages in ascending order, with the budget for their decompressed size.
+pub(crate) struct PageBatch<P = Page> {
+    pub pages: Vec<P>,
+    pub budget: Option<Permit>,
+}
 
 /// A page that has been read and verified, but not yet decompressed.
 pub(super) struct StoredPage {
-    pub number: PageNumber,
+    number: PageNumber,
     block: Block,
     index_in_block: u32,
 }
 
-impl StoredPage {
-    pub fn decode(&self) -> Result<Page, PackError> {
-        Ok(self.block.read_page(self.number, self.index_in_block)?)
+impl PageBatch<StoredPage> {
+    pub(super) fn decode(self) -> Result<PageBatch, PackError> {
+        let pages = self.pages.iter().map(|page| page.block.read_page(page.number, page.index_in_block));
+        Ok(PageBatch { pages: pages.collect::<Result<_, _>>()?, budget: self.budget })
+    }
+}
+
+impl PageBatch {
+    pub fn find_page(&self, number: PageNumber) -> Option<&Page> {
+        self.pages.get(self.pages.binary_search_by_key(&number, Page::number).ok()?)
     }
 }
 
@@ -47,9 +71,12 @@ struct Run {
 }
 
 /// Consecutive pages, grouped by the run that holds them.
+#[derive(Default)]
 struct Segment {
     runs: Vec<(Run, Vec<(PageNumber, PagePosition)>)>,
-    _budget: Option<OwnedSemaphorePermit>,
+    /// Mostly the stored size of the runs that this segment started.
+    size_bytes: u64,
+    budget: Option<Permit>,
 }
 
 struct PackCursor {
@@ -62,15 +89,19 @@ struct PackCursor {
 
 pub(super) struct ReadAhead {
     store: PackStore,
+    budget: ReadAheadBudget,
     selection: PageSelection,
     cursors: Vec<PackCursor>,
     /// The union of the cursors' pages.
     unplanned_pages: RoaringBitmap,
+    page_size: u32,
     pages_per_segment: u32,
-    /// Estimated from the compression of the packs.
-    stored_segment_bytes: u32,
     segments: VecDeque<Segment>,
-    segment_limit: usize,
+    /// The sum of the segments' sizes, and its limit.
+    requested_bytes: u64,
+    window_bytes: u64,
+    /// What the consumer has not yet taken of the last finished segment.
+    finished_pages: VecDeque<StoredPage>,
 }
 
 impl ReadAhead {
@@ -79,6 +110,7 @@ impl ReadAhead {
         set: &PackSet,
         selection: &PageSelection,
         filter: Option<RoaringBitmap>,
+        initial_window: InitialWindow,
     ) -> Result<Self, PackError> {
         let PageSelection { packs: chosen, pages: range, priority, bypass_caches, .. } = selection;
         if let Some(absent) = chosen.iter().flatten().find(|id| set.0.packs.iter().all(|pack| pack.info.id != **id)) {
@@ -97,7 +129,6 @@ impl ReadAhead {
             .collect();
 
         let (mut cursors, mut unplanned_pages, mut page_size) = (Vec::new(), RoaringBitmap::new(), 1);
-        let mut stored_bytes = 0;
         for (pack, index) in try_join_all(newest_first).await? {
             let mut pages = index.pages() - &unplanned_pages;
             pages.remove_range(..*range.start());
@@ -109,28 +140,43 @@ impl ReadAhead {
             }
             unplanned_pages |= &pages;
             page_size = index.page_size();
-            stored_bytes += pages.len() * (pack.info.size_bytes / u64::from(pack.info.page_count.max(1)));
             cursors.push(PackCursor { pack, index, pages, run: None });
         }
-        let pages_per_segment = (set.0.store.0.config.scan_request_bytes / page_size).max(1);
-        let stored_page_bytes =
-            (stored_bytes / unplanned_pages.len().max(1)).max(u64::from(page_size).div_ceil(MAX_COMPRESSION_RATIO));
+        let config = &set.0.store.0.config;
         Ok(Self {
             store: set.0.store.clone(),
+            budget: ReadAheadBudget::new(set),
             selection: selection.clone(),
             cursors,
             unplanned_pages,
-            pages_per_segment,
-            stored_segment_bytes: pages_per_segment * stored_page_bytes as u32,
+            page_size,
+            pages_per_segment: (config.scan_request_bytes / page_size).max(1),
             segments: VecDeque::new(),
-            segment_limit: MIN_SEGMENT_COUNT,
+            requested_bytes: 0,
+            window_bytes: match initial_window {
+                InitialWindow::SlowStart => config.scan_request_bytes.into(),
+                InitialWindow::Full => config.scan_read_ahead_bytes,
+            },
+            finished_pages: VecDeque::new(),
         })
     }
 
-    /// Returns the next pages, in ascending order and never none, or `None` at the end. Cancelling it loses nothing.
-    pub async fn read_next_segment(&mut self) -> Result<Option<Vec<StoredPage>>, PackError> {
+    /// Returns at least one page, or `None` at the end. Cancelling it loses nothing.
+    pub async fn read_next_batch(&mut self) -> Result<Option<PageBatch<StoredPage>>, PackError> {
+        if self.finished_pages.is_empty() {
+            self.finish_segment().await?;
+        }
+        let mut page_count = self.finished_pages.len();
+        let budget = self.budget.try_reserve_pages(page_count as u64 * u64::from(self.page_size));
+        if budget.is_none() {
+            page_count = page_count.min(self.pages_per_segment.div_ceil(SEGMENT_PART_COUNT) as usize);
+        }
+        Ok((page_count > 0).then(|| PageBatch { pages: self.finished_pages.drain(..page_count).collect(), budget }))
+    }
+
+    async fn finish_segment(&mut self) -> Result<(), PackError> {
         self.request_segments();
-        let Some(segment) = self.segments.front() else { return Ok(None) };
+        let Some(segment) = self.segments.front() else { return Ok(()) };
         let mut pages = Vec::new();
         for (run, positions) in &segment.runs {
             let blocks = run.read.clone().await?;
@@ -141,47 +187,49 @@ impl ReadAhead {
             }));
         }
         pages.sort_by_key(|page| page.number);
+        self.finished_pages = pages.into();
+        self.requested_bytes -= segment.size_bytes;
+        self.window_bytes = (self.window_bytes + segment.size_bytes).min(self.store.0.config.scan_read_ahead_bytes);
         self.segments.pop_front();
-        let max_segment_count = self.store.0.config.scan_read_ahead_bytes / u64::from(self.stored_segment_bytes);
-        self.segment_limit = (self.segment_limit + 1).min(max_segment_count as usize).max(MIN_SEGMENT_COUNT);
-        Ok(Some(pages))
+        Ok(())
     }
 
     fn request_segments(&mut self) {
-        while self.segments.len() < self.segment_limit {
-            let unplanned = &self.unplanned_pages;
-            let Some(last_page) = unplanned.select(self.pages_per_segment - 1).or(unplanned.max()) else { return };
-            let budget = self.store.0.read_ahead_budget.clone().try_acquire_many_owned(self.stored_segment_bytes).ok();
-            if budget.is_none() && self.segments.len() >= MIN_SEGMENT_COUNT {
-                return;
-            }
-            let mut runs = Vec::new();
+        while let Some(first_page) = self.unplanned_pages.min()
+            && self.segments.back().is_none_or(|last| {
+                last.budget.is_some() && self.requested_bytes < self.window_bytes.min(self.budget.get_free_bytes())
+            })
+        {
+            let last_page = first_page.saturating_add(self.pages_per_segment - 1);
+            let mut segment = Segment::default();
             for cursor in &mut self.cursors {
-                cursor.request_pages(last_page, &self.selection, &mut runs);
+                cursor.request_pages(last_page, &self.selection, &mut segment);
             }
-            self.unplanned_pages.remove_range(..=last_page);
+            segment.size_bytes += self.unplanned_pages.remove_range(..=last_page) * PLANNED_PAGE_BYTES;
+            segment.budget = self.budget.try_reserve_requests(segment.size_bytes);
+            self.requested_bytes += segment.size_bytes;
             // This also releases the last run of each finished pack.
             self.cursors.retain(|cursor| !cursor.pages.is_empty());
-            self.segments.push_back(Segment { runs, _budget: budget });
+            self.segments.push_back(segment);
         }
     }
 }
 
 impl PackCursor {
-    /// Adds the pack's pages up to `last_page` to `runs`, and starts the runs that they need.
-    fn request_pages(
-        &mut self,
-        last_page: u32,
-        selection: &PageSelection,
-        runs: &mut Vec<(Run, Vec<(PageNumber, PagePosition)>)>,
-    ) {
+    /// Adds the pack's pages up to `last_page` to `segment`, and starts the runs that they need.
+    fn request_pages(&mut self, last_page: u32, selection: &PageSelection, segment: &mut Segment) {
         let positions: Vec<_> = self.locate_pages(0).take_while(|(number, _)| number.0 <= last_page).collect();
         let mut positions = &positions[..];
         while let Some(&(number, PagePosition { block_index, .. })) = positions.first() {
             let current = self.run.take().filter(|run| run.blocks.contains(&block_index));
-            let run = current.unwrap_or_else(|| self.start_run(number, block_index, selection));
+            let run = current.unwrap_or_else(|| {
+                let run = self.start_run(number, block_index, selection);
+                let range = self.index.get_byte_range(run.blocks.clone());
+                segment.size_bytes += range.end - range.start;
+                run
+            });
             let count = positions.partition_point(|(_, position)| position.block_index < run.blocks.end);
-            runs.push((run.clone(), positions[..count].to_vec()));
+            segment.runs.push((run.clone(), positions[..count].to_vec()));
             positions = &positions[count..];
             self.run = Some(run);
         }

@@ -10,6 +10,7 @@ use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{Page, PageNumber};
 use tokio::sync::mpsc;
 
+use super::read_ahead::{InitialWindow, PageBatch};
 use super::{PackError, PackSet, PageSelection};
 use crate::bulk::Priority;
 use crate::task::{TaskHandle, spawn_cancellable};
@@ -39,13 +40,13 @@ struct Sequence {
     last_page: u32,
     length: u32,
     read_ahead: Option<SegmentFeed>,
-    segments: VecDeque<Vec<Page>>,
+    segments: VecDeque<PageBatch>,
 }
 
 /// A task plans the reads and starts the decompression, because a scan is often limited by the consumer's thread.
 struct SegmentFeed {
     /// The end of the pages is the message `Ok(None)`. The channel also closes if the runtime drops the task.
-    receiver: mpsc::Receiver<Result<Option<Vec<Page>>, PackError>>,
+    receiver: mpsc::Receiver<Result<Option<PageBatch>, PackError>>,
     _task: TaskHandle<()>,
 }
 
@@ -54,7 +55,7 @@ impl SegmentFeed {
         let pages = first_page.0..=set.manifest().state.page_count;
         let selection =
             PageSelection { packs: None, pages, priority: Priority::Scan, bypass_caches: false, fill_caches };
-        let mut segments = set.stream_segments(selection, None);
+        let mut segments = set.stream_batches(selection, None, InitialWindow::SlowStart);
         let (sender, receiver) = mpsc::channel(QUEUED_SEGMENT_COUNT);
         let task = spawn_cancellable(async move {
             while let Ok(permit) = sender.reserve().await {
@@ -66,7 +67,7 @@ impl SegmentFeed {
     }
 
     /// Returns `None` after the last page.
-    async fn receive_segment(&mut self) -> Result<Option<Vec<Page>>, PackError> {
+    async fn receive_segment(&mut self) -> Result<Option<PageBatch>, PackError> {
         match self.receiver.recv().await {
             Some(segment) => segment,
             None if has_defect(Defect::LostReadAheadEndsScan) => Ok(None),
@@ -77,8 +78,7 @@ impl SegmentFeed {
 
 impl Sequence {
     fn find_page(&self, number: PageNumber) -> Option<&Page> {
-        let mut segments = self.segments.iter().rev();
-        segments.find_map(|pages| Some(&pages[pages.binary_search_by_key(&number, Page::number).ok()?]))
+        self.segments.iter().rev().find_map(|segment| segment.find_page(number))
     }
 }
 
@@ -96,6 +96,11 @@ impl ScanReader {
     /// Returns the page if it is in one of the last segments of read-ahead.
     pub fn find_buffered_page(&self, number: PageNumber) -> Option<Page> {
         self.sequences.iter().find_map(|sequence| sequence.find_page(number)).cloned()
+    }
+
+    /// Whether the last miss was served by read-ahead.
+    pub(crate) fn is_reading_ahead(&self) -> bool {
+        self.sequences.front().is_some_and(|sequence| sequence.read_ahead.is_some())
     }
 
     pub async fn read_page(&mut self, number: PageNumber) -> Result<Page, PackError> {
@@ -135,13 +140,13 @@ impl ScanReader {
         let read_ahead =
             sequence.read_ahead.get_or_insert_with(|| SegmentFeed::start(&self.set, number, self.fill_caches));
         while sequence.last_page < number.0
-            && let Some(pages) = read_ahead.receive_segment().await?
+            && let Some(segment) = read_ahead.receive_segment().await?
         {
-            sequence.last_page = pages.last().map_or(sequence.last_page, |page| page.number().0);
+            sequence.last_page = segment.pages.last().map_or(sequence.last_page, |page| page.number().0);
             if sequence.segments.len() == KEPT_SEGMENT_COUNT {
                 sequence.segments.pop_front();
             }
-            sequence.segments.push_back(pages);
+            sequence.segments.push_back(segment);
         }
         Ok(sequence.find_page(number).cloned())
     }

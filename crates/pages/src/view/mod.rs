@@ -2,9 +2,10 @@
 //! manifest's packs otherwise. A view keeps those packs alive, through the owner's holds or through a pin.
 
 mod blocking;
-mod siblings;
 mod stream;
 mod tail;
+mod walk_detector;
+mod walk_reader;
 
 use std::sync::{Arc, Weak};
 

@@ -3,6 +3,7 @@
 mod backlog;
 mod budget;
 mod caching;
+mod cold_reads;
 mod commit;
 mod faulty_store;
 mod fencing;

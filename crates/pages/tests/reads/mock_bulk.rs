@@ -37,6 +37,8 @@ pub struct MockState {
     /// The operation and key of every request, in order of arrival.
     pub requests: Vec<(&'static str, Path)>,
     pub transferred_bytes: u64,
+    /// The longest chain of requests in which each started after the previous one had ended.
+    pub round_trip_count: usize,
     /// By part index, for the latest multipart upload.
     pub part_sizes_bytes: BTreeMap<usize, u64>,
     pub link_free_at: Option<Instant>,
@@ -56,13 +58,13 @@ impl MockBulk {
         size_bytes: u64,
         apply: impl Future<Output = Result<T>>,
     ) -> Result<(T, Fault)> {
-        let (fault, latency) = {
+        let (fault, latency, previous_round_trip_count) = {
             let mut state = self.state.lock();
             state.requests.push((operation, path.clone()));
             state.transferred_bytes += size_bytes;
             let normal: f64 = ChaCha8Rng::seed_from_u64(state.requests.len() as u64).sample(rand_distr::StandardNormal);
             let latency = state.median_latency.mul_f64((normal * state.latency_sigma).exp());
-            (state.faults.pop_front().unwrap_or(Fault::None), latency)
+            (state.faults.pop_front().unwrap_or(Fault::None), latency, state.round_trip_count)
         };
         sleep(latency).await;
         if fault == Fault::Error {
@@ -70,6 +72,10 @@ impl MockBulk {
         }
         sleep_until(self.reserve_link(size_bytes)).await;
         let result = apply.await;
+        {
+            let mut state = self.state.lock();
+            state.round_trip_count = state.round_trip_count.max(previous_round_trip_count + 1);
+        }
         if fault == Fault::LostResponse {
             std::future::pending::<()>().await;
         }
