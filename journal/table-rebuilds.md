@@ -41,6 +41,11 @@ connection. This call sets one flag and expires prepared statements, which a fla
 and it relies on the order of the authorizer's calls in `sqlite3DropTable`. The tests in `foreign_keys.rs` pin both, so
 an upgrade of SQLite that changes them fails there.
 
+A review found the price of that order. `DROP TABLE` of a view passes the authorizer and then fails to compile, with enforcement
+still off. A closure that ignored the error and deleted parent rows committed their orphans. The first fix turned enforcement on at
+that DELETE and changed nothing, because SQLite chooses its truncate optimization before it calls the authorizer. Such a step now
+has all its keys checked. Setting the flag outside the authorizer would need a hook between statements, and a closure prepares its own.
+
 The expiry is useful: every later write is compiled again and passes the authorizer, which gives the set of tables to
 scan. A rebuild of a small table in a large ledger reads no other table. If SQLite's count of deferred violations is not
 zero at a point where it stops being reliable, all keys are scanned.

@@ -15,7 +15,7 @@ use super::parse_boolean;
 pub(crate) struct UncheckedChanges {
     /// The step has run `PRAGMA foreign_keys = OFF`.
     pub has_disabled_enforcement: bool,
-    /// SQLite's count of deferred violations was not zero when it became unreliable, so any table may hold one.
+    /// Any table may hold a violation, for example because SQLite's count of them was not zero when it became unreliable.
     pub affects_all_tables: bool,
     /// Written, altered or dropped since the first unchecked change.
     pub changed_tables: BTreeSet<String>,
@@ -67,6 +67,11 @@ impl Enforcement {
                 }
                 self.record_change(first);
             }
+            // The DROP TABLE failed to compile, and this is a later statement. Enabling enforcement now would be too late,
+            // because SQLite decides whether a DELETE needs it before it calls the authorizer.
+            (ffi::SQLITE_DELETE, _) if self.is_compiling_drop && !self.is_deleted_by_drop(first) => {
+                self.start_recording(true);
+            }
             (ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE, _) => self.record_change(first),
             (ffi::SQLITE_ALTER_TABLE, Some(table)) => self.record_change(table),
             _ => {}
@@ -83,9 +88,15 @@ impl Enforcement {
         !self.is_disabled_by_pragma && !self.is_compiling_drop
     }
 
-    fn start_recording(&mut self, has_deferred_violations: bool) -> &mut UncheckedChanges {
+    /// A DROP TABLE deletes the rows of its table and their statistics.
+    fn is_deleted_by_drop(&self, table: &str) -> bool {
+        let is_dropped = |changes: &UncheckedChanges| changes.dropped_tables.contains(&table.to_ascii_lowercase());
+        table.starts_with("sqlite_") || self.changes.as_ref().is_some_and(is_dropped)
+    }
+
+    fn start_recording(&mut self, affects_all_tables: bool) -> &mut UncheckedChanges {
         let changes = self.changes.get_or_insert_default();
-        changes.affects_all_tables |= has_deferred_violations;
+        changes.affects_all_tables |= affects_all_tables;
         changes
     }
 

@@ -103,6 +103,24 @@ fn actions_run_again_after_a_drop_and_after_the_pragma() {
 }
 
 #[test]
+fn drop_whose_error_the_step_ignores_lets_no_violation_commit() {
+    let mut database = create_ledger("ON DELETE CASCADE");
+    database.execute("CREATE VIEW report AS SELECT 1").unwrap();
+    for sql in [
+        "DELETE FROM invoice",
+        "DELETE FROM invoice WHERE id = 1; DROP VIEW report",
+        "UPDATE invoice SET id = id + 10",
+        "INSERT INTO line VALUES (4, 9)",
+    ] {
+        let result = database.run_step(|db| {
+            db.execute("DROP TABLE IF EXISTS report", []).expect_err("report is a view");
+            db.execute_batch(sql)
+        });
+        expect_sql_error(result, "FOREIGN KEY");
+    }
+}
+
+#[test]
 fn step_that_leaves_a_new_violation_fails() {
     const ORPHAN: &str = "INSERT INTO line VALUES (4, 9);";
     const DEFER: &str = "PRAGMA defer_foreign_keys";
