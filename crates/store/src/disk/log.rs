@@ -40,6 +40,7 @@ impl MessageExt for EntryCodec {
 
 pub(super) struct EngineLog {
     engine: Engine<DirectFileSystem>,
+    file_system: Arc<DirectFileSystem>,
     /// The kernel drops dirty pages after a failed fsync, so a later success would prove nothing.
     write_failure: OnceLock<DiskError>,
     /// The mark of the last synced batch.
@@ -62,17 +63,22 @@ impl EngineLog {
             ..Config::default()
         };
         let mark_file = SyncMarkFile::open(path)?;
-        let open_engine = || Engine::open_with_file_system(config, Arc::new(DirectFileSystem));
+        let file_system = Arc::new(DirectFileSystem::default());
+        let open_engine = || Engine::open_with_file_system(config, file_system.clone());
         let engine = catch_panic(|| open_engine().map_err(classify_read_error))?;
         let last_mark = engine.get(NODE_REGION, MARK_KEY).and_then(|bytes| SyncMark::decode(&bytes));
         let [batch_count, synced_count] =
             [last_mark, mark_file.mark].map(|mark| mark.map_or(0, |mark| mark.batch_count));
-        if batch_count < synced_count {
-            tracing::error!(path = %path.display(), batch_count, synced_count, "the log lacks writes that were synced");
+        let is_rewrite_cut = file_system.get_rewrite_end() < mark_file.rewrite_end;
+        let has_lost_writes = batch_count < synced_count || is_rewrite_cut;
+        if has_lost_writes {
+            let path = path.display();
+            tracing::error!(%path, batch_count, synced_count, is_rewrite_cut, "the log lacks writes that were synced");
         }
-        let is_loss_stored = batch_count < synced_count || engine.get(NODE_REGION, LOSS_KEY).is_some();
+        let is_loss_stored = has_lost_writes || engine.get(NODE_REGION, LOSS_KEY).is_some();
         let log = Self {
             engine,
+            file_system,
             write_failure: OnceLock::new(),
             mark: Mutex::new(SyncMark::generate(batch_count)),
             mark_file: Mutex::new(mark_file),
@@ -83,7 +89,7 @@ impl EngineLog {
         log.write_batch(
             |batch| if is_loss_stored { batch.put(NODE_REGION, LOSS_KEY.to_vec(), Vec::new()) } else { Ok(()) },
         )?;
-        log.store_mark()?;
+        log.store_mark(&mut log.mark_file.lock())?;
         Ok(log)
     }
 
@@ -103,18 +109,19 @@ impl EngineLog {
         Ok(())
     }
 
-    fn store_mark(&self) -> DiskResult<()> {
-        let mut mark_file = self.mark_file.lock();
+    /// Call it only after an open or a purge has succeeded, since both end with a sync of the rewrite queue.
+    fn store_mark(&self, mark_file: &mut SyncMarkFile) -> DiskResult<()> {
         let mark = *self.mark.lock();
-        mark_file.write_mark(mark)
+        mark_file.write_mark(mark, self.file_system.get_rewrite_end())
     }
 }
 
 impl Drop for EngineLog {
     fn drop(&mut self) {
         // After a failed first write, the file is the only evidence of a loss.
+        let mark_file = self.mark_file.get_mut();
         if self.write_failure.get().is_none()
-            && let Err(error) = self.store_mark()
+            && let Err(error) = mark_file.write_mark(*self.mark.get_mut(), mark_file.rewrite_end)
         {
             tracing::warn!(%error, "cannot store the mark of the log's last write");
         }
@@ -175,8 +182,9 @@ impl LogStorage for EngineLog {
     }
 
     fn reclaim_space(&self) -> DiskResult<Vec<GroupId>> {
-        self.store_mark()?;
+        let mut mark_file = self.mark_file.lock();
         let regions = catch_panic(|| self.engine.purge_expired_files().map_err(classify_read_error))?;
+        self.store_mark(&mut mark_file)?;
         metrics::gauge!("quirelog_store_log_disk_bytes").set(self.engine.get_used_size() as f64);
         Ok(regions.into_iter().filter_map(convert_region).collect())
     }

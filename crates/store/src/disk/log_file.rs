@@ -11,6 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::damage::DamageFlag;
@@ -18,6 +19,7 @@ use super::direct_io::{AlignedBuffer, BLOCK_BYTES, open_direct};
 use super::sector::{
     PAYLOAD_BYTES, SECTOR_BYTES, SectorFile, correct_bit, create_encoder, read_payload, to_file_bytes, to_payload_bytes,
 };
+use super::sync_mark::RewritePosition;
 
 const BLOCK_PAYLOAD_BYTES: usize = BLOCK_BYTES / SECTOR_BYTES * PAYLOAD_BYTES;
 /// A larger extension changes the metadata less often, but delays the commit that writes it.
@@ -25,7 +27,21 @@ const EXTENSION_BYTES: usize = 256 << 10;
 /// Bounds the buffer of a writer.
 const MAX_WRITE_BYTES: usize = 2 << 20;
 
-pub(super) struct DirectFileSystem;
+#[derive(Default)]
+pub(super) struct DirectFileSystem {
+    rewrite_end: Arc<Mutex<RewritePosition>>,
+}
+
+impl DirectFileSystem {
+    /// Where the engine will next write in its rewrite queue.
+    pub fn get_rewrite_end(&self) -> RewritePosition {
+        *self.rewrite_end.lock()
+    }
+}
+
+fn parse_rewrite_file_number(path: &Path) -> Option<u64> {
+    path.file_name()?.to_str()?.strip_suffix(".rewrite")?.parse().ok()
+}
 
 pub(super) struct LogFile {
     file: File,
@@ -89,6 +105,7 @@ impl FileSystem for DirectFileSystem {
         let size_bytes = handle.file_size()?;
         let buffer = AlignedBuffer::new(to_file_bytes(MAX_WRITE_BYTES + EXTENSION_BYTES) + 2 * BLOCK_BYTES);
         Ok(LogFileWriter {
+            rewrite_end: parse_rewrite_file_number(&handle.path).map(|number| (number, self.rewrite_end.clone())),
             handle,
             direct_file,
             buffer,
@@ -151,6 +168,17 @@ pub(super) struct LogFileWriter {
     /// The size that the engine assumes. The file is never longer: the engine would not truncate it when it moves to
     /// the next file, and recovery would take the padding for damage.
     capacity_bytes: usize,
+    /// For a file of the rewrite queue: its number, and where to publish `offset`.
+    rewrite_end: Option<(u64, Arc<Mutex<RewritePosition>>)>,
+}
+
+impl LogFileWriter {
+    fn set_offset(&mut self, offset: usize) {
+        self.offset = offset;
+        if let Some((file_number, end)) = &self.rewrite_end {
+            *end.lock() = RewritePosition { file_number: *file_number, offset: offset as u64 };
+        }
+    }
 }
 
 impl Write for LogFileWriter {
@@ -168,7 +196,7 @@ impl Write for LogFileWriter {
             self.partial_block.clear();
         }
         self.partial_block.extend_from_slice(&data[data.len().saturating_sub(partial_bytes)..]);
-        self.offset = data_end;
+        self.set_offset(data_end);
         self.size_bytes = self.size_bytes.max(end);
         if self.size_bytes > self.capacity_bytes {
             self.truncate(self.capacity_bytes.max(data_end))?;
@@ -185,7 +213,7 @@ impl Seek for LogFileWriter {
     fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
         let offset = get_absolute_offset(position)?;
         self.partial_block = self.handle.read_preceding_payload(offset as usize, BLOCK_PAYLOAD_BYTES)?;
-        self.offset = offset as usize;
+        self.set_offset(offset as usize);
         Ok(offset)
     }
 }

@@ -5,6 +5,9 @@
 //! that ends before that mark has lost a synced write. The file is not written on the commit path, so it lags. Before
 //! recovery cuts anything, it is therefore advanced from the newest log file: a batch is written only after the previous
 //! one was synced.
+//!
+//! The engine also moves old records to a second queue of `.rewrite` files, and cuts the newest of those likewise, which
+//! can uncover an older record. Its batches there hold no new mark, so `log-mark` also holds the synced end of that queue.
 
 use std::fs::{self, File};
 use std::io;
@@ -36,9 +39,7 @@ impl SyncMark {
     }
 
     pub fn encode(self) -> Vec<u8> {
-        let mut bytes = [self.salt, self.batch_count.to_le_bytes()].concat();
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        bytes
+        append_checksum([self.salt, self.batch_count.to_le_bytes()].concat())
     }
 
     /// Returns `None` unless `bytes` starts with an intact mark.
@@ -49,12 +50,38 @@ impl SyncMark {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct RewritePosition {
+    pub file_number: u64,
+    pub offset: u64,
+}
+
+impl RewritePosition {
+    const ENCODED_BYTES: usize = 8 + 8 + 4;
+
+    fn encode(self) -> Vec<u8> {
+        append_checksum([self.file_number.to_le_bytes(), self.offset.to_le_bytes()].concat())
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let [file_number, offset] = bytes.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
+        Some(Self { file_number, offset }).filter(|position| bytes.starts_with(&position.encode()))
+    }
+}
+
+fn append_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes
+}
+
 /// One sector, overwritten in place.
 pub(super) struct SyncMarkFile {
     path: PathBuf,
     file: File,
     /// `None` if the file is new or damaged.
     pub mark: Option<SyncMark>,
+    /// The default if the file is new or damaged.
+    pub rewrite_end: RewritePosition,
 }
 
 impl SyncMarkFile {
@@ -64,24 +91,27 @@ impl SyncMarkFile {
         let describe_error = |error| describe_io_error(&path, error);
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
         let file = file.and_then(|file| sync_parent(&path).map(|()| file)).map_err(describe_error)?;
-        let mark = SyncMark::decode(&read_corrected_payload(&file, MARK_BYTES).map_err(describe_error)?);
-        let mut mark_file = Self { path, file, mark };
+        let payload =
+            read_corrected_payload(&file, MARK_BYTES + RewritePosition::ENCODED_BYTES).map_err(describe_error)?;
+        let mark = SyncMark::decode(&payload);
+        let rewrite_end = payload.get(MARK_BYTES..).and_then(RewritePosition::decode).unwrap_or_default();
+        let mut mark_file = Self { path, file, mark, rewrite_end };
         if let Some(mark) = mark {
             let last_count = find_last_batch_count(log_directory, mark.salt);
             let synced_count = last_count.map_err(|error| describe_io_error(log_directory, error))?.saturating_sub(1);
-            mark_file.write_mark(SyncMark { batch_count: mark.batch_count.max(synced_count), ..mark })?;
+            mark_file.write_mark(SyncMark { batch_count: mark.batch_count.max(synced_count), ..mark }, rewrite_end)?;
         }
         Ok(mark_file)
     }
 
-    /// The batch of `mark` must be synced.
-    pub fn write_mark(&mut self, mark: SyncMark) -> Result<(), DiskError> {
-        if self.mark != Some(mark) {
+    /// The batch of `mark` must be synced, and so must the rewrite queue up to `rewrite_end`.
+    pub fn write_mark(&mut self, mark: SyncMark, rewrite_end: RewritePosition) -> Result<(), DiskError> {
+        if (self.mark, self.rewrite_end) != (Some(mark), rewrite_end) {
             let mut sector = [0; SECTOR_BYTES];
-            create_encoder([&mark.encode()[..]])(&mut sector);
+            create_encoder([&mark.encode()[..], &rewrite_end.encode()[..]])(&mut sector);
             let result = self.file.write_all_at(&sector, 0).and_then(|()| self.file.sync_data());
             result.map_err(|error| describe_io_error(&self.path, error))?;
-            self.mark = Some(mark);
+            (self.mark, self.rewrite_end) = (Some(mark), rewrite_end);
         }
         Ok(())
     }

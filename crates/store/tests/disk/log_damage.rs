@@ -60,3 +60,37 @@ fn missing_newest_file_is_a_loss_until_the_next_write() {
     open_node(root.path()).unwrap().log.write(create_stamp(41), &[]).unwrap();
     assert!(!open_node(root.path()).unwrap().log.has_lost_writes());
 }
+
+/// The engine moves the records of an idle group to a `.rewrite` file, and recovery cuts the newest of those too.
+#[test]
+fn older_record_from_a_damaged_rewrite_file_is_a_loss() {
+    const IDLE_GROUP: GroupId = GroupId(2);
+    let original = tempdir().unwrap();
+    let log = open_node(original.path()).unwrap().log;
+    let (mut indexes, records) = (1.., [1, 2].map(|byte| Bytes::from(vec![byte; 1000])));
+    for record in &records {
+        let write = LogWrite { record: record.clone(), ..create_append(IDLE_GROUP, Vec::new()) };
+        log.write(create_stamp(0), &[write]).unwrap();
+        for index in indexes.by_ref().take(150) {
+            let write = LogWrite { truncate_before: Some(index), ..create_append(GROUP, vec![create_entry(index, 1)]) };
+            log.write(create_stamp(index), &[write]).unwrap();
+            log.reclaim_space().unwrap();
+        }
+    }
+    let mut stale_count = 0;
+    for sector_index in 0..12 {
+        let root = copy_directory(original.path());
+        let is_rewrite_file = |path: &PathBuf| path.extension().is_some_and(|extension| extension == "rewrite");
+        let path = list_files(root.path()).into_iter().rfind(is_rewrite_file).unwrap();
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(&[0; SECTOR_BYTES], sector_index * SECTOR_BYTES as u64).unwrap();
+        // The evidence must outlast a restart.
+        for _ in 0..2 {
+            let log = open_node(root.path()).unwrap().log;
+            let record = BTreeMap::from_iter(log.read_records().unwrap()).remove(&IDLE_GROUP);
+            stale_count += usize::from(record.as_ref() == Some(&records[0]));
+            assert_eq!(log.has_lost_writes(), record.as_ref() != Some(&records[1]), "sector {sector_index}");
+        }
+    }
+    assert!(stale_count > 0);
+}
