@@ -112,3 +112,11 @@ in the example it would destroy money that was already withdrawn.
 - A 0.1.0 cluster was killed under a load of transfers and started on this version. It delivered the 25 messages that were left,
   every workflow completed, and the cash added up.
 - Not measured: the cost of the lookup, which adds one read of the target's shard to each transaction that sends.
+
+## Failures that the callee did not choose
+
+A caller compensates after a plain failure, on the assumption that the callee's code chose it and cleaned up. A review found two
+failures that the engine made up: a cancellation by force, and a completed workflow whose output exceeded 1 MiB. After either, the
+example would refund a transfer that was deposited. The search for the kind had stopped at deletes. Both are now "outcome unknown".
+A cancellation without force stays a plain failure, because the callee's code saw it and returned it. A forced one with an empty
+journal is not "not run": an external call may have started without an entry.

@@ -32,6 +32,22 @@ A receiver drops a message whose sequence number is not above the last one from 
 
 The cost is that a receiver does not order a restored message's workflow before a new one's.
 
+## Replies that arrived after the export
+
+The callee's session had sent its reply and deleted it, and its incarnation was current, so the restored caller waited for ever.
+No test had let another session move on between an export and its restore.
+
+| Option | Result |
+| --- | --- |
+| End every restored call as "outcome unknown" | Simple, but discards the results of callees that still run |
+| Ask once, at the restore | Lost if the callee's session is restored later. A copy under another id never hears of a callee that finishes later |
+| **Each check of a call older than a minute asks for the reply again, and a restore makes every call due** | Chosen. It needs no new column, and also covers a reply that a forced recovery lost |
+
+The request follows the call's start in one outbox, and its answer follows the first reply in the other, so neither can overtake.
+It costs a long call one write in each session at every check: about ten on the first day, and then one a day. A workflow's row
+keeps only the text of its error, which may have been "outcome unknown" itself, so a failure that is sent again is always that.
+Calls that 0.1.0 started have no row and are not covered.
+
 ## The file is untrusted
 
 The runtime retries without end on a row that it cannot read, and an index on an engine table can block every step. So

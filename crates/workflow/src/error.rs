@@ -53,9 +53,8 @@ impl Error {
         Self::with_kind(ErrorKind::NotRun, message)
     }
 
-    pub(super) fn outcome_unknown(target: &SessionId) -> Self {
-        let message = format!("the outcome of the call is unknown, because session {:?} was deleted", target.as_str());
-        Self::with_kind(ErrorKind::OutcomeUnknown, message)
+    pub(super) fn outcome_unknown(reason: impl fmt::Display) -> Self {
+        Self::with_kind(ErrorKind::OutcomeUnknown, format!("the outcome of the call is unknown, because {reason}"))
     }
 
     fn with_kind(kind: ErrorKind, mut message: String) -> Self {
@@ -82,8 +81,9 @@ impl Error {
         self.kind == ErrorKind::NotRun
     }
 
-    /// Whether the target of a `call` was deleted before it replied. The called workflow may have taken any number of
-    /// steps before that, and takes no more. It also holds if the called workflow returned such an error.
+    /// Whether a `call` ended without the called workflow's own result, for example because its session was deleted or
+    /// it was cancelled by force. That workflow may have taken any or all of its steps, so do not compensate. It also
+    /// holds if the called workflow returned such an error.
     pub fn is_outcome_unknown(&self) -> bool {
         self.kind == ErrorKind::OutcomeUnknown
     }

@@ -77,14 +77,17 @@ pub enum Message {
         #[serde(default)]
         is_tracked: bool,
     },
+    /// Asks for the reply to a call again, since a restore of the caller may have lost it. It follows the call's `Start`
+    /// in the same outbox, and is ignored while the callee is unfinished.
+    ResendReply { callee_id: String, caller: Caller },
 }
 
 impl Message {
-    /// A reply has none: it is bound to one call by the random id of the callee.
+    /// The others have none: they are bound to one call by the random id of the callee.
     pub fn get_binding(&self) -> Option<Binding> {
         match self {
             Self::Start { binding, .. } => Some(*binding),
-            Self::Reply { .. } => None,
+            Self::Reply { .. } | Self::ResendReply { .. } => None,
         }
     }
 
@@ -102,6 +105,7 @@ impl Message {
         match self {
             Self::Start { input, .. } => input.len(),
             Self::Reply { outcome, .. } => outcome.as_ref().map_or(0, String::len),
+            Self::ResendReply { .. } => 0,
         }
     }
 }

@@ -205,7 +205,7 @@ impl SessionWorkflows<'_> {
                 tasks.extend(row.wake(db, now_ms)?);
             }
             if force {
-                tasks.extend(row.finish(step, &Err(super::Error::cancelled()), retention_ms)?);
+                tasks.extend(row.cancel_by_force(step, retention_ms)?);
                 tasks.extend(row.release_successor(db, now_ms)?);
                 tasks.push(Task::Execute(row.key));
             }

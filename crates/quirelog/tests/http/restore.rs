@@ -1,6 +1,6 @@
 //! Importing the export of a session with `engine_state`.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -123,6 +123,34 @@ async fn edited_engine_tables_are_refused() {
     api.get("/v1/sessions/b").await.expect_error(404, "not_found");
 }
 
+/// A malformed freelist fails only a statement that needs a new page: here the engine's insert of a large step result.
+#[tokio::test(flavor = "multi_thread")]
+async fn error_in_the_sql_of_the_engine_is_not_the_result_of_a_step() {
+    const FREELIST_HEADER_RANGE: std::ops::Range<usize> = 32..40;
+    static RUN_COUNT: AtomicU32 = AtomicU32::new(0);
+    async fn post(context: Context, (): ()) -> quirelog::Result<String> {
+        context.wait_for_signal::<()>("go").await?;
+        let step = context.transact("post", |db| {
+            db.execute("INSERT INTO items VALUES (1)", [])?;
+            Ok("x".repeat(if RUN_COUNT.fetch_add(1, Ordering::Relaxed) < 3 { 20_000 } else { 1 }))
+        });
+        step.await
+    }
+    let cluster = Cluster::start_app(1, || App::new().workflow("post", post), |_| {}).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("a", 0).await;
+    run_workflow(&api, "a", "w", "post", Value::Null, "waiting").await;
+    let mut file = export_session(&api, "a").await.to_vec();
+    // One free page, whose number is past the end of the file.
+    file[FREELIST_HEADER_RANGE].copy_from_slice([1_000_u32, 1].map(u32::to_be_bytes).as_flattened());
+    import_session(&api, "b", "?engine_state=keep", file.into()).await.expect_ok();
+
+    api.post("/v1/sessions/b/workflows/w/signals/go", Value::Null).await.expect_ok();
+    let workflow = api.get("/v1/sessions/b/workflows/w?wait_ms=30000").await.expect_ok();
+    assert_eq!(workflow["output"], "x", "{workflow}");
+    assert_eq!(api.query_value("b", "SELECT count(*) FROM items").await, 1);
+}
+
 fn create_messaging_app() -> App {
     let record = |context: Context, text: String| async move {
         context.transact("record", move |db| Ok(db.execute("INSERT INTO items VALUES (?1)", [&text])?)).await
@@ -180,6 +208,52 @@ async fn call_within_the_session_survives_its_deletion_and_restore() {
     wait_until(async || api.query_value("a", due_sql).await == 0).await;
     cluster.clock.offset_ms.store((2 * HOUR_MS) as _, Ordering::Relaxed);
     assert_eq!(api.get("/v1/sessions/a/workflows/w?wait_ms=50000").await.expect_ok()["status"], "completed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_call_ends_although_its_reply_arrived_after_the_export() {
+    let create_app = || {
+        let approve = |context: Context, (): ()| async move {
+            if context.wait_for_signal("decision").await? { Ok(7) } else { Err(quirelog::Error::new("rejected")) }
+        };
+        let call = |context: Context, target: String| async move {
+            let result = context.call::<u32>(&target, "approve", &()).await;
+            Ok(result.map_err(|error| (error.is_outcome_unknown(), error.message().contains("rejected"))))
+        };
+        App::new().workflow("approve", approve).workflow("call", call)
+    };
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    let get_output = async |session: &str, id: &str| {
+        api.get(&format!("/v1/sessions/{session}/workflows/{id}?wait_ms=20000")).await.expect_ok()["output"].clone()
+    };
+    let decide = async |target: &str, is_approved: bool| {
+        let path = format!("/v1/sessions/{target}/workflows");
+        let callees = api.get(&path).await.expect_ok();
+        let id = callees["workflows"][0]["id"].as_str().unwrap();
+        api.post(&format!("{path}/{id}/signals/decision"), json!(is_approved)).await.expect_ok();
+    };
+    for target in ["completed", "failed", "slow"] {
+        run_workflow(&api, "a", target, "call", json!(target), "waiting").await;
+    }
+    wait_until(async || api.query_value("a", "SELECT count(*) FROM _quirelog_workflow_outbox").await == 0).await;
+    let file = export_session(&api, "a").await;
+    decide("completed", true).await;
+    decide("failed", false).await;
+    assert_eq!(get_output("a", "completed").await, json!({"Ok": 7}));
+    assert_eq!(get_output("a", "failed").await, json!({"Err": [false, true]}));
+    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+
+    for session in ["a", "copy"] {
+        import_session(&api, session, "?engine_state=keep", file.clone()).await.expect_ok();
+        assert_eq!(get_output(session, "completed").await, json!({"Ok": 7}));
+        assert_eq!(get_output(session, "failed").await, json!({"Err": [true, true]}));
+    }
+    decide("slow", true).await;
+    assert_eq!(get_output("a", "slow").await, json!({"Ok": 7}));
+    // The callee replies only to the session that called it, so the copy learns the result at its next check.
+    cluster.clock.offset_ms.store(HOUR_MS, Ordering::Relaxed);
+    assert_eq!(get_output("copy", "slow").await, json!({"Ok": 7}));
 }
 
 #[tokio::test(flavor = "multi_thread")]

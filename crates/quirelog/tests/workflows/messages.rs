@@ -215,6 +215,29 @@ async fn callee_that_ran_is_not_reported_as_not_run() -> Result<()> {
     Ok(())
 }
 
+/// A plain failure would tell the caller that the callee has cleaned up, or had no effect.
+#[tokio::test]
+async fn callee_that_is_cancelled_by_force_has_an_unknown_outcome() -> Result<()> {
+    let mut engine = TestEngine::start(create_app()).await?;
+    start_classified_call(&mut engine, ID, TARGET, "halve_later").await?;
+    let callee = engine.list_workflows(TARGET, Some(Status::Waiting)).await?.remove(0);
+    let segments = &["workflows", &callee.id, "cancel"];
+    let request = TestRequest { method: "POST", segments, query: "force=true", ..TestRequest::default() };
+    assert_eq!(engine.send_request::<serde_json::Value>(TARGET, request).await?["status"], "cancelled");
+    assert_eq!(read_events(&mut engine, TARGET).await?, ["called"]);
+    assert_eq!(engine.get_output::<String>(SESSION, ID).await?, "unknown");
+    Ok(())
+}
+
+#[tokio::test]
+async fn callee_whose_output_is_too_large_to_send_is_not_reported_as_failed() -> Result<()> {
+    let app = create_app().workflow("report", async |_: Context, _: u32| Ok("x".repeat(2 << 20)));
+    let mut engine = TestEngine::start(app).await?;
+    start_classified_call(&mut engine, ID, TARGET, "report").await?;
+    assert_eq!(engine.get_output::<String>(SESSION, ID).await?, "unknown");
+    Ok(())
+}
+
 async fn echo(_: Context, number: u32) -> quirelog::Result<u32> {
     Ok(number)
 }

@@ -82,9 +82,11 @@ async fn check_calls(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &Se
             let error = match call.binding {
                 Binding::Deleted => crate::Error::not_run(target),
                 // The record of whether it ran was deleted with the target.
-                Binding::After(_) if !call.binding.is_current(current) => crate::Error::outcome_unknown(target),
+                Binding::After(_) if !call.binding.is_current(current) => {
+                    crate::Error::outcome_unknown(format!("session {:?} was deleted", target.as_str()))
+                }
                 _ => {
-                    calls::postpone_check(db, call, now_ms)?;
+                    calls::postpone_check(step, call, session.id(), target)?;
                     continue;
                 }
             };
@@ -115,13 +117,13 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
         if !has_start {
             step.remove_size_limit();
         }
-        let (db, now_ms) = (step.engine(), step.now_ms());
+        let db = step.engine();
         let mut tasks = Vec::new();
         if has_start || tables::has_tables(db)? {
             tables::ensure_tables(db)?;
             for (sequence, message) in &messages {
                 if outbox::accept_sequence(db, &batch.origin, *sequence)? {
-                    tasks.extend(apply_message(db, &batch.origin, message, now_ms)?);
+                    tasks.extend(apply_message(step, &batch.origin, message)?);
                 }
             }
             tables::update_summary(step)?;
@@ -133,7 +135,8 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
     gate.wait().await
 }
 
-fn apply_message(db: &Connection, origin: &str, message: &Message, now_ms: u64) -> Result<Option<Task>> {
+fn apply_message(step: &Step<'_>, origin: &str, message: &Message) -> Result<Option<Task>> {
+    let (db, now_ms) = (step.engine(), step.now_ms());
     match message {
         Message::Start { workflow_id: id, name, input, caller, .. } => {
             if lifecycle::find_by_id(db, id)?.is_some() {
@@ -149,6 +152,7 @@ fn apply_message(db: &Connection, origin: &str, message: &Message, now_ms: u64) 
             let is_awaited = !is_tracked || calls::delete_call(db, *workflow_key, callee_id)?;
             if is_awaited { store_reply(db, *workflow_key, callee_id, outcome, now_ms) } else { Ok(None) }
         }
+        Message::ResendReply { callee_id, caller } => lifecycle::resend_reply(step, callee_id, caller),
     }
 }
 

@@ -1,5 +1,6 @@
 //! The calls that await a reply. A call ends exactly once: with its reply, with the deletion of its target, or with
 //! the run that made it. A deleted session cannot tell its callers, so each call is checked from time to time.
+//! A check of an old call also asks for its reply again, which a restore or a forced recovery of the caller may have lost.
 //!
 //! The session's first call creates the table, so a session without calls has none.
 
@@ -8,12 +9,14 @@ use quirelog_engine::session::Step;
 use quirelog_format::SessionId;
 use rusqlite::Connection;
 
-use super::{Json, Millis, SCHEMA_VERSION_WITH_CALLS, execute, query_page, query_value, read_version};
-use crate::message::{Binding, Message};
+use super::{Json, Millis, SCHEMA_VERSION_WITH_CALLS, execute, outbox, query_page, query_value, read_version};
+use crate::message::{Binding, Caller, Message, OutgoingMessage};
 
 /// The delay before the next check equals the age of the call, within these bounds.
 const MIN_CHECK_DELAY_MS: u64 = 2_000;
 const MAX_CHECK_DELAY_MS: u64 = 86_400_000;
+/// Younger calls cost their target nothing.
+const MIN_RESEND_AGE_MS: u64 = 60_000;
 const MAX_CHECKED_CALL_COUNT: u32 = 256;
 
 pub const SCHEMA: &str = "
@@ -69,10 +72,24 @@ pub fn delete_all(db: &Connection, workflow_key: i64) -> Result<()> {
     Ok(())
 }
 
-pub fn postpone_check(db: &Connection, call: &Call, now_ms: u64) -> Result<()> {
-    let delay_ms = now_ms.saturating_sub(call.created_at_ms).clamp(MIN_CHECK_DELAY_MS, MAX_CHECK_DELAY_MS);
+/// Schedules the next check of a call from `session` to `target` that still waits.
+pub fn postpone_check(step: &Step<'_>, call: &Call, session: &SessionId, target: &SessionId) -> Result<()> {
+    let (db, now_ms) = (step.engine(), step.now_ms());
+    let age_ms = now_ms.saturating_sub(call.created_at_ms);
+    if age_ms >= MIN_RESEND_AGE_MS && target != session {
+        let caller = Caller { session: session.clone(), workflow_key: call.workflow_key, is_tracked: true };
+        let message = Message::ResendReply { callee_id: call.callee_id.clone(), caller };
+        outbox::enqueue_message(step, &OutgoingMessage { target: target.clone(), message })?;
+    }
+    let delay_ms = age_ms.clamp(MIN_CHECK_DELAY_MS, MAX_CHECK_DELAY_MS);
     let sql = "UPDATE _quirelog_workflow_calls SET check_at_ms = ?3 WHERE key = ?1 AND callee_id = ?2";
     execute(db, sql, (call.workflow_key, &call.callee_id, Millis(now_ms + delay_ms))).map(drop)
+}
+
+/// Makes every call due, and old enough to ask for its reply again. The table must exist.
+pub(super) fn request_replies(db: &Connection, now_ms: u64) -> Result<()> {
+    let sql = "UPDATE _quirelog_workflow_calls SET check_at_ms = ?1, created_at_ms = min(created_at_ms, ?2)";
+    execute(db, sql, (Millis(now_ms), Millis(now_ms.saturating_sub(MIN_RESEND_AGE_MS)))).map(drop)
 }
 
 /// The table must exist.

@@ -196,6 +196,22 @@ impl WorkflowRow {
 
     /// Stores the result. If the workflow has a caller, enqueues the reply and returns the task that delivers it.
     pub fn finish(&self, step: &Step<'_>, outcome: &Outcome, retention_ms: u64) -> Result<Option<Task>> {
+        self.finish_with_reply(step, outcome, outcome, retention_ms)
+    }
+
+    /// As `finish`, for a workflow whose code has had no chance to complete or undo its steps.
+    pub fn cancel_by_force(&self, step: &Step<'_>, retention_ms: u64) -> Result<Option<Task>> {
+        let reply = Err(Error::outcome_unknown("the called workflow was cancelled by force"));
+        self.finish_with_reply(step, &Err(Error::cancelled()), &reply, retention_ms)
+    }
+
+    fn finish_with_reply(
+        &self,
+        step: &Step<'_>,
+        outcome: &Outcome,
+        reply: &Outcome,
+        retention_ms: u64,
+    ) -> Result<Option<Task>> {
         let db = step.engine();
         let status = match outcome {
             Ok(_) => Status::Completed,
@@ -212,22 +228,7 @@ impl WorkflowRow {
         execute(db, "UPDATE _quirelog_workflows SET output = ?2 WHERE key = ?1", (self.key, outcome.as_ref().ok()))?;
         calls::delete_all(db, self.key)?;
 
-        let Some(Json(caller)) = caller else { return Ok(None) };
-        let outcome = match outcome {
-            Ok(output) if output.len() > MAX_PAYLOAD_BYTES => Err(Error::new(format!(
-                "the called workflow completed, but its output has {} bytes, over the limit of {MAX_PAYLOAD_BYTES}",
-                output.len()
-            ))),
-            // The caller must not take it for its own cancellation.
-            Err(error) if error.is_cancelled() => Err(Error::new("the called workflow was cancelled")),
-            // This workflow did run: it is a call of its own that did not.
-            Err(error) if error.is_not_run() => Err(Error::new(error.message())),
-            outcome => outcome.clone(),
-        };
-        let message =
-            Message::Reply { workflow_key: caller.workflow_key, callee_id, outcome, is_tracked: caller.is_tracked };
-        outbox::enqueue_message(step, &OutgoingMessage { target: caller.session.clone(), message })?;
-        Ok(Some(Task::Deliver(caller.session)))
+        caller.map(|Json(caller)| enqueue_reply(step, caller, callee_id, reply)).transpose()
     }
 
     /// Gives the workflow a new input and an empty journal, and runs it from `start_ms`. The old journal is left to
@@ -246,6 +247,43 @@ impl WorkflowRow {
         }
         self.set_status(db, Status::Running, Some(start_ms), None)
     }
+}
+
+/// Returns the task that delivers the reply.
+fn enqueue_reply(step: &Step<'_>, caller: Caller, callee_id: String, outcome: &Outcome) -> Result<Task> {
+    let outcome = match outcome {
+        Ok(output) if output.len() > MAX_PAYLOAD_BYTES => Err(Error::outcome_unknown(format!(
+            "the called workflow completed, but its output has {} bytes, over the limit of {MAX_PAYLOAD_BYTES}",
+            output.len()
+        ))),
+        // The caller must not take it for its own cancellation.
+        Err(error) if error.is_cancelled() => Err(Error::new("the called workflow was cancelled")),
+        // This workflow did run: it is a call of its own that did not.
+        Err(error) if error.is_not_run() => Err(Error::new(error.message())),
+        outcome => outcome.clone(),
+    };
+    let message =
+        Message::Reply { workflow_key: caller.workflow_key, callee_id, outcome, is_tracked: caller.is_tracked };
+    outbox::enqueue_message(step, &OutgoingMessage { target: caller.session.clone(), message })?;
+    Ok(Task::Deliver(caller.session))
+}
+
+/// Replies to `caller` again, unless the callee is unfinished. A caller that has had the first reply ignores this one.
+pub fn resend_reply(step: &Step<'_>, callee_id: &str, caller: &Caller) -> Result<Option<Task>> {
+    let sql = "SELECT status, output, error FROM _quirelog_workflows WHERE id = ?1";
+    let row: Option<(Status, Option<String>, Option<String>)> =
+        step.engine().prepare_cached(sql)?.query_row([callee_id], |row| row.try_into()).optional()?;
+    let outcome = match row {
+        None => Err(Error::outcome_unknown("its reply was lost, and the called workflow no longer exists")),
+        Some((status, ..)) if !status.is_finished() => return Ok(None),
+        Some((Status::Completed, Some(output), _)) => Ok(output),
+        // The row holds only the error's text, and its kind may have forbidden a compensation.
+        Some((.., error)) => Err(Error::outcome_unknown(format!(
+            "its reply was lost, and the called workflow ended with: {}",
+            error.unwrap_or_default()
+        ))),
+    };
+    enqueue_reply(step, caller.clone(), callee_id.to_owned(), &outcome).map(Some)
 }
 
 /// Deletes the finished workflows `keys`, stopping after about `row_budget` rows.

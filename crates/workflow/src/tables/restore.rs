@@ -69,6 +69,9 @@ pub fn restore_workflows(session: &Session, step: &mut Step<'_>) -> Result<()> {
     }
     outbox::replace_origin(db)?;
     rebind_own_messages(session, db)?;
+    if has_calls_table(db)? {
+        calls::request_replies(db, step.now_ms())?;
+    }
     update_summary(step)
 }
 
