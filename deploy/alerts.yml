@@ -16,6 +16,11 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader" }
+      - alert: QuorumLost
+        expr: quirelog_store_lost_quorums > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Most disks of {{ $value }} groups on {{ $labels.instance }} have lost data" }
       - alert: StoreNodeNotReady
         expr: quirelog_store_ready == 0
         for: 15m

@@ -330,3 +330,42 @@ leader. Rereading the code for that found a hole in safety too: the exception fo
 in which C could have been one. Half of the simulator's store processes run with a delay of 0.3 s.
 
 With those fixed, 2,000 seeds of each of the store's three random schedules passed, as did 1,300 simulator seeds.
+
+## Second review: restrictions and incarnations
+
+A reader who wrote none of it checked the rule at 790ffa9, and found no schedule in which an old disk votes or an acknowledged
+entry is lost. The first four attempts are now scenarios in `restarts_beside_absent_voter.rs`. The others were only reasoned through.
+Direct commits came later and were not reviewed here. The scenarios pass with them, except that in the second the partner now
+registers nothing, so that the shard waits for the third voter. That one is kept for each commit path.
+
+| Attempt | What stops it |
+| --- | --- |
+| The partner cannot load its replica, so its report shows only committed entries | It has to be verified, which erases its registrations |
+| The third voter is silent only to B, and keeps leading with the partner | Those quorums include the partner too |
+| A replaced process of B returns beside the third voter, which never heard of its successor | It is still restricted, and only the partner can release it |
+| The members change, B commits with the new voter, and B's disk from before is restored | A registration counts only for its own membership |
+| A vote for B's earlier incarnation arrives late. Unlike a presence, it is not filtered by its recipient | B campaigns only at its floor, and every later commit includes B or precedes that voter's vote |
+| The partner's last position falls after the grant, when a leader overwrites its tail | Only uncommitted entries are overwritten |
+| A delayed request registers B after its release | The sequence number, or the partner's new incarnation |
+
+**One hole, below the rule.** raft-engine moves an idle group's record to a `.rewrite` file, and cuts the newest of those at a bad
+batch too. The marks count only appended batches, so one zeroed sector uncovered an *older* record, with its older term and vote,
+while the stamp still matched the witness. The damage tests had never let a group idle through two purges. `log-mark` now also holds
+the synced end of that queue (`older_record_from_a_damaged_rewrite_file_is_a_loss`). A digest of all records in every batch would
+work too, but at a cost on the commit path.
+
+**The seven changed tests.**
+
+| Test | Verdict |
+| --- | --- |
+| `verified_replica_that_has_not_caught_up_...`, new script | As strict: it fails when votes ignore the floor, and no other test in its file does |
+| `entry_that_no_report_shows_...`, longer wait | As strict: it fails when a leader announces a commit above its durable index |
+| `single_store_refuses_a_disk_...`, moved | Stricter: the refusal must also outlast a power loss |
+| `sole_voter_without_its_log_...`, no leader instead of an exit | As strict |
+| `restored_backup_of_a_single_store_...`, the same | Stricter: it checks the evidence, and recovers with the witness in place |
+| `two_empty_disks_...`, another message | As strict |
+| `applied_state_that_outlives_its_log_...`, now a refusal | Right to refuse. It then compares only the recovered shard's hot bytes, where it used to read every record: weaker there, but a stale state has fewer bytes |
+
+**The lost availability is acceptable.** Before, a second store could not be rebooted while one was down, which is routine. Now a
+shard waits only if C has been away for 30 s without a reboot, A then fails without a SIGTERM, and C returns first. The status names
+the node, and an empty replacement of A ends the wait without a loss. The README had left this case out, and now has it.

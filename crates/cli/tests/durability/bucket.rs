@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quirelog_client::{Method, Request, Statement};
+use quirelog_client::{EngineState, Method, Request, Statement};
 use quirelog_testkit::{FaultSettings, TestCluster, read_metric, wait_until};
 use serde_json::Value;
 
@@ -204,4 +204,46 @@ async fn slow_export_is_unaffected_by_compactions_and_a_failover() {
     let initial_count = bulk.get_stats().await.unwrap().get_count;
     assert!(export.unwrap().bytes().await.unwrap() == expected_file, "the exports differ");
     assert!(bulk.get_stats().await.unwrap().get_count > initial_count, "the export had finished before the cleanup");
+}
+
+#[tokio::test]
+async fn shutdown_during_an_export_a_clone_and_an_import_reports_no_damage_and_leaves_no_part() {
+    let mut cluster = start_cluster(1, |_| {}).await;
+    let ledger = create_cold_ledger(&mut cluster).await;
+    let file = ledger.session.export().await.unwrap().bytes().await.unwrap();
+    let (bulk, client) =
+        (cluster.get_bulk_probe().unwrap(), create_single_attempt_client(&cluster, "server-0", REQUEST_TIMEOUT));
+    restart_servers(&mut cluster).await;
+    bulk.set_faults(FaultSettings { outage: true, ..FaultSettings::default() }).await.unwrap();
+
+    let (source, imported) = (client.session("acme"), client.session("imported"));
+    let export = async { Ok::<_, quirelog_client::Error>(source.export().await?.bytes().await?) };
+    let stop_server = async {
+        let url = cluster.find_node("server-0").unwrap().url.clone();
+        for (series, min_count) in [
+            ("quirelog_session_opens_total", 2.0),
+            (r#"quirelog_bulk_requests_total{operation="get"}"#, 1.0),
+            (r#"quirelog_bulk_requests_total{operation="put"}"#, 1.0),
+        ] {
+            wait_until(series, async || (read_metric(&url, series).await.unwrap() >= min_count).then_some(())).await;
+        }
+        stop_node(&mut cluster, "server-0").await;
+    };
+    let import = imported.import_with(file.clone(), EngineState::Keep);
+    let results = tokio::join!(export, source.clone_to("cloned"), import, stop_server);
+    for error in [results.0.unwrap_err(), results.1.unwrap_err(), results.2.unwrap_err()] {
+        assert!(matches!(error.code(), None | Some("unavailable" | "bulk_unavailable")), "{error}");
+    }
+
+    bulk.set_faults(FaultSettings::default()).await.unwrap();
+    resume_cluster(&mut cluster).await;
+    for id in ["cloned", "imported"] {
+        assert_eq!(cluster.client.session(id).get_status().await.unwrap_err().code(), Some("not_found"));
+    }
+    ledger.session.clone_to("cloned").await.unwrap();
+    cluster.client.session("imported").import_with(file, EngineState::Keep).await.unwrap();
+    for id in ["acme", "cloned", "imported"] {
+        let sql = [Statement::new("SELECT number, payload FROM entry ORDER BY rowid")];
+        ledger.assert_rows(&cluster.client.session(id).query(&sql).await.unwrap().results[0].rows);
+    }
 }

@@ -1,11 +1,13 @@
 //! A node that restarts without its witness while another is down.
 
+use std::sync::Arc;
+
 use quirelog_faults::{Defect, set_thread_defect};
 use quirelog_protocol::control::{ControlCommand, NodeId};
 use quirelog_store::memory::DiskImage;
 use quirelog_store::node::RestrictionStatus;
 
-use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD};
+use super::cluster::{Cluster, LONG_WAIT_TICKS, Machine, SHARD};
 
 const DELAY_TICKS: u64 = 100;
 
@@ -176,6 +178,99 @@ fn partner_registers_nothing_until_it_holds_what_the_other_two_committed() {
     cluster.assert_no_leader();
     cluster.start_node(leader);
     cluster.assert_replica_complete(node);
+}
+
+/// The partner's report would show only the entries that it knows to be committed.
+#[test]
+fn partner_that_cannot_load_its_replica_verifies_nobody_alone() {
+    let mut cluster = create_cluster(3);
+    let [node, partner, absent] = cluster.get_roles();
+    let backup = cluster.copy_disk(node);
+    cluster.kill_node(absent);
+    wait_until_restricted(&mut cluster, node, partner);
+    cluster.commit_records(30);
+    let current_image = cluster.copy_disk(node);
+    cluster.cut_power(node);
+    let mut damaged_image = cluster.copy_disk(partner);
+    let values = &mut Arc::make_mut(damaged_image.maps.get_mut(&SHARD).unwrap()).values;
+    values.values_mut().for_each(|value| *value = None);
+    cluster.restore_node(partner, damaged_image);
+    cluster.restore_node(node, backup);
+    cluster.assert_no_leader();
+    assert!(cluster.get_replica(partner, SHARD).unwrap().load_error.is_some());
+    cluster.restore_node(node, current_image);
+    cluster.start_node(absent);
+    cluster.assert_nothing_lost();
+}
+
+/// The third voter is silent only to `node`, and goes on committing with the partner.
+#[test]
+fn old_disk_that_its_partner_verified_loses_nothing_that_the_third_voter_led() {
+    let mut cluster = Cluster::create_on_leader_path(3, Some(DELAY_TICKS));
+    let [leader, node, partner] = cluster.get_roles();
+    let backup = cluster.copy_disk(node);
+    cluster.kill_node(partner);
+    cluster.commit_records(5);
+    cluster.partitioned_pairs = [[leader, node]].into();
+    cluster.start_node(partner);
+    wait_until_restricted(&mut cluster, node, partner);
+    cluster.commit_records(5);
+    cluster.kill_node(leader);
+    cluster.cut_power(node);
+    cluster.restore_node(node, backup);
+    cluster.assert_nothing_lost();
+}
+
+/// With direct commits the partner's ensemble then includes the third voter, so it registers nothing.
+#[test]
+fn old_disk_waits_for_the_third_voter_that_shared_an_ensemble_with_its_partner() {
+    let mut cluster = create_cluster(3);
+    let [leader, node, _] = cluster.get_roles();
+    let backup = cluster.copy_disk(node);
+    cluster.partitioned_pairs = [[leader, node]].into();
+    cluster.run_ticks(DELAY_TICKS + LONG_WAIT_TICKS);
+    cluster.commit_records(5);
+    cluster.kill_node(leader);
+    cluster.cut_power(node);
+    cluster.restore_node(node, backup);
+    cluster.assert_no_leader();
+    cluster.partitioned_pairs.clear();
+    cluster.start_node(leader);
+    cluster.assert_replica_complete(node);
+}
+
+#[test]
+fn replaced_process_does_not_release_the_restriction_of_its_successor() {
+    let mut cluster = create_cluster(3);
+    let [partner, node, third] = cluster.get_roles();
+    cluster.kill_node(third);
+    wait_until_restricted(&mut cluster, node, partner);
+    let first_machine = cluster.swap_machine(node, Machine::default());
+    cluster.start_node(node);
+    cluster.commit_records(5);
+    cluster.kill_node(partner);
+    // The third voter has not heard of the second process, so it accepts the first.
+    cluster.swap_machine(node, first_machine);
+    cluster.start_node(third);
+    cluster.assert_no_leader();
+    cluster.start_node(partner);
+    cluster.assert_replica_complete(node);
+}
+
+#[test]
+fn registration_from_before_a_change_of_members_verifies_nobody() {
+    let mut cluster = create_cluster(4);
+    let [partner, node, absent] = cluster.get_roles();
+    let replacement = (1..=4).find(|id| ![partner, node, absent].contains(id)).unwrap();
+    cluster.kill_node(absent);
+    wait_until_restricted(&mut cluster, node, partner);
+    let backup = cluster.copy_disk(node);
+    cluster.change_cluster(ControlCommand::RemoveStore(NodeId(absent)));
+    cluster.wait_until(|cluster| !cluster.get_replica(node, SHARD).unwrap().membership.contains(NodeId(absent)));
+    forget_records_that_the_partner_lacks(&mut cluster, [partner, node, replacement], backup);
+    cluster.assert_no_leader();
+    cluster.start_node(replacement);
+    cluster.assert_nothing_lost();
 }
 
 #[test]
