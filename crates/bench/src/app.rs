@@ -46,6 +46,15 @@ pub struct LongWorkflowPlan {
     pub has_signal_per_step: bool,
 }
 
+/// Where a workflow holds its thread, and how.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum StuckCode {
+    LoopingFunction,
+    SpinningTransaction,
+    SleepingTransaction,
+    BlockingCall,
+}
+
 pub fn create_app() -> App {
     App::new()
         .workflow("echo", async |_: Context, value: i64| Ok(value))
@@ -59,6 +68,7 @@ pub fn create_app() -> App {
         })
         .workflow("time_operation", time_operation)
         .workflow("run_segments", run_segments)
+        .workflow("hold_thread", hold_thread)
 }
 
 /// Makes a cluster's serving processes run `create_app`.
@@ -75,6 +85,24 @@ async fn run_counting_steps(context: &Context, step_count: u32) -> Result<i64> {
             context.transact("increment", |db| Ok(db.prepare_cached(sql)?.query_row([], |row| row.get(0))?)).await?;
     }
     Ok(value)
+}
+
+async fn hold_thread(context: Context, (code, duration): (StuckCode, Duration)) -> Result<()> {
+    let spin = || {
+        let started_at = Instant::now();
+        while started_at.elapsed() < duration {}
+        Ok(())
+    };
+    let sleep = || {
+        std::thread::sleep(duration);
+        Ok(())
+    };
+    match code {
+        StuckCode::LoopingFunction => spin(),
+        StuckCode::SpinningTransaction => context.transact("spin", |_| spin()).await,
+        StuckCode::SleepingTransaction => context.transact("sleep", |_| sleep()).await,
+        StuckCode::BlockingCall => context.run("sleep", async |_| sleep()).await,
+    }
 }
 
 async fn call_peer(context: &Context, peer_session: &str, value: i64) -> Result<i64> {

@@ -3,6 +3,7 @@
 //! The steps are those of `post-invoice`. A step that got `overloaded` must be absent from its ledger.
 
 mod abuse;
+mod long_work;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,11 +14,13 @@ use abuse::Abuse;
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use long_work::LongWork;
 use parking_lot::Mutex;
 use quirelog_client::{Client, ClientOptions, Outcome};
 use quirelog_dev::{Node, Role};
 use rand::rngs::SmallRng;
 
+use crate::app::configure_app;
 use crate::cluster::{BenchCluster, ClusterOptions};
 use crate::cpu::CpuSample;
 use crate::fleet::cluster::read_memory_mib;
@@ -45,7 +48,7 @@ pub struct OverloadOptions {
     #[arg(long, value_name = "FACTOR", value_delimiter = ',', default_value = "0.5,2,0.5")]
     pub loads: Vec<f64>,
     /// What runs beside the ordinary steps in each later phase
-    #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "steps,slow-queries,large-requests,stalled-uploads,unread-replies")]
+    #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "steps,slow-queries,large-requests,stalled-uploads,unread-replies,long-functions,looping-workflows,spinning-transactions,sleeping-transactions,blocking-calls,cold-reports")]
     pub abuses: Vec<Abuse>,
     /// The rate of the ordinary steps in those phases, as a multiple of the capacity
     #[arg(long, value_name = "FACTOR", default_value_t = 0.5)]
@@ -76,6 +79,7 @@ struct Run {
     ordinary_client: QuirelogBackend,
     abusive_client: QuirelogBackend,
     raw_client: HttpPool,
+    long_work: LongWork,
     /// Empty with `--urls`.
     servers: Vec<Node>,
     expected_totals: ExpectedTotals,
@@ -91,7 +95,9 @@ struct Run {
 }
 
 pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
-    let cluster = BenchCluster::start(&options.cluster, |_| {}).await?;
+    let needs_workflows = options.abuses.iter().any(|abuse| abuse.needs_workflows());
+    let cluster =
+        BenchCluster::start(&options.cluster, if needs_workflows { configure_app } else { |_: &mut _| {} }).await?;
     // The last ledger is the abusive one.
     let ledger_count = options.ledgers as usize + 1;
     let backend = QuirelogBackend::create_ledgers(&cluster, Transport::create_pool(&cluster)?, ledger_count).await?;
@@ -114,6 +120,7 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
         ordinary_client: create_client()?,
         abusive_client: create_client()?,
         raw_client: HttpPool::new(&cluster.urls, &cluster.client_options)?,
+        long_work: LongWork::new(&cluster)?,
         servers: cluster.local.iter().flat_map(|(cluster, _)| cluster.list_nodes(Role::Server)).collect(),
         options,
         backend,
@@ -132,6 +139,9 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
         lines.push(format!("{load} x capacity: {}", run.offer_steps(load * capacity).await?));
     }
     for &abuse in &run.options.abuses {
+        if abuse == Abuse::ColdReports {
+            run.long_work.create_cold_ledgers(&cluster).await.context("cannot create the cold ledgers")?;
+        }
         let (ordinary, abusive) =
             tokio::try_join!(run.offer_steps(run.options.ordinary_load * capacity), run.offer_abuse(abuse, capacity))?;
         let (success_count, error_count) = (abusive.get_success_count(), abusive.error_count);

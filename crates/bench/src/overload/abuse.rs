@@ -11,6 +11,7 @@ use serde_json::json;
 use uuid::Uuid;
 
 use super::{MAX_CONNECTION_COUNT, Run};
+use crate::app::StuckCode;
 use crate::http::encode_request;
 use crate::load::{LatencyStats, LoadPlan, run_open_loop};
 use crate::post_invoice::{Invoice, create_invoice_generator};
@@ -21,7 +22,7 @@ const LARGE_REQUEST_BYTES: usize = 4 << 20;
 const STALLED_UPLOAD_BYTES: usize = (16 << 20) - (8 << 10);
 const UNREAD_REPLY_BYTES: usize = 16 << 20;
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Abuse {
     /// Steps on one ledger at twice the capacity
     Steps,
@@ -33,6 +34,27 @@ pub enum Abuse {
     StalledUploads,
     /// 10 steps/s whose replies of 16 MiB are never read, each on another session
     UnreadReplies,
+    /// 2 steps/s that spend a second in one SQL function, each on another session
+    LongFunctions,
+    /// 5 workflows/s that loop for a second without awaiting, each on another session
+    LoopingWorkflows,
+    /// The same inside a transaction
+    SpinningTransactions,
+    /// 5 workflows/s that sleep for a second inside a transaction
+    SleepingTransactions,
+    /// 5 workflows/s whose external call blocks for a second
+    BlockingCalls,
+    /// 20 reports/s on 70 ledgers in bulk storage, whose clients leave after a second
+    ColdReports,
+}
+
+impl Abuse {
+    pub fn needs_workflows(self) -> bool {
+        matches!(
+            self,
+            Self::LoopingWorkflows | Self::SpinningTransactions | Self::SleepingTransactions | Self::BlockingCalls
+        )
+    }
 }
 
 impl Run {
@@ -42,6 +64,12 @@ impl Run {
             Abuse::SlowQueries => (1_000.0, 256),
             Abuse::LargeRequests | Abuse::StalledUploads => (100.0, 64),
             Abuse::UnreadReplies => (10.0, 64),
+            Abuse::LongFunctions => (2.0, 64),
+            Abuse::ColdReports => (20.0, 256),
+            Abuse::LoopingWorkflows
+            | Abuse::SpinningTransactions
+            | Abuse::SleepingTransactions
+            | Abuse::BlockingCalls => (5.0, 64),
         };
         let (run, create_invoice) = (self.clone(), create_invoice_generator(1)?);
         // Alternating between two documents changes every page.
@@ -57,12 +85,20 @@ impl Run {
                 let start_request = async |request: Vec<u8>| {
                     run.raw_client.start_request(&request).await.map(|connection| connections.lock().push(connection))
                 };
+                let count_answer = |is_right: bool| _ = run.wrong_answer_count.fetch_add(u64::from(!is_right), Relaxed);
+                let run_workflow = async |code| run.long_work.run_stuck_workflow(code).await.map(count_answer);
                 let result = match abuse {
                     Abuse::Steps => run.post_invoice_once(client, Invoice { ledger_index, ..invoice }).await,
                     Abuse::SlowQueries => run.run_slow_query(ledger_index).await,
                     Abuse::LargeRequests => client.transact(ledger_index, Uuid::now_v7(), large_body).await.map(drop),
                     Abuse::StalledUploads => start_request(encode_stalled_upload()).await,
                     Abuse::UnreadReplies => start_request(encode_step_with_large_reply()).await,
+                    Abuse::LongFunctions => run.long_work.run_long_function().await.map(count_answer),
+                    Abuse::LoopingWorkflows => run_workflow(StuckCode::LoopingFunction).await,
+                    Abuse::SpinningTransactions => run_workflow(StuckCode::SpinningTransaction).await,
+                    Abuse::SleepingTransactions => run_workflow(StuckCode::SleepingTransaction).await,
+                    Abuse::BlockingCalls => run_workflow(StuckCode::BlockingCall).await,
+                    Abuse::ColdReports => run.long_work.run_cold_report(invoice.invoice_id).await.map(count_answer),
                 };
                 result.is_ok()
             })
