@@ -15,6 +15,9 @@ pub struct BlockingPages {
 
 impl BlockingPages {
     pub fn new(source: Arc<BlockingSource>, cancellation: Option<CancellationToken>) -> Self {
+        if let Some(token) = &cancellation {
+            source.cancel_on(token.clone());
+        }
         Self { source, cancellation }
     }
 }
@@ -25,9 +28,6 @@ impl PageSource for BlockingPages {
     }
 
     fn read_page(&self, number: PageNumber) -> Result<Page, PageReadError> {
-        if self.is_cancelled() {
-            return Err(PageReadError::FetchFailed(number));
-        }
         exclude_from_hang_timeout(|| self.source.read_page(number))
     }
 

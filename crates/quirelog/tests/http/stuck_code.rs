@@ -264,6 +264,11 @@ async fn running_query_is_cancelled_when_its_client_leaves() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn cold_read_is_cancelled_when_its_client_leaves() {
+    check_query_is_cancelled(&build_cold_query()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn reports_that_wait_for_storage_delay_no_other_ledger() {
     let sessions: Vec<_> = (0..18).map(|index| format!("cold-{index}")).collect();
     let cluster = start_cluster_with_stalled_storage(&sessions, None).await;
