@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use rustix::process::Pid;
 
-use crate::monitor::TICK;
-
-const TICKS_PER_SAMPLE: u32 = 50;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 pub trait HangListener: Send + Sync {
     /// Called on the watchdog's thread, so it must not block. The code keeps running, and may still return.
@@ -20,7 +18,7 @@ pub trait HangListener: Send + Sync {
 pub struct HangTimer {
     pub listener: Arc<dyn HangListener>,
     pub timeout: Duration,
-    tick_count: u32,
+    time_since_sample: Duration,
     used_time: Duration,
     previous_cpu_time: Option<Duration>,
 }
@@ -32,13 +30,20 @@ struct ThreadSample {
 
 impl HangTimer {
     pub fn new(listener: Arc<dyn HangListener>, timeout: Duration) -> Self {
-        Self { listener, timeout, tick_count: 0, used_time: Duration::ZERO, previous_cpu_time: None }
+        Self {
+            listener,
+            timeout,
+            time_since_sample: Duration::ZERO,
+            used_time: Duration::ZERO,
+            previous_cpu_time: None,
+        }
     }
 
     /// Returns whether the timeout has expired.
-    pub fn count_tick(&mut self, thread_id: Pid, is_excluded: bool) -> bool {
-        self.tick_count = (self.tick_count + 1) % TICKS_PER_SAMPLE;
-        if self.tick_count == 0 {
+    pub fn count_tick(&mut self, tick: Duration, thread_id: Pid, is_excluded: bool) -> bool {
+        self.time_since_sample += tick;
+        if self.time_since_sample >= SAMPLE_INTERVAL {
+            self.time_since_sample -= SAMPLE_INTERVAL;
             // Without /proc, all time counts.
             let sample = sample_thread(thread_id);
             self.add_sample(
@@ -53,7 +58,7 @@ impl HangTimer {
         let previous_cpu_time = self.previous_cpu_time.replace(sample.cpu_time).unwrap_or(sample.cpu_time);
         self.used_time += match sample.is_sleeping {
             _ if is_excluded => Duration::ZERO,
-            true => TICK * TICKS_PER_SAMPLE,
+            true => SAMPLE_INTERVAL,
             false => sample.cpu_time.saturating_sub(previous_cpu_time),
         };
     }

@@ -2,7 +2,8 @@
 //!
 //! Such code runs in a *section*. A short section costs no context switch. A watchdog thread acts on one that lasts:
 //!
-//! 1. After 1 to 2 ms, a standby thread takes over the worker's queue and its share of the I/O driver.
+//! 1. After 5 to 10 ms, a standby thread takes over the worker's queue and its share of the I/O driver. Once a section
+//!    has been stuck, that takes 1 to 2 ms for a while.
 //! 2. After 50 ms, the section's thread is confined to half of the process's CPUs until the section ends.
 //! 3. After the timeout of [`run_with_hang_timeout`], a listener is told.
 //!

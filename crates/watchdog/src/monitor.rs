@@ -13,12 +13,13 @@ use crate::affinity::Confinement;
 use crate::hang::HangTimer;
 use crate::standby::Standby;
 
-pub const TICK: Duration = Duration::from_millis(1);
-/// The first tick may come at any moment of a section.
-const REPLACEMENT_TICK_COUNT: u64 = 2;
-const CONFINEMENT_TICK_COUNT: u64 = 50;
-/// The watchdog stops ticking after this many ticks without a section.
-const IDLE_TICK_COUNT: u32 = 100;
+/// A tick can take 40 us in a virtual machine, so it is short only after a section was stuck.
+const TICK: Duration = Duration::from_millis(5);
+const SHORT_TICK: Duration = Duration::from_millis(1);
+const SHORT_TICK_PERIOD: Duration = Duration::from_secs(10);
+const CONFINEMENT_DELAY: Duration = Duration::from_millis(50);
+/// The watchdog stops ticking after this long without a section.
+const IDLE_DELAY: Duration = Duration::from_millis(100);
 /// While idle it still ends the standbys of threads that have exited.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -46,9 +47,19 @@ pub struct ThreadState {
 
 #[derive(Default)]
 struct Section {
-    tick_count: u64,
+    /// The sum of the ticks, so a pause of the process adds one.
+    duration: Duration,
+    has_held_worker: bool,
     confinement: Option<Confinement>,
     has_hung: bool,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Activity {
+    Idle,
+    Running,
+    /// A section that was expected to be short has just become long.
+    Stuck,
 }
 
 impl WatchedThread {
@@ -79,42 +90,48 @@ impl WatchedThread {
         }
     }
 
-    /// Returns whether the thread was in a section since the last tick.
-    fn count_tick(&self) -> bool {
+    fn count_tick(&self, tick: Duration) -> Activity {
         let mut state = self.state.lock();
         let ThreadState { standby, hang_timer, section, has_entered_since_tick } = &mut *state;
-        let has_entered = std::mem::take(has_entered_since_tick);
-        let Some(section) = section else { return has_entered };
-        section.tick_count += 1;
-        if section.tick_count == REPLACEMENT_TICK_COUNT && standby.as_ref().is_some_and(Standby::start) {
+        // The section may have started just now.
+        if std::mem::take(has_entered_since_tick) {
+            return Activity::Running;
+        }
+        let Some(section) = section else { return Activity::Idle };
+        if standby.as_ref().is_some_and(Standby::start) {
+            section.has_held_worker = true;
             counter!("quirelog_replaced_workers_total").increment(1);
         }
-        if section.tick_count == CONFINEMENT_TICK_COUNT {
+        let is_newly_long = section.duration < CONFINEMENT_DELAY && section.duration + tick >= CONFINEMENT_DELAY;
+        section.duration += tick;
+        if is_newly_long {
             let result = Confinement::start(self.id);
             section.confinement = result.inspect_err(|error| tracing::debug!(%error, "cannot confine a thread")).ok();
         }
         let is_excluded = self.is_excluded.load(Ordering::Relaxed);
-        if let Some(timer) = hang_timer.take_if(|timer| timer.count_tick(self.id, is_excluded)) {
+        if let Some(timer) = hang_timer.take_if(|timer| timer.count_tick(tick, self.id, is_excluded)) {
             if !std::mem::replace(&mut section.has_hung, true) {
                 gauge!("quirelog_hung_threads").increment(1);
             }
             // Under the lock, so that the code cannot return and carry on before the listener has acted.
             timer.listener.report_hang(timer.timeout);
         }
-        true
+        if is_newly_long && section.has_held_worker { Activity::Stuck } else { Activity::Running }
     }
 }
 
 fn watch_threads() {
-    let mut idle_tick_count = 0;
+    let (mut tick, mut idle_time, mut time_since_stuck) = (TICK, Duration::ZERO, SHORT_TICK_PERIOD);
     loop {
-        let is_idle = idle_tick_count >= IDLE_TICK_COUNT;
+        let is_idle = idle_time >= IDLE_DELAY;
         IS_IDLE.store(is_idle, Ordering::Relaxed);
         let mut threads = THREADS.lock();
         threads.retain(|thread| Arc::strong_count(thread) > 1);
-        let has_sections = threads.iter().filter(|thread| thread.count_tick()).count() > 0;
+        let activity = threads.iter().map(|thread| thread.count_tick(tick)).max().unwrap_or(Activity::Idle);
         drop(threads);
-        idle_tick_count = if has_sections { 0 } else { idle_tick_count.saturating_add(1) };
-        if is_idle && !has_sections { thread::park_timeout(IDLE_INTERVAL) } else { thread::sleep(TICK) }
+        idle_time = if activity == Activity::Idle { idle_time + tick } else { Duration::ZERO };
+        time_since_stuck = if activity == Activity::Stuck { Duration::ZERO } else { time_since_stuck + tick };
+        tick = if time_since_stuck < SHORT_TICK_PERIOD { SHORT_TICK } else { TICK };
+        if is_idle && activity == Activity::Idle { thread::park_timeout(IDLE_INTERVAL) } else { thread::sleep(tick) }
     }
 }
