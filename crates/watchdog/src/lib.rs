@@ -12,6 +12,7 @@
 //! serves one worker, and `block_in_place` can move a thread to another. See journal/stuck-workers.md.
 
 mod affinity;
+pub mod executor;
 mod hang;
 mod monitor;
 mod section;
