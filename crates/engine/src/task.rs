@@ -1,6 +1,5 @@
 //! Work that runs apart from the task that started it.
 
-pub use quirelog_watchdog::executor;
 use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::error::{Error, Outcome, Result};

@@ -15,7 +15,6 @@ use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use metrics::{counter, gauge};
 use quirelog_engine::cancellation::run_cancellable;
-use quirelog_engine::task::executor;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{unconstrained, yield_now};
@@ -150,11 +149,7 @@ async fn serve_requests(
             let (service, connection) = &*context;
             Ok::<_, Infallible>(service.handle_request(request, connection).await)
         };
-        if *executor::MODE == executor::Mode::Threads {
-            return executor::spawn(response).left_future();
-        }
         if is_query { run_cancellable(Box::pin(response)).left_future() } else { response.right_future() }
-            .right_future()
     });
     let connection = watcher.watch(builder.serve_connection(TokioIo::new(stream), handler));
     let mut connection = std::pin::pin!(Abortable::new(run_with_inline_wakes(connection), abort_registration));

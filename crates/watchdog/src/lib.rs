@@ -12,7 +12,6 @@
 //! serves one worker, and `block_in_place` can move a thread to another. See journal/stuck-workers.md.
 
 mod affinity;
-pub mod executor;
 mod hang;
 mod monitor;
 mod section;

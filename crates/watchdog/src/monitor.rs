@@ -121,7 +121,6 @@ impl WatchedThread {
 }
 
 fn watch_threads() {
-    let has_short_tick = std::env::var("QUIRELOG_EXECUTION").is_ok_and(|mode| mode == "short-tick");
     let (mut tick, mut idle_time, mut time_since_stuck) = (TICK, Duration::ZERO, SHORT_TICK_PERIOD);
     loop {
         let is_idle = idle_time >= IDLE_DELAY;
@@ -132,7 +131,7 @@ fn watch_threads() {
         drop(threads);
         idle_time = if activity == Activity::Idle { idle_time + tick } else { Duration::ZERO };
         time_since_stuck = if activity == Activity::Stuck { Duration::ZERO } else { time_since_stuck + tick };
-        tick = if has_short_tick || time_since_stuck < SHORT_TICK_PERIOD { SHORT_TICK } else { TICK };
+        tick = if time_since_stuck < SHORT_TICK_PERIOD { SHORT_TICK } else { TICK };
         if is_idle && activity == Activity::Idle { thread::park_timeout(IDLE_INTERVAL) } else { thread::sleep(tick) }
     }
 }

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use tokio::runtime::{Handle, RuntimeFlavor};
 
-use crate::executor::{MODE, Mode};
 use crate::hang::{HangListener, HangTimer};
 use crate::monitor::WatchedThread;
 use crate::standby::{Standby, create_closed_pool};
@@ -26,11 +25,6 @@ pub fn run_watched<T>(code: impl FnOnce() -> T) -> T {
     }
     let runtime = Handle::try_current().ok().filter(|runtime| runtime.runtime_flavor() == RuntimeFlavor::MultiThread);
     let Some(runtime) = runtime else { return code() };
-    match *MODE {
-        Mode::Inline | Mode::Threads => return code(),
-        Mode::Handover => return tokio::task::block_in_place(code),
-        Mode::Watchdog => {}
-    }
     THREAD.with(|thread| {
         let pool = choose_pool(thread);
         let _pool_context = pool.enter();
@@ -49,9 +43,6 @@ pub fn run_watched<T>(code: impl FnOnce() -> T) -> T {
 
 /// Runs `code`, which is expected to be long, in a section whose worker is replaced at once. It may call `block_on`.
 pub fn run_blocking<T>(code: impl FnOnce() -> T) -> T {
-    if *MODE != Mode::Watchdog {
-        return tokio::task::block_in_place(code);
-    }
     run_watched(|| {
         if IS_IN_SECTION.get() {
             THREAD.with(|thread| thread.state.lock().standby.as_ref().map(Standby::start));

@@ -199,11 +199,7 @@ pub fn wake_task(runtime: &Arc<Runtime>, session: &Arc<Session>, task: Task) {
     } else if !session.is_closed() {
         let notify = Arc::new(Notify::new());
         tasks.insert(task.clone(), notify.clone());
-        let future = supervise_task(runtime.clone(), session.clone(), task, notify);
-        match *quirelog_watchdog::executor::MODE {
-            quirelog_watchdog::executor::Mode::Threads => quirelog_watchdog::executor::spawn(future).forget(),
-            _ => drop(tokio::spawn(future)),
-        }
+        tokio::spawn(supervise_task(runtime.clone(), session.clone(), task, notify));
     }
 }
 
