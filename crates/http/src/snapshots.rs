@@ -57,7 +57,7 @@ pub async fn query_snapshot(engine: &Engine, request: &SessionRequest) -> Result
     let list = parse_statements(request)?;
     let view = engine.pages.open_pin(&request.session, parse_snapshot_id(engine, request)?).await?;
     let executor = Executor::new(&engine.runner, (&request.session).into(), Epoch::default());
-    executor.read(&view, WorkflowSummary::default(), |step| execute_query(engine, request, step, &list)).await?
+    executor.read(&view, WorkflowSummary::default(), |step| execute_query(engine, request, step, &list), None).await?
 }
 
 /// Succeeds if the snapshot is already gone, so that a client can retry.

@@ -3,8 +3,6 @@
 use std::io::Write;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::future::join_all;
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::journal;
@@ -15,14 +13,12 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::body::reserve_parsed_memory;
 use super::request::parse_body;
 use super::{Response, SessionRequest, build_json_response, build_raw_json_response};
 
 const DEFAULT_PAGE_SIZE: u32 = 1_000;
 const MAX_PAGE_SIZE: u32 = 10_000;
-const MAX_CONCURRENT_PREFETCHES: usize = 16;
-/// The prefetch parses the body again, and the request's memory budget does not cover that copy.
-const MAX_PREFETCH_BODY_BYTES: usize = 256 << 10;
 
 pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
     let list = parse_statements(request)?;
@@ -40,37 +36,36 @@ pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> 
         step.append_keyed_journal("transaction", key, request_hash, &shorten_results(&reply[results_offset..]))?;
         finish_reply(engine, request, reply)
     };
-    // A transaction on a blocking thread suspends this task. A prefetch in the same task would stop too, and keep locks
-    // and bulk permits that the transaction may wait for.
-    let mut prefetch = None;
-    let start_prefetch = || {
-        if prefetch.is_none() && request.body.len() <= MAX_PREFETCH_BODY_BYTES && session.pages().has_bulk_packs() {
-            let task = tokio::spawn(prefetch_statements(session.clone(), request.body.clone()));
-            prefetch = Some(AbortOnDropHandle::new(task));
-        }
-    };
-    let gated = session.write_with_rerun_listener(run_statements, start_prefetch).await?;
-    drop(prefetch);
+    let gated = session.write_with_prefetch(run_statements, Some(&|| start_prefetch(&session, request))).await?;
     // The next request reuses this memory while it is still in the CPU's cache.
     drop(list);
     Ok(build_raw_json_response(gated.wait().await??))
 }
 
-/// A run of the transaction finds one cold page at a time. Running each statement by itself finds the cold pages of
-/// all of them at once, so the transaction waits for its longest chain of bulk reads instead of their sum.
-async fn prefetch_statements(session: Arc<Session>, body: Bytes) {
-    let Ok(StatementList { statements }) = parse_body(&body) else { return };
-    let group_size = statements.len().div_ceil(MAX_CONCURRENT_PREFETCHES).max(1);
-    let prefetches = statements
-        .chunks(group_size)
-        .map(|group| session.prefetch_pages(|step| step.execute_statements(group, &mut Vec::new())));
-    join_all(prefetches).await;
+/// A transaction that waits for the session's lock suspends its task. A prefetch in that task would stop too, and keep
+/// bulk permits that the lock's holder may need. So it gets its own task, and its own copy of the statements.
+fn start_prefetch(session: &Arc<Session>, request: &SessionRequest) -> Option<AbortOnDropHandle<()>> {
+    if !session.pages().has_bulk_packs() {
+        return None;
+    }
+    let (session, body) = (session.clone(), request.body.clone());
+    let mut permit = session.get_admission().request_memory.create_permit(session.get_key());
+    reserve_parsed_memory(&body, &mut permit).ok()?;
+    Some(AbortOnDropHandle::new(tokio::spawn(async move {
+        let _permit = permit;
+        if let Ok(StatementList { statements }) = parse_body(&body) {
+            session.prefetch_statements(&statements).await;
+        }
+    })))
 }
 
 pub async fn run_query(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
     let list = parse_statements(request)?;
     let session = engine.open_bound_session(request.get_target(), false).await?;
-    session.read(|step| execute_query(engine, request, step, &list)).await?.wait().await?
+    // A single statement would only repeat the query's own misses.
+    let start_prefetch = || (list.statements.len() > 1).then(|| start_prefetch(&session, request))?;
+    let query = session.read_with_prefetch(|step| execute_query(engine, request, step, &list), Some(&start_prefetch));
+    query.await?.wait().await?
 }
 
 pub fn parse_statements(request: &SessionRequest) -> Result<StatementList<'_>> {

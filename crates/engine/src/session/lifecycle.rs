@@ -113,6 +113,8 @@ impl Session {
 
     pub async fn vacuum(self: &Arc<Self>) -> Result<Lsn> {
         self.require_present().await?;
+        // Other steps go on while the pages arrive.
+        self.get_view().await?.download_packs().await.map_err(|error| self.convert_error(error))?;
         let lock = self.admit_and_lock().await?;
         let view = self.get_view().await?;
         let pages = view.create_blocking_source();

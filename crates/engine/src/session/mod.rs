@@ -1,14 +1,17 @@
 //! An open session: one epoch of one database on its owner.
 //!
-//! Writes are serialized by the write lock, which is held while SQL runs but not while a short step waits for a page
-//! or for durability. Every future here may be dropped at any await without leaving half a step.
+//! Writes are serialized by the write lock, which is held while SQL runs but not while a step waits for a page or for
+//! durability. Only a long step that others overtook during such a wait keeps it throughout its second run. Every
+//! future here may be dropped at any await without leaving half a step.
 
 mod blocking_pages;
 mod gate;
 mod lifecycle;
+mod prefetch;
 mod runner;
 mod step;
 mod step_error;
+mod write_lock;
 
 use std::any::Any;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,17 +20,18 @@ use std::time::Duration;
 
 pub use gate::Gated;
 pub use lifecycle::SMALL_IMPORT_BYTES;
+pub use prefetch::StartPrefetch;
 use quirelog_admission::{Admission, SessionKey};
 use quirelog_format::{Lsn, PageSource, SessionId, WorkflowSummary, WriteSet, WrittenPages};
 use quirelog_pages::{CommitError, Gate, OwnedSession, View};
-use runner::{Execution, MAX_INLINE_MISS_COUNT};
+use runner::Execution;
 pub use runner::{Executor, Runner};
 pub use step::Step;
-use step_error::Rerun;
 pub use step_error::{BodyError, StepError};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
+use write_lock::ReleasableLock;
 
 use crate::error::{Error, ErrorCode, Result};
 use crate::task::run_to_completion;
@@ -112,23 +116,39 @@ impl Session {
         &self,
         body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
     ) -> impl Future<Output = Result<Gated<Result<T, E>>>> {
-        self.write_with_rerun_listener(body, || {})
+        self.write_with_prefetch(body, None)
     }
 
-    /// As `write`, and calls `on_rerun` after each run that missed a page or exceeded the inline budget.
-    pub async fn write_with_rerun_listener<T: Send, E: BodyError>(
+    /// As `write`, with a prefetch of the pages that `body` reads.
+    pub async fn write_with_prefetch<T: Send, E: BodyError>(
         &self,
         mut body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
-        mut on_rerun: impl FnMut() + Send,
+        start_prefetch: Option<StartPrefetch<'_>>,
     ) -> Result<Gated<Result<T, E>>> {
         self.owned.wait_for_backlog_room().await?;
-        let mut execution = Execution::new(&self.executor);
+        let mut execution = Execution::new(&self.executor, start_prefetch);
+        let mut was_overtaken = false;
         loop {
-            let lock = self.admit_and_lock().await?;
+            let mut lock = self.admit_and_lock().await?;
             let view = self.get_view().await?;
+            let attempt;
             let permit = execution.acquire_thread(&self.get_admission().step_threads).await;
-            let attempt = execution.write(&view, self.summary(), &mut body)?;
-            drop(permit);
+            if permit.is_some() && !was_overtaken {
+                let releasable = ReleasableLock::new(lock);
+                attempt = execution.write(&view, self.summary(), &mut body, Some(&releasable))?;
+                drop(permit);
+                lock = match releasable.into_guard() {
+                    Some(lock) => lock,
+                    None => self.admit_and_lock().await?,
+                };
+                if self.get_view().await?.state().lsn != view.state().lsn {
+                    was_overtaken = true;
+                    continue;
+                }
+            } else {
+                attempt = execution.write(&view, self.summary(), &mut body, None)?;
+                drop(permit);
+            }
             match attempt {
                 Ok(Ok((value, Some(write_set), summary))) => {
                     let gate = self.commit(lock, view, write_set, summary).await?;
@@ -137,7 +157,6 @@ impl Session {
                 Ok(result) => return Ok(self.gate_on_view(result.map(|(value, ..)| value), &view)),
                 Err(rerun) => {
                     drop(lock);
-                    on_rerun();
                     execution.prepare_rerun(rerun, view).await.map_err(|error| self.convert_error(error))?;
                 }
             }
@@ -145,43 +164,44 @@ impl Session {
     }
 
     /// Runs `body` on a snapshot that includes every earlier `write`, without the session lock.
-    pub async fn read<T: Send, E: BodyError>(
+    pub fn read<T: Send, E: BodyError>(
         &self,
         body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
+    ) -> impl Future<Output = Result<Gated<Result<T, E>>>> {
+        self.read_with_prefetch(body, None)
+    }
+
+    /// As `read`, with a prefetch of the pages that `body` reads.
+    pub async fn read_with_prefetch<T: Send, E: BodyError>(
+        &self,
+        body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
+        start_prefetch: Option<StartPrefetch<'_>>,
     ) -> Result<Gated<Result<T, E>>> {
         let view = self.get_view().await?;
         // The epoch check overlaps the query.
         let gate = self.owned.confirm_view(&view);
-        Ok(Gated::new(self.read_view(&view, body).await?, gate))
+        Ok(Gated::new(self.read_view(&view, body, start_prefetch).await?, gate))
     }
 
     /// As `read`, without the epoch check. The result must not leave the session: a later gate covers it.
     pub async fn read_ungated<T: Send>(&self, body: impl FnMut(&mut Step<'_>) -> Result<T> + Send) -> Result<T> {
-        self.read_view(&self.get_view().await?, body).await?
+        self.read_view(&self.get_view().await?, body, None).await?
     }
 
     async fn read_view<T: Send, E: BodyError>(
         &self,
         view: &View,
         body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
+        start_prefetch: Option<StartPrefetch<'_>>,
     ) -> Result<Result<T, E>> {
         match view.state().lsn {
             Lsn(0) => Ok(Err(Error::session_not_found(self.id()).into())),
-            _ => self.executor.read(view, self.summary(), body).await.map_err(|error| self.convert_error(error)),
+            _ => self
+                .executor
+                .read(view, self.summary(), body, start_prefetch)
+                .await
+                .map_err(|error| self.convert_error(error)),
         }
-    }
-
-    /// Runs `body` without the lock and discards its changes, only to bring the pages that it reads into memory.
-    pub async fn prefetch_pages(&self, mut body: impl FnMut(&mut Step<'_>) -> Result<()> + Send) -> Result<()> {
-        let execution = Execution::new(&self.executor);
-        for _ in 0..MAX_INLINE_MISS_COUNT {
-            let view = self.get_view().await?;
-            let Err(Rerun::PageMiss(page)) = execution.write(&view, self.summary(), &mut body)?.map(drop) else {
-                break;
-            };
-            view.into_page_fetch(page).await?;
-        }
-        Ok(())
     }
 
     /// A gate for everything written so far, with an epoch check.

@@ -11,20 +11,22 @@ use std::time::Duration;
 
 use metrics::{Counter, counter};
 use quirelog_admission::{Admission, AdmissionLimits, MAX_SESSION_THREAD_COUNT, Permit, Pool, SessionKey};
-use quirelog_format::{Epoch, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
+use quirelog_format::{Epoch, PageNumber, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
 use quirelog_pages::View;
 use quirelog_sqlite::{ConnectionPool, Database, Error as SqliteError};
 use quirelog_watchdog::{run_blocking, run_watched};
 use tokio_util::sync::CancellationToken;
 
-use super::Step;
 use super::blocking_pages::BlockingPages;
 use super::step_error::{Attempt, BodyError, Rerun, classify_result};
+use super::write_lock::ReleasableLock;
+use super::{StartPrefetch, Step};
 use crate::cancellation::prepare_cancellation;
 use crate::clock::Clock;
 use crate::engine::Limits;
 use crate::error::{Error, Result};
 use crate::journal::Journal;
+use tokio_util::task::AbortOnDropHandle;
 
 /// A scan misses on every block, and only a blocking source reads ahead.
 pub(super) const MAX_INLINE_MISS_COUNT: u32 = 16;
@@ -100,8 +102,9 @@ impl Executor {
         view: &View,
         summary: WorkflowSummary,
         mut body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
+        start_prefetch: Option<StartPrefetch<'_>>,
     ) -> Result<Result<T, E>> {
-        let mut execution = Execution::new(self);
+        let mut execution = Execution::new(self, start_prefetch);
         let threads = &self.runner.admission.query_threads;
         if threads.get_session_amount(self.key) >= MAX_SESSION_THREAD_COUNT {
             execution.inline_budget /= BUSY_SESSION_BUDGET_DIVISOR;
@@ -111,7 +114,7 @@ impl Executor {
                 execution.cancellation = prepare_cancellation().await;
             }
             let permit = execution.acquire_thread(threads).await;
-            let attempt = execution.run(view, |source, limits| {
+            let attempt = execution.run(view, None, |source, limits| {
                 self.database.read(source, limits, |transaction| {
                     body(&mut Step::new(transaction.reborrow(), self, view.state().lsn, summary))
                 })
@@ -134,10 +137,12 @@ pub(super) struct Execution<'a> {
     is_blocking: bool,
     has_private_memory: bool,
     cancellation: Option<CancellationToken>,
+    start_prefetch: Option<StartPrefetch<'a>>,
+    prefetch: Option<AbortOnDropHandle<()>>,
 }
 
 impl<'a> Execution<'a> {
-    pub fn new(executor: &'a Executor) -> Self {
+    pub fn new(executor: &'a Executor, start_prefetch: Option<StartPrefetch<'a>>) -> Self {
         let inline_budget = executor.runner.limits.inline_budget;
         Self {
             executor,
@@ -147,6 +152,8 @@ impl<'a> Execution<'a> {
             is_blocking: false,
             has_private_memory: true,
             cancellation: None,
+            start_prefetch,
+            prefetch: None,
         }
     }
 
@@ -164,9 +171,10 @@ impl<'a> Execution<'a> {
         view: &View,
         summary: WorkflowSummary,
         body: &mut impl FnMut(&mut Step<'_>) -> Result<T, E>,
+        lock: Option<&ReleasableLock>,
     ) -> Attempt<(T, Option<WriteSet>, WorkflowSummary), E> {
         let (executor, lsn) = (self.executor, view.state().lsn.next());
-        self.run(view, |source, limits| {
+        self.run(view, lock, |source, limits| {
             let ((value, summary), write_set) = executor.database.write(source, limits, |transaction| {
                 let mut step = Step::new(transaction.reborrow(), executor, lsn, summary);
                 body(&mut step).map(|value| (value, step.summary()))
@@ -176,11 +184,22 @@ impl<'a> Execution<'a> {
     }
 
     pub async fn prepare_rerun(&mut self, rerun: Rerun, view: View) -> Result<()> {
+        match rerun {
+            Rerun::PageMiss(page) => self.fetch_page(page, view).await?,
+            Rerun::InlineBudgetExceeded => self.is_blocking = true,
+        }
+        // A blocking run would occupy a thread to wait for the same pages, one at a time.
+        if let Some(prefetch) = self.prefetch.take_if(|_| self.is_blocking) {
+            prefetch.await.ok();
+        }
+        Ok(())
+    }
+
+    async fn fetch_page(&mut self, page: PageNumber, view: View) -> Result<()> {
         let runner = &self.executor.runner;
-        let Rerun::PageMiss(page) = rerun else {
-            self.is_blocking = true;
-            return Ok(());
-        };
+        if let Some(start_prefetch) = self.start_prefetch.take() {
+            self.prefetch = start_prefetch();
+        }
         runner.miss_counter.increment(1);
         runner.waiting_counter.increment(u64::from(self.miss_count == 0));
         if !self.has_bulk_miss && view.is_in_bulk_pack(page) {
@@ -198,6 +217,7 @@ impl<'a> Execution<'a> {
     fn run<T, E: BodyError>(
         &self,
         view: &View,
+        lock: Option<&ReleasableLock>,
         transaction: impl FnOnce(Arc<dyn PageSource>, &quirelog_sqlite::Limits) -> Result<T, SqliteError<E>>,
     ) -> Attempt<T, E> {
         let runner = &self.executor.runner;
@@ -208,6 +228,7 @@ impl<'a> Execution<'a> {
         }
         runner.blocking_counter.increment(1);
         let source = view.create_blocking_source();
+        lock.inspect(|lock| lock.release_on_bulk_wait(&source));
         let pages = Arc::new(BlockingPages::new(source.clone(), self.cancellation.clone()));
         let mut limits = runner.limits.sqlite;
         if !self.has_private_memory {

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod cluster;
+mod cold_reads;
 mod connections;
 mod databases;
 mod failover;

@@ -1,0 +1,66 @@
+//! Finds the cold pages of a list of statements in parallel.
+//!
+//! A run of a transaction finds one cold page at a time. Here each statement runs by itself, without the session's lock
+//! and with its changes discarded, so the transaction waits for its longest chain of reads instead of their sum.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::runner::{Execution, MAX_INLINE_MISS_COUNT};
+use super::step_error::Rerun;
+use super::{Session, Step};
+use crate::error::Result;
+use crate::sql::Statement;
+
+/// Enough to use all the requests that the bulk scheduler allows.
+const MAX_CONCURRENT_STATEMENTS: usize = 256;
+/// The prefetch ends after this many statements in a row without a miss.
+const MAX_WARM_STATEMENT_COUNT: usize = 2 * MAX_CONCURRENT_STATEMENTS;
+/// The pages of more statements would evict each other, and cost more requests than a download of the packs.
+const MAX_STATEMENT_COUNT: usize = 2_048;
+/// The prefetch lets other tasks run after this time.
+const TIME_SLICE: Duration = Duration::from_micros(500);
+
+/// Starts a task that calls `Session::prefetch_statements`, if that can help. It is called after a transaction's first miss.
+pub type StartPrefetch<'a> = &'a (dyn Fn() -> Option<AbortOnDropHandle<()>> + Sync);
+
+impl Session {
+    /// Brings the pages that `statements` probably read into the caches. It stops at the first page that cannot be read.
+    pub async fn prefetch_statements(&self, statements: &[Statement<'_>]) {
+        let slice_start = Mutex::new(Instant::now());
+        let prefetches: Vec<_> =
+            statements.chunks(1).take(MAX_STATEMENT_COUNT).map(|one| self.prefetch_pages(one, &slice_start)).collect();
+        let mut results = stream::iter(prefetches).buffer_unordered(MAX_CONCURRENT_STATEMENTS);
+        let mut warm_count = 0;
+        while warm_count < MAX_WARM_STATEMENT_COUNT
+            && let Some(Ok(miss_count)) = results.next().await
+        {
+            warm_count = if miss_count == 0 { warm_count + 1 } else { 0 };
+        }
+    }
+
+    /// Returns the number of misses.
+    async fn prefetch_pages(&self, statements: &[Statement<'_>], slice_start: &Mutex<Instant>) -> Result<u32> {
+        let execution = Execution::new(&self.executor, None);
+        let mut body = |step: &mut Step<'_>| step.execute_statements(statements, &mut Vec::new());
+        for miss_count in 0..MAX_INLINE_MISS_COUNT {
+            // The lock keeps the other statements of this task from running during the yield.
+            let mut started_at = slice_start.lock().await;
+            if started_at.elapsed() > TIME_SLICE {
+                tokio::task::yield_now().await;
+                *started_at = Instant::now();
+            }
+            drop(started_at);
+            let view = self.get_view().await?;
+            let Err(Rerun::PageMiss(page)) = execution.write(&view, self.summary(), &mut body, None)?.map(drop) else {
+                return Ok(miss_count);
+            };
+            view.into_page_fetch(page).await?;
+        }
+        Ok(MAX_INLINE_MISS_COUNT)
+    }
+}

@@ -1,0 +1,90 @@
+//! Transactions whose pages are only in bulk storage.
+
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+
+use crate::harness::{Cluster, build_bulk_insert, wait_until};
+
+const ROW_COUNT: u32 = 12_000;
+/// Exceeds the inline budget before it reads a page.
+const SLOW_SQL: &str =
+    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200000) SELECT max(i) FROM n";
+const SCAN_SQL: &str = "SELECT sum(length(value)) FROM items";
+const INCREMENT_SQL: &str = "UPDATE counter SET n = n + 1 RETURNING n";
+
+/// Node 1 owns `ledger`, whose `items` fill about 200 blocks of bulk storage. Only `counter` and the journal are cached.
+async fn start_cold_cluster(latency: Duration) -> Cluster {
+    let cluster = Cluster::start_with(2, |config| {
+        let bulk = &mut config.pages.read.bulk;
+        (bulk.attempt_timeout, bulk.demand_timeout) = (Duration::from_secs(600), Duration::from_secs(600));
+        (config.pages.warm_set_bytes, config.limits.max_blocking_steps) = (0, 1);
+    });
+    let cluster = cluster.await;
+    cluster.create_ledger("ledger", 0).await;
+    let statements = ["CREATE TABLE counter AS SELECT -1 AS n", &build_bulk_insert(ROW_COUNT)];
+    cluster.api(0).transact("ledger", &statements).await.expect_ok();
+    cluster.api(0).run_maintenance("ledger", "promote").await;
+    cluster.move_session("ledger", 1).await;
+    cluster.api(1).transact("ledger", &[INCREMENT_SQL]).await.expect_ok();
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = latency);
+    cluster
+}
+
+/// Every read takes `LATENCY`, so the duration bounds the number of sequential ones. One at a time, they would be 170.
+#[tokio::test(flavor = "multi_thread")]
+async fn statements_of_a_batch_fetch_their_pages_in_parallel() {
+    const LATENCY: Duration = Duration::from_millis(300);
+    let list_rowids = || (1..=400).map(|index| 1 + index * 7_919 % ROW_COUNT);
+    for (route, sql) in [
+        ("transactions", "UPDATE items SET value = randomblob(1000) WHERE rowid = ? RETURNING rowid"),
+        ("query", "SELECT rowid FROM items WHERE rowid = ?"),
+    ] {
+        let cluster = start_cold_cluster(LATENCY).await;
+        let statements: Vec<_> = list_rowids().map(|rowid| json!({"sql": sql, "params": [rowid]})).collect();
+        let (path, started_at) = (format!("/v1/sessions/ledger/{route}"), Instant::now());
+        let reply = cluster.api(1).post(&path, json!({"statements": statements})).await.expect_ok();
+        let max_round_trip_count = started_at.elapsed().div_duration_f64(LATENCY);
+        assert!(list_rowids().enumerate().all(|(index, rowid)| reply["results"][index]["rows"] == json!([[rowid]])));
+        assert!(max_round_trip_count < 50.0, "up to {max_round_trip_count} round trips for {route}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_step_does_not_hold_the_session_while_it_waits_for_bulk_storage() {
+    let cluster = start_cold_cluster(Duration::from_secs(600)).await;
+    cluster.create_ledger("other", 1).await;
+    let api = cluster.api(1);
+    let is_only_thread_taken =
+        async || tokio::time::timeout(Duration::from_secs(1), api.transact("other", &[SLOW_SQL])).await.is_err();
+    let commit_other_step = async {
+        wait_until(is_only_thread_taken).await;
+        api.transact("ledger", &[INCREMENT_SQL]).await.get_first_value()
+    };
+    let cold_statements = [SLOW_SQL, SCAN_SQL];
+    tokio::select! {
+        biased;
+        reply = api.transact("ledger", &cold_statements) => panic!("the cold step ended: {reply:?}"),
+        value = commit_other_step => assert_eq!(value, 1),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_step_that_others_overtake_runs_again_and_loses_no_update() {
+    let cluster = start_cold_cluster(Duration::from_millis(100)).await;
+    let api = cluster.api(1);
+    let long_step = tokio::spawn({
+        let api = api.clone();
+        async move { api.transact("ledger", &[INCREMENT_SQL, SLOW_SQL, SCAN_SQL]).await.expect_ok() }
+    });
+    let mut values = Vec::new();
+    while !long_step.is_finished() {
+        values.push(api.transact("ledger", &[INCREMENT_SQL]).await.get_first_value().as_u64().unwrap());
+    }
+    let results = &long_step.await.unwrap()["results"];
+    assert_eq!(results[2]["rows"][0][0], 1_000 * ROW_COUNT);
+    values.push(results[0]["rows"][0][0].as_u64().unwrap());
+    values.sort_unstable();
+    assert_eq!(values, Vec::from_iter(1..=values.len() as u64));
+    assert_eq!(api.query_value("ledger", "SELECT n FROM counter").await, values.len());
+}
