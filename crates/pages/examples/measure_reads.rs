@@ -45,9 +45,9 @@ async fn main() {
     }
     print_throughput(&fixture, "query reading every third page", started_at);
 
-    for hedges_reads in [false, true] {
+    for share in [0.0, 0.05, 0.1, 0.25, 0.5, 1.0] {
         let mut config = build_config();
-        config.bulk.hedges_reads = hedges_reads;
+        config.bulk.hedged_read_share = share;
         let set = reopen_packs(&mut fixture, &packs, config);
         let numbers: Vec<u32> = (1..PAGE_COUNT).step_by(251).collect();
         let mut latencies = Vec::new();
@@ -62,9 +62,7 @@ async fn main() {
         let started_at = std::time::Instant::now();
         assert!((0..100).all(|_| numbers.iter().all(|number| set.try_read_page(PageNumber(*number)).is_some())));
         let hit_time = started_at.elapsed() / (100 * numbers.len() as u32);
-        println!(
-            "hedging {hedges_reads}: p50 {p50:?}, p99 {p99:?}, {gets_per_read:.2} GETs a read; hit {hit_time:?} of CPU"
-        );
+        println!("hedging {share}: p50 {p50:?}, p99 {p99:?}, {gets_per_read:.2} GETs a read; hit {hit_time:?} of CPU");
     }
 }
 

@@ -28,8 +28,8 @@ pub struct BulkConfig {
     pub scan_timeout: Duration,
     /// The same limit for maintenance. It is long so that a slow upload finishes instead of restarting.
     pub maintenance_timeout: Duration,
-    /// Whether a demand read that takes longer than 90% of recent ones is sent a second time.
-    pub hedges_reads: bool,
+    /// This share of the demand reads, the slowest, is sent a second time. 0 turns that off.
+    pub hedged_read_share: f64,
 }
 
 impl Default for BulkConfig {
@@ -47,7 +47,7 @@ impl Default for BulkConfig {
             demand_timeout: Duration::from_secs(15),
             scan_timeout: Duration::from_secs(60),
             maintenance_timeout: Duration::from_secs(600),
-            hedges_reads: true,
+            hedged_read_share: 0.1,
         }
     }
 }

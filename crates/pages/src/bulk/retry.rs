@@ -58,9 +58,9 @@ impl RequestRunner {
     pub fn new(config: BulkConfig) -> Self {
         let admission = Admission::new(&config);
         Self {
+            hedge_delay: HedgeDelay::new(config.hedged_read_share),
             config,
             admission,
-            hedge_delay: HedgeDelay::new(),
             rate_limit: RateLimit::new(),
             retry_count: AtomicU64::new(0),
         }
@@ -155,7 +155,7 @@ impl RequestRunner {
             send()
         };
         if request.priority != Priority::Demand
-            || !self.config.hedges_reads
+            || self.config.hedged_read_share == 0.0
             || self.rate_limit.get_requests_per_s().is_some()
         {
             return send_counted().await;

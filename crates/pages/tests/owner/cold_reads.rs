@@ -31,7 +31,7 @@ fn create_cold_config() -> PagesConfig {
     config.max_bulk_pack_bytes = 2 << 20;
     config.read.scan_request_bytes = 64 << 10;
     config.read.fill_cluster_bytes_per_s = 0;
-    config.read.bulk.hedges_reads = false;
+    config.read.bulk.hedged_read_share = 0.0;
     config
 }
 

@@ -19,7 +19,7 @@ fn build_fixture(bulk: BulkConfig) -> Fixture {
 
 #[tokio::test(start_paused = true)]
 async fn transient_faults_are_retried() {
-    let fixture = build_fixture(BulkConfig { hedges_reads: false, ..BulkConfig::default() });
+    let fixture = build_fixture(BulkConfig { hedged_read_share: 0.0, ..BulkConfig::default() });
     let set = fixture.open_bulk_pack(4).await;
     fixture.bulk.state.lock().faults.extend([Fault::Error, Fault::FlippedBit, Fault::LostResponse]);
     assert_eq!(fetch_page(&set, 1).await, Ok(build_page(1, 1)));
