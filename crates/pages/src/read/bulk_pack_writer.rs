@@ -114,9 +114,9 @@ impl BulkPackWriter {
         {
             let blocks = batch.await?;
             if let Some(local_copy) = &mut self.local_copy {
-                let packs = self.replaced_packs.as_ref();
-                local_copy
-                    .append_blocks(blocks.iter().map(|block| (block.block().clone(), get_use_count(packs, block))));
+                let rank_block =
+                    |block: &EncodedBlock| (block.block().clone(), get_use_count(self.replaced_packs.as_ref(), block));
+                local_copy.append_blocks(&Vec::from_iter(blocks.iter().map(rank_block))).await;
             }
             for block in blocks {
                 self.writer.add_block(block)?;

@@ -112,6 +112,7 @@ impl Filler {
     }
 
     async fn run_downloads(self: Arc<Self>) {
+        self.disk.wait_until_loaded().await;
         loop {
             let Download { session, pack, index, blocks } = self.wait_for_download().await;
             // A disk that is slow, or that loses writes, must not keep bulk storage busy either.

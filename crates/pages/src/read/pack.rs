@@ -121,9 +121,19 @@ impl Pack {
     /// Returns page `number`, which the pack holds, from either cache if that needs no wait for I/O.
     pub fn get_cached_page(&self, index: &PackIndex, number: PageNumber) -> Option<Page> {
         self.find_page(index, number, |block_index| {
-            let local_copy = self.local_copy.as_ref()?;
-            local_copy.try_read_block(index, block_index).inspect(|_| local_copy.record_use(block_index))
+            self.local_copy.as_ref()?.try_read_block(index, block_index).inspect(|_| self.record_use(block_index))
         })
+    }
+
+    /// A miss in the hot tier costs a fraction of one in bulk storage, so hot blocks take only free room on disk.
+    fn counts_uses(&self) -> bool {
+        self.info.tier == Tier::Bulk
+    }
+
+    fn record_use(&self, block_index: u32) {
+        if let (Some(local_copy), true) = (&self.local_copy, self.counts_uses()) {
+            local_copy.record_use(block_index);
+        }
     }
 
     fn find_page(
@@ -210,7 +220,7 @@ impl Pack {
             let fetched = self.read_durable_blocks(index, missing.clone(), priority).await?;
             // The input of a merge is about to be replaced.
             if let Some(local_copy) = self.local_copy.as_ref().filter(|_| priority != Priority::Maintenance) {
-                local_copy.insert_blocks(index, missing.start, &fetched, is_demand.into());
+                local_copy.insert_blocks(index, missing.start, &fetched, (is_demand && self.counts_uses()).into());
             }
             found.splice(first..=last, fetched.into_iter().map(Some));
         }
@@ -224,8 +234,8 @@ impl Pack {
         blocks: Range<u32>,
         priority: Priority,
     ) -> Result<Vec<Block>, PackError> {
-        if let (Some(local_copy), Priority::Demand) = (&self.local_copy, priority) {
-            blocks.clone().for_each(|block_index| local_copy.record_use(block_index));
+        if priority == Priority::Demand {
+            blocks.clone().for_each(|block_index| self.record_use(block_index));
         }
         let fetched = self.read_blocks(index, blocks.clone(), priority).await?;
         self.store.0.memory.insert_blocks(self.get_cache_key(), blocks.start, &fetched);

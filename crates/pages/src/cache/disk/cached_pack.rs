@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quirelog_format::{Block, PackIndex, PackInfo, SessionUid};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::{Instant, timeout};
 
-use super::directory::{Directory, Entry, record_write};
+use super::directory::{Entry, record_write};
 use super::file::FileName;
-use super::{DiskCache, MAX_QUEUED_BYTES, SLOW_DISK_TIME, count_bytes};
+use super::{DiskCache, SLOW_DISK_TIME, count_bytes, record_dropped_write};
 
 pub(crate) struct CachedPack {
     cache: Arc<DiskCache>,
@@ -101,7 +101,7 @@ impl CachedPack {
 
     /// Returns one entry for each of `blocks`.
     async fn read_from_disk(&self, index: &Arc<PackIndex>, blocks: Range<u32>) -> Vec<Option<Block>> {
-        self.cache.loaded.wait().await;
+        self.cache.wait_until_loaded().await;
         let misses = vec![None; blocks.len()];
         if !blocks.clone().any(|block_index| self.contains_block(block_index)) {
             return misses;
@@ -129,10 +129,14 @@ impl CachedPack {
     /// Writes the consecutive `blocks` in the background, unless the writer is behind. With a `use_count` of 0 they are
     /// written only if there is room.
     pub fn insert_blocks(&self, index: &Arc<PackIndex>, first_block_index: u32, blocks: &[Block], use_count: u8) {
-        if !(first_block_index..).take(blocks.len()).all(|block_index| self.contains_block(block_index))
-            && self.cache.directory.should_admit(blocks, use_count)
+        if (first_block_index..).take(blocks.len()).all(|block_index| self.contains_block(block_index))
+            || !self.cache.directory.should_admit(blocks, use_count)
         {
-            self.cache.queue_write(blocks.to_vec(), self.build_write(index, first_block_index, use_count));
+            return;
+        }
+        match self.cache.queue_budget.clone().try_acquire_many_owned(count_bytes(blocks) as u32) {
+            Ok(permit) => drop(self.queue_write(permit, index, first_block_index, blocks.to_vec(), use_count)),
+            Err(_) => record_dropped_write(count_bytes(blocks)),
         }
     }
 
@@ -144,27 +148,25 @@ impl CachedPack {
         blocks: Vec<Block>,
         use_count: u8,
     ) -> bool {
-        let size_bytes = count_bytes(&blocks).min(MAX_QUEUED_BYTES as u64);
-        let permit = self.cache.queue_budget.clone().acquire_many_owned(size_bytes as u32).await;
-        let (write, (sender, receiver)) = (self.build_write(index, first_block_index, use_count), oneshot::channel());
-        self.cache.queue_job(move |directory| {
-            sender.send(write(directory, &blocks)).ok();
-            drop(permit);
-        });
-        receiver.await == Ok(true)
+        let permit = self.cache.reserve_queue_room(count_bytes(&blocks)).await;
+        self.queue_write(permit, index, first_block_index, blocks, use_count).await == Ok(true)
     }
 
-    fn build_write(
+    fn queue_write(
         &self,
+        permit: OwnedSemaphorePermit,
         index: &Arc<PackIndex>,
         first_block_index: u32,
+        blocks: Vec<Block>,
         use_count: u8,
-    ) -> impl FnOnce(&Directory, &[Block]) -> bool + use<> {
-        let (entry, index) = (self.entry.clone(), index.clone());
-        move |directory, blocks| {
-            let write = || directory.write_blocks(&entry, &index, first_block_index, blocks, use_count);
-            directory.should_admit(blocks, use_count) && record_write(write(), count_bytes(blocks))
-        }
+    ) -> oneshot::Receiver<bool> {
+        let (entry, index, (sender, receiver)) = (self.entry.clone(), index.clone(), oneshot::channel());
+        self.cache.queue_job(move |directory| {
+            let write = || directory.write_blocks(&entry, &index, first_block_index, &blocks, use_count);
+            sender.send(directory.should_admit(&blocks, use_count) && record_write(write(), count_bytes(&blocks))).ok();
+            drop(permit);
+        });
+        receiver
     }
 }
 

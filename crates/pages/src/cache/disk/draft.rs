@@ -4,14 +4,16 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quirelog_format::{Block, PackId, PackInfo, SessionUid};
+use tokio::time::timeout;
 
 use super::directory::{Directory, record_write};
 use super::file::{FileName, PackFile};
 use super::table::BlockTable;
-use super::{DiskCache, SLOW_DISK_TIME, count_bytes};
+use super::{DiskCache, SLOW_DISK_TIME, count_bytes, record_dropped_write};
 
 /// No eviction reaches a draft, so one takes at most this share of the capacity.
 const MAX_SHARE_DIVISOR: u64 = 4;
@@ -22,6 +24,7 @@ pub(crate) struct DraftPack {
     uid: SessionUid,
     block_sizes: Vec<u32>,
     size_bytes: u64,
+    queue_timeout: Duration,
     /// Only the writer locks it.
     draft: Arc<Mutex<DraftFile>>,
 }
@@ -39,29 +42,43 @@ impl DiskCache {
     pub fn create_draft(self: &Arc<Self>, uid: SessionUid, pack: PackId) -> DraftPack {
         let path = self.directory.get_path(format!("{:016x}.draft", pack.0));
         let draft = Arc::new(Mutex::new(DraftFile { path, ..DraftFile::default() }));
-        DraftPack { cache: self.clone(), uid, block_sizes: Vec::new(), size_bytes: 0, draft }
+        DraftPack {
+            cache: self.clone(),
+            uid,
+            block_sizes: Vec::new(),
+            size_bytes: 0,
+            queue_timeout: SLOW_DISK_TIME,
+            draft,
+        }
     }
 }
 
 impl DraftPack {
-    /// Adds the pack's next blocks, each with its use count.
-    pub fn append_blocks(&mut self, blocks: impl Iterator<Item = (Block, u8)>) {
-        let blocks: Vec<_> = blocks.collect();
+    /// Adds the pack's next blocks, each with its use count. It waits for a writer that is behind, but once the disk has
+    /// proved slow it skips the blocks that the queue has no room for.
+    pub async fn append_blocks(&mut self, blocks: &[(Block, u8)]) {
         for run in blocks.chunk_by(|left, right| (left.1 == 0) == (right.1 == 0)) {
             let (blocks, use_counts): (Vec<_>, Vec<_>) = run.iter().cloned().unzip();
-            let (first_block_index, offset, draft) =
-                (self.block_sizes.len() as u32, self.size_bytes, self.draft.clone());
+            let (first_block_index, offset, size_bytes) =
+                (self.block_sizes.len() as u32, self.size_bytes, count_bytes(&blocks));
             self.block_sizes.extend(blocks.iter().map(|block| block.bytes().len() as u32));
-            self.size_bytes += count_bytes(&blocks);
-            self.cache.queue_write(blocks, move |directory, blocks| {
-                let (mut draft, size_bytes) = (draft.lock(), count_bytes(blocks));
+            self.size_bytes += size_bytes;
+            let Ok(permit) = timeout(self.queue_timeout, self.cache.reserve_queue_room(size_bytes)).await else {
+                record_dropped_write(size_bytes);
+                self.queue_timeout = Duration::ZERO;
+                continue;
+            };
+            let draft = self.draft.clone();
+            self.cache.queue_job(move |directory| {
+                let mut draft = draft.lock();
                 let max_bytes = directory.get_capacity_bytes() / MAX_SHARE_DIVISOR;
                 let may_evict = use_counts[0] > 0 && draft.allocated_bytes.load(Relaxed) + size_bytes <= max_bytes;
                 if (may_evict || directory.has_room(size_bytes))
-                    && record_write(draft.write_blocks(directory, offset, blocks), size_bytes)
+                    && record_write(draft.write_blocks(directory, offset, &blocks), size_bytes)
                 {
                     draft.written_blocks.extend((first_block_index..).zip(use_counts));
                 }
+                drop(permit);
             });
         }
     }
@@ -71,7 +88,7 @@ impl DraftPack {
         let (name, draft) = (FileName { uid: self.uid, key: info.into() }, self.draft.clone());
         let table = BlockTable::new(self.block_sizes.drain(..));
         self.cache.queue_job(move |directory| _ = record_write(draft.lock().publish(directory, name, table), 0));
-        tokio::time::timeout(SLOW_DISK_TIME, self.cache.wait_for_writes()).await.ok();
+        timeout(self.queue_timeout, self.cache.wait_for_writes()).await.ok();
     }
 }
 

@@ -22,7 +22,7 @@ pub(crate) use cached_pack::CachedPack;
 use directory::Directory;
 pub(crate) use draft::DraftPack;
 use quirelog_format::{Block, ClusterId, PackId, SessionUid};
-use tokio::sync::{Semaphore, SetOnce, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, mpsc};
 use tokio::time::{Instant, timeout_at};
 
 /// Limit on the blocks that wait for the writer.
@@ -93,7 +93,12 @@ impl DiskCache {
         self.directory.get_capacity_bytes()
     }
 
-    /// Waits until the writer has loaded the directory and run every job that was queued before this call.
+    /// Before this returns, the blocks that earlier processes left look absent.
+    pub async fn wait_until_loaded(&self) {
+        self.loaded.wait().await;
+    }
+
+    /// Waits until the writer has run every job that was queued before this call.
     async fn wait_for_writes(&self) {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.queue_job(move |_| _ = sender.send(()));
@@ -105,21 +110,19 @@ impl DiskCache {
         self.jobs.send(Box::new(job)).ok();
     }
 
-    /// Queues `write` unless the writer is behind.
-    fn queue_write<T>(&self, blocks: Vec<Block>, write: impl FnOnce(&Directory, &[Block]) -> T + Send + 'static) {
-        let size_bytes = count_bytes(&blocks);
-        match self.queue_budget.clone().try_acquire_many_owned(size_bytes as u32) {
-            Ok(permit) => self.queue_job(move |directory| {
-                write(directory, &blocks);
-                drop(permit);
-            }),
-            Err(_) => metrics::counter!("quirelog_disk_cache_dropped_bytes_total").increment(size_bytes),
-        }
+    /// The job that holds the blocks drops the permit.
+    async fn reserve_queue_room(&self, size_bytes: u64) -> OwnedSemaphorePermit {
+        let permit = self.queue_budget.clone().acquire_many_owned(size_bytes.min(MAX_QUEUED_BYTES as u64) as u32);
+        permit.await.expect("the semaphore is never closed")
     }
 
     fn set_slow(&self, is_slow: bool) {
         self.is_slow.store(is_slow, Relaxed);
     }
+}
+
+fn record_dropped_write(size_bytes: u64) {
+    metrics::counter!("quirelog_disk_cache_dropped_bytes_total").increment(size_bytes);
 }
 
 fn count_bytes(blocks: &[Block]) -> u64 {
