@@ -64,7 +64,8 @@ interfaces, and was only read in this review.
 | `HEAD` | `head_returns_the_headers_of_get_without_a_body` | Old |
 | RUSTSEC-2024-0437 | `deeply_nested_groups_are_an_error_and_no_stack_overflow` | Not run |
 
-The checks' own 19 reproductions on real processes, in all 25 of their variants, pass at 790ffa9.
+The checks' own 19 reproductions on real processes, in all 25 of their variants, pass at 790ffa9, and again with direct commits and the
+fixes below.
 
 ## What the review added
 

@@ -364,7 +364,7 @@ work too, but at a cost on the commit path.
 | `sole_voter_without_its_log_...`, no leader instead of an exit | As strict |
 | `restored_backup_of_a_single_store_...`, the same | Stricter: it checks the evidence, and recovers with the witness in place |
 | `two_empty_disks_...`, another message | As strict |
-| `applied_state_that_outlives_its_log_...`, now a refusal | Right to refuse. It then compares only the recovered shard's hot bytes, where it used to read every record: weaker there, but a stale state has fewer bytes |
+| `applied_state_that_outlives_its_log_...`, now a refusal | Right to refuse, but weaker afterwards: it compared only the recovered shard's hot bytes. It now reads every record again |
 
 **The lost availability is acceptable.** Before, a second store could not be rebooted while one was down, which is routine. Now a
 shard waits only if C has been away for 30 s without a reboot, A then fails without a SIGTERM, and C returns first. The status names
