@@ -17,16 +17,16 @@ use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::Instant;
 
 use crate::SessionKey;
-use crate::lane::{Decision, Lane};
+use crate::lane::{Decision, Lane, TURN_UNITS};
 
 /// About the CPU time of a simple step, and the least that any work is charged.
 const UNIT: Duration = Duration::from_micros(100);
 /// Arriving work starts the next round after this long, in case a task blocks the dispatcher's worker.
 const MAX_ROUND_DURATION: Duration = Duration::from_millis(500);
-/// Replaces the share of `Class::Refusal` once a refusal has waited for `MAX_REFUSAL_WAIT`. Requests then arrive faster
-/// than they can be refused, as they do when clients retry at once, and only waiting slows them down.
+/// Refusals that have not caught up for this long never will: requests arrive faster than they can be refused, as they
+/// do when clients retry at once. Only waiting slows those down, so refusals then get `BACKLOGGED_REFUSAL_UNITS`.
+const REFUSAL_BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
 const BACKLOGGED_REFUSAL_UNITS: usize = 16;
-const MAX_REFUSAL_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
@@ -35,7 +35,7 @@ pub enum Class {
     Workflow,
     /// The reply to a refused request. While it waits, an HTTP/1.1 connection is not read.
     Refusal,
-    /// A new connection while the process is overloaded.
+    /// A new connection while refusals are backlogged.
     Connection,
 }
 
@@ -71,6 +71,8 @@ struct State {
     worker_count: usize,
     /// `Some` while the dispatcher runs.
     round_started_at: Option<Instant>,
+    /// Since when every round has left refusals waiting while the whole process was congested.
+    refusals_waiting_since: Option<Instant>,
 }
 
 impl Scheduler {
@@ -78,7 +80,8 @@ impl Scheduler {
     pub fn new(runtime: &Handle) -> Self {
         let worker_count = runtime.metrics().num_workers();
         let lanes = Class::ALL.map(|class| Lane::new(class.get_share_units() * worker_count));
-        let state = Arc::new(Mutex::new(State { lanes, worker_count, round_started_at: None }));
+        let state =
+            Arc::new(Mutex::new(State { lanes, worker_count, round_started_at: None, refusals_waiting_since: None }));
         Self { state, is_timed: runtime.runtime_flavor() == RuntimeFlavor::MultiThread }
     }
 
@@ -175,19 +178,23 @@ async fn dispatch_rounds(state: Arc<Mutex<State>>, is_multi_threaded: bool) {
 }
 
 impl State {
-    /// The refusals of a few flooded sessions do not count: turns already keep those from the others.
     fn is_refusal_backlogged(&self, now: Instant) -> bool {
-        self.lanes[Class::Request as usize].is_congested(now)
-            && self.lanes[Class::Refusal as usize].get_turn_wait(now) > MAX_REFUSAL_WAIT
+        self.refusals_waiting_since.is_some_and(|since| now - since > REFUSAL_BACKLOG_TIMEOUT)
     }
 
     fn start_round(&mut self, now: Instant) {
         self.round_started_at = Some(now);
+        let is_congested = self.lanes[Class::Request as usize].is_congested(now);
         let refusal_units =
             if self.is_refusal_backlogged(now) { BACKLOGGED_REFUSAL_UNITS } else { Class::Refusal.get_share_units() };
-        self.lanes[Class::Refusal as usize].round_units = refusal_units * self.worker_count;
+        let refusals = &mut self.lanes[Class::Refusal as usize];
+        refusals.round_units = refusal_units * self.worker_count;
+        // Short turns hold back a flooded session. When all are refused, they would only delay the busiest one's replies.
+        refusals.turn_units = if is_congested { TURN_UNITS.max(refusals.round_units / 3) } else { TURN_UNITS };
         for (class, lane) in Class::ALL.into_iter().zip(&mut self.lanes) {
             lane.start_round(now, class == Class::Request);
         }
+        let is_behind = is_congested && self.lanes[Class::Refusal as usize].has_waiters();
+        self.refusals_waiting_since = is_behind.then(|| self.refusals_waiting_since.unwrap_or(now));
     }
 }

@@ -55,6 +55,9 @@ pub struct ServeOptions {
     /// Memory for requests in progress, and as much again for unsent replies; beyond it they get `overloaded`
     #[arg(long, env = "QUIRELOG_REQUEST_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "256MiB")]
     pub request_memory: u64,
+    /// Memory for replays of workflows and for imports; beyond it they wait
+    #[arg(long, env = "QUIRELOG_WORK_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "512MiB")]
+    pub work_memory: u64,
     /// Memory for running SQL and its results, beyond 8MiB per transaction. One transaction may use half of it
     #[arg(long, env = "QUIRELOG_SQL_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "1GiB")]
     pub sql_memory: u64,
@@ -144,6 +147,7 @@ impl ServeOptions {
         config.limits.max_request_bytes = self.max_request_size as usize;
         config.limits.max_result_bytes = self.max_result_size as usize;
         config.limits.request_memory_bytes = self.request_memory as usize;
+        config.limits.work_memory_bytes = self.work_memory as usize;
         config.limits.retention = self.retention;
         config.limits.sqlite.execution_timeout = self.step_timeout;
         config.limits.sqlite.max_process_memory_bytes = self.sql_memory;

@@ -55,3 +55,35 @@ async fn lasting_queue_refuses_requests_but_never_workflows() {
     assert!(join_all(requests).await.iter().all(Result::is_ok));
     assert_eq!(scheduler.admit_request(get_key(9_000)).await, Ok(()));
 }
+
+/// Offers 1,000 refusals and 1,000 connections for 100 ms, and returns how many of each started.
+async fn run_overloaded_round(scheduler: &Scheduler) -> [usize; 2] {
+    let mut waiters = [Class::Refusal, Class::Connection].map(|class| {
+        let mut waiters: Vec<_> =
+            (0..1_000).map(|index| Box::pin(scheduler.wait_for_turn(class, get_key(index)))).collect();
+        waiters.retain_mut(|waiter| unconstrained(waiter).now_or_never().is_none());
+        waiters
+    });
+    tokio::time::advance(Duration::from_millis(100)).await;
+    waiters.each_mut().map(|waiters| {
+        waiters.retain_mut(|waiter| unconstrained(waiter).now_or_never().is_none());
+        1_000 - waiters.len()
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_that_cannot_catch_up_give_way_to_steps_and_hold_back_connections() {
+    let scheduler = Scheduler::new(&Handle::current());
+    let (mut requests, mut started_counts) = (Vec::new(), Vec::new());
+    for _ in 0..30 {
+        for session in 0..1_000 {
+            let mut request = Box::pin(scheduler.admit_request(get_key(session)));
+            requests.extend(unconstrained(&mut request).now_or_never().is_none().then_some(request));
+        }
+        started_counts.push(run_overloaded_round(&scheduler).await);
+    }
+    let ([first_refusals, first_connections], [last_refusals, last_connections]) =
+        (started_counts[1], started_counts[29]);
+    assert!(first_connections == 1_000 && last_connections < 100, "{started_counts:?}");
+    assert!(last_refusals * 5 < first_refusals, "{started_counts:?}");
+}
