@@ -1,4 +1,4 @@
-//! Posts invoices to one ledger at 10,000 steps per simulated second, and reports what maintenance writes and what a
+//! Posts invoices to one ledger at a fixed rate in simulated time, and reports what maintenance writes and what a
 //! cold open costs. It uses real SQLite, the in-memory store and bulk storage in memory.
 //!
 //! `cargo run --release -p quirelog-pages --example measure_maintenance -- --help`
@@ -41,6 +41,16 @@ const SCHEMA: &str = "
     WITH RECURSIVE ids (id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids WHERE id < 199)
     INSERT INTO accounts SELECT id, 0 FROM ids;";
 
+/// Random row keys for invoices and postings, as a trigger so that both variants share their statements.
+const RANDOM_KEY_SCHEMA: &str = "
+    CREATE TABLE invoice_keys (key TEXT PRIMARY KEY, id INTEGER) WITHOUT ROWID;
+    CREATE TABLE posting_keys (key TEXT PRIMARY KEY, id INTEGER) WITHOUT ROWID;
+    CREATE TRIGGER add_invoice_key AFTER INSERT ON invoices
+    BEGIN INSERT INTO invoice_keys VALUES (new.memo, new.id); END;
+    CREATE TRIGGER add_posting_key AFTER INSERT ON postings
+    BEGIN INSERT INTO posting_keys SELECT substr(memo, new.id % 3 + 2), new.id FROM invoices WHERE id = new.invoice; END;";
+const RANDOM_KEY_INVOICES_PER_MIB: u32 = 3_300;
+
 #[derive(Parser)]
 struct Options {
     /// Approximate size of the ledger before the measured steps.
@@ -51,6 +61,17 @@ struct Options {
     /// Checkpoints at this fixed tail size instead of by the default rule.
     #[arg(long)]
     checkpoint_kib: Option<u64>,
+    /// Overrides `max_checkpoint_tail_bytes`.
+    #[arg(long)]
+    tail_mib: Option<u64>,
+    /// Overrides `max_checkpoint_page_bytes`.
+    #[arg(long)]
+    page_mib: Option<u64>,
+    /// Gives every row a random key with an index.
+    #[arg(long)]
+    random_keys: bool,
+    #[arg(long, default_value_t = 10)]
+    steps_per_ms: u64,
     #[arg(long, default_value_t = 4)]
     fan_in: usize,
     #[arg(long, default_value_t = 1024)]
@@ -88,23 +109,47 @@ async fn run_transaction(
     }
 }
 
-/// Adds the count and the size of what `command` writes to `totals`, by kind.
-fn count_command(command: &Command, totals: &mut BTreeMap<&str, (u64, u64)>) {
-    let (kind, size_bytes) = match command {
-        Command::Commit(record) => ("record", record.deltas.len() as u64),
-        Command::Edit(edit) if !edit.add.is_empty() => {
-            let infos = edit.add.iter().map(|(NewPack::Inline { info, .. } | NewPack::Reserved { info, .. })| info);
-            let kind = match edit.kind {
-                EditKind::Merge if infos.clone().any(|info| info.tier == Tier::Bulk) => "bulk merge",
-                EditKind::Merge => "hot merge",
-                _ => "checkpoint",
-            };
-            (kind, infos.filter(|info| !info.is_warm_set).map(|info| info.size_bytes).sum())
+#[derive(Default)]
+struct Totals {
+    /// The count and the bytes of each kind of write.
+    writes: BTreeMap<&'static str, (u64, u64)>,
+    /// The pages that were written when a tail was replaced.
+    checkpoint_page_count: u64,
+}
+
+impl Totals {
+    fn add_write(&mut self, kind: &'static str, size_bytes: u64) {
+        let total = self.writes.entry(kind).or_default();
+        *total = (total.0 + 1, total.1 + size_bytes);
+    }
+
+    fn count_command(&mut self, command: &Command) {
+        match command {
+            Command::Commit(record) => self.add_write("record", record.deltas.len() as u64),
+            Command::Edit(edit) => {
+                let is_merge = edit.kind == EditKind::Merge;
+                for NewPack::Inline { info, .. } | NewPack::Reserved { info, .. } in &edit.add {
+                    let kind = match (info.tier, is_merge) {
+                        _ if info.is_warm_set => "warm sets",
+                        (Tier::Hot, false) => "hot packs from tails",
+                        (Tier::Hot, true) => "hot packs from merges",
+                        (Tier::Bulk, false) => "bulk packs from tails",
+                        (Tier::Bulk, true) => "bulk packs from packs",
+                    };
+                    self.add_write(kind, info.size_bytes);
+                    self.checkpoint_page_count += if is_merge || info.is_warm_set { 0 } else { info.page_count.into() };
+                }
+            }
+            _ => {}
         }
-        _ => return,
-    };
-    let total = totals.entry(kind).or_default();
-    *total = (total.0 + 1, total.1 + size_bytes);
+    }
+
+    fn print_report(&self, step_count: u64) {
+        for (kind, (count, size_bytes)) in &self.writes {
+            println!("{kind}: {count}, {} bytes per step", size_bytes / step_count);
+        }
+        println!("checkpointed pages per step: {:.2}", self.checkpoint_page_count as f64 / step_count as f64);
+    }
 }
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
@@ -113,6 +158,8 @@ async fn main() -> Result<(), Failure> {
     let mut config =
         PagesConfig { merge_fan_in: options.fan_in, warm_set_bytes: options.warm_set_kib << 10, ..Default::default() };
     config.read.use_blocking_threads = false;
+    config.max_checkpoint_tail_bytes = options.tail_mib.map_or(config.max_checkpoint_tail_bytes, |mib| mib << 20);
+    config.max_checkpoint_page_bytes = options.page_mib.map_or(config.max_checkpoint_page_bytes, |mib| mib << 20);
     if let Some(size_kib) = options.checkpoint_kib {
         config.min_checkpoint_tail_bytes = u64::MAX;
         (config.max_checkpoint_tail_bytes, config.max_checkpoint_page_bytes) = (size_kib << 10, u64::MAX);
@@ -125,15 +172,19 @@ async fn main() -> Result<(), Failure> {
     let database = ConnectionPool::new(PoolOptions::default()).create_database();
 
     let view = session.get_view().await?;
-    let invoice_count = options.initial_mib * INVOICES_PER_MIB;
-    let fill = |db: &Connection| db.execute_batch(SCHEMA).and_then(|()| post_invoices(db, 0, invoice_count));
+    let (invoices_per_mib, key_schema) =
+        if options.random_keys { (RANDOM_KEY_INVOICES_PER_MIB, RANDOM_KEY_SCHEMA) } else { (INVOICES_PER_MIB, "") };
+    let fill = |db: &Connection| {
+        db.execute_batch(&[SCHEMA, key_schema].concat())?;
+        post_invoices(db, 0, options.initial_mib * invoices_per_mib)
+    };
     let write_set = run_transaction(&database, &view, fill).await?;
     session.commit(view, write_set, Default::default()).await?.await?;
 
-    let totals = Arc::new(Mutex::new(BTreeMap::new()));
+    let totals = Arc::new(Mutex::new(Totals::default()));
     let rule_totals = totals.clone();
     observed_store.set_rule(move |command| {
-        count_command(command, &mut rule_totals.lock());
+        rule_totals.lock().count_command(command);
         Delivery::Normal
     });
     let count_gets = || bulk.state.lock().requests.iter().filter(|(operation, _)| *operation == "get").count();
@@ -146,7 +197,7 @@ async fn main() -> Result<(), Failure> {
         let started_at = Instant::now();
         drop(session.commit(view, write_set, Default::default()).await?);
         commit_time += started_at.elapsed();
-        if step % 10 == 0 {
+        if step % options.steps_per_ms == 0 {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         if step % (options.step_count / SAMPLE_COUNT).max(1) != 0 {
@@ -177,9 +228,7 @@ async fn main() -> Result<(), Failure> {
         return Err(format!("verification failed: {problems:?}").into());
     }
     println!("final size: {} MiB", session.get_state().size_bytes() >> 20);
-    for (kind, (count, size_bytes)) in totals.lock().iter() {
-        println!("{kind}: {count}, {} bytes per step", size_bytes / options.step_count);
-    }
+    totals.lock().print_report(options.step_count);
     println!("commit call, store included: {:.1?}", commit_time.div_f64(options.step_count as f64));
     println!("mean tail: {} KiB, mean hot: {} KiB", tail_bytes / SAMPLE_COUNT / 1024, hot_bytes / SAMPLE_COUNT / 1024);
     println!("most objects: {max_object_count}, most stored pages per page: {max_stored_ratio:.2}");

@@ -21,8 +21,10 @@ pub struct PagesConfig {
     pub window_bytes: u64,
     /// How long a step may wait for hot tier credit before it fails with `HotTierFull`.
     pub admission_timeout: Duration,
-    /// Upper bound on one commit record and on one hot pack. At most `MAX_BLOB_BYTES`.
+    /// Upper bound on one commit record and on the blobs of one edit. At most `MAX_BLOB_BYTES`.
     pub max_blob_bytes: usize,
+    /// Upper bound on one hot pack, which is the most that a job adds to a store node's queues at a time.
+    pub max_hot_pack_bytes: usize,
     /// A shorter tail is never checkpointed for its size.
     pub min_checkpoint_tail_bytes: u64,
     /// A tail of this size is checkpointed at once. At four times this size, steps wait for the checkpoint.
@@ -37,13 +39,18 @@ pub struct PagesConfig {
     pub warm_set_bytes: u64,
     /// Upper bound on the uncompressed size of one bulk pack, and on the input of one compaction.
     pub max_bulk_pack_bytes: u64,
-    /// Most checkpoints and hot merges that run at once. An eighth as many rewrites under pressure run beside them:
-    /// hundreds can become due together, and they compete with steps for the CPU and the log.
+    /// Most checkpoints, hot merges and rewrites that run at once.
     pub hot_job_count: usize,
     /// Most promotions that run at once. A quarter as many compactions run beside them.
     pub bulk_job_count: usize,
     /// First delay after a failed maintenance job. It doubles up to 64 times this value.
     pub retry_delay: Duration,
+}
+
+impl PagesConfig {
+    pub(crate) fn get_max_hot_pack_bytes(&self) -> usize {
+        self.max_hot_pack_bytes.min(self.max_blob_bytes)
+    }
 }
 
 impl Default for PagesConfig {
@@ -57,6 +64,7 @@ impl Default for PagesConfig {
             window_bytes: 4 << 20,
             admission_timeout: Duration::from_secs(2),
             max_blob_bytes: quirelog_protocol::shard::MAX_BLOB_BYTES,
+            max_hot_pack_bytes: 512 << 10,
             min_checkpoint_tail_bytes: 64 << 10,
             max_checkpoint_tail_bytes: 4 << 20,
             max_checkpoint_page_bytes: 16 << 20,

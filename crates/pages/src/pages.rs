@@ -4,17 +4,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quirelog_format::{PinId, SessionId};
+use quirelog_format::{PinId, SessionId, ShardId};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
 use quirelog_protocol::shard::{Command, OpenRequest, Query, Reply};
-use tokio::sync::Semaphore;
 
 use crate::bulk::BulkStore;
 use crate::credit::Credit;
 use crate::error::expect_reply;
 use crate::holds::Releaser;
-use crate::maintenance::Job;
+use crate::maintenance::JobLimits;
 use crate::memory::MemoryBudget;
 use crate::open_pacer::OpenPacer;
 use crate::read::PackStore;
@@ -36,12 +35,7 @@ pub(crate) struct Services {
     open_pacer: Arc<OpenPacer>,
     pub releaser: Releaser,
     pub reply_queues: ReplyQueues,
-    /// Indexed by `Job`.
-    pub job_permits: [Semaphore; Job::ALL.len()],
-    /// For rewrites of small sessions under pressure.
-    pub reclaim_permits: Semaphore,
-    /// The earliest start of the next promotion under pressure.
-    pub next_promotion_at: tokio::sync::Mutex<tokio::time::Instant>,
+    pub job_limits: JobLimits,
 }
 
 impl Pages {
@@ -63,9 +57,7 @@ impl Pages {
             open_pacer,
             releaser: Releaser::start(store.clone(), config.retry_delay),
             reply_queues: ReplyQueues::start(settings.shard_count),
-            job_permits: Job::ALL.map(|job| Semaphore::new(job.get_concurrency(&config))),
-            reclaim_permits: Semaphore::new(config.hot_job_count.div_ceil(8)),
-            next_promotion_at: tokio::time::Instant::now().into(),
+            job_limits: JobLimits::new(&config, settings.shard_count),
             store,
             settings,
             server,
@@ -122,6 +114,12 @@ impl Pages {
             self.0.store.submit(pin.shard(), Command::Unpin(pin)).await?;
         }
         Ok(())
+    }
+
+    /// Returns once the maintenance jobs that now wait for the pacer of `shard` have had their turns. Call it before
+    /// opening a session only to maintain it.
+    pub async fn wait_for_maintenance_queue(&self, shard: ShardId) {
+        self.0.job_limits.get_pacer(shard).wait_for_queue().await;
     }
 
     /// For the garbage collector and the sweeper.

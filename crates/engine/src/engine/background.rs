@@ -21,14 +21,12 @@ use crate::session::Session;
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_DUE_LIMIT: u32 = 1_024;
 const MAX_DUE_LIMIT: u32 = 65_536;
-/// Sessions of all shards that are being opened for a wake-up, and being maintained.
+/// Sessions of all shards that are being opened for a wake-up.
 const WAKE_CONCURRENCY: usize = 128;
-const MAINTENANCE_CONCURRENCY: usize = 32;
-/// After this, a session's maintenance continues in its own task and frees its permit. Otherwise promotions that wait
-/// for slow bulk storage would hold up the merges of other sessions, which free hot bytes without it.
-const MAINTENANCE_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Workflows that may be in the runtime's run queues, about to be loaded.
-const MAX_RUNNABLE_LOAD_COUNT: usize = 16;
+/// Sessions of one shard that are being opened for maintenance.
+const MAINTENANCE_OPEN_CONCURRENCY: usize = 4;
+/// After this, the rest of a shard's list of sessions that need maintenance is replaced with a newer list.
+const MAINTENANCE_LIST_VALIDITY: Duration = Duration::from_secs(1);
 
 /// Slots scanned between two yields. A scan takes about 1 us per open session, and the steps on its thread wait.
 const SCANNED_SLOT_COUNT: u16 = 128;
@@ -44,28 +42,15 @@ pub const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Pacing {
     wake_permits: Semaphore,
-    maintenance_permits: Semaphore,
-    load_permits: Semaphore,
 }
 
 impl Pacing {
     pub fn new() -> Self {
-        Self {
-            wake_permits: Semaphore::new(WAKE_CONCURRENCY),
-            maintenance_permits: Semaphore::new(MAINTENANCE_CONCURRENCY),
-            load_permits: Semaphore::new(MAX_RUNNABLE_LOAD_COUNT),
-        }
+        Self { wake_permits: Semaphore::new(WAKE_CONCURRENCY) }
     }
 }
 
 impl Engine {
-    /// Keeps a burst of due workflows out of the run queues, where requests and replies from the store would wait
-    /// behind all of it. The permit spans one yield and no I/O, so a session that waits for storage holds up no other.
-    pub async fn pace_workflow_load(&self) {
-        let _permit = self.pacing.load_permits.acquire().await;
-        tokio::task::yield_now().await;
-    }
-
     /// Opens and wakes the sessions that are due now. A background task does the same periodically.
     pub async fn wake_due_sessions(self: &Arc<Self>) -> Result<()> {
         for shard in self.list_shards() {
@@ -78,7 +63,7 @@ impl Engine {
 /// Every serving process polls every shard, so a poll looks ahead, and ticks with nothing due are skipped. The shards
 /// share `started_at`, so that polls of one store node share their packets.
 pub async fn poll_due_sessions(engine: Arc<Engine>, shard: ShardId, started_at: Instant) {
-    // Maintenance may wait for bulk storage, so it has a task of its own and never delays a wake-up.
+    // Maintenance waits for its turn, so it has a task of its own and never delays a wake-up.
     let mut maintenance = JoinSet::new();
     let idle_interval_ms = IDLE_POLL_INTERVAL.as_millis() as u64;
     let mut ticks = interval_at(started_at + engine.config.due_poll_interval, engine.config.due_poll_interval);
@@ -106,7 +91,7 @@ pub async fn poll_due_sessions(engine: Arc<Engine>, shard: ShardId, started_at: 
         let maintained_ids: Vec<_> =
             due_sessions.iter().filter(|due| due.needs_maintenance).map(|due| due.session.clone()).collect();
         if maintenance.is_empty() && !maintained_ids.is_empty() {
-            maintenance.spawn(maintain_sessions(engine.clone(), maintained_ids));
+            maintenance.spawn(request_maintenance(engine.clone(), shard, maintained_ids));
         }
         wake_sessions(&engine, &due_sessions).await;
     }
@@ -148,20 +133,24 @@ async fn wake_sessions(engine: &Arc<Engine>, due_sessions: &[DueSession]) {
     wake_ups.await;
 }
 
-async fn maintain_sessions(engine: Arc<Engine>, ids: Vec<SessionId>) {
+/// Passes the shard's list to the page layer's scheduler, no faster than that starts the jobs.
+async fn request_maintenance(engine: Arc<Engine>, shard: ShardId, ids: Vec<SessionId>) {
     let engine = &engine;
-    let jobs = stream::iter(ids).for_each_concurrent(MAINTENANCE_CONCURRENCY, |id| async move {
-        let _permit = engine.pacing.maintenance_permits.acquire().await;
-        let job = async {
+    let ids = stream::iter(ids).take_until(sleep(MAINTENANCE_LIST_VALIDITY));
+    let requests = ids.for_each_concurrent(MAINTENANCE_OPEN_CONCURRENCY, |id| async move {
+        let request = async {
             let session = engine.open_session(&id, false).await?;
-            let result = timeout(MAINTENANCE_WAIT_TIMEOUT, session.pages().run_maintenance()).await;
-            Ok::<_, Error>(result.unwrap_or(Ok(()))?)
+            if !session.pages().is_maintenance_requested() {
+                session.pages().request_maintenance().await?;
+                engine.pages.wait_for_maintenance_queue(shard).await;
+            }
+            Ok::<_, Error>(())
         };
-        if let Err(error) = job.await {
-            tracing::debug!(session = %id, %error, "maintenance failed; the shard lists the session again");
+        if let Err(error) = request.await {
+            tracing::debug!(session = %id, %error, "cannot request maintenance; the shard lists the session again");
         }
     });
-    jobs.await;
+    requests.await;
 }
 
 /// The owner of a shard's first slot deletes its dead objects. A second collector during a handover is harmless.

@@ -1,79 +1,85 @@
 //! Checkpoint: the pages that the tail changed become packs, and one edit swaps the tail for them.
 
-use std::sync::Arc;
-
 use quirelog_format::{Page, Tier};
-use quirelog_protocol::shard::EditKind;
 
-use super::Job;
+use super::merge::publish_merge;
+use super::record_page_usage;
+use super::runner::JobGuard;
 use crate::bulk::Priority;
-use crate::session::Session;
+use crate::maintenance::PackBuilder;
 use crate::{Error, Result, View};
 
 /// Pages whose deltas are applied, and whose bases are fetched, at a time.
 const BATCH_PAGE_COUNT: usize = 128;
 
-impl Session {
-    /// Returns the state to checkpoint and the bytes of its tail, unless there is no tail. The caller holds the lock of
-    /// `Job::Hot`, which also keeps the session in memory, until the checkpoint has ended.
-    pub(super) async fn begin_checkpoint(self: &Arc<Self>) -> Result<Option<(View, u64)>> {
+/// The tail that a job replaces.
+pub(super) struct CapturedTail<'a> {
+    guard: &'a JobGuard,
+    pub view: View,
+    record_bytes: u64,
+}
+
+impl<'a> CapturedTail<'a> {
+    /// Returns `None` if the session has no tail.
+    pub async fn capture(guard: &'a JobGuard) -> Result<Option<Self>> {
+        assert!(guard.plan.job.replaces_tail(), "{:?} has no right to the tail", guard.plan.job);
+        let session = &guard.session;
         {
-            let mut state = self.state.lock();
+            let mut state = session.state.lock();
             state.check_not_lost()?;
             if state.current.lsn == state.manifest.state.lsn {
                 state.maintenance.is_checkpoint_requested = false;
                 return Ok(None);
             }
         }
-        self.get_view().await?;
-        let (view, tail_bytes) = {
-            let state = self.state.lock();
+        // The session is not evicted while the job runs.
+        session.get_view().await?;
+        let (view, record_bytes) = {
+            let state = session.state.lock();
             (View(state.snapshot.clone().ok_or(Error::Fenced)?), state.tail_bytes)
         };
         let tail_pages = view.0.tail.iterate_pages().map(|(number, page)| (number, page.write_count));
-        self.record_page_usage(&view.0.state, tail_pages);
-        Ok(Some((view, tail_bytes)))
+        record_page_usage(session, &view.0.state, tail_pages);
+        Ok(Some(Self { guard, view, record_bytes }))
     }
 
-    /// The caller holds the lock of `Job::Hot`.
-    pub(super) async fn write_checkpoint(self: &Arc<Self>) -> Result<()> {
-        let Some((view, tail_bytes)) = self.begin_checkpoint().await? else { return Ok(()) };
-        match self.publish_checkpoint(&view, Tier::Hot).await {
-            // Pages can take more room than the records that they replace, but a bulk pack takes almost none.
-            Err(Error::HotTierFull)
-                if view.0.state.size_bytes() > self.get_account(&view.0.state).get_usage().max_hot_database_bytes =>
-            {
-                self.publish_checkpoint(&view, Tier::Bulk).await?;
-            }
-            result => result?,
-        }
-        self.finish_checkpoint(tail_bytes);
-        Ok(())
-    }
-
-    /// Follows the edit that dropped `tail_bytes` of the tail.
-    pub(super) fn finish_checkpoint(&self, tail_bytes: u64) {
-        let mut state = self.state.lock();
-        state.tail_bytes -= tail_bytes;
+    /// Follows the edit that dropped the tail.
+    pub fn finish(self) {
+        let mut state = self.guard.session.state.lock();
+        assert!(state.manifest.state.lsn >= self.view.0.state.lsn, "the manifest does not cover the captured tail");
+        state.tail_bytes -= self.record_bytes;
         state.maintenance.is_checkpoint_requested = false;
-        state.maintenance.checkpoint_error = None;
         state.maintenance.last_checkpoint_at = Some(tokio::time::Instant::now());
-        drop(state);
-        self.changed.notify_waiters();
         metrics::counter!("quirelog_checkpoints_total").increment(1);
     }
+}
 
-    async fn publish_checkpoint(self: &Arc<Self>, view: &View, tier: Tier) -> Result<()> {
-        // A permit is never held while waiting for bulk storage, or one outage would stop every checkpoint.
-        let pages = load_tail_pages(view).await?;
-        let _permit = if tier == Tier::Hot { Some(self.acquire_permit(Job::Hot).await) } else { None };
-        let mut packs = self.build_packs(tier, view.0.state.page_size, pages).await?;
-        self.wait_until_durable(view.0.state.lsn).await.map_err(|error| error.cause)?;
-        quirelog_faults::reach("checkpoint.packed");
-        self.publish_edit(EditKind::Checkpoint(view.0.state), &[], &mut packs).await.map_err(|error| error.cause)?;
-        quirelog_faults::reach("checkpoint.published");
-        Ok(())
+pub(super) async fn write_checkpoint(guard: &JobGuard) -> Result<()> {
+    let Some(tail) = CapturedTail::capture(guard).await? else { return Ok(()) };
+    let state = &tail.view.0.state;
+    match publish_checkpoint(&tail, Tier::Hot).await {
+        // Pages can take more room than the records that they replace, but a bulk pack takes almost none.
+        Err(Error::HotTierFull)
+            if state.size_bytes() > guard.session.get_account(state).get_usage().max_hot_database_bytes =>
+        {
+            publish_checkpoint(&tail, Tier::Bulk).await?;
+        }
+        result => result?,
     }
+    tail.finish();
+    Ok(())
+}
+
+async fn publish_checkpoint(tail: &CapturedTail<'_>, tier: Tier) -> Result<()> {
+    let (session, view) = (&tail.guard.session, &tail.view);
+    let pages = load_tail_pages(view).await?;
+    let _permit = if tier == Tier::Hot { Some(session.services.job_limits.hot_permits.acquire().await) } else { None };
+    let mut packs = PackBuilder::new(session, tier, view.0.state.page_size).pack_pages(pages).await?;
+    session.wait_until_durable(view.0.state.lsn).await.map_err(|error| error.cause)?;
+    quirelog_faults::reach("checkpoint.packed");
+    publish_merge(session, view, &[], &mut packs).await?;
+    quirelog_faults::reach("checkpoint.published");
+    Ok(())
 }
 
 /// Returns the pages of `view`'s tail in order. They share their bytes with the tail.

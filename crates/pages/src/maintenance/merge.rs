@@ -1,4 +1,4 @@
-//! Merges within one tier: hot merges and bulk compaction.
+//! Merges within one tier: hot merges, rewrites and bulk compaction.
 //!
 //! A merge writes only live pages, those that no newer pack holds. Its output may therefore take the position of its
 //! newest input even if other packs lie between the inputs, and merges of disjoint inputs can run at the same time.
@@ -10,16 +10,22 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
-use quirelog_format::{PackId, PackInfo, Page, PageNumber, Tier};
+use quirelog_format::{PackId, PackInfo, PackOptions, Page, PageNumber, Tier};
 use quirelog_protocol::shard::EditKind;
 use roaring::RoaringBitmap;
 
+use super::checkpoint::CapturedTail;
+use super::plan::{BULK_COST_DIVISOR, Job, Urgency};
 use super::policy::{MergeGoal, MergeLimits, PackSize, select_packs};
-use super::{BuiltPack, Job, PackBuilder, load_tail_pages};
+use super::runner::JobGuard;
+use super::{BuiltPack, PackBuilder, load_tail_pages, publish_edit};
 use crate::bulk::Priority;
 use crate::read::{PackError, PageSelection};
 use crate::session::Session;
-use crate::{Error, Result, View};
+use crate::{Error, PagesConfig, Result, View};
+
+/// Bytes of pages that a compaction reads between two turns of the pacer.
+const PACED_SLICE_BYTES: u64 = 4 << 20;
 
 pub(super) struct LivePack {
     pub info: PackInfo,
@@ -105,8 +111,13 @@ impl<'a> MergeInput<'a> {
         self.view.0.tail.get_version(number).is_some() || self.view.0.packs.get_page_from_memory(number).is_some()
     }
 
-    pub async fn write_packs(mut self, mut builder: PackBuilder<'_>) -> Result<Vec<BuiltPack>> {
+    async fn write_packs(mut self, guard: &JobGuard, mut builder: PackBuilder<'_>) -> Result<Vec<BuiltPack>> {
+        let mut unpaid_bytes = 0;
         while let Some(page) = self.read_next_page().await? {
+            unpaid_bytes += page.size_bytes() as u64;
+            if guard.plan.job == Job::Compaction && unpaid_bytes >= PACED_SLICE_BYTES {
+                guard.wait_for_turn(std::mem::take(&mut unpaid_bytes) / BULK_COST_DIVISOR).await;
+            }
             let should_cache = self.is_page_in_memory(page.number());
             builder.add_page(page, should_cache).await?;
         }
@@ -118,82 +129,128 @@ pub(super) fn list_pack_ids(packs: &[LivePack]) -> Vec<PackId> {
     packs.iter().map(|pack| pack.info.id).collect()
 }
 
-impl Session {
-    /// Runs the next merge of `tier` toward `goal`, and returns whether there was one. The caller holds the lock of
-    /// that tier's job.
-    pub(super) async fn merge_packs(self: &Arc<Self>, tier: Tier, goal: MergeGoal) -> Result<bool> {
-        let _permit = self.acquire_permit(Job::from_merged_tier(tier)).await;
-        // Read before the view, so that it covers any promoted pack that the view still has.
-        let promoting_packs = self.state.lock().maintenance.promoting_packs.clone();
-        let view = self.get_packs_view().await?;
-        let is_candidate =
-            |info: &PackInfo| info.tier == tier && !info.is_warm_set && !promoting_packs.contains(&info.id);
-        let candidates = find_live_pages(&view, is_candidate).await?;
-        let sizes: Vec<_> = (candidates.iter())
-            .map(|pack| PackSize {
-                stored_page_count: pack.info.page_count.into(),
-                live_page_count: pack.live_pages.len(),
-            })
-            .collect();
-        let page_size = view.0.state.page_size;
-        let selected = select_packs(&sizes, &self.get_merge_limits(tier, page_size), goal);
-        if selected.is_empty() {
-            return Ok(false);
+/// Returns a test for the packs of `tier` that a merge may take. Call it before getting the view, so that it covers any
+/// promoted pack that the view still has.
+fn create_candidate_filter(guard: &JobGuard, tier: Tier) -> impl Fn(&PackInfo) -> bool + use<> {
+    let promoting_packs = guard.session.state.lock().maintenance.promoting_packs.clone().unwrap_or_default();
+    move |info| info.tier == tier && !info.is_warm_set && !promoting_packs.contains(&info.id)
+}
+
+/// Runs the next worthwhile merge of `tier`, or all possible ones if the job was requested.
+pub(super) async fn merge_packs(guard: &JobGuard, tier: Tier) -> Result<()> {
+    let state = &guard.session.state;
+    if guard.plan.urgency == Urgency::Requested {
+        // Each merge removes a pack or all garbage of one. The bound ends the loop under continuous writes.
+        let pack_count = state.lock().manifest.packs.len();
+        for _ in 0..2 * pack_count {
+            if !run_merge(guard, tier, MergeGoal::Complete).await? {
+                break;
+            }
         }
-        let inputs: Vec<_> = candidates
-            .into_iter()
-            .enumerate()
-            .filter(|(index, _)| selected.contains(index))
-            .map(|(_, pack)| pack)
-            .collect();
-
-        let input = MergeInput::new(&view, &inputs, false);
-        let mut packs = input.write_packs(PackBuilder::new(self, tier, page_size)).await?;
-        quirelog_faults::reach(if tier == Tier::Hot { "merge.packed" } else { "compaction.uploaded" });
-        self.publish_merge(&view, &list_pack_ids(&inputs), &mut packs).await?;
-        quirelog_faults::reach(if tier == Tier::Hot { "merge.published" } else { "compaction.published" });
-        let counter_name = if tier == Tier::Hot { "quirelog_hot_merges_total" } else { "quirelog_compactions_total" };
-        metrics::counter!(counter_name).increment(1);
-        Ok(true)
+        return Ok(());
     }
-
-    /// Replaces the packs `input_ids` with `packs`. If `view` has a tail, they hold its pages too, and the edit is a
-    /// checkpoint: its output goes above all packs, which is also safe for live pages.
-    pub(super) async fn publish_merge(
-        self: &Arc<Self>,
-        view: &View,
-        input_ids: &[PackId],
-        packs: &mut [BuiltPack],
-    ) -> Result<()> {
-        let kind = if view.0.state == view.0.packs.manifest().state {
-            EditKind::Merge
-        } else {
-            self.wait_until_durable(view.0.state.lsn).await.map_err(|error| error.cause)?;
-            EditKind::Checkpoint(view.0.state)
-        };
-        self.publish_edit(kind, input_ids, packs).await.map_err(|error| error.cause)
+    state.lock().maintenance.set_merge_check(tier, false);
+    let result = run_merge(guard, tier, MergeGoal::Amortized).await;
+    if result != Ok(false) {
+        state.lock().maintenance.set_merge_check(tier, true);
     }
+    result.map(drop)
+}
 
-    /// A view of the manifest alone, so that a long job does not keep a tail in memory.
-    pub(super) async fn get_packs_view(self: &Arc<Self>) -> Result<View> {
-        let mut snapshot = Arc::unwrap_or_clone(self.get_view().await?.0);
-        snapshot.state = snapshot.packs.manifest().state;
-        snapshot.tail = Default::default();
-        Ok(View(Arc::new(snapshot)))
+/// Returns whether there was a merge toward `goal`.
+async fn run_merge(guard: &JobGuard, tier: Tier, goal: MergeGoal) -> Result<bool> {
+    let (session, is_candidate) = (&guard.session, create_candidate_filter(guard, tier));
+    let _permit = if tier == Tier::Hot { Some(session.services.job_limits.hot_permits.acquire().await) } else { None };
+    let view = get_packs_view(session).await?;
+    let candidates = find_live_pages(&view, is_candidate).await?;
+    let sizes: Vec<_> = (candidates.iter())
+        .map(|pack| PackSize { stored_page_count: pack.info.page_count.into(), live_page_count: pack.live_pages.len() })
+        .collect();
+    let page_size = view.0.state.page_size;
+    let selected = select_packs(&sizes, &get_merge_limits(&session.services.config, tier, page_size), goal);
+    if selected.is_empty() {
+        return Ok(false);
     }
+    let inputs: Vec<_> = candidates
+        .into_iter()
+        .enumerate()
+        .filter(|(index, _)| selected.contains(index))
+        .map(|(_, pack)| pack)
+        .collect();
 
-    fn get_merge_limits(&self, tier: Tier, page_size: u32) -> MergeLimits {
-        let config = &self.services.config;
-        // The output of a hot merge stays in memory until it is published, like that of a checkpoint.
-        let (max_pack_bytes, max_input_bytes) = match tier {
-            Tier::Hot => (config.max_blob_bytes as u64, config.max_checkpoint_page_bytes),
-            Tier::Bulk => (config.max_bulk_pack_bytes, config.max_bulk_pack_bytes),
-        };
-        let page_size = u64::from(page_size.max(1));
-        MergeLimits {
-            fan_in: config.merge_fan_in,
-            small_page_count: max_pack_bytes / 4 / page_size,
-            max_input_page_count: max_input_bytes / page_size,
-        }
+    let input = MergeInput::new(&view, &inputs, false);
+    let mut packs = input.write_packs(guard, PackBuilder::new(session, tier, page_size)).await?;
+    quirelog_faults::reach(if tier == Tier::Hot { "merge.packed" } else { "compaction.uploaded" });
+    publish_merge(session, &view, &list_pack_ids(&inputs), &mut packs).await?;
+    quirelog_faults::reach(if tier == Tier::Hot { "merge.published" } else { "compaction.published" });
+    let counter_name = if tier == Tier::Hot { "quirelog_hot_merges_total" } else { "quirelog_compactions_total" };
+    metrics::counter!(counter_name).increment(1);
+    Ok(true)
+}
+
+/// Replaces the tail and the hot packs in one edit. A checkpoint is often several times larger than its tail, so
+/// followed by a merge it would take room first and free it later. journal/hot-tier-pressure.md has the measurements.
+pub(super) async fn rewrite_session(guard: &JobGuard) -> Result<()> {
+    let (session, is_candidate) = (&guard.session, create_candidate_filter(guard, Tier::Hot));
+    let tail = CapturedTail::capture(guard).await?;
+    let view = match &tail {
+        Some(tail) => tail.view.clone(),
+        None => get_packs_view(session).await?,
+    };
+    let mut inputs = find_live_pages(&view, is_candidate).await?;
+    if inputs.is_empty() && tail.is_none() {
+        return Ok(());
+    }
+    let input = MergeInput::with_tail(&view, &mut inputs).await?;
+    let _permit = session.services.job_limits.hot_permits.acquire().await;
+    let builder = PackBuilder::new(session, Tier::Hot, view.0.state.page_size).with_hot_options(PackOptions::DENSE);
+    let mut packs = input.write_packs(guard, builder).await?;
+    quirelog_faults::reach("merge.packed");
+    publish_merge(session, &view, &list_pack_ids(&inputs), &mut packs).await?;
+    quirelog_faults::reach("merge.published");
+    metrics::counter!("quirelog_hot_merges_total").increment(1);
+    if let Some(tail) = tail {
+        tail.finish();
+    }
+    Ok(())
+}
+
+/// Replaces the packs `input_ids` with `packs`. If `view` has a tail, they hold its pages too, and the edit is a
+/// checkpoint: its output goes above all packs, which is also safe for live pages.
+pub(super) async fn publish_merge(
+    session: &Arc<Session>,
+    view: &View,
+    input_ids: &[PackId],
+    packs: &mut [BuiltPack],
+) -> Result<()> {
+    let kind = if view.0.state == view.0.packs.manifest().state {
+        EditKind::Merge
+    } else {
+        session.wait_until_durable(view.0.state.lsn).await.map_err(|error| error.cause)?;
+        EditKind::Checkpoint(view.0.state)
+    };
+    publish_edit(session, kind, input_ids, packs).await.map_err(|error| error.cause)
+}
+
+/// A view of the manifest alone, so that a long job does not keep a tail in memory.
+pub(super) async fn get_packs_view(session: &Arc<Session>) -> Result<View> {
+    let mut snapshot = Arc::unwrap_or_clone(session.get_view().await?.0);
+    snapshot.state = snapshot.packs.manifest().state;
+    snapshot.tail = Default::default();
+    Ok(View(Arc::new(snapshot)))
+}
+
+fn get_merge_limits(config: &PagesConfig, tier: Tier, page_size: u32) -> MergeLimits {
+    // The output of a hot merge stays in memory until it is published, like that of a checkpoint. The limit of a hot
+    // pack is on its compressed size.
+    let (small_bytes, max_input_bytes) = match tier {
+        Tier::Hot => (config.get_max_hot_pack_bytes() as u64 / 2, config.max_checkpoint_page_bytes),
+        Tier::Bulk => (config.max_bulk_pack_bytes / 4, config.max_bulk_pack_bytes),
+    };
+    let page_size = u64::from(page_size.max(1));
+    MergeLimits {
+        fan_in: config.merge_fan_in,
+        small_page_count: small_bytes / page_size,
+        max_input_page_count: max_input_bytes / page_size,
     }
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quirelog_format::{PackId, PackInfo, PackOptions, PackWriter, Page, Tier};
 
+use super::reserve_pack;
 use crate::holds::PackHold;
 use crate::read::BulkPackWriter;
 use crate::session::Session;
@@ -87,7 +88,8 @@ impl<'a> PackBuilder<'a> {
                 writer.add_page(&page)?;
                 cached_pages.extend(should_cache.then_some(page));
                 let overhead_bytes = PACK_OVERHEAD_BYTES + u64::from(writer.page_count() + 1) * PAGE_OVERHEAD_BYTES;
-                writer.size_bytes() + page_size + page_size / 8 + overhead_bytes > services.config.max_blob_bytes as u64
+                writer.size_bytes() + page_size + page_size / 8 + overhead_bytes
+                    > services.config.get_max_hot_pack_bytes() as u64
             }
             Writer::Bulk { writer, .. } => {
                 if should_cache {
@@ -106,6 +108,14 @@ impl<'a> PackBuilder<'a> {
             tokio::task::yield_now().await;
         }
         Ok(())
+    }
+
+    /// Packs `pages`, which are in ascending order and in use, so they enter the cache.
+    pub async fn pack_pages(mut self, pages: Vec<Page>) -> Result<Vec<BuiltPack>> {
+        for page in pages {
+            self.add_page(page, true).await?;
+        }
+        self.finish().await
     }
 
     pub async fn finish(mut self) -> Result<Vec<BuiltPack>> {
@@ -151,22 +161,11 @@ impl<'a> PackBuilder<'a> {
     }
 }
 
-impl Session {
-    /// Packs `pages`, which are in ascending order and in use, so they enter the cache.
-    pub async fn build_packs(&self, tier: Tier, page_size: u32, pages: Vec<Page>) -> Result<Vec<BuiltPack>> {
-        let mut builder = PackBuilder::new(self, tier, page_size);
-        for page in pages {
-            builder.add_page(page, true).await?;
-        }
-        builder.finish().await
-    }
-}
-
 async fn create_writer(session: &Session, tier: Tier, page_size: u32, hot_options: PackOptions) -> Result<Writer> {
     Ok(match tier {
         Tier::Hot => Writer::Hot { writer: PackWriter::new(page_size, hot_options), cached_pages: Vec::new() },
         Tier::Bulk => {
-            let hold = session.reserve_pack().await?;
+            let hold = reserve_pack(session).await?;
             quirelog_faults::reach("upload.reserved");
             let writer = session.services.pack_store.create_bulk_pack(session.ownership.uid, hold.id, page_size);
             let packs = session.state.lock().snapshot.as_ref().map(|snapshot| snapshot.packs.clone());

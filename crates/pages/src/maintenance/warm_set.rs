@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use quirelog_format::{DatabaseState, Page, PageNumber, Tier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::BuiltPack;
 use super::merge::{MergeInput, find_live_pages};
+use super::plan::get_warm_set_limit_bytes;
+use super::{BuiltPack, PackBuilder};
 use crate::btree::{find_rightmost_child, is_index_interior_page, list_children};
 use crate::session::Session;
 use crate::{Damage, Error, Result, View};
@@ -52,7 +53,7 @@ pub(crate) struct WarmSetBuilder<'a> {
 impl<'a> WarmSetBuilder<'a> {
     pub fn new(session: &'a Session, page_size: u32) -> Self {
         let use_counts = session.page_usage.lock().0.clone();
-        let capacity = session.get_warm_set_capacity(page_size);
+        let capacity = get_warm_set_capacity(session, page_size);
         let (interior_pages, leaf_pages, rightmost_children) = Default::default();
         Self { session, page_size, capacity, use_counts, interior_pages, leaf_pages, rightmost_children }
     }
@@ -120,48 +121,50 @@ impl<'a> WarmSetBuilder<'a> {
             self.session.page_usage.lock().halve_counts();
         }
 
-        let mut packs = self.session.build_packs(Tier::Hot, self.page_size, pages).await?;
+        let mut packs = PackBuilder::new(self.session, Tier::Hot, self.page_size).pack_pages(pages).await?;
         packs.iter_mut().for_each(|pack| pack.info.is_warm_set = true);
         Ok(packs)
     }
 }
 
-impl Session {
-    fn get_warm_set_capacity(&self, page_size: u32) -> usize {
-        let current = self.state.lock().current;
-        let threshold_bytes = self.get_account(&current).get_usage().promotion_threshold_bytes;
-        (self.services.config.warm_set_bytes.min(threshold_bytes / 4) / u64::from(page_size.max(1))) as usize
-    }
+fn get_warm_set_capacity(session: &Session, page_size: u32) -> usize {
+    let current = session.state.lock().current;
+    let usage = session.get_account(&current).get_usage();
+    (get_warm_set_limit_bytes(&session.services.config, &usage) / u64::from(page_size.max(1))) as usize
+}
 
-    pub fn record_page_usage(&self, state: &DatabaseState, uses: impl Iterator<Item = (PageNumber, u32)>) {
-        let capacity = self.get_warm_set_capacity(state.page_size);
-        if state.page_count as usize <= capacity {
-            return;
-        }
-        let mut usage = self.page_usage.lock();
-        for (number, use_count) in uses {
-            let count = usage.0.entry(number).or_default();
-            *count = count.saturating_add(use_count);
-        }
-        while usage.0.len() > capacity * USAGE_CAPACITY_FACTOR {
-            usage.halve_counts();
-        }
+pub(crate) fn record_page_usage(
+    session: &Session,
+    state: &DatabaseState,
+    uses: impl Iterator<Item = (PageNumber, u32)>,
+) {
+    let capacity = get_warm_set_capacity(session, state.page_size);
+    if state.page_count as usize <= capacity {
+        return;
     }
+    let mut usage = session.page_usage.lock();
+    for (number, use_count) in uses {
+        let count = usage.0.entry(number).or_default();
+        *count = count.saturating_add(use_count);
+    }
+    while usage.0.len() > capacity * USAGE_CAPACITY_FACTOR {
+        usage.halve_counts();
+    }
+}
 
-    /// Checks that the other packs hold the same version of every page that the warm set hides from a plain scan.
-    pub async fn verify_warm_set(&self, view: &View) -> Result<()> {
-        let (warm_packs, mut other_packs): (Vec<_>, Vec<_>) =
-            find_live_pages(view, |_| true).await?.into_iter().partition(|pack| pack.info.is_warm_set);
-        let warm_pages = warm_packs.iter().fold(roaring::RoaringBitmap::new(), |pages, pack| pages | &pack.live_pages);
-        other_packs.iter_mut().for_each(|pack| pack.live_pages &= &warm_pages);
-        let mut copies = MergeInput::new(view, &warm_packs, true);
-        let mut originals = MergeInput::new(view, &other_packs, true);
-        while let Some(copy) = copies.read_next_page().await? {
-            let describe_copy = || format!("the warm set's copy of page {}", copy.number());
-            let original = originals.read_next_page().await?.filter(|page| page.number() == copy.number());
-            let original = original.ok_or_else(|| Error::Internal(format!("{} has no original", describe_copy())))?;
-            Damage::check_checksum(describe_copy, copy.hash(), original.hash())?;
-        }
-        Ok(())
+/// Checks that the other packs hold the same version of every page that the warm set hides from a plain scan.
+pub(crate) async fn verify_warm_set(view: &View) -> Result<()> {
+    let (warm_packs, mut other_packs): (Vec<_>, Vec<_>) =
+        find_live_pages(view, |_| true).await?.into_iter().partition(|pack| pack.info.is_warm_set);
+    let warm_pages = warm_packs.iter().fold(roaring::RoaringBitmap::new(), |pages, pack| pages | &pack.live_pages);
+    other_packs.iter_mut().for_each(|pack| pack.live_pages &= &warm_pages);
+    let mut copies = MergeInput::new(view, &warm_packs, true);
+    let mut originals = MergeInput::new(view, &other_packs, true);
+    while let Some(copy) = copies.read_next_page().await? {
+        let describe_copy = || format!("the warm set's copy of page {}", copy.number());
+        let original = originals.read_next_page().await?.filter(|page| page.number() == copy.number());
+        let original = original.ok_or_else(|| Error::Internal(format!("{} has no original", describe_copy())))?;
+        Damage::check_checksum(describe_copy, copy.hash(), original.hash())?;
     }
+    Ok(())
 }

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{DatabaseState, Lsn, PackInfo, Tier, WorkflowSummary, WriteSet};
 
 use super::Session;
-use crate::maintenance::{BuiltPack, load_tail_pages};
+use crate::maintenance::{BuiltPack, PackBuilder, load_tail_pages, reserve_pack};
 use crate::{CommitError, Error, Result, View};
 
 const MAX_CONCURRENT_COPIES: usize = 8;
@@ -44,7 +44,8 @@ impl Session {
         }
         let packs = async {
             let mut packs = base_packs.await?;
-            packs.extend(self.build_packs(Tier::Hot, state.page_size, load_tail_pages(source).await?).await?);
+            let tail_pages = load_tail_pages(source).await?;
+            packs.extend(PackBuilder::new(self, Tier::Hot, state.page_size).pack_pages(tail_pages).await?);
             if let Some(write_set) = write_set {
                 packs.extend(self.write_packs(&state, write_set.pages).await?);
             }
@@ -56,7 +57,7 @@ impl Session {
 
     async fn copy_pack(&self, source: &View, info: PackInfo) -> Result<BuiltPack> {
         let pack_store = &self.services.pack_store;
-        let hold = self.reserve_pack().await?;
+        let hold = reserve_pack(self).await?;
         let blob = source.check_read(pack_store.read_hot_blob(&info).await).await?;
         if info.tier == Tier::Bulk {
             let result = pack_store.copy_bulk_pack((source.0.uid, info.id), (self.ownership.uid, hold.id)).await;

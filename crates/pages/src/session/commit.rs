@@ -8,10 +8,8 @@ use quirelog_format::{CommitRecord, DatabaseState, PageWrite, WorkflowSummary, W
 use quirelog_protocol::shard::get_record_charge;
 
 use super::{Gate, Session};
+use crate::maintenance::dispatch_after_commit;
 use crate::{CommitError, Error, Result, View};
-
-/// Steps wait when the tail reaches this multiple of a checkpoint maximum.
-const TAIL_LIMIT_FACTOR: u64 = 4;
 
 static COMMIT_COUNT: LazyLock<metrics::Counter> = LazyLock::new(|| metrics::counter!("quirelog_commits_total"));
 static COMMIT_BYTES: LazyLock<metrics::Counter> = LazyLock::new(|| metrics::counter!("quirelog_commit_bytes_total"));
@@ -23,7 +21,7 @@ impl Session {
             let (is_window_full, is_tail_full, durable_lsn, current, unpromoted_bytes) = {
                 let state = self.state.lock();
                 state.check_not_lost()?;
-                let is_tail_full = state.is_tail_above_maximum(config, TAIL_LIMIT_FACTOR);
+                let is_tail_full = state.is_tail_full(config);
                 let unpromoted_bytes = state.tail_bytes + state.get_hot_pack_bytes();
                 let pipeline = &state.pipeline;
                 (pipeline.is_full(config), is_tail_full, pipeline.durable_lsn, state.current, unpromoted_bytes)
@@ -48,10 +46,11 @@ impl Session {
             {
                 let mut state = self.state.lock();
                 state.check_not_lost()?;
-                if !state.is_tail_above_maximum(config, TAIL_LIMIT_FACTOR) {
+                if !state.is_tail_full(config) {
                     return Ok(());
                 }
-                self.schedule_maintenance(&mut state);
+                // A tail that was loaded at this size has no job yet.
+                dispatch_after_commit(self, &mut state);
             }
             if tokio::time::timeout_at(deadline, changed).await.is_err() {
                 let cause = self.state.lock().maintenance.get_checkpoint_error();
@@ -123,7 +122,7 @@ impl Session {
                     state.tail_bytes += charge_bytes;
                     self.append_record(&mut state.pipeline, record);
                     self.update_memory_charge(state);
-                    self.schedule_checkpoint(state);
+                    dispatch_after_commit(self, state);
                     break;
                 }
             }

@@ -6,6 +6,7 @@ use quirelog_format::{DatabaseState, Epoch, Lsn, SessionId, SessionUid, Tier, Wo
 use quirelog_protocol::shard::{Command, ShardSequence};
 
 use super::{Gate, ImportWriter, Session, StagedImport, Verification};
+use crate::maintenance::{Lane, request_listed_jobs, run_listed_jobs, run_requested_job};
 use crate::{CommitError, Error, Result, View};
 
 /// One epoch of one session. Clones share it. Dropping the last clone frees its memory and sends nothing.
@@ -128,17 +129,18 @@ impl OwnedSession {
 
     /// Moves the whole tail into hot packs.
     pub async fn checkpoint(&self) -> Result<()> {
-        self.0.force_checkpoint().await
+        run_requested_job(&self.0, Lane::Hot).await
     }
 
     /// Checkpoints, then moves all hot packs to bulk storage, whatever their size.
     pub async fn promote(&self) -> Result<()> {
-        self.0.force_promotion().await
+        self.checkpoint().await?;
+        run_requested_job(&self.0, Lane::Promotion).await
     }
 
     /// Merges bulk packs until none holds garbage and at most one is under a quarter of the maximum size.
     pub async fn compact(&self) -> Result<()> {
-        self.0.force_compaction().await
+        run_requested_job(&self.0, Lane::Compaction).await
     }
 
     /// Releases the removed packs that no view uses, and deletes the shard's dead bulk objects.
@@ -151,9 +153,19 @@ impl OwnedSession {
         Ok(())
     }
 
-    /// For a session that its shard lists with `needs_maintenance`. Returns at once if a call is already running.
+    /// For a session that its shard lists with `needs_maintenance`. The jobs run in the background, at the shard's pace.
+    pub async fn request_maintenance(&self) -> Result<()> {
+        request_listed_jobs(&self.0).await
+    }
+
+    /// Whether the jobs of an earlier `request_maintenance` are still waiting or running.
+    pub fn is_maintenance_requested(&self) -> bool {
+        self.0.state.lock().maintenance.is_listed()
+    }
+
+    /// As `request_maintenance`, and waits until the session has no job left or one fails.
     pub async fn run_maintenance(&self) -> Result<()> {
-        self.0.run_listed_maintenance().await
+        run_listed_jobs(&self.0).await
     }
 
     /// Rereads every page from the durable tiers, bypassing caches, and recomputes the checksum.

@@ -33,7 +33,7 @@ use tokio::sync::Notify;
 pub use verify::Verification;
 
 use crate::credit::Account;
-use crate::maintenance::{Job, MaintenanceState, PageUsage};
+use crate::maintenance::{PageUsage, Schedule};
 use crate::pages::Services;
 use crate::read::FillRequest;
 use crate::view::{Retention, Snapshot};
@@ -47,9 +47,7 @@ pub(crate) struct Session {
     pub state: Mutex<State>,
     /// Held while an edit or a reload is in flight, so neither sees a manifest that the other is changing.
     pub edit_lock: tokio::sync::Mutex<()>,
-    /// Indexed by `Job`. Taken before `edit_lock`.
-    pub job_locks: [tokio::sync::Mutex<()>; Job::ALL.len()],
-    /// Signalled after each edit, and when the session is lost.
+    /// Signalled whenever maintenance is dispatched, and when the session is lost.
     pub changed: Notify,
     pub page_usage: Mutex<PageUsage>,
     /// `None` once the session is lost.
@@ -69,7 +67,7 @@ pub(crate) struct State {
     pub tail_bytes: u64,
     /// While the edit of a staged commit is in flight, the shard may be ahead of `current`, so readers wait.
     pub is_publishing_commit: bool,
-    pub maintenance: MaintenanceState,
+    pub maintenance: Schedule,
     pub pipeline: Pipeline,
     loss: Option<Loss>,
     loss_listener: Option<Box<dyn FnOnce(Error) + Send>>,
@@ -115,7 +113,7 @@ impl Session {
                 retention: Arc::new(Retention::Owner { session: session.clone(), holds }),
                 tail_bytes: image.tail.iter().map(get_record_charge).sum(),
                 is_publishing_commit: false,
-                maintenance: MaintenanceState::default(),
+                maintenance: Schedule::default(),
                 pipeline: Pipeline::new(current.lsn),
                 loss: None,
                 loss_listener: None,
@@ -123,7 +121,6 @@ impl Session {
                 was_used: true,
             }),
             edit_lock: Default::default(),
-            job_locks: Default::default(),
             changed: Notify::new(),
             page_usage: Mutex::default(),
             fill_request: Mutex::new(Some(FillRequest::default())),

@@ -111,6 +111,7 @@ async fn handle_replies(mut receiver: mpsc::UnboundedReceiver<PendingReply>, bac
             let reply = reply.await;
             if reply.is_ok() {
                 controller.record_acknowledgement(sent_at);
+                session.services.job_limits.get_pacer(session.shard()).record_commit(sent_at);
             }
             backlog.remove_pending();
             session.handle_reply(lsn, generation, reply, &mut wakers);

@@ -9,7 +9,7 @@ use quirelog_protocol::shard::{Query, Reply, SessionImage};
 
 use super::{Session, State};
 use crate::error::expect_reply;
-use crate::maintenance::Job;
+use crate::maintenance::{record_page_usage, request_checkpoint};
 use crate::memory::ReclaimMethods;
 use crate::view::Snapshot;
 use crate::{Error, Result, View};
@@ -19,10 +19,10 @@ const SNAPSHOT_OVERHEAD_BYTES: u64 = 1024;
 /// The weight, in the memory sweep, of a session that was not used since the sweep's last visit.
 const IDLE_SCORE_FACTOR: u64 = 4;
 
-enum Reclaim<'a> {
+#[derive(PartialEq)]
+enum Reclaim {
     Checkpoint,
-    /// Holds the lock of `Job::Hot`.
-    Eviction(tokio::sync::MutexGuard<'a, ()>),
+    Eviction,
 }
 
 impl Session {
@@ -97,24 +97,25 @@ impl Session {
         })
     }
 
-    fn choose_reclaim(&self, state: &State, methods: ReclaimMethods) -> Option<Reclaim<'_>> {
-        // A tail that was reloaded during a checkpoint would have deltas whose base the checkpoint replaces.
-        let job_guard = self.job_locks[Job::Hot as usize].try_lock().ok()?;
+    fn choose_reclaim(&self, state: &State, methods: ReclaimMethods) -> Option<Reclaim> {
+        if state.maintenance.is_replacing_tail() {
+            return None;
+        }
         let is_long = state.tail_bytes >= self.services.config.min_checkpoint_tail_bytes;
         // A checkpoint spares every later reload a long tail.
         if methods.may_checkpoint && is_long && state.maintenance.can_checkpoint() {
             return (!state.maintenance.is_checkpoint_pending()).then_some(Reclaim::Checkpoint);
         }
-        (methods.may_evict && state.pipeline.durable_lsn == state.current.lsn).then_some(Reclaim::Eviction(job_guard))
+        (methods.may_evict && state.pipeline.durable_lsn == state.current.lsn).then_some(Reclaim::Eviction)
     }
 
     /// Evicts the session, or requests a checkpoint and returns the bytes that it will free.
     pub fn free_memory(self: &Arc<Self>, methods: ReclaimMethods) -> Option<u64> {
         let mut state = self.state.lock();
-        let Reclaim::Eviction(_job_guard) = self.choose_reclaim(&state, methods)? else {
-            self.request_checkpoint(&mut state);
+        if self.choose_reclaim(&state, methods)? == Reclaim::Checkpoint {
+            request_checkpoint(self, &mut state);
             return state.snapshot.as_ref().map(|snapshot| snapshot.tail.memory_bytes());
-        };
+        }
         let snapshot = self.take_snapshot(&mut state);
         drop(state);
         drop(snapshot);
@@ -133,7 +134,7 @@ impl Session {
         if manifest.packs.iter().all(|pack| pack.tier == Tier::Hot) {
             return;
         }
-        self.record_page_usage(&snapshot.state, numbers.iter().map(|&number| (number, 1)));
+        record_page_usage(self, &snapshot.state, numbers.iter().map(|&number| (number, 1)));
         if let Some(request) = &*self.fill_request.lock() {
             snapshot.packs.record_misses(request, numbers);
         }

@@ -8,7 +8,7 @@ use quirelog_format::{DatabaseState, Page, SpilledPages, Tier, WorkflowSummary, 
 use quirelog_protocol::shard::EditKind;
 
 use super::{Gate, Session};
-use crate::maintenance::{BuiltPack, PackBuilder, WarmSetBuilder};
+use crate::maintenance::{BuiltPack, Lane, PackBuilder, WarmSetBuilder, publish_edit, run_requested_job, stage_pack};
 use crate::{CommitError, Error, Result};
 
 /// Pages read from a spilled write set at a time.
@@ -26,7 +26,7 @@ impl Session {
             if self.state.lock().current != base {
                 return Err(Error::StaleView);
             }
-            self.force_checkpoint().await?;
+            run_requested_job(self, Lane::Hot).await?;
             self.write_packs(&state, pages).await
         };
         let packs = packs.await.map_err(CommitError::not_committed)?;
@@ -84,14 +84,14 @@ impl Session {
         // With every blob staged the edit needs no room, so a full hot tier is a clean refusal and costs no epoch.
         let mut staged_packs = Vec::with_capacity(packs.len());
         for mut pack in packs {
-            match self.stage_pack(&mut pack).await {
+            match stage_pack(self, &mut pack).await {
                 Ok(()) => staged_packs.push(pack),
                 Err(Error::HotTierFull) if pack.info.is_warm_set => {}
                 Err(error) => return Err(CommitError::not_committed(error)),
             }
         }
         quirelog_faults::reach("staged_commit.uploaded");
-        let result = self.publish_edit(EditKind::Commit { base, state, summary }, &[], &mut staged_packs).await;
+        let result = publish_edit(self, EditKind::Commit { base, state, summary }, &[], &mut staged_packs).await;
         quirelog_faults::reach("staged_commit.published");
         // A failure either came before the edit was sent, or lost the session, in which case the gate has the outcome.
         match result {

@@ -8,6 +8,7 @@ use quirelog_protocol::shard::{Query, Reply};
 
 use super::Session;
 use crate::error::expect_reply;
+use crate::maintenance::verify_warm_set;
 use crate::view::Snapshot;
 use crate::{Error, Result, View};
 
@@ -36,7 +37,7 @@ impl Session {
             }
             let view = View(Arc::new(Snapshot::from_image(&self.services.pack_store, *image, retention)?));
             view.create_page_stream(true).try_for_each(|_| async { Ok(()) }).await?;
-            self.verify_warm_set(&view).await
+            verify_warm_set(&view).await
         };
         match result.await {
             Ok(()) => Ok(Verification { lsn: stored.lsn, problems: Vec::new() }),

@@ -16,5 +16,6 @@ mod memory;
 mod mock_bulk;
 mod model;
 mod open_rate;
+mod pacing;
 mod random_history;
 mod staged;

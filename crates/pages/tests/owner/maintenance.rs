@@ -79,7 +79,8 @@ async fn checkpoints_continue_behind_a_slow_upload() {
     model.update_random_pages(&session, 1000).await;
     wait_until_idle().await;
     let status = cluster.get_status("a").await;
-    assert_eq!((cluster.count_bulk_requests("put"), status.bulk_bytes), (1, 0));
+    // The upload of the tail was abandoned for a checkpoint, and the upload of the packs is in flight.
+    assert_eq!((cluster.count_bulk_requests("put"), status.bulk_bytes), (2, 0));
     assert!(status.tail_bytes <= create_config().max_checkpoint_tail_bytes);
     assert!(status.hot_bytes < 3 * status.state.size_bytes(), "hot merges bound the garbage: {status:?}");
 }
@@ -174,4 +175,23 @@ async fn failure_at_each_request_of_a_checkpoint_loses_no_data() {
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_tails_of_a_large_session_do_not_pass_through_the_hot_tier() {
+    let cluster = Cluster::new();
+    let config =
+        PagesConfig { max_checkpoint_tail_bytes: 64 << 10, max_checkpoint_page_bytes: 128 << 10, ..create_config() };
+    let (session, mut model) = (cluster.start_server(config).open_session("a").await, Model::new(1));
+    model.resize(&session, 2000).await;
+    session.promote().await.unwrap();
+    cluster.bulk.state.lock().median_latency = Duration::from_millis(30);
+    let first_lsn = session.get_state().lsn;
+    for _ in 0..500 {
+        model.update_random_pages(&session, 1).await;
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        assert_eq!(cluster.get_status("a").await.manifest.iterate_unpromoted_packs().count(), 0);
+    }
+    assert!(cluster.get_status("a").await.manifest.state.lsn.0 > first_lsn.0 + 400);
+    model.assert_session_matches(&cluster.open_session("a").await).await;
 }

@@ -32,7 +32,7 @@ impl Server {
                 let Ok(Reply::Due { sessions: listed, .. }) = self.store.query(shard, query).await else { continue };
                 for due in listed.into_iter().filter(|due| due.needs_maintenance) {
                     if let Some(session) = self.owned_sessions.lock().get(&due.session).cloned() {
-                        self.spawn_operation(async move { session.run_maintenance().await });
+                        self.spawn_operation(async move { session.request_maintenance().await });
                     }
                 }
             }

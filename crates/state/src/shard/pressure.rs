@@ -66,9 +66,17 @@ impl ShardMachine {
     pub(super) fn iterate_maintenance_due(&self) -> impl Iterator<Item = (SlotId, SessionUid)> {
         let thresholds = self.get_thresholds();
         let mergeable = (self.get_bytes_above(PROMOTION_PERCENTS[0]) > 0).then_some(&self.index.mergeable);
-        // Merges come first, because they never wait for bulk storage.
-        self.iterate_reclaimable(thresholds)
-            .chain(self.iterate_over_threshold(thresholds))
+        // An owner works through its list at a limited pace. A promotion frees the most for its cost to the store nodes,
+        // and a merge never waits for bulk storage, so they alternate.
+        let (mut next, mut other): (Box<dyn Iterator<Item = _>>, Box<dyn Iterator<Item = _>>) = (
+            Box::new(self.iterate_reclaimable(thresholds).fuse()),
+            Box::new(self.iterate_over_threshold(thresholds).fuse()),
+        );
+        let alternate = move || {
+            std::mem::swap(&mut next, &mut other);
+            other.next().or_else(|| next.next())
+        };
+        std::iter::from_fn(alternate)
             .map(|session| (session.id.slot(), session.uid))
             .chain(mergeable.into_iter().flatten().copied())
             .chain(self.index.needing_compaction.iter().copied())

@@ -1,0 +1,307 @@
+//! Which job a session runs next, as a pure function of its state and its shard's use.
+//! journal/maintenance-scheduler.md and journal/checkpoint-frequency.md explain the rules.
+
+use quirelog_protocol::shard::{ShardUsage, get_reclaimable_bytes};
+
+use crate::PagesConfig;
+
+/// The usual ratio of a page's size to its size in a hot pack.
+const COMPRESSION_RATIO: u64 = 2;
+/// A page that goes to bulk storage costs CPU time but no write of a store node, so it counts this many times less.
+pub(super) const BULK_COST_DIVISOR: u64 = 4;
+/// A tail of this multiple of a checkpoint maximum no longer waits for bulk storage.
+const OVERDUE_FACTOR: u64 = 2;
+/// At this multiple, steps wait.
+const FULL_FACTOR: u64 = 4;
+
+/// A session runs one job per lane at a time. The lanes take disjoint packs as input, so a checkpoint never waits for
+/// the upload of packs, nor a promotion for a compaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    Hot,
+    Promotion,
+    Compaction,
+}
+
+impl Lane {
+    pub const ALL: [Self; 3] = [Self::Hot, Self::Promotion, Self::Compaction];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Job {
+    /// The tail becomes hot packs.
+    Checkpoint,
+    /// Some hot packs become fewer.
+    HotMerge,
+    /// The tail and the hot packs become hot packs without garbage, compressed harder.
+    Rewrite,
+    /// The tail and the hot packs become bulk objects.
+    TailPromotion,
+    /// The hot packs become bulk objects.
+    PackPromotion,
+    /// Some bulk objects become fewer.
+    Compaction,
+}
+
+impl Job {
+    pub fn get_lane(self) -> Lane {
+        match self {
+            Self::Checkpoint | Self::HotMerge | Self::Rewrite => Lane::Hot,
+            Self::TailPromotion | Self::PackPromotion => Lane::Promotion,
+            Self::Compaction => Lane::Compaction,
+        }
+    }
+
+    pub fn replaces_tail(self) -> bool {
+        matches!(self, Self::Checkpoint | Self::Rewrite | Self::TailPromotion)
+    }
+
+    pub fn merges_hot_packs(self) -> bool {
+        matches!(self, Self::HotMerge | Self::Rewrite)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Urgency {
+    /// Waits for the shard's pacer.
+    Deferrable,
+    /// Steps or memory depend on it.
+    Urgent,
+    /// A caller waits for it, so it also skips the delay after a failure.
+    Requested,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Plan {
+    pub job: Job,
+    pub urgency: Urgency,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum TailStatus {
+    #[default]
+    Short,
+    /// A checkpoint would write no more than the records that it replaces.
+    Worthwhile,
+    Due,
+    Overdue,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct TailSize {
+    pub record_bytes: u64,
+    /// Of the pages that the records changed.
+    pub page_bytes: u64,
+}
+
+impl TailSize {
+    fn reaches_maximum(self, config: &PagesConfig, factor: u64) -> bool {
+        self.record_bytes >= config.max_checkpoint_tail_bytes.saturating_mul(factor)
+            || self.page_bytes >= config.max_checkpoint_page_bytes.saturating_mul(factor)
+    }
+
+    pub fn is_full(self, config: &PagesConfig) -> bool {
+        self.reaches_maximum(config, FULL_FACTOR)
+    }
+
+    pub fn get_status(self, config: &PagesConfig) -> TailStatus {
+        if self.reaches_maximum(config, OVERDUE_FACTOR) {
+            TailStatus::Overdue
+        } else if self.reaches_maximum(config, 1) {
+            TailStatus::Due
+        } else if self.record_bytes >= config.min_checkpoint_tail_bytes.max(self.page_bytes).max(1) {
+            TailStatus::Worthwhile
+        } else {
+            TailStatus::Short
+        }
+    }
+}
+
+/// Everything about a session that decides its next jobs.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SessionFacts {
+    pub size_bytes: u64,
+    /// The database's size at the last checkpoint.
+    pub checkpoint_size_bytes: u64,
+    pub tail: TailSize,
+    pub tail_status: TailStatus,
+    /// Without the warm set.
+    pub hot_pack_bytes: u64,
+    pub warm_page_bytes: u64,
+    pub rewrite_gain_bytes: u64,
+    /// Whether a caller waits for the lane's job, indexed by `Lane`.
+    pub is_requested: [bool; Lane::ALL.len()],
+    /// Whether the shard asks for maintenance.
+    pub is_listed: bool,
+    /// Whether the shard had no room for the output of the rewrite that it asked for.
+    pub is_rewrite_refused: bool,
+    pub should_check_hot_packs: bool,
+    pub should_check_bulk_packs: bool,
+    pub previous_hot_job: Option<Job>,
+    /// Whether a promotion could start now, and the last one was neither slow nor a failure.
+    pub is_promotion_prompt: bool,
+}
+
+/// The inputs of the decision.
+pub(super) struct Planner<'a> {
+    pub session: SessionFacts,
+    pub usage: ShardUsage,
+    pub config: &'a PagesConfig,
+}
+
+impl Planner<'_> {
+    pub fn plan_job(&self, lane: Lane) -> Option<Plan> {
+        let create_plan = |job, urgency| Some(Plan { job, urgency });
+        let session = &self.session;
+        let tail_urgency = if session.tail_status >= TailStatus::Due { Urgency::Urgent } else { Urgency::Deferrable };
+        match (lane, session.is_requested[lane as usize]) {
+            (Lane::Hot, true) => create_plan(Job::Checkpoint, Urgency::Requested),
+            (Lane::Promotion, true) => create_plan(Job::PackPromotion, Urgency::Requested),
+            (Lane::Compaction, true) => create_plan(Job::Compaction, Urgency::Requested),
+            (Lane::Hot, false) => match self.choose_hot_job()? {
+                Job::HotMerge => create_plan(Job::HotMerge, Urgency::Urgent),
+                job => create_plan(job, tail_urgency),
+            },
+            (Lane::Promotion, false) if self.should_promote_tail() => create_plan(Job::TailPromotion, tail_urgency),
+            (Lane::Promotion, false) if self.should_promote_packs() => {
+                create_plan(Job::PackPromotion, Urgency::Deferrable)
+            }
+            (Lane::Compaction, false) if session.should_check_bulk_packs => {
+                create_plan(Job::Compaction, Urgency::Deferrable)
+            }
+            _ => None,
+        }
+    }
+
+    fn choose_hot_job(&self) -> Option<Job> {
+        let session = &self.session;
+        if self.should_promote_tail() {
+            return None;
+        }
+        let should_merge =
+            session.should_check_hot_packs && !(session.is_promotion_prompt && self.should_promote_packs());
+        let listed_job = self.find_listed_job().filter(|job| job.get_lane() == Lane::Hot);
+        // Without this, a session that is always due for a checkpoint would never merge.
+        if should_merge && session.previous_hot_job == Some(Job::Checkpoint) {
+            Some(Job::HotMerge)
+        } else if session.tail_status >= TailStatus::Due {
+            Some(Job::Checkpoint)
+        } else {
+            let checkpoint = (session.tail_status == TailStatus::Worthwhile).then_some(Job::Checkpoint);
+            listed_job.or(checkpoint).or(should_merge.then_some(Job::HotMerge))
+        }
+    }
+
+    fn is_large(&self) -> bool {
+        self.session.size_bytes > self.usage.max_hot_database_bytes
+    }
+
+    /// A checkpoint whose packs would be promoted at once is written to bulk storage instead.
+    fn should_promote_tail(&self) -> bool {
+        let session = &self.session;
+        let checkpointed_bytes = session.hot_pack_bytes + session.tail.page_bytes / COMPRESSION_RATIO;
+        let can_skip_hot_tier = session.is_promotion_prompt
+            && session.tail.record_bytes > 0
+            && self.is_large()
+            && checkpointed_bytes > self.usage.promotion_threshold_bytes;
+        let is_listed = self.find_listed_job() == Some(Job::TailPromotion);
+        match session.tail_status {
+            TailStatus::Short => is_listed,
+            TailStatus::Worthwhile => is_listed || can_skip_hot_tier,
+            TailStatus::Due => can_skip_hot_tier,
+            TailStatus::Overdue => false,
+        }
+    }
+
+    fn should_promote_packs(&self) -> bool {
+        // Each staged commit brings a warm set of its own, and a promotion combines them.
+        self.session.warm_page_bytes > self.config.warm_set_bytes
+            || (self.is_large() && self.session.hot_pack_bytes > self.usage.promotion_threshold_bytes)
+            || self.find_listed_job() == Some(Job::PackPromotion)
+    }
+
+    /// The next job toward taking the session off its shard's list, apart from compaction.
+    pub fn find_listed_job(&self) -> Option<Job> {
+        let session = Some(&self.session).filter(|session| session.is_listed)?;
+        let (tail_bytes, size_bytes) = (session.tail.record_bytes, session.size_bytes);
+        let unpromoted_bytes = tail_bytes + session.hot_pack_bytes;
+        // A rewrite needs room for its output, and a promotion only for an index.
+        let may_promote = self.is_large() || session.is_rewrite_refused;
+        let has_garbage = unpromoted_bytes > size_bytes
+            || get_reclaimable_bytes(tail_bytes, session.rewrite_gain_bytes, size_bytes) > 0;
+        if may_promote && unpromoted_bytes.min(size_bytes) > self.usage.promotion_threshold_bytes {
+            Some(if tail_bytes > 0 { Job::TailPromotion } else { Job::PackPromotion })
+        } else if !may_promote && has_garbage {
+            Some(Job::Rewrite)
+        } else {
+            // The manifest's page count decides what is garbage, so a shrink must be checkpointed first.
+            (session.checkpoint_size_bytes > size_bytes).then_some(Job::Checkpoint)
+        }
+    }
+
+    /// What the pacer charges before `job` starts, in bytes of pages. A compaction is charged as it reads instead.
+    pub fn estimate_cost_bytes(&self, job: Job) -> u64 {
+        let session = &self.session;
+        // An evicted session does not know its tail's pages.
+        let tail_bytes = session.tail.page_bytes.max(session.tail.record_bytes);
+        let pack_bytes = session.hot_pack_bytes * COMPRESSION_RATIO;
+        let warm_set_bytes = get_warm_set_limit_bytes(self.config, &self.usage);
+        match job {
+            Job::Checkpoint => tail_bytes,
+            Job::Rewrite => session.size_bytes,
+            Job::TailPromotion => (tail_bytes + pack_bytes) / BULK_COST_DIVISOR + warm_set_bytes,
+            Job::PackPromotion => pack_bytes / BULK_COST_DIVISOR + warm_set_bytes,
+            Job::HotMerge | Job::Compaction => 0,
+        }
+    }
+}
+
+pub(super) fn get_warm_set_limit_bytes(config: &PagesConfig, usage: &ShardUsage) -> u64 {
+    config.warm_set_bytes.min(usage.promotion_threshold_bytes / 4)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn plan_jobs(session: SessionFacts) -> [Option<Job>; 2] {
+        let usage =
+            ShardUsage { promotion_threshold_bytes: 8 * MIB, max_hot_database_bytes: 8 * MIB, ..Default::default() };
+        let planner = Planner { session, usage, config: &PagesConfig::default() };
+        [Lane::Hot, Lane::Promotion].map(|lane| planner.plan_job(lane).map(|plan| plan.job))
+    }
+
+    fn create_busy_large_session() -> SessionFacts {
+        SessionFacts {
+            size_bytes: 500 * MIB,
+            tail: TailSize { record_bytes: 4 * MIB, page_bytes: 64 * MIB },
+            tail_status: TailStatus::Due,
+            is_promotion_prompt: true,
+            ..Default::default()
+        }
+    }
+
+    #[test]
+    fn long_tail_skips_the_hot_tier_only_while_bulk_storage_keeps_up() {
+        let session = create_busy_large_session();
+        assert_eq!(plan_jobs(session), [None, Some(Job::TailPromotion)]);
+        for session in [
+            SessionFacts { is_promotion_prompt: false, ..session },
+            SessionFacts { is_promotion_prompt: false, is_listed: true, hot_pack_bytes: 6 * MIB, ..session },
+            SessionFacts { tail_status: TailStatus::Overdue, ..session },
+            SessionFacts { size_bytes: 8 * MIB, ..session },
+        ] {
+            assert_eq!(plan_jobs(session), [Some(Job::Checkpoint), None], "{session:?}");
+        }
+    }
+
+    #[test]
+    fn checkpoints_and_merges_alternate_while_both_are_due() {
+        let session = SessionFacts { size_bytes: MIB, should_check_hot_packs: true, ..create_busy_large_session() };
+        for (previous, next) in [(Job::Checkpoint, Job::HotMerge), (Job::HotMerge, Job::Checkpoint)] {
+            assert_eq!(plan_jobs(SessionFacts { previous_hot_job: Some(previous), ..session })[0], Some(next));
+        }
+    }
+}
