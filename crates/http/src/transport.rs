@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use futures::future::BoxFuture;
 use http::{Request, Uri};
 use hyper_rustls::{FixedServerNameResolver, HttpsConnectorBuilder};
@@ -19,6 +19,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Keepalive probes detect an owner that this process cannot reach although the control group can.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const KEEPALIVE_PROBE_COUNT: u32 = 3;
+/// Keepalive probes are not sent while data is unacknowledged, so a shared connection needs pings too.
+const PING_TIMEOUT: Duration = Duration::from_secs(6);
+/// A larger body could exhaust the flow control window of a shared connection while its request waits for admission.
+const MAX_SHARED_BODY_BYTES: u64 = 16 << 10;
 const MAX_IDLE_CONNECTIONS_PER_OWNER: usize = 512;
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -42,9 +46,32 @@ pub enum TransportError {
     NoReply(String),
 }
 
-impl<C: Connect + Clone + Send + Sync + 'static> Transport for Client<C, Body> {
+struct Pools<C> {
+    /// One HTTP/2 connection to each process. A failover forwards hundreds of requests at once, and a TLS handshake for
+    /// each would take the CPU time that the opens need. See journal/client-failover.md.
+    shared: Client<C, Body>,
+    /// One HTTP/1.1 connection for each request in progress.
+    exclusive: Client<C, Body>,
+}
+
+impl<C: Connect + Clone> Pools<C> {
+    fn new(shared_connector: C, exclusive_connector: C) -> Self {
+        let mut builder = Client::builder(TokioExecutor::new());
+        builder
+            .timer(TokioTimer::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+            .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS_PER_OWNER);
+        let exclusive = builder.build(exclusive_connector);
+        builder.http2_only(true).http2_keep_alive_interval(KEEPALIVE_INTERVAL).http2_keep_alive_timeout(PING_TIMEOUT);
+        Self { shared: builder.build(shared_connector), exclusive }
+    }
+}
+
+impl<C: Connect + Clone + Send + Sync + 'static> Transport for Pools<C> {
     fn send_request(&self, request: Request<Body>) -> BoxFuture<'static, Result<Response, TransportError>> {
-        let response = self.request(request);
+        let is_small = request.body().size_hint().upper().is_some_and(|size_bytes| size_bytes <= MAX_SHARED_BODY_BYTES);
+        let response = if is_small { &self.shared } else { &self.exclusive }.request(request);
         Box::pin(async move {
             match response.await {
                 Ok(response) => Ok(response.map(Body::new)),
@@ -67,14 +94,12 @@ pub fn create_tcp_transport(tls_config: Option<ClientConfig>) -> Arc<dyn Transpo
     connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
     connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
     connector.set_keepalive_retries(Some(KEEPALIVE_PROBE_COUNT));
-    let mut builder = Client::builder(TokioExecutor::new());
-    builder
-        .pool_timer(TokioTimer::new())
-        .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-        .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS_PER_OWNER);
-    let Some(config) = tls_config else { return Arc::new(builder.build(connector)) };
+    let Some(config) = tls_config else { return Arc::new(Pools::new(connector.clone(), connector)) };
     connector.enforce_http(false);
-    let tls_builder = HttpsConnectorBuilder::new().with_tls_config(config).https_only();
-    let resolver = FixedServerNameResolver::new(get_node_server_name());
-    Arc::new(builder.build(tls_builder.with_server_name_resolver(resolver).enable_http1().wrap_connector(connector)))
+    let create_builder = || {
+        let builder = HttpsConnectorBuilder::new().with_tls_config(config.clone()).https_only();
+        builder.with_server_name_resolver(FixedServerNameResolver::new(get_node_server_name()))
+    };
+    let shared_connector = create_builder().enable_http2().wrap_connector(connector.clone());
+    Arc::new(Pools::new(shared_connector, create_builder().enable_http1().wrap_connector(connector)))
 }
