@@ -16,7 +16,8 @@ const BURST_COUNT: f64 = 16.0;
 /// An open that loads this much is not refunded.
 const FULL_OPEN_BYTES: u64 = 256 << 10;
 const MIN_OPENS_PER_S: f64 = 150.0;
-const TARGET_WAIT: Duration = Duration::from_millis(500);
+/// Half of the time in which a failover should end. The rest is for its detection and for the first step.
+const TARGET_WAIT: Duration = Duration::from_millis(250);
 /// A shorter wait is not worth a query for the session's priority.
 const PRIORITY_QUERY_DELAY: Duration = Duration::from_millis(10);
 

@@ -41,7 +41,7 @@ async fn measure_open_times(cluster: &Cluster, names: &[String]) -> Vec<u128> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn queue_is_spread_over_half_a_second_and_a_session_with_bulk_packs_goes_first() {
+async fn queue_is_spread_over_a_quarter_second_and_a_session_with_bulk_packs_goes_first() {
     let cluster = Cluster::new();
     let server = cluster.start_server(create_manual_config());
     let names: Vec<_> = (0..500).map(|index| format!("full-{index}")).collect();
@@ -49,11 +49,11 @@ async fn queue_is_spread_over_half_a_second_and_a_session_with_bulk_packs_goes_f
         Model::new(seed).resize(&server.open_session(name).await, 520).await;
     }
     // The minimum rate, the rate that the queue requires, and the maximum rate.
-    for (session_count, expected_ms) in [(46, 190..220), (200, 480..520), (500, 790..830)] {
+    for (session_count, expected_ms) in [(46, 190..220), (120, 235..265), (500, 790..830)] {
         let last_ms = measure_open_times(&cluster, &names[..session_count]).await[session_count - 1];
         assert!(expected_ms.contains(&last_ms), "{session_count} sessions took {last_ms} ms");
     }
-    server.open_session(&names[199]).await.promote().await.unwrap();
-    let times_ms = measure_open_times(&cluster, &names[..200]).await;
-    assert!(times_ms[199] < 20 && times_ms[198] > 480, "{times_ms:?}");
+    server.open_session(&names[119]).await.promote().await.unwrap();
+    let times_ms = measure_open_times(&cluster, &names[..120]).await;
+    assert!(times_ms[119] < 20 && times_ms[118] > 235, "{times_ms:?}");
 }
