@@ -24,8 +24,8 @@ pub enum ControlRequest {
     /// Replies `Map` as soon as the map's version exceeds `known_version`, or `Done` after about a second.
     /// A store node may reply `MapUpdates` instead, which `StoreClient` turns into `Map`.
     WatchMap { known_version: u64 },
-    /// Shows that the process is alive, and registers it if the map lacks it. Replies `Done`. Only a registration
-    /// is logged. The leader treats the end of the connection that carried the last heartbeat as the process's death.
+    /// Shows that the process is alive, and registers it if the map lacks it. Replies `Heartbeat`. Only a
+    /// registration is logged. The leader treats the end of the connection that carried the last heartbeat as the process's death.
     /// `load` is sent once a second. It divides the process's busy time, out of `FULL_LOAD`, among its slots.
     Heartbeat { server: ServerId, info: ServerInfo, load: Vec<(SlotId, u32)>, health: ServerHealth },
     /// Replies `Map` with the result.
@@ -101,6 +101,10 @@ pub enum ControlReply {
     /// Consecutive, starting at the watcher's `known_version`.
     MapUpdates(Vec<Arc<MapUpdate>>),
     Identity(Option<ClusterIdentity>),
+    /// With `is_suspected`, the process may be slow, and should send heartbeats more often so that the leader can tell.
+    Heartbeat {
+        is_suspected: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

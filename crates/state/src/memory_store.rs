@@ -156,9 +156,9 @@ impl Store for MemoryStore {
         let mut control = self.control.lock();
         let result = match request {
             ControlRequest::Heartbeat { server, info, load, health } => {
-                control.supervisor.record_heartbeat(self.get_now_ms(), server, info, &load, health);
+                let reply = control.supervisor.record_heartbeat(self.get_now_ms(), server, info, &load, health);
                 self.tick_control(&mut control);
-                Ok(ControlReply::Done)
+                Ok(reply)
             }
             ControlRequest::Change(command) => self.apply_control(&mut control, command).map_err(StoreError::from),
             ControlRequest::WatchMap { known_version } => {

@@ -14,11 +14,8 @@ use super::membership::Membership;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const LOAD_REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// Ten heartbeats a second often miss a packet loss of 5%. So after a round trip above `SLOW_ROUND_TRIP` they follow each
-/// other at `SAMPLING_INTERVAL` for `SAMPLING_DURATION`.
-const SLOW_ROUND_TRIP: Duration = Duration::from_millis(50);
+/// Applies while the control group suspects that this process is slow. Ten heartbeats a second often miss a packet loss of 5%.
 const SAMPLING_INTERVAL: Duration = Duration::from_millis(20);
-const SAMPLING_DURATION: Duration = Duration::from_secs(3);
 
 /// The time for which the heartbeat thread has run since a worker last did.
 #[derive(Default)]
@@ -48,12 +45,16 @@ pub async fn send_heartbeats(
     mut load_meter: LoadMeter<'_>,
     stall_meter: &StallMeter,
 ) {
-    let record_result = |result: Result<ControlReply, StoreError>| match result {
-        Ok(_) => membership.record_store_reply(),
+    let record_result = |result: Result<ControlReply, StoreError>, interval: &mut Duration| match result {
+        Ok(reply) => {
+            membership.record_store_reply();
+            let is_suspected = reply == ControlReply::Heartbeat { is_suspected: true };
+            *interval = if is_suspected { SAMPLING_INTERVAL } else { HEARTBEAT_INTERVAL };
+        }
         Err(error) => tracing::debug!(%error, "heartbeat failed"),
     };
     let mut sent_at = Instant::now();
-    let (mut next_load_report_at, mut sampling_ends_at) = (sent_at, sent_at);
+    let (mut next_load_report_at, mut interval) = (sent_at, HEARTBEAT_INTERVAL);
     let (mut health, mut slow_heartbeat) = (ServerHealth::default(), None);
     loop {
         health.stall_ms = stall_meter.add_time(std::mem::replace(&mut sent_at, Instant::now()).elapsed());
@@ -68,18 +69,15 @@ pub async fn send_heartbeats(
         let mut heartbeat = store.call_control(request);
         // A slow reply must not delay the next heartbeat. One is still awaited, so that a slow network is no outage.
         match timeout(HEARTBEAT_INTERVAL, &mut heartbeat).await {
-            Ok(result) => record_result(result),
+            Ok(result) => record_result(result, &mut interval),
             Err(_) => _ = slow_heartbeat.get_or_insert((heartbeat, sent_at)),
         }
         if let Some(result) = slow_heartbeat.as_mut().and_then(|(heartbeat, _)| heartbeat.now_or_never()) {
             slow_heartbeat = None;
-            record_result(result);
+            record_result(result, &mut interval);
         }
         let round_trip = slow_heartbeat.as_ref().map_or(sent_at, |(_, sent_at)| *sent_at).elapsed();
         health.round_trip_ms = round_trip.as_millis() as u32;
-        if round_trip > SLOW_ROUND_TRIP {
-            sampling_ends_at = sent_at + SAMPLING_DURATION;
-        }
-        sleep_until(sent_at + if sent_at < sampling_ends_at { SAMPLING_INTERVAL } else { HEARTBEAT_INTERVAL }).await;
+        sleep_until(sent_at + interval).await;
     }
 }

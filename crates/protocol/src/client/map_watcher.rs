@@ -79,7 +79,7 @@ pub(super) async fn follow_map(
                     None => tracing::error!(known.version, "the control group's updates do not fit the cluster map"),
                 }
             }
-            Ok(ControlReply::Done | ControlReply::Identity(_)) => {}
+            Ok(ControlReply::Done | ControlReply::Identity(_) | ControlReply::Heartbeat { .. }) => {}
             Err(error) => {
                 // The control group may have moved to nodes that the known map does not list.
                 tracing::warn!(%error, "cannot watch the cluster map");

@@ -55,6 +55,11 @@ impl HealthMonitor {
         record.last_report_round = self.round;
     }
 
+    /// Whether a round of the window was slow. That is relative to the median, so it is rare for many processes at once.
+    pub fn is_suspected(&self, server: ServerId) -> bool {
+        self.servers.get(&server).is_some_and(|record| record.slow_rounds != 0)
+    }
+
     pub fn is_excluded(&self, server: ServerId) -> bool {
         self.servers.get(&server).is_some_and(|record| record.is_excluded)
     }

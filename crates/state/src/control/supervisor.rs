@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use quirelog_format::{SLOT_COUNT, SlotId};
-use quirelog_protocol::control::{ControlCommand, NodeId, ServerHealth, ServerId, ServerInfo};
+use quirelog_protocol::control::{ControlCommand, ControlReply, NodeId, ServerHealth, ServerId, ServerInfo};
 
 use super::ControlMachine;
 use super::health::HealthMonitor;
@@ -91,11 +91,12 @@ impl ControlSupervisor {
         info: ServerInfo,
         load: &[(SlotId, u32)],
         health: ServerHealth,
-    ) {
+    ) -> ControlReply {
         self.last_heartbeat_ms = now_ms;
         self.servers.insert(server, ServerContact { heard_at_ms: now_ms, info: Some(info), is_disconnected: false });
         self.load_balancer.record_load(load);
         self.health_monitor.record_health(server, health);
+        ControlReply::Heartbeat { is_suspected: self.health_monitor.is_suspected(server) }
     }
 
     /// The connection that carried the last heartbeat of `server` has closed.

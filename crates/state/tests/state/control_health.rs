@@ -1,8 +1,8 @@
 //! Which serving processes lose their slots for being stalled or slow.
 
-use quirelog_protocol::control::{ControlCommand, FULL_LOAD, ServerHealth, ServerId};
+use quirelog_protocol::control::{ControlCommand, ControlReply, FULL_LOAD, ServerHealth, ServerId};
 
-use crate::control_slots::Cluster;
+use crate::control_slots::{Cluster, create_server_info};
 
 const HEALTHY: ServerHealth = ServerHealth { round_trip_ms: 1, stall_ms: 0, load: 0 };
 const SLOW: ServerHealth = ServerHealth { round_trip_ms: 51, ..HEALTHY };
@@ -55,6 +55,16 @@ fn nothing_moves_when_most_servers_are_slow_or_all_are_stalled() {
         Cluster::start(3).assert_stable(&health);
     }
     Cluster::start(1).assert_stable(&[STALLED]);
+}
+
+#[test]
+fn only_a_server_that_is_slower_than_its_peers_is_asked_for_more_heartbeats() {
+    for (health, is_suspected) in [([SLOW, HEALTHY, HEALTHY], true), ([SLOW; 3], false)] {
+        let mut cluster = Cluster::start(3);
+        cluster.run_with_health(1_000, &health);
+        let reply = cluster.supervisor.record_heartbeat(cluster.now_ms, ServerId(0), create_server_info(0), &[], SLOW);
+        assert_eq!(reply, ControlReply::Heartbeat { is_suspected });
+    }
 }
 
 #[test]

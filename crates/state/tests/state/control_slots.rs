@@ -20,8 +20,8 @@ pub fn create_server_info(server: u64) -> ServerInfo {
 /// A control leader, and servers that send it a heartbeat every 100 ms.
 pub struct Cluster {
     pub machine: ControlMachine,
-    supervisor: ControlSupervisor,
-    now_ms: u64,
+    pub supervisor: ControlSupervisor,
+    pub now_ms: u64,
     pub live_servers: BTreeMap<u64, ServerInfo>,
     /// By server. The others report the default.
     pub health: BTreeMap<u64, ServerHealth>,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use quirelog_protocol::codec::encode_message;
-use quirelog_protocol::control::{ControlCommand, ControlReply, ControlRequest, NodeId, ServerId, StoreInfo};
+use quirelog_protocol::control::{ControlCommand, ControlRequest, NodeId, ServerId, StoreInfo};
 use quirelog_protocol::envelope::ResponseBody;
 use quirelog_protocol::net::ConnectionId;
 use quirelog_state::{ControlMachine, ControlSupervisor, SupervisorConfig};
@@ -65,9 +65,9 @@ impl Replica {
             }
             ControlRequest::WatchMap { .. } => {}
             ControlRequest::Heartbeat { server, info, load, health } => {
-                control.supervisor.record_heartbeat(context.get_now_ms(), server, info, &load, health);
+                let reply = control.supervisor.record_heartbeat(context.get_now_ms(), server, info, &load, health);
                 control.connections.insert(server, connection);
-                responder(ResponseBody::Control(Ok(ControlReply::Done)));
+                responder(ResponseBody::Control(Ok(reply)));
             }
             ControlRequest::Change(command) => self.propose_entry(context, encode_message(&command).into(), responder),
         }
