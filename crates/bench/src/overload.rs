@@ -98,6 +98,7 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
     let needs_workflows = options.abuses.iter().any(|abuse| abuse.needs_workflows());
     let cluster =
         BenchCluster::start(&options.cluster, if needs_workflows { configure_app } else { |_: &mut _| {} }).await?;
+    cluster.partition_cores(options.cluster.server_threads.into())?;
     // The last ledger is the abusive one.
     let ledger_count = options.ledgers as usize + 1;
     let backend = QuirelogBackend::create_ledgers(&cluster, Transport::create_pool(&cluster)?, ledger_count).await?;
@@ -133,8 +134,8 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
         wrong_answer_count: AtomicU64::new(0),
     });
 
-    let capacity = run.measure_capacity().await?;
-    let mut lines = vec![format!("capacity: {capacity:.0} steps/s")];
+    let (capacity, cpu_per_step_us) = run.measure_capacity().await?;
+    let mut lines = vec![format!("capacity: {capacity:.0} steps/s, {cpu_per_step_us:.0} us of serving CPU per step")];
     for load in &run.options.loads {
         lines.push(format!("{load} x capacity: {}", run.offer_steps(load * capacity).await?));
     }
@@ -148,7 +149,8 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
         lines.push(format!("beside {abuse:?} ({success_count} served, {error_count} not): {ordinary}"));
     }
     // Steps cost more as the ledgers grow.
-    lines.push(format!("capacity at the end: {:.0} steps/s", run.measure_capacity().await?));
+    let (capacity, cpu_per_step_us) = run.measure_capacity().await?;
+    lines.push(format!("capacity at the end: {capacity:.0} steps/s, {cpu_per_step_us:.0} us of serving CPU per step"));
     lines.extend(run.error_counts.lock().iter().map(|(message, count)| format!("{count} x {message}")));
     run.check_ledgers().await.context("the figures are void")?;
     println!("{}\nall {ledger_count} ledgers match", lines.join("\n"));
@@ -160,9 +162,15 @@ impl Run {
         CpuSample::take(self.servers.iter().filter_map(|server| Some(("server", server.pid?))).collect())
     }
 
-    async fn measure_capacity(&self) -> anyhow::Result<f64> {
+    /// Unlike a rate, it hardly depends on how much CPU time the machine's other programs leave.
+    fn compute_cpu_per_step_us(&self, cpu_at_start: &CpuSample, step_count: u64) -> f64 {
+        1e6 * self.sample_cpu().compute_seconds_since(cpu_at_start).values().sum::<f64>() / step_count as f64
+    }
+
+    /// Returns the steps per second, and their CPU time each.
+    async fn measure_capacity(&self) -> anyhow::Result<(f64, f64)> {
         let create_invoice = create_invoice_generator(self.options.ledgers as usize)?;
-        let start = Instant::now();
+        let (start, cpu_at_start) = (Instant::now(), self.sample_cpu());
         let run_client = async |_| {
             let (mut rng, mut step_count) = (rand::make_rng(), 0);
             while start.elapsed() < self.options.duration {
@@ -174,7 +182,7 @@ impl Run {
             anyhow::Ok(step_count)
         };
         let step_count: u64 = try_join_all((0..CAPACITY_CLIENT_COUNT).map(run_client)).await?.into_iter().sum();
-        Ok(step_count as f64 / start.elapsed().as_secs_f64())
+        Ok((step_count as f64 / start.elapsed().as_secs_f64(), self.compute_cpu_per_step_us(&cpu_at_start, step_count)))
     }
 
     /// Sends steps to the ordinary ledgers, and describes the result.
@@ -193,8 +201,7 @@ impl Run {
         };
         let [mut stats] = run_open_loop(LoadPlan::new(rate_per_s, duration, 1 << 20), create_request).await?;
         let drain_ms = start.elapsed().saturating_sub(duration).as_millis();
-        let cpu_s: f64 = self.sample_cpu().compute_seconds_since(&cpu_at_start).values().sum();
-        let cpu_per_step_us = 1e6 * cpu_s / stats.get_success_count() as f64;
+        let cpu_per_step_us = self.compute_cpu_per_step_us(&cpu_at_start, stats.get_success_count());
         let peaks_mib = self.servers.iter().map(|server| read_memory_mib(server, "VmHWM"));
         let peak_mib = peaks_mib.collect::<Result<Vec<_>, _>>()?.into_iter().fold(0.0, f64::max);
         let goodput = stats.count_successes_within(deadline) as f64 / duration.as_secs_f64();
@@ -214,7 +221,8 @@ impl Run {
         let result = client.post_invoice(&invoice).await;
         match &result {
             Ok(()) => self.expected_totals.add_invoice(&invoice),
-            Err(error) if is_overloaded(error) => {}
+            // After a refusal, a later attempt may have been in progress at the timeout.
+            Err(error) if is_overloaded(error) && !matches!(self.options.client, ClientKind::PlainRetrying) => {}
             Err(error) => {
                 *self.error_counts.lock().entry(format!("{error:#}").replace(char::is_numeric, "")).or_default() += 1;
                 self.unresolved_invoices.lock().push(invoice);
