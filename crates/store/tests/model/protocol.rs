@@ -7,7 +7,7 @@
 
 use stateright::{Model, Property};
 
-const NODE_COUNT: usize = 3;
+const REPLICA_COUNT: usize = 3;
 /// A bit for each node, or for each LSN.
 type BitSet = u8;
 
@@ -57,7 +57,7 @@ pub struct Protocol {
 struct Ensemble {
     id: u8,
     /// The buffer id of each member.
-    members: [Option<u8>; NODE_COUNT],
+    members: [Option<u8>; REPLICA_COUNT],
 }
 
 impl Ensemble {
@@ -102,7 +102,7 @@ struct Replica {
 struct Collection {
     start_index: u8,
     includes_pin: bool,
-    buffer_ids: [Option<u8>; NODE_COUNT],
+    buffer_ids: [Option<u8>; REPLICA_COUNT],
     records: BitSet,
 }
 
@@ -122,7 +122,7 @@ pub struct State {
     log: Vec<Shard>,
     proposals: Vec<Entry>,
     collection: Option<Collection>,
-    replicas: [Replica; NODE_COUNT],
+    replicas: [Replica; REPLICA_COUNT],
     /// By LSN and ensemble id: the replicas that have acknowledged. Forgotten once the record is acknowledged.
     acknowledgements: [[BitSet; MAX_ENSEMBLE_COUNT]; MAX_RECORD_COUNT + 1],
     acknowledged_lsn: u8,
@@ -291,7 +291,7 @@ impl Model for Protocol {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let ensemble = Ensemble { id: 0, members: [Some(0); NODE_COUNT] };
+        let ensemble = Ensemble { id: 0, members: [Some(0); REPLICA_COUNT] };
         vec![State {
             log: vec![Shard { lsn: 0, is_sealed: false, has_ended: false, ensemble, is_ensemble_closing: false }],
             proposals: Vec::new(),
