@@ -24,8 +24,9 @@ const ADMISSION_BYTES: u64 = 4 << 10;
 const MIN_TARGET_BYTES: u64 = 64 << 10;
 const MAX_TARGET_BYTES: u64 = 16 << 20;
 /// The target doubles if credit runs low sooner than this after a reply, and halves if that takes ten times longer.
-/// Measured from the request, it would never grow on a slow shard, and would cap the commits per round trip.
-const TARGET_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+/// Measured from the request, it would never grow on a slow shard, and would cap the commits per round trip. The half
+/// that is left then lasts through an election, in which commits go on but no credit is granted.
+const TARGET_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// Delay after a request that the shard could not satisfy.
 const DENIAL_DELAY: Duration = Duration::from_millis(20);
 /// Throttling grows from nothing to its full strength between these fractions of the budget.
