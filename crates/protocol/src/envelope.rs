@@ -73,8 +73,6 @@ pub enum RequestBody {
     VoteOnCommits { shard: ShardId, known: KnownHistory, batch: CommandBatch },
     /// Answered by any replica with `Votes` on whether each epoch is current.
     VoteOnEpochs { shard: ShardId, known: KnownHistory, ownerships: Vec<Ownership> },
-    /// As `VoteOnCommits`, but only the leader gets `batch`. It relays that to the followers, which match it by `token`.
-    VoteOnRelayedCommits { shard: ShardId, known: KnownHistory, token: u64, batch: Option<CommandBatch> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -25,8 +25,6 @@ use crate::envelope::{GroupId, Request, RequestBody, Response, ResponseBody};
 use crate::net::{FrameSender, Transport};
 use crate::shard::{MIN_MEMBER_COUNT, Rejection, Votes};
 
-static HAS_FOLLOWER_ACKNOWLEDGEMENTS: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("EXPERIMENT_FOLLOWER_ACKNOWLEDGEMENTS").is_some());
 const MAX_EVENTS_PER_TURN: usize = 4096;
 /// Stale hints can form a cycle, so after this many redirects in a row the driver waits for a probe.
 const MAX_REDIRECT_COUNT: u32 = 2;
@@ -281,19 +279,10 @@ impl Driver {
                 self.last_request_id += 1;
                 let id = self.last_request_id;
                 let (body, call_count) = lane.start_batch(id, voters.clone(), now, &self.config);
-                let (leader, token) = (self.routes[&key.group].leader, quirelog_random::draw_value());
-                let request = Bytes::from(encode_message(&Request { id, body: body.clone() }));
+                let request = Bytes::from(encode_message(&Request { id, body }));
                 for &node in &voters {
-                    let request = match &body {
-                        RequestBody::VoteOnCommits { shard, known, batch } if *HAS_FOLLOWER_ACKNOWLEDGEMENTS => {
-                            let batch = (leader == Some(node)).then(|| batch.clone());
-                            let body = RequestBody::VoteOnRelayedCommits { shard: *shard, known: *known, token, batch };
-                            encode_message(&Request { id, body }).into()
-                        }
-                        _ => request.clone(),
-                    };
                     if let Some(link) = self.links.open.get_mut(&LinkKey { node, class: TrafficClass::Commit }) {
-                        link.send_encoded_request(id, request, Purpose::Vote(key));
+                        link.send_encoded_request(id, request.clone(), Purpose::Vote(key));
                     }
                 }
                 self.sent_batches.increment(1);

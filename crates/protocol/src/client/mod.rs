@@ -59,10 +59,7 @@ impl StoreClientConfig {
             probe_delay: Duration::from_millis(200),
             silence_timeout: Duration::from_secs(3),
             max_batch_bytes: 1 << 20,
-            commit_window: std::env::var("EXPERIMENT_COMMIT_WINDOW")
-                .ok()
-                .and_then(|text| text.parse().ok())
-                .unwrap_or(2),
+            commit_window: 2,
             max_queued_bytes: 128 << 20,
         }
     }

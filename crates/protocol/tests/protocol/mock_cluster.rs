@@ -159,9 +159,9 @@ impl ClusterState {
         let not_leader = ResponseBody::NotLeader { leader: self.leader };
         let body = match request {
             RequestBody::GetMap => ResponseBody::Map(create_map(self.map_version)),
-            RequestBody::VoteOnCommits { .. }
-            | RequestBody::VoteOnRelayedCommits { .. }
-            | RequestBody::VoteOnEpochs { .. } => ResponseBody::Votes(Votes::NoEnsemble),
+            RequestBody::VoteOnCommits { .. } | RequestBody::VoteOnEpochs { .. } => {
+                ResponseBody::Votes(Votes::NoEnsemble)
+            }
             _ if self.leader != Some(node) => not_leader,
             RequestBody::Commands { .. } if self.dropped_batch_count > 0 => {
                 self.dropped_batch_count -= 1;

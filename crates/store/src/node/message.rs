@@ -83,10 +83,6 @@ pub enum MemberMessage {
     Presence(Presence),
     CollectionRequest(CollectionRequest),
     BufferReport(BufferReport),
-    RelayedCommits {
-        token: u64,
-        batch: quirelog_protocol::envelope::CommandBatch,
-    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

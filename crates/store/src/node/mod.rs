@@ -81,7 +81,6 @@ pub fn get_request_group(request: &RequestBody) -> GroupId {
         | RequestBody::Queries { shard, .. }
         | RequestBody::VoteOnCommits { shard, .. }
         | RequestBody::VoteOnEpochs { shard, .. }
-        | RequestBody::VoteOnRelayedCommits { shard, .. }
         | RequestBody::ProbeLeader(envelope::GroupId::Shard(shard)) => GroupId::from(*shard),
         _ => GroupId::CONTROL,
     }
@@ -226,12 +225,7 @@ impl Node {
             return responder(self.context.map.clone().map_or_else(failure, ResponseBody::Map));
         }
         self.update_replica(get_request_group(&body), |replica, context| {
-            let is_for_leader = !matches!(
-                body,
-                RequestBody::VoteOnRelayedCommits { .. }
-                    | RequestBody::VoteOnCommits { .. }
-                    | RequestBody::VoteOnEpochs { .. }
-            );
+            let is_for_leader = !matches!(body, RequestBody::VoteOnCommits { .. } | RequestBody::VoteOnEpochs { .. });
             let responder = if is_for_leader { replica.admit_request(context, responder) } else { Some(responder) };
             let Some(responder) = responder else { return };
             match body {
@@ -239,9 +233,6 @@ impl Node {
                 RequestBody::Queries { queries, .. } => replica.handle_queries(context, queries, responder),
                 RequestBody::VoteOnCommits { known, batch, .. } => {
                     replica.vote_on_commits(context, known, batch, responder)
-                }
-                RequestBody::VoteOnRelayedCommits { known, token, batch, .. } => {
-                    replica.handle_relay_request(context, known, token, batch, responder)
                 }
                 RequestBody::VoteOnEpochs { known, ownerships, .. } => {
                     responder(ResponseBody::Votes(replica.vote_on_epochs(known, ownerships)))

@@ -148,7 +148,6 @@ impl Replica {
             leadership: None,
             buffer,
             collection_request: None,
-            relays: Default::default(),
         };
         state.damage.inspect(|error| replica.schedule_scrub(error));
         replica.publish_map(context);

@@ -83,7 +83,6 @@ pub struct Replica {
     download: Option<Download>,
     leadership: Option<Box<Leadership>>,
     buffer: CommitBuffer,
-    relays: BTreeMap<u64, voting::Relay>,
     /// The last request from a leader that this replica has not answered yet.
     collection_request: Option<(NodeId, CollectionRequest)>,
 }
@@ -189,9 +188,6 @@ impl Replica {
             }
             MemberMessage::Report { .. } => {}
             MemberMessage::CollectionRequest(request) => self.collection_request = Some((from, request)),
-            MemberMessage::RelayedCommits { token, batch } => {
-                self.update_relay(context, token, |relay| relay.batch = Some(batch))
-            }
             MemberMessage::BufferReport(report) => self.handle_buffer_report(context, from, report),
             MemberMessage::Presence(presence) => self.handle_presence(context, from, presence),
         }

@@ -14,44 +14,7 @@ use crate::node::Responder;
 use crate::node::context::Context;
 use crate::node::machine::Machine;
 
-/// The two halves of a relayed commit at a follower, in whichever order they arrive.
-#[derive(Default)]
-pub struct Relay {
-    pub batch: Option<CommandBatch>,
-    request: Option<(KnownHistory, Responder)>,
-    tick: u64,
-}
-
 impl Replica {
-    pub fn handle_relay_request(
-        &mut self,
-        context: &mut Context,
-        known: KnownHistory,
-        token: u64,
-        batch: Option<CommandBatch>,
-        responder: Responder,
-    ) {
-        let Some(batch) = batch else {
-            return self.update_relay(context, token, |relay| relay.request = Some((known, responder)));
-        };
-        for &voter in self.raft.store().membership.voters.iter().filter(|&&voter| voter != self.get_node()) {
-            let message = crate::node::message::MemberMessage::RelayedCommits { token, batch: batch.clone() };
-            self.send_to_member(context, 0, voter, message);
-        }
-        self.vote_on_commits(context, known, batch, responder);
-    }
-
-    pub(super) fn update_relay(&mut self, context: &mut Context, token: u64, update: impl FnOnce(&mut Relay)) {
-        let mut relay = self.relays.remove(&token).unwrap_or(Relay { tick: context.tick, ..Relay::default() });
-        update(&mut relay);
-        match relay {
-            Relay { batch: Some(batch), request: Some((known, responder)), .. } => {
-                self.vote_on_commits(context, known, batch, responder)
-            }
-            relay => drop(self.relays.insert(token, relay)),
-        }
-    }
-
     pub(super) fn get_shard_machine(&self) -> Option<&ShardMachine> {
         let Some((Machine::Shard(machine), _)) = &self.state else { return None };
         Some(machine)
@@ -141,7 +104,6 @@ impl Replica {
     }
 
     pub(super) fn prune_buffer(&mut self, context: &mut Context) {
-        self.relays.retain(|_, relay| context.tick - relay.tick < context.config.election_ticks);
         let may_expire = self.has_replayed_log();
         if let Some((Machine::Shard(machine), _)) = &self.state {
             self.buffer.prune(context, machine, may_expire);
