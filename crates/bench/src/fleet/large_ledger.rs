@@ -1,10 +1,11 @@
-//! Whole-database operations on one large ledger: import, export, a full scan and an index build. Each starts on
+//! Whole-database operations on one large ledger: transfers, scans, batches and rebuilds. Each starts on
 //! fresh serving processes with empty caches, and its result is compared with the source file.
 
 use std::io::{BufRead, BufReader, Seek, SeekFrom};
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
 use quirelog_client::{Session, Statement};
 use quirelog_dev::Role;
 use quirelog_process::parse_size_bytes;
@@ -14,6 +15,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::cluster::{BYTES_PER_MIB, FleetCluster, FleetClusterOptions, build_normal_bulk_settings, read_memory_mib};
 use super::ledger_file::{KeyKind, LedgerFile, LedgerSpec, compute_invoice_amount};
+use super::scattered_reads;
 
 const SESSION_ID: &str = "large";
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(1_800);
@@ -34,6 +36,29 @@ pub struct LargeLedgerOptions {
     /// Bandwidth of bulk storage, per second
     #[arg(long, value_name = "SIZE", value_parser = parse_size_bytes, default_value = "200MiB")]
     bulk_bandwidth: u64,
+    /// The operations that follow the import [default: all]
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    operations: Vec<Operation>,
+}
+
+/// In the order in which they run. Those that compare the ledger with its file come before those that change it.
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Operation {
+    Export,
+    /// Read every table and both large indexes
+    Scan,
+    /// `count(*)` of the largest table
+    Count,
+    IntegrityCheck,
+    /// `CREATE INDEX` on the largest table
+    Index,
+    /// 1,000 statements that each insert a row with random keys
+    Batch,
+    /// One statement that inserts 1,000 such rows
+    InsertSelect,
+    /// One statement that deletes the 1,000 oldest rows
+    Delete,
+    Vacuum,
 }
 
 pub async fn run_scenario(options: LargeLedgerOptions) -> anyhow::Result<()> {
@@ -55,9 +80,24 @@ pub async fn run_scenario(options: LargeLedgerOptions) -> anyhow::Result<()> {
     let status = session.get_status().await?;
     let [hot_mib, bulk_mib] = [status.hot_bytes, status.bulk_bytes].map(|bytes| bytes as f64 / BYTES_PER_MIB);
     println!("stored: {hot_mib:.1} MiB hot, {bulk_mib:.0} MiB in bulk storage");
-    measure_operation("export", &mut cluster, &file, async |_| check_export(&session, &file, file_hash).await).await?;
-    measure_operation("scan", &mut cluster, &file, async |_| check_scan(&session, &file).await).await?;
-    measure_operation("index", &mut cluster, &file, async |_| check_index_build(&session, &file).await).await?;
+    for operation in Operation::value_variants() {
+        if !options.operations.is_empty() && !options.operations.contains(operation) {
+            continue;
+        }
+        let run_operation = async |_: &FleetCluster| match operation {
+            Operation::Export => check_export(&session, &file, file_hash).await,
+            Operation::Scan => check_scan(&session, &file).await,
+            Operation::Count => scattered_reads::count_postings(&session, &file).await,
+            Operation::IntegrityCheck => scattered_reads::check_integrity(&session).await,
+            Operation::Index => check_index_build(&session, &file).await,
+            Operation::Batch => scattered_reads::insert_batch(&session).await,
+            Operation::InsertSelect => scattered_reads::insert_selected_rows(&session).await,
+            Operation::Delete => scattered_reads::delete_oldest_postings(&session).await,
+            Operation::Vacuum => scattered_reads::vacuum_ledger(&session).await,
+        };
+        let name = operation.to_possible_value().context("an operation has no name")?;
+        measure_operation(name.get_name(), &mut cluster, &file, run_operation).await?;
+    }
     let verification = session.verify().await?;
     ensure!(verification.ok, "verification failed: {:?}", verification.problems);
     println!("all checks passed");

@@ -15,6 +15,7 @@ mod one_ledger;
 mod population;
 mod remote_generator;
 mod run;
+mod scattered_reads;
 mod schema;
 mod steady;
 mod step;

@@ -37,6 +37,9 @@ pub struct PopulationOptions {
     /// Give this size to the large ledger of median activity, for a fleet whose other ledgers are scaled down
     #[arg(long, value_name = "SIZE", value_parser = parse_size_bytes)]
     largest_size: Option<u64>,
+    /// Give the clones of a file the same root pages and statistics, to measure what differing ones cost
+    #[arg(long)]
+    identical_clones: bool,
 }
 
 impl PopulationOptions {
@@ -84,7 +87,7 @@ pub async fn create_ledgers(
             let (file, clone_count) = templates.get_mut(spec).context("a template is missing")?;
             let ledger = Ledger::new(format!("{class}-{index}"), file.clone(), is_large);
             clones.push(create_clone(cluster, ledger, spec.format_name(), *clone_count));
-            *clone_count += 1;
+            *clone_count += usize::from(!options.identical_clones);
         }
         let concurrency = CONCURRENT_LEDGERS_PER_SERVER * cluster.base.urls.len();
         stream::iter(clones).buffered(concurrency).try_collect::<Vec<_>>().await

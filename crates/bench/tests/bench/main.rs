@@ -119,6 +119,7 @@ fn workflow_and_one_ledger_benchmarks_pass_their_checks_on_a_real_cluster() {
         "sleepers --sessions 3 --workflows 5 --idle-time 0s",
         "long-workflow --steps 50",
         "one-ledger --size 1MiB --rates 200 --warm-up 0s --duration 500ms",
+        "large-ledger --size 1MiB --keys random --servers 1 --stores 1 --operations count,integrity-check,batch,insert-select,delete,vacuum",
     ] {
         let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
             .args(arguments.split(' '))
