@@ -299,7 +299,7 @@ impl Client {
         let response = builder.send().await.inspect_err(|error| {
             // A step that is slower than the attempt's timeout says nothing about the process.
             if error.is_connect() || !(error.is_timeout() || error.is_builder()) {
-                endpoint.record_connection_error();
+                endpoint.mark_suspected();
             }
         })?;
         endpoint.record_reply();

@@ -105,7 +105,7 @@ impl Endpoint {
         state.probe_backoff = create_probe_backoff();
     }
 
-    pub fn record_connection_error(&self) {
+    pub fn mark_suspected(&self) {
         let mut state = self.state.lock();
         state.is_suspected = true;
         state.handshake = Arc::default();

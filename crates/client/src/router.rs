@@ -183,7 +183,10 @@ impl Router {
         departed.retain(|url, _| !table.members.contains_key(url));
         drop(table);
         if !departed.is_empty() {
-            departed.values().for_each(|endpoint| endpoint.record_departure());
+            for endpoint in departed.values() {
+                endpoint.mark_suspected();
+                endpoint.record_departure();
+            }
             self.record_departure_at_load_balancers();
         }
     }
@@ -193,7 +196,7 @@ impl Router {
             // A balancer of TCP connections may have tied the HTTP/2 connection to the process that left.
             if endpoint.is_suspected() {
                 self.pools.replace_shared();
-                endpoint.record_connection_error();
+                endpoint.mark_suspected();
             }
             endpoint.record_departure();
         }

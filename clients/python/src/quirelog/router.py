@@ -133,6 +133,8 @@ class Router:
             self._owners = [None if index is None else endpoints[index] for index in slot_map["owners"]]
             self._members = {endpoint.url: endpoint for endpoint in endpoints}
             self._map_version = slot_map["map_version"]
+            for endpoint in departed:
+                endpoint.is_suspected = True
             if departed:
                 for endpoint in departed + [e for e in self._given_endpoints if e.may_be_load_balancer]:
                     endpoint.departure_count += 1

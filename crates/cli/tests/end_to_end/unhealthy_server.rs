@@ -33,6 +33,14 @@ async fn create_victim_sessions(cluster: &TestCluster, session_count: usize) -> 
     sessions
 }
 
+/// A signal takes effect only once one of the process's threads has been scheduled.
+async fn pause_victim(cluster: &mut TestCluster) {
+    cluster.signal_node(VICTIM, Signal::STOP).unwrap();
+    let path = format!("/proc/{}/status", cluster.find_node(VICTIM).unwrap().pid.unwrap());
+    let check_state = async || std::fs::read_to_string(&path).unwrap().contains("(stopped)").then_some(());
+    wait_until("the process has stopped", check_state).await;
+}
+
 async fn insert_row_into_each(sessions: &[Session]) {
     let insert = [Statement::new("INSERT INTO entry VALUES (1)")];
     let steps = try_join_all(sessions.iter().map(|session| session.transact(&insert)));
@@ -54,9 +62,12 @@ async fn wait_for_membership(client: &Client, node: &Node, is_member: bool) {
 async fn steps_sent_to_a_paused_owner_commit_once_and_not_after_a_delete() {
     let mut cluster = TestCluster::start(|_| {}).await.unwrap();
     let sessions = create_victim_sessions(&cluster, 4).await;
-    cluster.signal_node(VICTIM, Signal::STOP).unwrap();
+    pause_victim(&mut cluster).await;
     insert_row_into_each(&sessions).await;
-    sessions[0].delete().await.unwrap();
+    // A delete is never sent again, so it must not go to the paused process.
+    let other_url = &cluster.find_node("server-1").unwrap().url;
+    let other = create_client([other_url], ClientOptions { uses_only_given_urls: true, ..ClientOptions::default() });
+    other.session(sessions[0].id()).delete().await.unwrap();
     execute_sql(&sessions[0], "CREATE TABLE entry AS SELECT 1 AS value").await;
 
     // The first attempts are still in the sockets of the paused process.
@@ -87,7 +98,7 @@ async fn step_behind_a_load_balancer_survives_a_pause_of_the_process_that_receiv
         sessions[0].move_to(VICTIM).await.unwrap();
         execute_sql(&sessions[0], "DELETE FROM entry").await;
 
-        cluster.signal_node(VICTIM, Signal::STOP).unwrap();
+        pause_victim(&mut cluster).await;
         balancer.set_target(get_address(&other));
         insert_row_into_each(&sessions).await;
         assert_row_counts(&sessions, 1).await;
