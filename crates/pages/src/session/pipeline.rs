@@ -1,12 +1,15 @@
 //! Commit records that await acknowledgement.
 //!
-//! One task per shard awaits the replies in the order of submission, so a commit costs no task and no timer, and
-//! progress does not depend on anyone polling a gate. An acknowledgement of one LSN covers all LSNs below it.
+//! One task per shard awaits the replies, so a commit costs no task and no timer, and progress does not depend on anyone
+//! polling a gate. It takes them in any order, because a record that needs the leader must not hold up those that a
+//! quorum has acknowledged. An acknowledgement of one LSN covers all LSNs below it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Waker;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use quirelog_format::{CommitRecord, Lsn};
 use quirelog_protocol::shard::{Command, Rejection, Reply, get_record_charge};
 use quirelog_protocol::{StoreError, StoreFuture};
@@ -77,13 +80,14 @@ impl Pipeline {
     }
 }
 
-struct PendingReply {
+struct SentRecord {
     session: Arc<Session>,
     lsn: Lsn,
     generation: u32,
     sent_at: Instant,
-    reply: StoreFuture<Reply>,
 }
+
+type PendingReply = (SentRecord, StoreFuture<Reply>);
 
 /// One queue per shard, bounded by the commit windows of its sessions.
 pub(crate) struct ReplyQueues(Vec<ReplyQueue>);
@@ -106,16 +110,23 @@ impl ReplyQueues {
 
 async fn handle_replies(mut receiver: mpsc::UnboundedReceiver<PendingReply>, backlog: Arc<Backlog>) {
     let (mut batch, mut wakers, mut controller) = (Vec::new(), Vec::new(), BacklogController::new(backlog.clone()));
-    while receiver.recv_many(&mut batch, usize::MAX).await > 0 {
-        for PendingReply { session, lsn, generation, sent_at, reply } in batch.drain(..) {
-            let reply = reply.await;
-            if reply.is_ok() {
-                controller.record_acknowledgement(sent_at);
-                session.services.job_limits.get_pacer(session.shard()).record_commit(sent_at);
+    let mut replies = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some((SentRecord { session, lsn, generation, sent_at }, reply)) = replies.next() => {
+                if Result::is_ok(&reply) {
+                    controller.record_acknowledgement(sent_at);
+                    session.services.job_limits.get_pacer(session.shard()).record_commit(sent_at);
+                }
+                backlog.remove_pending();
+                session.handle_reply(lsn, generation, reply, &mut wakers);
+                wakers.drain(..).for_each(Waker::wake);
             }
-            backlog.remove_pending();
-            session.handle_reply(lsn, generation, reply, &mut wakers);
-            wakers.drain(..).for_each(Waker::wake);
+            1.. = receiver.recv_many(&mut batch, usize::MAX) => {
+                replies.extend(batch.drain(..).map(async |(record, reply): PendingReply| (record, reply.await)));
+            }
+            else => return,
         }
     }
 }
@@ -144,7 +155,7 @@ impl Session {
     fn send_record(self: &Arc<Self>, record: &CommitRecord, generation: u32) {
         let reply = self.services.store.submit(self.shard(), Command::Commit(record.clone()));
         let pending =
-            PendingReply { session: self.clone(), lsn: record.state.lsn, generation, sent_at: Instant::now(), reply };
+            (SentRecord { session: self.clone(), lsn: record.state.lsn, generation, sent_at: Instant::now() }, reply);
         let queue = self.get_reply_queue();
         queue.backlog.add_pending();
         // The task ends before its sender only when the runtime shuts down.

@@ -41,6 +41,21 @@ async fn commits_are_pipelined_and_gates_open_only_when_durable() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn unanswered_commit_does_not_hold_up_another_session_of_its_shard() {
+    let server = Cluster::new().start_server(create_manual_config());
+    let (delayed, other) = (server.open_session("a").await, server.open_session("b").await);
+    let (mut delayed_model, mut other_model) = (Model::new(1), Model::new(2));
+    delayed_model.resize(&delayed, 4).await;
+    other_model.resize(&other, 4).await;
+    server.store.intercept(Delivery::DelayRequest, is_commit);
+    let delayed_gate = delayed_model.start_update(&delayed, [1]).await;
+    server.store.set_rule(|_| Delivery::Normal);
+    let other_gate = other_model.start_update(&other, [1]).await;
+    wait_until_idle().await;
+    assert_eq!((other_gate.now_or_never(), delayed_gate.now_or_never()), (Some(Ok(())), None));
+}
+
+#[tokio::test(start_paused = true)]
 async fn overtaken_record_is_resent() {
     let cluster = Cluster::new();
     let server = cluster.start_server(create_manual_config());
