@@ -180,6 +180,9 @@ impl PooledConnection {
         body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<T, Error<E>> {
         let (handle, context) = (&self.handle, self.handle.context());
+        if context.limits.get().allows_long_patterns {
+            context.resolve_result(handle.replace_pattern_functions()).map_err(Failure::widen)?;
+        }
         if access != Access::Autocommit {
             context.resolve_result(execute_cached(handle, "BEGIN")).map_err(Failure::widen)?;
         }

@@ -14,6 +14,7 @@ use quirelog_format::{Page, PageNumber, PageReadError, PageSource};
 
 use crate::error::Failure;
 use crate::execution_timer::ExecutionTimer;
+use crate::ffi::take_long_pattern_flag;
 use crate::memory_budget::get_exceeded_memory_limit;
 use crate::overlay::Overlay;
 use crate::sandbox::Sandbox;
@@ -134,6 +135,9 @@ impl Context {
         if let Some(limit) = get_exceeded_memory_limit() {
             let is_inline = self.limits.get().inline_budget.is_some();
             self.record_failure(if is_inline { Failure::InlineBudgetExceeded } else { Failure::Limit(limit) });
+        }
+        if take_long_pattern_flag() && !self.limits.get().allows_long_patterns {
+            self.record_failure(Failure::LongPattern);
         }
         self.failure.borrow().is_some()
     }

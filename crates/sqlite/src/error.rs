@@ -22,6 +22,9 @@ pub enum Error<E> {
     InlineBudgetExceeded,
     #[error("the transaction exceeded its execution timeout of {0:?}")]
     Timeout(Duration),
+    /// Run the transaction again with `Limits::allows_long_patterns`.
+    #[error("the transaction has a long LIKE or GLOB pattern")]
+    LongPattern,
     /// See `PageSource::is_cancelled`.
     #[error("the transaction was cancelled")]
     Cancelled,
@@ -70,6 +73,7 @@ impl<E> Error<E> {
             Self::Page(error) => Error::Page(error),
             Self::InlineBudgetExceeded => Error::InlineBudgetExceeded,
             Self::Timeout(timeout) => Error::Timeout(timeout),
+            Self::LongPattern => Error::LongPattern,
             Self::Cancelled => Error::Cancelled,
             Self::Limit(limit) => Error::Limit(limit),
             Self::RolledBack => Error::RolledBack,

@@ -16,6 +16,7 @@ mod import;
 mod memory_budget;
 mod options;
 mod overlay;
+mod pattern;
 mod pool;
 mod sandbox;
 mod schema;

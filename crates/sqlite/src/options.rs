@@ -52,6 +52,9 @@ pub struct Limits {
     pub max_process_memory_bytes: u64,
     /// What the transaction can allocate whatever the others use. The default is twice its page cache.
     pub private_memory_bytes: u32,
+    /// Replaces LIKE and GLOB with functions that can be interrupted, but use no index and cost a new connection.
+    /// Without it, a pattern of more than 256 bytes fails the transaction with `Error::LongPattern`.
+    pub allows_long_patterns: bool,
 }
 
 impl Default for Limits {
@@ -64,6 +67,7 @@ impl Default for Limits {
             max_memory_bytes: 512 * MIB,
             max_process_memory_bytes: 1024 * MIB,
             private_memory_bytes: 8 << 20,
+            allows_long_patterns: false,
         }
     }
 }

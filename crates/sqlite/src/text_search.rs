@@ -6,18 +6,27 @@
 use memchr::memmem;
 
 /// Character comparisons between two checks for an interrupt.
-const CHECK_INTERVAL: u32 = 1 << 14;
+const CHECK_INTERVAL: usize = 1 << 14;
 
 pub(crate) struct Interrupted;
 
 pub(crate) struct InterruptCheck<F> {
     should_interrupt: F,
-    comparison_count: u32,
+    comparison_count: usize,
 }
 
 impl<F: Fn() -> bool> InterruptCheck<F> {
     pub fn new(should_interrupt: F) -> Self {
         Self { should_interrupt, comparison_count: 0 }
+    }
+
+    pub fn count_comparisons(&mut self, count: usize) -> Result<(), Interrupted> {
+        self.comparison_count += count;
+        if self.comparison_count < CHECK_INTERVAL {
+            return Ok(());
+        }
+        self.comparison_count = 0;
+        if (self.should_interrupt)() { Err(Interrupted) } else { Ok(()) }
     }
 
     fn find_character<'a>(
@@ -26,13 +35,7 @@ impl<F: Fn() -> bool> InterruptCheck<F> {
         is_match: impl Fn(&[u8]) -> bool,
     ) -> Result<Option<&'a [u8]>, Interrupted> {
         for character in split_characters(characters) {
-            self.comparison_count += character.len() as u32;
-            if self.comparison_count >= CHECK_INTERVAL {
-                self.comparison_count = 0;
-                if (self.should_interrupt)() {
-                    return Err(Interrupted);
-                }
-            }
+            self.count_comparisons(character.len())?;
             if is_match(character) {
                 return Ok(Some(character));
             }
@@ -119,11 +122,21 @@ pub(crate) fn decode_hex(
     Ok(true)
 }
 
+/// The code points up to the first NUL.
+pub(crate) fn decode_text(text: &[u8]) -> impl Iterator<Item = u32> {
+    split_characters(take_until_nul(text)).map(decode_character)
+}
+
+/// Returns the first code point and the text after it.
+pub(crate) fn split_first_character(text: &[u8]) -> Option<(u32, &[u8])> {
+    split_characters(text).next().map(|character| (decode_character(character), &text[character.len()..]))
+}
+
 fn is_continuation(byte: u8) -> bool {
     byte & 0xc0 == 0x80
 }
 
-fn take_until_nul(text: &[u8]) -> &[u8] {
+pub(crate) fn take_until_nul(text: &[u8]) -> &[u8] {
     &text[..memchr::memchr(0, text).unwrap_or(text.len())]
 }
 

@@ -14,7 +14,7 @@ use crate::cluster::BenchCluster;
 use crate::fleet::cluster::build_normal_bulk_settings;
 
 /// Takes about a second, in one instruction of SQLite.
-const LONG_FUNCTION_QUERY: &str = "SELECT printf('%.*c', 1000000, 'a') LIKE '%' || printf('%.*c', 990, 'a') || 'b'";
+const LONG_FUNCTION_QUERY: &str = "SELECT printf('%.*c', 3000000, 'a') LIKE '%' || printf('%.*c', 250, 'a') || 'b'";
 /// How long each workflow holds its thread. It is below the step timeout, so that a phase leaves no thread behind.
 const STUCK_DURATION: Duration = Duration::from_secs(1);
 const WORKFLOW_TIMEOUT: Duration = Duration::from_secs(120);

@@ -162,7 +162,7 @@ impl Session {
     ) -> Result<T> {
         let runner = &self.executor.runner;
         let _permit = runner.admission.step_threads.acquire(self.get_key(), 1).await;
-        let limits = Limits { execution_timeout: REBUILD_TIMEOUT, ..runner.limits.sqlite };
+        let limits = Limits { execution_timeout: REBUILD_TIMEOUT, allows_long_patterns: true, ..runner.limits.sqlite };
         let session = self.clone();
         let result = tokio::task::spawn_blocking(move || run_watched(|| operation(&session, &limits))).await;
         let result = result.map_err(|error| Error::unavailable(format!("operation aborted: {error}")))?;

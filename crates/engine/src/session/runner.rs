@@ -136,6 +136,7 @@ pub(super) struct Execution<'a> {
     inline_budget: Duration,
     is_blocking: bool,
     has_private_memory: bool,
+    allows_long_patterns: bool,
     cancellation: Option<CancellationToken>,
     start_prefetch: Option<StartPrefetch<'a>>,
     prefetch: Option<AbortOnDropHandle<()>>,
@@ -151,6 +152,7 @@ impl<'a> Execution<'a> {
             inline_budget,
             is_blocking: false,
             has_private_memory: true,
+            allows_long_patterns: false,
             cancellation: None,
             start_prefetch,
             prefetch: None,
@@ -187,6 +189,7 @@ impl<'a> Execution<'a> {
         match rerun {
             Rerun::PageMiss(page) => self.fetch_page(page, view).await?,
             Rerun::InlineBudgetExceeded => self.is_blocking = true,
+            Rerun::LongPattern => self.allows_long_patterns = true,
         }
         // A blocking run would occupy a thread to wait for the same pages, one at a time.
         if let Some(prefetch) = self.prefetch.take_if(|_| self.is_blocking) {
@@ -221,16 +224,16 @@ impl<'a> Execution<'a> {
         transaction: impl FnOnce(Arc<dyn PageSource>, &quirelog_sqlite::Limits) -> Result<T, SqliteError<E>>,
     ) -> Attempt<T, E> {
         let runner = &self.executor.runner;
+        let mut limits =
+            quirelog_sqlite::Limits { allows_long_patterns: self.allows_long_patterns, ..runner.limits.sqlite };
         if !self.is_blocking {
-            let inline_budget = runner.can_block.then_some(self.inline_budget);
-            let limits = quirelog_sqlite::Limits { inline_budget, ..runner.limits.sqlite };
+            limits.inline_budget = runner.can_block.then_some(self.inline_budget);
             return classify_result(run_watched(|| transaction(view.to_source(), &limits)), None, identity);
         }
         runner.blocking_counter.increment(1);
         let source = view.create_blocking_source();
         lock.inspect(|lock| lock.release_on_bulk_wait(&source));
         let pages = Arc::new(BlockingPages::new(source.clone(), self.cancellation.clone()));
-        let mut limits = runner.limits.sqlite;
         if !self.has_private_memory {
             limits.private_memory_bytes = 0;
         }

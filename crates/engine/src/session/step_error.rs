@@ -35,6 +35,7 @@ impl<E: From<Error> + From<StepError> + Send> BodyError for E {}
 pub(super) enum Rerun {
     PageMiss(PageNumber),
     InlineBudgetExceeded,
+    LongPattern,
 }
 
 /// One run: the engine's fault, a reason to run again, or the transaction's own result.
@@ -55,6 +56,7 @@ pub(super) fn classify_result<T, B, E: From<StepError>>(
             let cause = source.and_then(BlockingSource::take_error);
             return Err(cause.map_or_else(|| Error::unavailable(error.to_string()), Error::from));
         }
+        Err(SqliteError::LongPattern) => return Ok(Err(Rerun::LongPattern)),
         Err(SqliteError::Cancelled) => return Err(Error::unavailable("the query was cancelled")),
         Err(SqliteError::Io(error)) => return Err(error.into()),
         Err(SqliteError::Timeout(timeout)) => {

@@ -116,7 +116,7 @@ async fn one_long_function_call_delays_no_other_ledger() {
     let cluster = start_cluster(1, Duration::from_secs(30)).await;
     let api = cluster.api(0);
     // Takes about a second inside one instruction, and little memory.
-    let sql = "SELECT printf('%.*c', 500000, 'a') LIKE '%' || printf('%.*c', 990, 'a') || 'b'";
+    let sql = "SELECT printf('%.*c', 2000000, 'a') LIKE '%' || printf('%.*c', 250, 'a') || 'b'";
     let mut step_count = 0;
     let run_steps = async {
         loop {
@@ -130,6 +130,15 @@ async fn one_long_function_call_delays_no_other_ledger() {
         never = run_steps => never,
     }
     assert!(step_count > 10, "only {step_count} steps ran beside the function");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn long_pattern_is_matched_until_the_step_timeout() {
+    let cluster = start_cluster(1, Duration::from_millis(500)).await;
+    let build_query =
+        |size_bytes| format!("SELECT printf('%.*cb', {size_bytes}, 'a') LIKE printf('%%%.*cB', 40000, 'a')");
+    assert_eq!(cluster.api(0).query_value("stuck", &build_query(40_001)).await, 1);
+    cluster.api(0).transact("stuck", &[&build_query(1_000_000)]).await.expect_error(422, "step_timeout");
 }
 
 /// A step of the hung workflow's own ledger waits for the lock until the pause.

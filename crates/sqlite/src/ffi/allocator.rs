@@ -29,6 +29,7 @@ pub fn initialize_sqlite() {
             xShutdown: None,
             pAppData: ptr::null_mut(),
         };
+        let log_callback: unsafe extern "C" fn(_, _, _) = super::long_patterns::observe_log;
         // SAFETY: each option gets the argument types that it documents, and SQLite copies `methods`. Once SQLite is
         // initialized, these options change nothing and return SQLITE_MISUSE.
         let codes = unsafe {
@@ -41,10 +42,11 @@ pub fn initialize_sqlite() {
                     0,
                     PREALLOCATED_PAGE_COUNT,
                 ),
+                ffi::sqlite3_config(ffi::SQLITE_CONFIG_LOG, log_callback, ptr::null_mut::<c_void>()),
                 ffi::sqlite3_initialize(),
             ]
         };
-        if codes != [ffi::SQLITE_OK; 4] {
+        if codes != [ffi::SQLITE_OK; 5] {
             tracing::warn!(?codes, "SQLite was used before initialize_sqlite(): the SQL memory limit is not enforced");
         }
     });

@@ -15,7 +15,7 @@ use super::counters::install_counters;
 use super::hooks::install_hooks;
 use super::math::install_math_functions;
 use super::random_blob::install_random_blob;
-use super::text_functions::install_text_functions;
+use super::text_functions::{install_pattern_functions, install_text_functions};
 use super::vfs::Vfs;
 use crate::context::Context;
 
@@ -112,6 +112,12 @@ impl Handle {
             // SAFETY: the connection is open.
             unsafe { set_foreign_key_enforcement(self.owner.raw, is_enabled) };
         }
+    }
+
+    /// Installs the interruptible LIKE and GLOB. That counts as a change of settings.
+    pub fn replace_pattern_functions(&self) -> rusqlite::Result<()> {
+        // SAFETY: the connection is open, and the owner frees the context after it.
+        unsafe { install_pattern_functions(self.owner.raw, self.owner.context) }
     }
 
     pub fn has_written(&self) -> bool {

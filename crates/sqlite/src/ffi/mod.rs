@@ -5,6 +5,7 @@ mod column_names;
 mod counters;
 mod handle;
 mod hooks;
+mod long_patterns;
 mod math;
 mod random_blob;
 mod text_functions;
@@ -19,6 +20,7 @@ pub(crate) use column_names::mark_non_utf8_schema;
 pub use column_names::visit_column_names;
 pub(crate) use counters::RESET_CHANGES_SQL;
 pub(crate) use handle::Handle;
+pub(crate) use long_patterns::take_long_pattern_flag;
 pub(crate) use math::list_math_function_names;
 
 type ScalarFunction = unsafe extern "C" fn(*mut ffi::sqlite3_context, c_int, *mut *mut ffi::sqlite3_value);

@@ -1,16 +1,18 @@
-//! Replaces SQLite's quadratic string functions with those of `text_search`, and bounds LIKE and GLOB.
+//! Replaces SQLite's quadratic string functions with those of `text_search` and `pattern`.
 
 use std::ffi::{CStr, c_int};
 use std::ptr;
 
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
+use super::long_patterns::{LONG_PATTERN_MESSAGE, MAX_BUILT_IN_PATTERN_BYTES};
 use super::{ScalarFunction, create_function};
 use crate::context::Context;
+use crate::pattern::Pattern;
 use crate::text_search::{self, InterruptCheck, Interrupted};
 
-/// LIKE and GLOB take up to the product of their arguments' sizes. A replacement would not let the planner use an index.
-const MAX_PATTERN_SIZE_BYTES: c_int = 1_000;
+/// SQLite's default limit.
+const MAX_PATTERN_BYTES: usize = 50_000;
 
 /// A result code for the call.
 struct CallError(c_int);
@@ -31,7 +33,7 @@ macro_rules! export {
             argument_count: c_int,
             arguments: *mut *mut sqlite3_value,
         ) {
-            // SAFETY: SQLite calls this as `install_text_functions` registered it.
+            // SAFETY: SQLite calls this as `install_functions` registered it.
             unsafe { call_function(raw, argument_count, arguments, $function) }
         }
         call
@@ -47,6 +49,11 @@ const FUNCTIONS: [(&CStr, c_int, ScalarFunction); 6] = [
     (c"rtrim", 2, export!(trim_text::<false, true>)),
     (c"trim", 2, export!(trim_text::<true, true>)),
 ];
+const PATTERN_FUNCTIONS: [(&CStr, c_int, ScalarFunction); 3] = [
+    (c"like", 2, export!(match_pattern::<true>)),
+    (c"like", 3, export!(match_pattern::<true>)),
+    (c"glob", 2, export!(match_pattern::<false>)),
+];
 
 /// # Safety
 /// `database` must be open, and `context` must outlive it.
@@ -56,11 +63,32 @@ pub(super) unsafe fn install_text_functions(
 ) -> rusqlite::Result<()> {
     // SAFETY: guaranteed by the caller.
     unsafe {
-        ffi::sqlite3_limit(database, ffi::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN_SIZE_BYTES);
-        FUNCTIONS.into_iter().try_for_each(|(name, argument_count, function)| {
-            create_function(database, name, argument_count, ffi::SQLITE_DETERMINISTIC, context, function)
-        })
+        ffi::sqlite3_limit(database, ffi::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_BUILT_IN_PATTERN_BYTES);
+        install_functions(database, context, &FUNCTIONS)
     }
+}
+
+/// # Safety
+/// `database` must be open, and `context` must outlive it.
+pub(super) unsafe fn install_pattern_functions(
+    database: *mut ffi::sqlite3,
+    context: *const Context,
+) -> rusqlite::Result<()> {
+    // SAFETY: guaranteed by the caller.
+    unsafe { install_functions(database, context, &PATTERN_FUNCTIONS) }
+}
+
+/// # Safety
+/// `database` must be open, and `context` must outlive it.
+unsafe fn install_functions(
+    database: *mut ffi::sqlite3,
+    context: *const Context,
+    functions: &[(&CStr, c_int, ScalarFunction)],
+) -> rusqlite::Result<()> {
+    // SAFETY: guaranteed by the caller.
+    functions.iter().try_for_each(|&(name, argument_count, function)| unsafe {
+        create_function(database, name, argument_count, ffi::SQLITE_DETERMINISTIC, context, function)
+    })
 }
 
 /// # Safety
@@ -98,9 +126,24 @@ fn find_substring(call: &Call) -> CallResult {
         (_, ffi::SQLITE_BLOB) => needle.visit_copy(|needle| find_in_text(haystack, needle))?,
         _ => find_in_text(haystack, needle)?,
     };
-    // SAFETY: the call is running.
-    unsafe { ffi::sqlite3_result_int64(call.raw, position as i64) };
-    Ok(())
+    call.set_integer(position as i64)
+}
+
+fn match_pattern<const IS_LIKE: bool>(call: &Call) -> CallResult {
+    if call.arguments[0].get_size_bytes() > MAX_PATTERN_BYTES {
+        return call.set_error(LONG_PATTERN_MESSAGE);
+    }
+    let mut escape = None;
+    if let Some(argument) = call.arguments.get(2) {
+        let Some(mut characters) = argument.get_text().map(text_search::decode_text) else { return Ok(()) };
+        escape = characters.next();
+        if escape.is_none() || characters.next().is_some() {
+            return call.set_error("ESCAPE expression must be a single character");
+        }
+    }
+    let Some((pattern, text)) = call.get_two_texts() else { return Ok(()) };
+    let pattern = if IS_LIKE { Pattern::parse_like(pattern, escape) } else { Pattern::parse_glob(pattern) };
+    call.set_integer(pattern.matches(text, &mut call.create_interrupt_check())?.into())
 }
 
 fn replace_text(call: &Call) -> CallResult {
@@ -171,6 +214,18 @@ impl Call<'_> {
                 Ok(Output { start, size_bytes: 0, capacity_bytes })
             }
         }
+    }
+
+    fn set_integer(&self, value: i64) -> CallResult {
+        // SAFETY: the call is running.
+        unsafe { ffi::sqlite3_result_int64(self.raw, value) };
+        Ok(())
+    }
+
+    fn set_error(&self, message: &str) -> CallResult {
+        // SAFETY: the call is running, and SQLite copies the message.
+        unsafe { ffi::sqlite3_result_error(self.raw, message.as_ptr().cast(), message.len() as c_int) };
+        Ok(())
     }
 
     fn set_text(&self, text: &[u8]) -> CallResult {

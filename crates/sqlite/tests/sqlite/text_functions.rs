@@ -27,24 +27,28 @@ const CALLS: [&str; 8] = [
 ];
 const LONG_TEXT: &str = "printf('%.*c', 4000000, 'a')";
 
+fn check_against_sqlite(database: &TestDatabase, schema: &str, sql: &str) {
+    let reference = Connection::open_in_memory().unwrap();
+    reference.execute_batch(schema).unwrap();
+    let (rows, expected_rows) =
+        (database.read(|db| query_rows(db, sql)).unwrap(), query_rows(&reference, sql).unwrap());
+    assert_eq!(rows.len(), expected_rows.len());
+    for (row, expected_row) in rows.iter().zip(&expected_rows) {
+        assert_eq!(row, expected_row, "{sql}");
+    }
+}
+
 #[test]
 fn text_functions_equal_those_of_sqlite() {
     for encoding in ["UTF-8", "UTF-16le"] {
         let schema = format!("PRAGMA encoding = '{encoding}'; {ARGUMENTS}");
         let database = TestDatabase::create(&create_pool(), &schema);
         assert_eq!(database.query::<String>("PRAGMA encoding"), encoding);
-        let reference = Connection::open_in_memory().unwrap();
-        reference.execute_batch(&schema).unwrap();
         for call in CALLS {
             let sql = format!(
                 "SELECT a.rowid || ' ' || group_concat(typeof({call}) || hex({call})) FROM argument a, argument b GROUP BY a.rowid"
             );
-            let rows = database.read(|db| query_rows(db, &sql)).unwrap();
-            let expected_rows = query_rows(&reference, &sql).unwrap();
-            assert_eq!(rows.len(), expected_rows.len());
-            for (row, expected_row) in rows.iter().zip(&expected_rows) {
-                assert_eq!(row, expected_row, "{call} in {encoding}");
-            }
+            check_against_sqlite(&database, &schema, &sql);
         }
     }
 }
@@ -70,13 +74,56 @@ fn long_character_set_is_interrupted_at_the_step_timeout() {
 }
 
 #[test]
-fn long_pattern_is_refused_and_a_prefix_pattern_uses_its_index() {
-    let database = TestDatabase::create(&create_pool(), "CREATE TABLE t (a TEXT COLLATE NOCASE UNIQUE)");
-    for operator in ["LIKE", "GLOB"] {
-        let build_query = |size_bytes| format!("SELECT 'b' {operator} printf('%.*c', {size_bytes}, 'a')");
-        assert!(!database.query::<bool>(&build_query(1_000)));
-        expect_sql_error(database.read(|db| query_rows(db, &build_query(1_001))), "LIKE or GLOB pattern too complex");
+fn pattern_functions_equal_those_of_sqlite() {
+    let build_strings = |pieces: &str, piece_count| {
+        format!(
+            "WITH RECURSIVE piece(value) AS (VALUES {pieces}), string(value, size) AS
+                (SELECT '', 0 UNION ALL SELECT string.value || piece.value, size + 1 FROM string, piece WHERE size < {piece_count})
+            SELECT value FROM string UNION ALL VALUES (NULL), (1), (x'61')"
+        )
+    };
+    let like_pieces = "('%'), ('_'), ('A'), ('é'), ('!'), (x'c3'), (x'00')";
+    for (call, pattern_pieces, piece_count, text_pieces) in [
+        ("a.value LIKE b.value", like_pieces, 4, like_pieces.replace('A', "a")),
+        ("a.value LIKE b.value ESCAPE '!'", like_pieces, 4, "('%'), ('_'), ('a'), ('!')".into()),
+        ("a.value LIKE b.value ESCAPE '%'", like_pieces, 4, "('%'), ('_'), ('a')".into()),
+        ("a.value LIKE b.value ESCAPE '_'", like_pieces, 4, "('%'), ('_'), ('a')".into()),
+        ("a.value LIKE b.value ESCAPE NULL", like_pieces, 1, "('a')".into()),
+        ("a.value GLOB b.value", "('*'), ('?'), ('a'), ('é'), ('[A-a]')", 4, "('a'), ('A'), ('é')".into()),
+        ("a.value GLOB '*[' || b.value", "(']'), ('^'), ('-'), ('A'), ('a')", 5, "(']'), ('-'), ('B')".into()),
+    ] {
+        let (patterns, texts) = (build_strings(pattern_pieces, piece_count), build_strings(&text_pieces, 3));
+        let schema = format!("CREATE TABLE pattern AS {patterns}; CREATE TABLE string AS {texts}");
+        let mut database = TestDatabase::create(&create_pool(), &schema);
+        database.limits.allows_long_patterns = true;
+        let sql = format!(
+            "SELECT hex(b.value), group_concat(quote({call})) FROM pattern b CROSS JOIN string a GROUP BY b.rowid"
+        );
+        check_against_sqlite(&database, &schema, &sql);
     }
+}
+
+#[test]
+fn long_pattern_needs_a_rerun_that_can_be_interrupted() {
+    let mut database = TestDatabase::create(&create_pool(), "CREATE TABLE t (a TEXT COLLATE NOCASE UNIQUE)");
+    database.limits.execution_timeout = Duration::from_millis(100);
+    for (operator, wildcard) in [("LIKE", '%'), ("GLOB", '*')] {
+        let build_query = |size_bytes| {
+            format!("SELECT {LONG_TEXT} {operator} printf('{wildcard}{wildcard}%.*cb', {size_bytes}, 'a')")
+        };
+        database.limits.allows_long_patterns = false;
+        let ignore_error = database.read(|db| Ok(query_rows(db, &build_query(40_000)).is_ok()));
+        assert!(matches!(ignore_error, Err(Error::LongPattern)), "{ignore_error:?}");
+        database.limits.allows_long_patterns = true;
+        let result = database.read(|db| query_rows(db, &build_query(40_000)));
+        assert!(matches!(result, Err(Error::Timeout(_))), "{result:?}");
+        expect_sql_error(database.read(|db| query_rows(db, "SELECT 1 LIKE zeroblob(50001)")), "pattern too complex");
+    }
+    expect_sql_error(database.read(|db| query_rows(db, "SELECT 1 LIKE 1 ESCAPE 'ab'")), "a single character");
+
+    // The connection that has the replacements does not return to the pool.
+    database.read(|db| query_rows(db, "SELECT 1")).unwrap();
+    database.limits.allows_long_patterns = false;
     let plan = database.read(|db| query_rows(db, "EXPLAIN QUERY PLAN SELECT a FROM t WHERE a LIKE 'x%'")).unwrap();
     assert!(format!("{plan:?}").contains("SEARCH"), "{plan:?}");
 }
