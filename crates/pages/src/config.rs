@@ -27,9 +27,10 @@ pub struct PagesConfig {
     pub max_hot_pack_bytes: usize,
     /// A shorter tail is never checkpointed for its size.
     pub min_checkpoint_tail_bytes: u64,
-    /// A tail of this size is checkpointed at once. At four times this size, steps wait for the checkpoint.
+    /// A tail of this size is checkpointed at once, and so is a quarter of it that took 10 s or more to grow. At twice
+    /// this size, steps wait for the checkpoint.
     pub max_checkpoint_tail_bytes: u64,
-    /// A tail that changes this many bytes of pages is checkpointed at once.
+    /// The same, for the bytes of the pages that a tail changes.
     pub max_checkpoint_page_bytes: u64,
     /// Least time between checkpoints of a session whose tail is below both maximums.
     pub checkpoint_interval: Duration,
@@ -66,8 +67,8 @@ impl Default for PagesConfig {
             max_blob_bytes: quirelog_protocol::shard::MAX_BLOB_BYTES,
             max_hot_pack_bytes: 512 << 10,
             min_checkpoint_tail_bytes: 64 << 10,
-            max_checkpoint_tail_bytes: 4 << 20,
-            max_checkpoint_page_bytes: 16 << 20,
+            max_checkpoint_tail_bytes: 16 << 20,
+            max_checkpoint_page_bytes: 64 << 20,
             checkpoint_interval: Duration::from_secs(1),
             merge_fan_in: 4,
             warm_set_bytes: 1 << 20,

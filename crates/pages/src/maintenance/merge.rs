@@ -26,6 +26,8 @@ use crate::{Error, PagesConfig, Result, View};
 
 /// Bytes of pages that a compaction reads between two turns of the pacer.
 const PACED_SLICE_BYTES: u64 = 4 << 20;
+/// Limit on the live pages of a hot merge, whose output stays in memory until it is published.
+const MAX_HOT_MERGE_BYTES: u64 = 16 << 20;
 
 pub(super) struct LivePack {
     pub info: PackInfo,
@@ -167,7 +169,7 @@ async fn run_merge(guard: &JobGuard, tier: Tier, goal: MergeGoal) -> Result<bool
         .map(|pack| PackSize { stored_page_count: pack.info.page_count.into(), live_page_count: pack.live_pages.len() })
         .collect();
     let page_size = view.0.state.page_size;
-    let selected = select_packs(&sizes, &get_merge_limits(&session.services.config, tier, page_size), goal);
+    let selected = select_packs(&sizes, &get_merge_limits(&session.services.config, tier, page_size, &sizes), goal);
     if selected.is_empty() {
         return Ok(false);
     }
@@ -240,11 +242,10 @@ pub(super) async fn get_packs_view(session: &Arc<Session>) -> Result<View> {
     Ok(View(Arc::new(snapshot)))
 }
 
-fn get_merge_limits(config: &PagesConfig, tier: Tier, page_size: u32) -> MergeLimits {
-    // The output of a hot merge stays in memory until it is published, like that of a checkpoint. The limit of a hot
-    // pack is on its compressed size.
+fn get_merge_limits(config: &PagesConfig, tier: Tier, page_size: u32, packs: &[PackSize]) -> MergeLimits {
+    // The limit of a hot pack is on its compressed size.
     let (small_bytes, max_input_bytes) = match tier {
-        Tier::Hot => (config.get_max_hot_pack_bytes() as u64 / 2, config.max_checkpoint_page_bytes),
+        Tier::Hot => (config.get_max_hot_pack_bytes() as u64 / 2, MAX_HOT_MERGE_BYTES),
         Tier::Bulk => (config.max_bulk_pack_bytes / 4, config.max_bulk_pack_bytes),
     };
     let page_size = u64::from(page_size.max(1));
@@ -252,5 +253,6 @@ fn get_merge_limits(config: &PagesConfig, tier: Tier, page_size: u32) -> MergeLi
         fan_in: config.merge_fan_in,
         small_page_count: small_bytes / page_size,
         max_input_page_count: max_input_bytes / page_size,
+        expected_page_count: packs.last().filter(|_| tier == Tier::Bulk).map_or(0, |pack| pack.stored_page_count),
     }
 }

@@ -1,6 +1,8 @@
 //! Which job a session runs next, as a pure function of its state and its shard's use.
 //! journal/maintenance-scheduler.md and journal/checkpoint-frequency.md explain the rules.
 
+use std::time::Duration;
+
 use quirelog_protocol::shard::{ShardUsage, get_reclaimable_bytes};
 
 use crate::PagesConfig;
@@ -9,10 +11,15 @@ use crate::PagesConfig;
 const COMPRESSION_RATIO: u64 = 2;
 /// A page that goes to bulk storage costs CPU time but no write of a store node, so it counts this many times less.
 pub(super) const BULK_COST_DIVISOR: u64 = 4;
-/// A tail of this multiple of a checkpoint maximum no longer waits for bulk storage.
-const OVERDUE_FACTOR: u64 = 2;
-/// At this multiple, steps wait.
-const FULL_FACTOR: u64 = 4;
+/// Sizes of a tail, in percent of the checkpoint maximums. At this one, a tail that grew slowly is due: only a busy
+/// session saves enough writes to be worth a slower open.
+const SLOW_TAIL_PERCENT: u64 = 25;
+/// At this one, the tail no longer waits for bulk storage.
+const OVERDUE_PERCENT: u64 = 150;
+/// At this one, steps wait.
+const FULL_PERCENT: u64 = 200;
+/// A tail grew slowly if the last checkpoint is at least this old.
+const SLOW_TAIL_AGE: Duration = Duration::from_secs(10);
 
 /// A session runs one job per lane at a time. The lanes take disjoint packs as input, so a checkpoint never waits for
 /// the upload of packs, nor a promotion for a compaction.
@@ -95,21 +102,25 @@ pub(super) struct TailSize {
 }
 
 impl TailSize {
-    fn reaches_maximum(self, config: &PagesConfig, factor: u64) -> bool {
-        self.record_bytes >= config.max_checkpoint_tail_bytes.saturating_mul(factor)
-            || self.page_bytes >= config.max_checkpoint_page_bytes.saturating_mul(factor)
+    fn reaches_percent(self, config: &PagesConfig, percent: u64) -> bool {
+        self.record_bytes * 100 >= config.max_checkpoint_tail_bytes.saturating_mul(percent)
+            || self.page_bytes * 100 >= config.max_checkpoint_page_bytes.saturating_mul(percent)
     }
 
     pub fn is_full(self, config: &PagesConfig) -> bool {
-        self.reaches_maximum(config, FULL_FACTOR)
+        self.reaches_percent(config, FULL_PERCENT)
     }
 
-    pub fn get_status(self, config: &PagesConfig) -> TailStatus {
-        if self.reaches_maximum(config, OVERDUE_FACTOR) {
+    /// `get_age` returns the time since the last checkpoint. Most commits do not need to read the clock for it.
+    pub fn get_status(self, config: &PagesConfig, get_age: impl Fn() -> Duration) -> TailStatus {
+        let min_bytes = config.min_checkpoint_tail_bytes.max(self.page_bytes).max(1);
+        if self.reaches_percent(config, OVERDUE_PERCENT) {
             TailStatus::Overdue
-        } else if self.reaches_maximum(config, 1) {
+        } else if self.reaches_percent(config, 100)
+            || (self.reaches_percent(config, SLOW_TAIL_PERCENT) && get_age() >= SLOW_TAIL_AGE)
+        {
             TailStatus::Due
-        } else if self.record_bytes >= config.min_checkpoint_tail_bytes.max(self.page_bytes).max(1) {
+        } else if self.record_bytes >= min_bytes && get_age() >= config.checkpoint_interval {
             TailStatus::Worthwhile
         } else {
             TailStatus::Short
@@ -295,6 +306,16 @@ mod tests {
         ] {
             assert_eq!(plan_jobs(session), [Some(Job::Checkpoint), None], "{session:?}");
         }
+    }
+
+    #[test]
+    fn only_a_busy_session_gets_a_long_tail() {
+        let get_status = |page_mib, age_s| {
+            let tail = TailSize { record_bytes: MIB, page_bytes: page_mib * MIB };
+            tail.get_status(&PagesConfig::default(), || Duration::from_secs(age_s))
+        };
+        assert_eq!([get_status(15, 600), get_status(63, 9)], [TailStatus::Short; 2]);
+        assert_eq!([get_status(16, 10), get_status(64, 0)], [TailStatus::Due; 2]);
     }
 
     #[test]

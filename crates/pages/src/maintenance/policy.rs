@@ -3,6 +3,8 @@
 /// Stored pages may reach this multiple of live pages, in percent, before garbage is collected. The margin below 200
 /// covers the garbage that appears while a merge runs.
 const MAX_STORED_PERCENT: u64 = 180;
+/// It is collected earlier if the next promotion would take stored pages above this.
+const MAX_EXPECTED_PERCENT: u64 = 190;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum MergeGoal {
@@ -24,6 +26,8 @@ pub(super) struct MergeLimits {
     pub small_page_count: u64,
     /// Limit on the live pages of one merge, unless a single pack has more.
     pub max_input_page_count: u64,
+    /// The pages that the tier is expected to gain at once.
+    pub expected_page_count: u64,
 }
 
 /// Returns the indexes of the packs to merge next, which is none if no merge is worthwhile. Every merge lowers the
@@ -39,9 +43,11 @@ pub(super) fn select_packs(packs: &[PackSize], limits: &MergeLimits, goal: Merge
 
     let stored_page_count: u64 = packs.iter().map(|pack| pack.stored_page_count).sum();
     let live_page_count: u64 = packs.iter().map(|pack| pack.live_page_count).sum();
+    let has_excess_garbage = stored_page_count * 100 > live_page_count * MAX_STORED_PERCENT
+        || (stored_page_count + limits.expected_page_count) * 100 > live_page_count * MAX_EXPECTED_PERCENT;
     let mut sparse_packs = match goal {
         MergeGoal::Complete => find_packs(&|pack| pack.live_page_count < pack.stored_page_count),
-        MergeGoal::Amortized if stored_page_count * 100 > live_page_count * MAX_STORED_PERCENT => {
+        MergeGoal::Amortized if has_excess_garbage => {
             find_packs(&|pack| pack.stored_page_count * 100 > pack.live_page_count * MAX_STORED_PERCENT)
         }
         MergeGoal::Amortized => Vec::new(),

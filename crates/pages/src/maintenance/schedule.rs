@@ -2,6 +2,8 @@
 //!
 //! At most one running job replaces the tail, and no two running jobs remove the same pack.
 
+use std::time::Duration;
+
 use quirelog_format::{PackId, PackInfo, Tier};
 use quirelog_protocol::shard::ShardUsage;
 use quirelog_random::Backoff;
@@ -196,11 +198,10 @@ impl State {
 
     pub(super) fn get_tail_status(&self, config: &PagesConfig) -> TailStatus {
         let schedule = &self.maintenance;
-        let is_recent = |time: Instant| time.elapsed() < config.checkpoint_interval;
-        match self.get_tail_size().get_status(config) {
+        let get_age = || schedule.last_checkpoint_at.map_or(Duration::MAX, |time| time.elapsed());
+        match self.get_tail_size().get_status(config, get_age) {
             _ if !schedule.waiters[Lane::Hot as usize].is_empty() => TailStatus::Overdue,
             status if schedule.is_checkpoint_requested => status.max(TailStatus::Due),
-            TailStatus::Worthwhile if schedule.last_checkpoint_at.is_some_and(is_recent) => TailStatus::Short,
             status => status,
         }
     }

@@ -16,6 +16,8 @@ use crate::{StoreError, StoreFuture};
 
 /// Assumed size of a reply whose size the request does not state: a listing, or the manifest and tail of an image.
 const ESTIMATED_REPLY_BYTES: usize = 64 << 10;
+/// Keeps pins in separate batches. Each reply holds a tail, and those of a busy session would not fit in one frame.
+const PIN_REPLY_BYTES: usize = 1 << 20;
 /// Memory that a queued call takes besides its encoded command.
 const CALL_OVERHEAD_BYTES: usize = 256;
 const MAX_COMMAND_BYTES: usize = MAX_FRAME_BYTES / 4;
@@ -142,7 +144,7 @@ impl Caller {
         let (kind, reply_bytes) = match command {
             Command::Open(request) => (LaneKind::Open, ESTIMATED_REPLY_BYTES + request.preload_bytes as usize),
             Command::Stage { .. } => (LaneKind::Stage, 0),
-            Command::Pin { .. } | Command::Snapshot { .. } => (LaneKind::Commit, ESTIMATED_REPLY_BYTES),
+            Command::Pin { .. } | Command::Snapshot { .. } => (LaneKind::Commit, PIN_REPLY_BYTES),
             _ => (LaneKind::Commit, 0),
         };
         let encoded = encode_message(command);
