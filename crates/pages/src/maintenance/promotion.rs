@@ -84,10 +84,15 @@ async fn upload_hot_pages(session: &Session, view: &View) -> Result<Vec<BuiltPac
     let page_size = view.0.state.page_size;
     let mut builder = PackBuilder::new(session, Tier::Bulk, page_size);
     let mut warm_set = WarmSetBuilder::new(session, page_size);
+    let mut tail_pages = Vec::new();
     while let Some(page) = input.read_next_page().await? {
         let number = page.number();
         warm_set.offer_page(&page, warm_pages.contains(number.0));
-        if promoted_pages.contains(number.0) {
+        if view.0.tail.get_version(number).is_some() {
+            // All of these stay cached, as after a checkpoint. They share their bytes with the tail until then.
+            tail_pages.push(page.clone());
+            builder.add_page(page, false).await?;
+        } else if promoted_pages.contains(number.0) {
             builder.add_page(page, input.is_page_in_memory(number)).await?;
         }
     }
@@ -102,6 +107,10 @@ async fn upload_hot_pages(session: &Session, view: &View) -> Result<Vec<BuiltPac
         }
     }
     let mut packs = builder.finish().await?;
+    for pack in packs.iter_mut().rev() {
+        pack.cached_pages =
+            tail_pages.split_off(tail_pages.partition_point(|page| page.number() < pack.info.first_page));
+    }
     packs.extend(warm_set.build_packs().await?);
     quirelog_faults::reach("promotion.uploaded");
     Ok(packs)

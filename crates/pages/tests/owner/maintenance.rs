@@ -186,11 +186,14 @@ async fn long_tails_of_a_large_session_do_not_pass_through_the_hot_tier() {
     session.promote().await.unwrap();
     cluster.bulk.state.lock().median_latency = Duration::from_millis(30);
     let first_lsn = session.get_state().lsn;
-    for _ in 0..500 {
-        model.update_random_pages(&session, 1).await;
+    let written_pages = model.pick_pages(2000);
+    for numbers in written_pages.chunks(4) {
+        model.update_pages(&session, numbers.iter().copied()).await;
         tokio::time::sleep(Duration::from_millis(10)).await;
         assert_eq!(cluster.get_status("a").await.manifest.iterate_unpromoted_packs().count(), 0);
     }
     assert!(cluster.get_status("a").await.manifest.state.lsn.0 > first_lsn.0 + 400);
+    let view = session.get_view().await.unwrap();
+    assert!(written_pages.iter().all(|&number| view.read_page(PageNumber(number)).is_ok()), "a page left the cache");
     model.assert_session_matches(&cluster.open_session("a").await).await;
 }
