@@ -6,8 +6,6 @@ use super::BulkGate;
 
 #[derive(Clone, Debug)]
 pub struct BulkConfig {
-    /// Seeds the jitter of retry delays. Give each process its own.
-    pub seed: u64,
     pub gate: BulkGate,
     /// Limit on requests in flight. A quarter is set aside for maintenance.
     pub max_requests: u64,
@@ -35,7 +33,6 @@ pub struct BulkConfig {
 impl Default for BulkConfig {
     fn default() -> Self {
         Self {
-            seed: 0,
             gate: BulkGate::default(),
             max_requests: 256,
             max_bytes: 128 << 20,

@@ -5,12 +5,12 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select_ok;
 use quirelog_format::{FormatError, PackId, SessionUid, Tier};
+use quirelog_random::Backoff;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::admission::Admission;
@@ -51,19 +51,12 @@ pub(super) struct RequestRunner {
     admission: Arc<Admission>,
     hedge_delay: HedgeDelay,
     rate_limit: RateLimit,
-    retry_count: AtomicU64,
 }
 
 impl RequestRunner {
     pub fn new(config: BulkConfig) -> Self {
         let admission = Admission::new(&config);
-        Self {
-            hedge_delay: HedgeDelay::new(config.hedged_read_share),
-            config,
-            admission,
-            rate_limit: RateLimit::new(),
-            retry_count: AtomicU64::new(0),
-        }
+        Self { hedge_delay: HedgeDelay::new(config.hedged_read_share), config, admission, rate_limit: RateLimit::new() }
     }
 
     pub async fn run_request<T, F>(&self, request: Request, send: impl Fn() -> F) -> Result<T, PackError>
@@ -96,7 +89,7 @@ impl RequestRunner {
 
         let transfer_time = Duration::from_secs_f64(request.size_bytes as f64 / MIN_BYTES_PER_SECOND);
         let mut attempt_timeout = self.config.attempt_timeout + transfer_time;
-        let mut retry_delay = self.config.first_retry_delay;
+        let mut backoff = Backoff::new(self.config.first_retry_delay, self.config.max_retry_delay);
         let (mut attempt_count, mut corrupt_count, mut slow_down_count) = (0, 0, 0);
         loop {
             self.config.gate.check()?;
@@ -140,8 +133,7 @@ impl RequestRunner {
             }
             tracing::debug!(operation = request.operation, attempt_count, %error, "retrying a bulk request");
             metrics::counter!("quirelog_bulk_retries_total", "operation" => request.operation).increment(1);
-            sleep(self.add_jitter(retry_delay)).await;
-            retry_delay = (retry_delay * 2).min(self.config.max_retry_delay);
+            sleep(backoff.draw_delay()).await;
         }
     }
 
@@ -176,13 +168,6 @@ impl RequestRunner {
             self.hedge_delay.record_latency(started_at.elapsed());
         }
         result
-    }
-
-    /// Returns between half and all of `delay`.
-    fn add_jitter(&self, delay: Duration) -> Duration {
-        let count = self.retry_count.fetch_add(1, Ordering::Relaxed);
-        let random = xxhash_rust::xxh3::xxh3_64_with_seed(&count.to_le_bytes(), self.config.seed);
-        delay.mul_f64(0.5 + 0.5 * (random as f64 / u64::MAX as f64))
     }
 }
 
