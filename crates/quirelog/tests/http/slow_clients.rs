@@ -143,3 +143,21 @@ async fn steps_behind_a_slow_one_do_not_time_out_for_its_run_time() {
     let (reply, _) = tokio::join!(slow_step.clone(), join_all((0..4).map(send_steps)));
     reply.expect_error(422, "step_timeout");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_step_of_a_client_that_left_never_runs() {
+    let cluster = Cluster::start_with(1, |config| config.pages.window_record_count = 1).await;
+    cluster.create_ledger("a", 0).await;
+    let (api, link) = (cluster.api(0), &cluster.nodes[0].link);
+    let body = build_statements(&[INSERT]).to_string();
+    link.are_replies_held.send_replace(true);
+    let mut committed = start_request(&cluster, 0, "a/transactions", body.len(), &body).await;
+    wait_until(async || api.get_status("a").await["lsn"] == 2).await;
+    let mut abandoned = start_request(&cluster, 0, "a/transactions", body.len(), &body).await;
+    abandoned.shutdown().await.unwrap();
+    assert_eq!(abandoned.read(&mut [0]).await.unwrap_or(0), 0);
+
+    link.are_replies_held.send_replace(false);
+    assert_eq!(read_status(&mut committed).await, 200);
+    assert_eq!(api.transact("a", &[INSERT]).await.expect_ok()["lsn"], 3);
+}
