@@ -1,9 +1,10 @@
 //! An ordered stream of pages, for merges, export and verification. By default it fills no cache.
 
+use std::future::ready;
 use std::ops::RangeInclusive;
 
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use quirelog_format::{PackId, Page, PageNumber};
 use roaring::RoaringBitmap;
 
@@ -14,6 +15,8 @@ use crate::bulk::Priority;
 use crate::task::{TaskHandle, spawn_cancellable};
 
 const MAX_CONCURRENT_DECODES: usize = 4;
+/// Handing fewer pages to another thread costs more than decompressing them.
+const MAX_INLINE_DECODE_PAGE_COUNT: usize = 32;
 /// A short walk is likely to be repeated, so its blocks enter the memory cache. A long one would only evict others.
 const MAX_CACHED_BATCH_PAGE_COUNT: usize = 128;
 
@@ -99,7 +102,10 @@ impl PackSet {
             }))
         };
         // `buffered` keeps an error behind the pages before it, which `try_buffered` would not.
-        let decoded = batches.try_flatten_stream().map(move |batch| store.start_computation(move || batch?.decode()));
+        let decoded = batches.try_flatten_stream().map(move |batch| match batch {
+            Ok(batch) if batch.pages.len() > MAX_INLINE_DECODE_PAGE_COUNT => store.start_computation(|| batch.decode()),
+            _ => ready(batch.and_then(PageBatch::decode)).boxed(),
+        });
         let until_error =
             stream::try_unfold(decoded.buffered(MAX_CONCURRENT_DECODES).boxed(), |mut decoded| async move {
                 Ok(decoded.try_next().await?.map(|batch| (batch, decoded)))

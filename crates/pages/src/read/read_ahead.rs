@@ -27,6 +27,8 @@ const MAX_GAP_BLOCKS: u32 = 4;
 const MAX_RUN_BLOCKS: u32 = 256;
 /// Charged for each planned page, which bounds the number of segments in that case.
 const PLANNED_PAGE_BYTES: u64 = 64;
+/// Runs shrink once they would exceed the free budget divided by this, because each stream keeps a few outside it.
+const MAX_RUN_SHARE_DIVISOR: u64 = 80;
 /// A stream without budget hands over a segment in this many parts.
 const SEGMENT_PART_COUNT: u32 = 8;
 
@@ -202,8 +204,11 @@ impl ReadAhead {
         {
             let last_page = first_page.saturating_add(self.pages_per_segment - 1);
             let mut segment = Segment::default();
+            let request_bytes = u64::from(self.store.0.config.scan_request_bytes);
+            let max_run_bytes =
+                (self.budget.get_free_bytes() / MAX_RUN_SHARE_DIVISOR).clamp(request_bytes / 4, request_bytes);
             for cursor in &mut self.cursors {
-                cursor.request_pages(last_page, &self.selection, &mut segment);
+                cursor.request_pages(last_page, max_run_bytes, &self.selection, &mut segment);
             }
             segment.size_bytes += self.unplanned_pages.remove_range(..=last_page) * PLANNED_PAGE_BYTES;
             segment.budget = self.budget.try_reserve_requests(segment.size_bytes);
@@ -217,13 +222,13 @@ impl ReadAhead {
 
 impl PackCursor {
     /// Adds the pack's pages up to `last_page` to `segment`, and starts the runs that they need.
-    fn request_pages(&mut self, last_page: u32, selection: &PageSelection, segment: &mut Segment) {
+    fn request_pages(&mut self, last_page: u32, max_run_bytes: u64, selection: &PageSelection, segment: &mut Segment) {
         let positions: Vec<_> = self.locate_pages(0).take_while(|(number, _)| number.0 <= last_page).collect();
         let mut positions = &positions[..];
         while let Some(&(number, PagePosition { block_index, .. })) = positions.first() {
             let current = self.run.take().filter(|run| run.blocks.contains(&block_index));
             let run = current.unwrap_or_else(|| {
-                let run = self.start_run(number, block_index, selection);
+                let run = self.start_run(number, block_index, max_run_bytes, selection);
                 let range = self.index.get_byte_range(run.blocks.clone());
                 segment.size_bytes += range.end - range.start;
                 run
@@ -236,9 +241,8 @@ impl PackCursor {
         self.pages.remove_range(..=last_page);
     }
 
-    fn start_run(&self, first_page: PageNumber, first_block: u32, selection: &PageSelection) -> Run {
+    fn start_run(&self, first_page: PageNumber, first_block: u32, max_bytes: u64, selection: &PageSelection) -> Run {
         let PageSelection { priority, bypass_caches, fill_caches, .. } = *selection;
-        let max_bytes = u64::from(self.pack.store.0.config.scan_request_bytes);
         let mut blocks = first_block..first_block + 1;
         for (_, PagePosition { block_index, .. }) in self.locate_pages(first_page.0) {
             let bytes = self.index.get_byte_range(first_block..block_index + 1);

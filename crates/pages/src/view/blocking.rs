@@ -24,6 +24,8 @@ const MAX_WALK_COUNT: usize = 4;
 /// The download starts after waits of its duration divided by this. It ends with the transaction, so starting early
 /// wastes little. journal/cold-reads.md compares values.
 const DOWNLOAD_START_DIVISOR: u32 = 8;
+/// More than a scan waits for before its own read-ahead starts, which a download would only duplicate.
+const MIN_WAIT_COUNT: u32 = 4;
 /// The batches of a walk during the download, which is about to bring their blocks with far fewer requests.
 const MAX_BATCH_BYTES_DURING_DOWNLOAD: usize = 512 << 10;
 
@@ -44,6 +46,8 @@ struct Readers {
     walks: VecDeque<WalkReader>,
     /// Excludes waits for the scan's read-ahead, which already runs at the speed of the link.
     wait_time: Duration,
+    /// Those waits since the last one for the scan.
+    wait_count: u32,
     download: Option<TaskHandle<()>>,
 }
 
@@ -66,6 +70,7 @@ impl View {
                 detector: WalkDetector::default(),
                 walks: VecDeque::new(),
                 wait_time: Duration::ZERO,
+                wait_count: 0,
                 download: None,
             }),
             cancellation: OnceLock::new(),
@@ -128,7 +133,10 @@ impl BlockingSource {
             let page = self.fetch_page(readers, walk, number).await?;
             if is_walk || !readers.scan.is_reading_ahead() {
                 readers.wait_time += started_at.elapsed();
+                readers.wait_count += 1;
                 self.start_download_if_due(readers);
+            } else {
+                readers.wait_count = 0;
             }
             Ok(page)
         };
@@ -143,7 +151,10 @@ impl BlockingSource {
     fn start_download_if_due(&self, readers: &mut Readers) {
         let packs = &self.view.0.packs;
         let is_due = |time: Duration| !time.is_zero() && readers.wait_time >= time / DOWNLOAD_START_DIVISOR;
-        if readers.download.is_none() && packs.estimate_download_time().is_some_and(is_due) {
+        if readers.download.is_none()
+            && readers.wait_count >= MIN_WAIT_COUNT
+            && packs.estimate_download_time().is_some_and(is_due)
+        {
             metrics::counter!("quirelog_pack_downloads_total").increment(1);
             let packs = packs.clone();
             readers.download = Some(spawn_cancellable(async move { packs.download_packs().await }));
