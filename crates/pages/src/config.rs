@@ -27,8 +27,8 @@ pub struct PagesConfig {
     pub max_hot_pack_bytes: usize,
     /// A shorter tail is never checkpointed for its size.
     pub min_checkpoint_tail_bytes: u64,
-    /// A tail of this size is checkpointed at once, and so is a quarter of it that took 10 s or more to grow. At twice
-    /// this size, steps wait for the checkpoint.
+    /// A tail of this size is checkpointed at once, and so is a quarter of it that took 10 s or more to grow. At three
+    /// times this size, steps wait for the checkpoint.
     pub max_checkpoint_tail_bytes: u64,
     /// The same, for the bytes of the pages that a tail changes.
     pub max_checkpoint_page_bytes: u64,

@@ -17,7 +17,9 @@ use crate::task::{TaskHandle, spawn_cancellable};
 use crate::{Error, Result};
 
 /// Bytes compressed between two yields to the runtime, which is under 0.2 ms of CPU.
-const SLICE_BYTES: u32 = 64 << 10;
+const HOT_SLICE_BYTES: u32 = 64 << 10;
+/// Other threads compress a bulk pack. Each yield waits for a busy worker's whole queue, so it yields less often.
+const BULK_SLICE_BYTES: u32 = 512 << 10;
 /// Upper bounds on the index bytes of a pack, and on the index bytes and compression overhead of one page.
 const PACK_OVERHEAD_BYTES: u64 = 128;
 const PAGE_OVERHEAD_BYTES: u64 = 32;
@@ -103,7 +105,8 @@ impl<'a> PackBuilder<'a> {
             self.finish_pack().await?;
         }
         self.page_count += 1;
-        if self.page_count.is_multiple_of((SLICE_BYTES / self.page_size).max(1)) {
+        let slice_bytes = if self.tier == Tier::Hot { HOT_SLICE_BYTES } else { BULK_SLICE_BYTES };
+        if self.page_count.is_multiple_of((slice_bytes / self.page_size).max(1)) {
             self.session.state.lock().check_not_lost()?;
             tokio::task::yield_now().await;
         }

@@ -15,9 +15,9 @@ pub(super) const BULK_COST_DIVISOR: u64 = 4;
 /// session saves enough writes to be worth a slower open.
 const SLOW_TAIL_PERCENT: u64 = 25;
 /// At this one, the tail no longer waits for bulk storage.
-const OVERDUE_PERCENT: u64 = 150;
-/// At this one, steps wait.
-const FULL_PERCENT: u64 = 200;
+const OVERDUE_PERCENT: u64 = 200;
+/// At this one, steps wait. The reply to an open, which holds the tail, then still fits in one frame.
+const FULL_PERCENT: u64 = 300;
 /// A tail grew slowly if the last checkpoint is at least this old.
 const SLOW_TAIL_AGE: Duration = Duration::from_secs(10);
 
