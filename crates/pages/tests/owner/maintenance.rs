@@ -79,7 +79,8 @@ async fn checkpoints_continue_behind_a_slow_upload() {
     model.update_random_pages(&session, 1000).await;
     wait_until_idle().await;
     let status = cluster.get_status("a").await;
-    assert_eq!((cluster.count_bulk_requests("put"), status.bulk_bytes), (1, 0));
+    // The upload of the tail was abandoned for a checkpoint, and the upload of the packs is in flight.
+    assert_eq!((cluster.count_bulk_requests("put"), status.bulk_bytes), (2, 0));
     assert!(status.tail_bytes <= create_config().max_checkpoint_tail_bytes);
     assert!(status.hot_bytes < 3 * status.state.size_bytes(), "hot merges bound the garbage: {status:?}");
 }
