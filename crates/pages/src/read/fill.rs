@@ -9,9 +9,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quirelog_format::{PackIndex, PageNumber, Tier};
+use quirelog_format::{PackIndex, PageNumber};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::fill_rate::FillRate;
 use super::pack::Pack;
@@ -24,6 +24,9 @@ const MAX_CONCURRENT_REQUESTS: usize = 4;
 /// A request is worth this long at the current rate, so that many processes at a low rate cause no bursts.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(125);
 const MIN_REQUEST_BYTES: u64 = 128 << 10;
+/// After a failover, the steps that queued for a session miss enough pages at once. They commit within this time.
+const START_DELAY: Duration = Duration::from_secs(2);
+const START_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// One session's claim on the filler. Dropping it ends the filling of that session.
 #[derive(Default)]
@@ -32,7 +35,8 @@ pub struct FillRequest(Arc<Mutex<SessionProgress>>);
 #[derive(Default)]
 struct SessionProgress {
     miss_count: u64,
-    is_registered: bool,
+    /// Set while the filler lists the session.
+    start_at: Option<Instant>,
     /// The incomplete packs, oldest first. They stay open while the session is out of memory.
     packs: Vec<PackProgress>,
 }
@@ -61,10 +65,9 @@ impl PackSet {
         let Some(filler) = shared.filler.as_ref().filter(|filler| filler.disk.has_room(MIN_REQUEST_BYTES)) else {
             return;
         };
-        let is_absent = |number: &&PageNumber| {
-            self.find_page_tier(**number) == Some(Tier::Bulk) && self.get_disk_use_count(**number).is_none()
+        let miss_count @ 1.. = numbers.iter().filter(|number| self.needs_bulk_read(**number)).count() as u64 else {
+            return;
         };
-        let miss_count @ 1.. = numbers.iter().filter(is_absent).count() as u64 else { return };
         let mut session = request.0.lock();
         session.miss_count += miss_count;
         if session.miss_count < shared.config.fill_min_miss_count {
@@ -75,9 +78,9 @@ impl PackSet {
                 session.packs.push(PackProgress { pack: pack.clone(), end_block_index: u32::MAX });
             }
         }
-        let was_registered = std::mem::replace(&mut session.is_registered, true);
-        drop(session);
-        if !was_registered {
+        if session.start_at.is_none() {
+            session.start_at = Some(Instant::now() + START_DELAY);
+            drop(session);
             filler.sessions.lock().push(Arc::downgrade(&request.0));
             filler.has_work.notify_one();
         }
@@ -130,7 +133,12 @@ impl Filler {
         sleep_until(*next_request_at).await;
         loop {
             let Some((session, pack)) = self.choose_pack() else {
-                self.has_work.notified().await;
+                let is_idle = self.sessions.lock().is_empty();
+                if is_idle {
+                    self.has_work.notified().await
+                } else {
+                    sleep(START_POLL_INTERVAL).await
+                }
                 continue;
             };
             let index = pack.load_index().await;
@@ -162,7 +170,8 @@ impl Filler {
             session.packs.retain(|progress| has_room && !progress.pack.is_removed() && get_absent_bytes(progress) > 0);
             let session_bytes: u64 = session.packs.iter().map(get_absent_bytes).sum();
             backlog_bytes += session_bytes;
-            for progress in session.packs.iter().filter(|progress| progress.end_block_index > 0) {
+            let has_started = session.start_at <= Some(Instant::now());
+            for progress in session.packs.iter().filter(|progress| has_started && progress.end_block_index > 0) {
                 let score = session.miss_count as f64 / session_bytes.max(1) as f64
                     + progress.pack.miss_count.load(Relaxed) as f64 / get_absent_bytes(progress).max(1) as f64;
                 if best.as_ref().is_none_or(|(best_score, _)| score >= *best_score) {
@@ -171,9 +180,9 @@ impl Filler {
             }
             // A block that is lost after its request is left to the next miss, which starts another pass.
             if session.packs.iter().all(|progress| progress.end_block_index == 0) {
-                (session.packs, session.is_registered) = (Vec::new(), false);
+                (session.packs, session.start_at) = (Vec::new(), None);
             }
-            session.is_registered
+            session.start_at.is_some()
         });
         metrics::gauge!("quirelog_fill_backlog_bytes").set(backlog_bytes as f64);
         best.map(|(_, choice)| choice)

@@ -63,6 +63,14 @@ async fn filling_downloads_each_block_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn filling_leaves_bulk_storage_to_the_first_steps_after_a_failover() {
+    let (fixture, manifest) = create_session().await;
+    let _process = start_process(&fixture, &manifest, None, 512 << 20);
+    assert_eq!(measure_bytes_per_s(&fixture, 1).await, 0);
+    assert!(measure_bytes_per_s(&fixture, 3).await > 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn filling_takes_the_highest_pages_and_stops_before_the_cache_is_full() {
     let (fixture, manifest) = create_session().await;
     let process = start_process(&fixture, &manifest, Some(2 << 20), 512 << 20);
