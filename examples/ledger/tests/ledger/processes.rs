@@ -113,3 +113,11 @@ fn demo_runs_to_its_final_balances() -> Result<()> {
     assert!(words.contains("Balances of holding, in cents: cash 7000000"), "{words}");
     Ok(())
 }
+
+#[test]
+fn demo_help_prints_usage_and_starts_no_cluster() -> Result<()> {
+    let output = Command::new(LEDGER_BINARY).args(["demo", "--help"]).output()?;
+    let text = String::from_utf8(output.stdout)?;
+    assert!(output.status.success() && text.contains("Usage: ledger demo") && !text.contains("Started"), "{text}");
+    Ok(())
+}
