@@ -58,6 +58,16 @@ def test_workflow_waits_for_its_signal(client: Client) -> None:
     assert session.get_workflow("w", wait_s=60).output["results"][0][0]["rows"] == [[7]]
 
 
+def test_failed_workflow_is_found_and_retried(client: Client) -> None:
+    session = client.get_session("failed/1")
+    session.start_workflow("w", "sql_script", {"steps": [{"statements": [{"sql": "SELECT * FROM late"}]}]})
+    failed = session.get_workflow("w", wait_s=60)
+    assert list(client.search_workflows(status="failed", prefix="failed/")) == [("failed/1", failed)]
+    session.transact("CREATE TABLE late (a)")
+    session.retry_workflow("w")
+    assert session.get_workflow("w", wait_s=60).status == "completed"
+
+
 def test_retry_does_not_recreate_a_deleted_session(
     client: Client, servers: list[dict[str, Any]], monkeypatch: pytest.MonkeyPatch
 ) -> None:

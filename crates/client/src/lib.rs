@@ -28,6 +28,7 @@ mod router;
 mod session;
 mod throttle;
 mod types;
+mod workflow_search;
 
 pub use client::{Client, ClientOptions, Request};
 pub use error::{Error, Outcome, Problem};
@@ -36,5 +37,6 @@ pub use reqwest::{Body, Method, Response};
 pub use session::{Session, encode_path_segment};
 pub use types::{
     EngineState, SessionStatus, SlotMap, Snapshot, SnapshotList, SnapshotStatus, Statement, StatementResult, StepReply,
-    Verification, Workflow,
+    Verification, Wait, Workflow,
 };
+pub use workflow_search::{FoundWorkflow, WorkflowFilter, WorkflowPage};

@@ -183,6 +183,12 @@ impl Session {
         self.client.call(request.with_key(&generate_key())).await
     }
 
+    /// Continues a failed workflow from the step that failed.
+    pub async fn retry_workflow(&self, workflow_id: &str) -> Result<Workflow, Error> {
+        let request = self.build_workflow_request(Method::POST, workflow_id, "/retry")?;
+        self.client.call(request.with_key(&generate_key())).await
+    }
+
     async fn upload_database(&self, path: &str, database: Body) -> Result<u64, Error> {
         let request = self.build_request(Method::PUT, path)?.without_timeout();
         let response = self.client.upload(request, "application/vnd.sqlite3", database).await?;

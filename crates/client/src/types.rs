@@ -111,6 +111,15 @@ pub struct Workflow {
     #[serde(skip)]
     pub output_json: String,
     pub error: Value,
+    pub waiting_for: Vec<Wait>,
+}
+
+/// An event that a workflow cannot continue without.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Wait {
+    /// `timer`, `signal`, `retry`, `call`, `code` or `predecessor`.
+    pub kind: String,
+    pub name: String,
 }
 
 #[derive(Deserialize)]
@@ -121,14 +130,18 @@ struct WorkflowReply {
     output: Option<Box<RawValue>>,
     #[serde(default)]
     error: Value,
+    #[serde(default)]
+    waiting_for: Vec<Wait>,
 }
 
 impl TryFrom<WorkflowReply> for Workflow {
     type Error = serde_json::Error;
 
-    fn try_from(WorkflowReply { id, name, status, output, error }: WorkflowReply) -> serde_json::Result<Self> {
+    fn try_from(
+        WorkflowReply { id, name, status, output, error, waiting_for }: WorkflowReply,
+    ) -> serde_json::Result<Self> {
         let output_json = output.as_deref().map_or("null", RawValue::get).to_owned();
-        Ok(Self { id, name, status, output: serde_json::from_str(&output_json)?, output_json, error })
+        Ok(Self { id, name, status, output: serde_json::from_str(&output_json)?, output_json, error, waiting_for })
     }
 }
 

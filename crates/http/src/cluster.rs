@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::request::parse_body;
-use super::{Response, Route, build_json_response, sessions, slot_map};
+use super::{Response, Route, Router, build_json_response, sessions, slot_map, workflow_search};
 use crate::security::SessionPrefix;
 
 /// The status is most useful while a shard is down, so it does not wait out the store client's timeout.
@@ -38,15 +38,17 @@ pub struct HotBudget {
 }
 
 pub async fn handle_request(
-    engine: &Engine,
+    router: &Router,
     route: Route,
     uri: &Uri,
     body: &[u8],
     prefix: SessionPrefix,
 ) -> Result<Response> {
+    let engine = &*router.engine;
     let decode_name = || route.decode_parameter(uri.path(), "{name}");
     let command = match route {
         Route::ListSessions => return sessions::list_sessions(engine, uri, prefix).await,
+        Route::SearchWorkflows => return workflow_search::search_workflows(router, uri, prefix).await,
         Route::GetSlotMap => return slot_map::get_slot_map(engine, uri),
         Route::GetCluster => return get_cluster_status(engine).await,
         Route::GetStore => return get_store_status(engine, &decode_name()?).await,

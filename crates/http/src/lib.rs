@@ -27,6 +27,7 @@ mod snapshots;
 mod transactions;
 mod transfer;
 mod transport;
+mod workflow_search;
 mod workflows;
 
 use forward::{ASSIGNMENT_VERSION, Forwarder};

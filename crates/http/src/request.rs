@@ -39,8 +39,8 @@ pub struct SessionRequest {
 impl SessionRequest {
     /// Builds an internal request for `/v1/sessions/{session}/{segments}`.
     pub fn new(session: SessionId, method: Method, segments: &[&str], key: String, body: Bytes) -> Result<Self> {
-        let encode = |segment| utf8_percent_encode(segment, ENCODED_BYTES).to_string();
-        let segments: Vec<_> = [session.as_str()].into_iter().chain(segments.iter().copied()).map(encode).collect();
+        let segments: Vec<_> =
+            [session.as_str()].into_iter().chain(segments.iter().copied()).map(encode_segment).collect();
         let uri = Uri::try_from(format!("{SESSIONS_PREFIX}{}", segments.join("/")))
             .map_err(|error| Error::invalid_request(format!("invalid path: {error}")))?;
         let route = Route::resolve(&method, uri.path())?;
@@ -87,6 +87,11 @@ pub fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
 pub fn parse_query<T: DeserializeOwned>(uri: &Uri) -> Result<T> {
     let query = axum::extract::Query::try_from_uri(uri).map_err(|error| Error::invalid_request(error.body_text()))?;
     Ok(query.0)
+}
+
+/// Percent-encodes `text` for a path segment or a query value.
+pub fn encode_segment(text: &str) -> String {
+    utf8_percent_encode(text, ENCODED_BYTES).to_string()
 }
 
 pub fn parse_session_id(id: &str) -> Result<SessionId> {

@@ -48,6 +48,7 @@ declare_routes! {
     ListWorkflowJournal: GET "/v1/sessions/{session}/workflows/{id}/journal", Session(Read);
     CancelWorkflow: POST "/v1/sessions/{session}/workflows/{id}/cancel", Session(Write);
     ResumeWorkflow: POST "/v1/sessions/{session}/workflows/{id}/resume", Session(Write);
+    RetryWorkflow: POST "/v1/sessions/{session}/workflows/{id}/retry", Session(Write);
     ListJournal: GET "/v1/sessions/{session}/journal", Session(Read);
     CreateSnapshot: POST "/v1/sessions/{session}/snapshots", Session(Read);
     ListSnapshots: GET "/v1/sessions/{session}/snapshots", Session(Read);
@@ -69,6 +70,7 @@ declare_routes! {
     GetSession: GET "/v1/sessions/{session}", Session(Read);
     DeleteSession: DELETE "/v1/sessions/{session}", Session(Admin);
     ListSessions: GET "/v1/sessions", AnyToken;
+    SearchWorkflows: GET "/v1/workflows", AnyToken;
     GetSlotMap: GET "/v1/slots", AnyToken;
     GetCluster: GET "/v1/cluster", Cluster(Read);
     SetHotBudget: PUT "/v1/cluster/hot_budget", Cluster(Admin);

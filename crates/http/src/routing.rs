@@ -46,6 +46,7 @@ impl Router {
             forwarder: Forwarder::new(transport),
         });
         router.engine.start(Arc::<Runtime>::downgrade(&router.workflows)).await;
+        router.workflows.spawn_tasks();
         router
     }
 

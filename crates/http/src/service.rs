@@ -218,7 +218,8 @@ impl Service {
                     quirelog_faults::arm_points(parse_body(&body)?);
                     return Ok(build_json_response(&json!({})));
                 }
-                let response = cluster::handle_request(engine, route, &parts.uri, &body, prefix).await?;
+                let response =
+                    cluster::handle_request(self.require_router()?, route, &parts.uri, &body, prefix).await?;
                 ReplyMemory::new(SessionKey::PROCESS).attach_to_response(engine, response, &connection.abort_handle)
             }
         }

@@ -100,17 +100,29 @@ pub async fn list_sessions(engine: &Engine, uri: &Uri, prefix: SessionPrefix) ->
         Some(WorkflowFilter::Paused) => SessionFilter::HasPausedWorkflows,
         Some(WorkflowFilter::Failed) => SessionFilter::HasFailedWorkflows,
     };
-    let list = Query::ListSessions { prefix: prefix.restrict_listing(query.prefix)?, after, filter, limit: limit + 1 };
+    let mut statuses = fetch_statuses(engine, prefix.restrict_listing(query.prefix)?, after, filter, limit + 1).await?;
+    let next_cursor =
+        truncate_page(&mut statuses, limit).map(|last| BASE64_URL_SAFE_NO_PAD.encode(last.session.as_str()));
+    let sessions: Vec<_> = statuses.iter().map(|status| describe_session(engine, status)).collect();
+    Ok(build_json_response(&json!({"sessions": sessions, "next_cursor": next_cursor})))
+}
+
+/// Returns the first `limit` matching sessions of each shard, merged in id order.
+pub async fn fetch_statuses(
+    engine: &Engine,
+    prefix: String,
+    after: Option<SessionId>,
+    filter: SessionFilter,
+    limit: u32,
+) -> Result<Vec<SessionStatus>> {
+    let list = Query::ListSessions { prefix, after, filter, limit };
     let mut statuses = Vec::new();
     for reply in try_join_all(engine.list_shards().map(|shard| engine.store.query(shard, list.clone()))).await? {
         let Reply::Sessions(shard_statuses) = reply else { return Err(Error::from_unexpected_reply("ListSessions")) };
         statuses.extend(shard_statuses);
     }
     statuses.sort_unstable_by(|left, right| left.session.cmp(&right.session));
-    let next_cursor =
-        truncate_page(&mut statuses, limit).map(|last| BASE64_URL_SAFE_NO_PAD.encode(last.session.as_str()));
-    let sessions: Vec<_> = statuses.iter().map(|status| describe_session(engine, status)).collect();
-    Ok(build_json_response(&json!({"sessions": sessions, "next_cursor": next_cursor})))
+    Ok(statuses)
 }
 
 fn decode_cursor(cursor: &str) -> Result<SessionId> {

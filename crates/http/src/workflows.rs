@@ -29,13 +29,15 @@ pub struct Parameters {
     #[serde(default)]
     force: bool,
     status: Option<Status>,
+    #[serde(default)]
+    name: String,
     cursor: Option<String>,
     limit: Option<u32>,
 }
 
 /// Serves a workflow route on the session's owner.
 pub async fn handle_request(router: &Router, request: &SessionRequest) -> Result<Response> {
-    let Parameters { wait_ms, force, status, cursor, limit } = request.parse_query()?;
+    let Parameters { wait_ms, force, status, name, cursor, limit } = request.parse_query()?;
     let workflows = SessionWorkflows { runtime: &router.workflows, target: request.get_target() };
     let range = PageRange { cursor: cursor.as_deref().unwrap_or_default(), limit };
     let get_wait_timeout = |default_ms| Duration::from_millis(wait_ms.unwrap_or(default_ms));
@@ -55,7 +57,8 @@ pub async fn handle_request(router: &Router, request: &SessionRequest) -> Result
             workflows.cancel_workflow(&decode_id()?, force, key, get_wait_timeout(DEFAULT_CANCEL_WAIT_MS)).await?
         }
         Route::ResumeWorkflow => workflows.resume_workflow(&decode_id()?).await?,
-        Route::ListWorkflows => return Ok(build_json_response(&workflows.list_workflows(status, range).await?)),
+        Route::RetryWorkflow => workflows.retry_workflow(&decode_id()?, key, get_wait_timeout(0)).await?,
+        Route::ListWorkflows => return Ok(build_json_response(&workflows.list_workflows(status, &name, range).await?)),
         Route::ListWorkflowJournal => {
             return Ok(build_json_response(&workflows.get_journal(&decode_id()?, range).await?));
         }

@@ -19,7 +19,7 @@ pub mod security {
 #[doc = include_str!("../../../docs/workflows.md")]
 pub mod workflow {
     pub use quirelog_workflow::{
-        Attempt, Context, EntryKind, Error, JournalEntry, Result, RetryPolicy, Schedule, Status, Winner, WorkflowInfo,
-        join, join_all, race,
+        Attempt, Context, EntryKind, Error, JournalEntry, Result, RetryPolicy, Schedule, Status, Wait, WaitKind,
+        Winner, WorkflowInfo, join, join_all, race,
     };
 }

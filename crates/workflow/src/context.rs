@@ -90,13 +90,17 @@ impl Context {
 
     /// Consumes the oldest signal called `name`, waiting for one if none is buffered.
     ///
-    /// A payload that is not a valid `T` is consumed too, and returned as an error.
+    /// A payload that is not a valid `T` is consumed too, and returned as an error. If that fails the workflow, a retry
+    /// waits for the signal again.
     pub async fn wait_for_signal<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
         let inbox_name = message::format_signal_inbox_name(name).into();
-        let payload: Box<RawValue> =
-            self.register(EntryKind::Signal, name, Request::Receive { inbox_name }).wait().await?;
-        serde_json::from_str(payload.get())
-            .map_err(|error| Error::new(format!("signal {name:?} has an invalid payload: {error}")))
+        let step = self.register(EntryKind::Signal, name, Request::Receive { inbox_name });
+        let step_id = step.get_step_id();
+        let payload: Box<RawValue> = step.wait().await?;
+        serde_json::from_str(payload.get()).map_err(|error| {
+            self.shared.operations.lock().rejected_signals.insert(step_id);
+            Error::new(format!("signal {name:?} has an invalid payload: {error}"))
+        })
     }
 
     /// Like [`Context::wait_for_signal`], but returns `None` after `timeout`. A later signal stays buffered.

@@ -98,6 +98,13 @@ impl Defect {
     }
 }
 
+/// Whether the `reason` of a pause says that the code differs from the one that wrote the journal or accepted the input.
+/// A paused workflow stores only this text.
+pub fn is_code_mismatch(reason: &str) -> bool {
+    ["replay mismatch ", "marker ", "invalid workflow input: "].iter().any(|prefix| reason.starts_with(prefix))
+        || (reason.contains(": recorded value is not a valid ") && !reason.contains("panicked: "))
+}
+
 pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Result<Outcome, Defect> {
     let json = serde_json::to_string(value).map_err(|error| Defect(format!("value is not serializable: {error}")))?;
     Ok(match json.len() {

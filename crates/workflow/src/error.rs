@@ -10,7 +10,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// A failure of application code. Failures of the engine are retried and never take this form.
 ///
-/// `?` converts any [`std::error::Error`] and keeps its message.
+/// `?` converts any [`std::error::Error`], boxed or not, and `anyhow::Error`. The message includes the causes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Error {
     kind: ErrorKind,
@@ -100,8 +100,17 @@ impl fmt::Display for Error {
     }
 }
 
-impl<E: std::error::Error> From<E> for Error {
+impl<'a, E: Into<Box<dyn std::error::Error + 'a>>> From<E> for Error {
     fn from(error: E) -> Self {
-        Self::new(error.to_string())
+        let error = error.into();
+        let mut message = error.to_string();
+        let causes = std::iter::successors(error.source(), |cause| cause.source());
+        // SQLite's result code adds nothing to its message, and many errors already print their cause.
+        for cause in causes.filter(|cause| !cause.is::<rusqlite::ffi::Error>()).map(ToString::to_string) {
+            if !message.contains(&cause) {
+                message = format!("{message}: {cause}");
+            }
+        }
+        Self::new(message)
     }
 }

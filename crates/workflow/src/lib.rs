@@ -8,6 +8,7 @@ mod context;
 mod engine_state;
 mod entry;
 mod error;
+mod events;
 mod instance;
 mod message;
 mod operations;
@@ -34,7 +35,7 @@ pub use requests::{PageRange, SessionWorkflows};
 pub use run::{Attempt, RetryPolicy};
 pub use runtime::{Peer, Runtime};
 pub use schedule::Schedule;
-pub use status::{JournalEntry, Status, WorkflowInfo};
+pub use status::{JournalEntry, Status, Wait, WaitKind, WorkflowInfo};
 pub use status::{JournalPage, WorkflowPage};
 
 const MAX_NAME_BYTES: usize = 256;

@@ -8,11 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::task::Waker;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Error;
 use super::entry::{Defect, EntryKind, Outcome, StepId};
 use super::message::OutgoingMessage;
+use super::status::{Wait, WaitKind};
+
+/// For each queue, so that a wide fan-out does not enlarge the workflow's row.
+const MAX_LISTED_WAIT_COUNT: usize = 4;
 
 pub type OperationId = u64;
 
@@ -28,6 +32,7 @@ pub enum Request {
     /// Permit an attempt, once everything before it is durable.
     StartAttempt {
         not_before_ms: u64,
+        last_error: Option<Error>,
     },
     /// Nothing: the attempt is in progress and turns into `Record` when it ends.
     Attempt,
@@ -72,7 +77,8 @@ pub struct ActiveTransaction {
 
 #[derive(Default)]
 pub struct Operations {
-    next_id: OperationId,
+    pub next_id: OperationId,
+    pub last_completed_id: OperationId,
     occurrence_counts: FxHashMap<(EntryKind, Arc<str>), u32>,
     pending: BTreeMap<OperationId, Operation>,
     ids_by_step: FxHashMap<StepId, OperationId>,
@@ -86,6 +92,8 @@ pub struct Operations {
     /// The latest deadline of an expired timer. The workflow's time is never earlier, even if the owner's clock is set
     /// back or a new owner's is behind. Replay restores it.
     pub min_time_ms: u64,
+    /// The signals whose payload did not decode.
+    pub rejected_signals: FxHashSet<StepId>,
     pub exit: Option<Exit>,
 }
 
@@ -96,7 +104,7 @@ impl Operation {
             Request::Record(..) => (Queue::Record, 0, id),
             Request::Transact => (Queue::Transact, 0, id),
             Request::Sleep { until_ms } => (Queue::Sleep, until_ms, id),
-            Request::StartAttempt { not_before_ms } => (Queue::StartAttempt, not_before_ms, id),
+            Request::StartAttempt { not_before_ms, .. } => (Queue::StartAttempt, not_before_ms, id),
             Request::Attempt => (Queue::Attempt, 0, id),
             Request::Receive { .. } => (Queue::Receive, 0, id),
         }
@@ -158,6 +166,26 @@ impl Operations {
         self.list_queue(queue).next().filter(|&(due_ms, _)| due_ms <= now_ms).map(|(_, id)| id)
     }
 
+    /// What the function waits for, and the last error of the `run` step that is retried next.
+    pub fn describe_waits(&self) -> (Vec<Wait>, Option<String>) {
+        let (mut waits, mut error) = (Vec::new(), None);
+        let queues = [Queue::StartAttempt, Queue::Receive, Queue::Sleep].into_iter();
+        let ids = queues.flat_map(|queue| self.list_queue(queue).take(MAX_LISTED_WAIT_COUNT));
+        for Operation { step, request, .. } in ids.filter_map(|(_, id)| self.get(id)) {
+            let kind = match request {
+                Request::StartAttempt { last_error, .. } => {
+                    error = error.or(last_error.as_ref());
+                    WaitKind::Retry
+                }
+                Request::Sleep { .. } => WaitKind::Timer,
+                _ if step.kind == EntryKind::Reply => WaitKind::Call,
+                _ => WaitKind::Signal,
+            };
+            waits.push(Wait { kind, name: step.name.to_string() });
+        }
+        (waits, error.map(Error::to_string))
+    }
+
     pub fn has_queued_operations(&self) -> bool {
         !self.queues.is_empty()
     }
@@ -198,6 +226,7 @@ impl Operations {
                 self.min_time_ms = self.min_time_ms.max(*until_ms);
             }
             self.completed.insert(id, outcome);
+            self.last_completed_id = id;
             operation.wake();
         }
     }

@@ -1,6 +1,7 @@
 //! Clients' requests about workflows. The engine may serve a request again after a failover, so each one is idempotent.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use quirelog_engine::BoundSession;
@@ -12,11 +13,11 @@ use super::context::convert_to_ms;
 use super::entry::MAX_VALUE_BYTES;
 use super::message::{MAX_PAYLOAD_BYTES, format_signal_inbox_name};
 use super::request_hash::hash_request;
-use super::runtime::{Runtime, Task, WorkflowSession, wake_task};
+use super::runtime::{Runtime, Task, WorkflowSession, plan_retry, wake_task};
 use super::status::{JournalPage, WorkflowPage};
 use super::tables::lifecycle::{self, Cancellation, NewWorkflow, WorkflowRow};
-use super::tables::{self, inbox, listing};
-use super::{Status, WorkflowInfo, check_name};
+use super::tables::{self, inbox, journal, listing};
+use super::{Status, WorkflowInfo, check_name, events};
 
 const MAX_WAIT: Duration = Duration::from_secs(600);
 const MAX_BUFFERED_SIGNAL_COUNT: u32 = 10_000;
@@ -71,6 +72,7 @@ impl SessionWorkflows<'_> {
             )),
         };
         let session = self.open_session(true).await?;
+        let is_started = AtomicBool::new(false);
         let write = self.write(&session, |step, tasks| {
             let db = step.engine();
             tables::ensure_tables(db)?;
@@ -84,9 +86,13 @@ impl SessionWorkflows<'_> {
             tasks.extend(lifecycle::insert_workflow(db, &workflow, step.now_ms())?);
             let key = find_workflow(db, id)?.key;
             step.append_journal("workflow_start", id)?;
+            is_started.store(true, Ordering::Relaxed);
             Ok(key)
         });
         let workflow = write.await?;
+        if is_started.into_inner() {
+            events::report_start(session.id(), id, name);
+        }
         let workflow = self.wait_for_workflow(&session, workflow, wait_timeout).await;
         workflow.map_err(|error| error.with_outcome(Outcome::Unknown))
     }
@@ -131,11 +137,17 @@ impl SessionWorkflows<'_> {
         }
     }
 
-    pub async fn list_workflows(&self, status: Option<Status>, range: PageRange<'_>) -> Result<WorkflowPage> {
+    /// An empty `name` matches all.
+    pub async fn list_workflows(
+        &self,
+        status: Option<Status>,
+        name: &str,
+        range: PageRange<'_>,
+    ) -> Result<WorkflowPage> {
         let (after_key, limit) = range.parse()?;
         let session = self.open_session(false).await?;
         let read = session.read(|step| match tables::has_tables(step.engine())? {
-            true => listing::list_workflows(step.engine(), status, after_key, limit),
+            true => listing::list_workflows(step.engine(), status, name, after_key, limit),
             false => Ok(WorkflowPage { workflows: Vec::new(), next_cursor: None }),
         });
         read.await?.wait().await?
@@ -192,6 +204,7 @@ impl SessionWorkflows<'_> {
         let retention_ms = convert_to_ms(self.runtime.engine.config.limits.retention);
         // After `continue_as_new` the row no longer shows the cancellation, so only the key identifies a repeat.
         let request_hash = hash_request(&[id], &force.to_string())?;
+        let is_ended = AtomicBool::new(false);
         let session = self.open_session(false).await?;
         let write = self.write(&session, |step, tasks| {
             let is_repeat = step.find_keyed_step(idempotency_key, request_hash)?.is_some();
@@ -208,11 +221,15 @@ impl SessionWorkflows<'_> {
                 tasks.extend(row.cancel_by_force(step, retention_ms)?);
                 tasks.extend(row.release_successor(db, now_ms)?);
                 tasks.push(Task::Execute(row.key));
+                is_ended.store(true, Ordering::Relaxed);
             }
             step.append_keyed_journal("workflow_cancel", idempotency_key, request_hash, &[])?;
             Ok(row.key)
         });
         let (key, workflow) = write.await?;
+        if is_ended.into_inner() {
+            events::report_finish(session.id(), id, Some(&crate::Error::cancelled()));
+        }
         session.workflows().notify_watchers(key);
         let workflow = self.wait_for_workflow(&session, (key, workflow), wait_timeout).await;
         workflow.map_err(|error| error.with_outcome(Outcome::Unknown))
@@ -222,6 +239,11 @@ impl SessionWorkflows<'_> {
         let session = self.open_session(false).await?;
         let write = self.write(&session, |step, tasks| {
             let row = find_workflow(step.engine(), id)?;
+            if row.status == Status::Failed {
+                return Err(Error::invalid_request(format!(
+                    "workflow {id:?} has failed and is not paused; use retry to continue it from the step that failed"
+                )));
+            }
             if row.status == Status::Paused || row.deferred_at_ms.is_some() {
                 row.mark_running(step.engine(), step.now_ms())?;
                 tasks.push(Task::Execute(row.key));
@@ -229,6 +251,43 @@ impl SessionWorkflows<'_> {
             Ok(row.key)
         });
         Ok(write.await?.1)
+    }
+
+    /// Continues a failed workflow from the step that failed, once for each `idempotency_key`.
+    pub async fn retry_workflow(
+        &self,
+        id: &str,
+        idempotency_key: &str,
+        wait_timeout: Duration,
+    ) -> Result<WorkflowInfo> {
+        let request_hash = hash_request(&[id], r#""retry""#)?;
+        let session = self.open_session(false).await?;
+        // A plan is valid only for the failure that it was made for. Two concurrent retries could otherwise both apply.
+        let retry_guard = session.workflows().retry_lock.lock().await;
+        let read = session.read(|step| match step.find_keyed_step(idempotency_key, request_hash)? {
+            Some(_) => Ok(None),
+            None => find_retryable_workflow(step, id).map(Some),
+        });
+        let plan = match read.await?.wait().await?? {
+            Some(row) => Some((row.key, plan_retry(self.runtime, &session, &row).await?)),
+            None => None,
+        };
+        let write = self.write(&session, |step, tasks| {
+            let Some((key, removed_indexes)) = &plan else { return Ok(find_workflow(step.engine(), id)?.key) };
+            let row = find_retryable_workflow(step, id)?;
+            if row.key != *key {
+                return Err(Error::not_found(format!("workflow {id:?} was pruned during the retry")));
+            }
+            journal::remove_entries(step.engine(), row.journal_key, removed_indexes)?;
+            row.mark_running(step.engine(), step.now_ms())?;
+            tasks.push(Task::Execute(row.key));
+            step.append_keyed_journal("workflow_retry", idempotency_key, request_hash, &[])?;
+            Ok(row.key)
+        });
+        let workflow = write.await?;
+        drop(retry_guard);
+        let workflow = self.wait_for_workflow(&session, workflow, wait_timeout).await;
+        workflow.map_err(|error| error.with_outcome(Outcome::Unknown))
     }
 
     /// Commits `body`, which returns a workflow's key and collects tasks to wake. The tasks start before the commit
@@ -256,6 +315,22 @@ impl SessionWorkflows<'_> {
 fn find_workflow(db: &Connection, id: &str) -> Result<WorkflowRow> {
     let row = if tables::has_tables(db)? { lifecycle::find_by_id(db, id)? } else { None };
     row.ok_or_else(|| Error::not_found(format!("workflow {id:?} does not exist")))
+}
+
+fn find_retryable_workflow(step: &Step<'_>, id: &str) -> Result<WorkflowRow> {
+    let row = find_workflow(step.engine(), id)?;
+    let reason = match row.status {
+        Status::Failed if row.wake_at_ms.is_some_and(|expiry_ms| expiry_ms <= step.read_time().latest_ms()) => {
+            "its retention has ended".into()
+        }
+        Status::Failed if lifecycle::has_caller(step.engine(), row.key)? => {
+            "its error was returned to the workflow that called it, which may have compensated".into()
+        }
+        Status::Failed => return Ok(row),
+        Status::Paused => "it is paused, not failed; use resume".into(),
+        status => format!("it is {status}, not failed"),
+    };
+    Err(Error::invalid_request(format!("workflow {id:?} cannot be retried, because {reason}")))
 }
 
 fn check_size(description: &str, json: &str, limit_bytes: usize) -> Result<()> {

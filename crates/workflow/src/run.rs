@@ -95,9 +95,9 @@ impl Context {
     {
         let idempotency_key = self.record(EntryKind::RunKey, name, quirelog_random::draw_uuid().to_string()).await;
         let mut attempt = Attempt { idempotency_key: idempotency_key.into(), number: 1 };
-        let mut not_before_ms = 0;
+        let mut request = Request::StartAttempt { not_before_ms: 0, last_error: None };
         loop {
-            let step = self.register(EntryKind::Run, name, Request::StartAttempt { not_before_ms });
+            let step = self.register(EntryKind::Run, name, request);
             let result = step.wait_for_attempt(async {
                 let call = run_attempt(policy.attempt_timeout, || body(attempt.clone()));
                 let result = run_with_timeout(policy.attempt_timeout, call).await;
@@ -110,7 +110,9 @@ impl Context {
                 }))
             });
             match result.await {
-                Err(Error { retry_at_ms: Some(retry_at_ms), .. }) => not_before_ms = retry_at_ms,
+                Err(error @ Error { retry_at_ms: Some(not_before_ms), .. }) => {
+                    request = Request::StartAttempt { not_before_ms, last_error: Some(error) }
+                }
                 result => return result,
             }
             attempt.number += 1;

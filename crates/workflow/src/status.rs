@@ -44,6 +44,34 @@ impl fmt::Display for Status {
     }
 }
 
+/// An event that a workflow cannot continue without.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+pub struct Wait {
+    /// The kind of event.
+    pub kind: WaitKind,
+    /// The name of the step or signal, of the called workflow, or else of this workflow.
+    pub name: String,
+}
+
+/// The kind of event that a workflow waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum WaitKind {
+    /// The expiry of a timer.
+    Timer,
+    /// A signal.
+    Signal,
+    /// The next attempt of a `run` step. The workflow's `error` is that of the last attempt.
+    Retry,
+    /// The result of a called workflow.
+    Call,
+    /// A process that has the workflow's code.
+    Code,
+    /// A workflow that the same session started earlier with `send` or `call`.
+    Predecessor,
+}
+
 /// The state of one workflow.
 #[derive(Clone, Debug, Serialize, Deserialize, schemars::JsonSchema)]
 pub struct WorkflowInfo {
@@ -55,8 +83,10 @@ pub struct WorkflowInfo {
     pub status: Status,
     /// The JSON output of a completed workflow. Lists leave it out.
     pub output: Option<Box<RawValue>>,
-    /// Why it failed, paused, or cannot run.
+    /// Why it failed, paused, cannot run, or waits for a retry.
     pub error: Option<String>,
+    /// What it waits for, with at most four entries for each of retries, timers, and signals or calls.
+    pub waiting_for: Vec<Wait>,
     /// Whether a client has asked to cancel it.
     pub is_cancel_requested: bool,
     /// When it was started.

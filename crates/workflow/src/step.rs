@@ -30,6 +30,10 @@ impl<'a> PendingStep<'a> {
         Self { operations, id, step }
     }
 
+    pub fn get_step_id(&self) -> StepId {
+        self.step.clone()
+    }
+
     /// Waits for an operation that the executor completes by itself.
     pub async fn wait<T: DeserializeOwned>(self) -> Result<T> {
         let poll_outcome = |context: &mut std::task::Context<'_>| {

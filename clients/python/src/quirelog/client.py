@@ -4,9 +4,9 @@ import secrets
 import ssl
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, Self
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import httpx
 
@@ -78,6 +78,11 @@ class Session:
         path = f"/workflows/{encode_id(workflow_id)}/resume"
         return decode_workflow(self._send_request("POST", path, key=generate_key()))
 
+    def retry_workflow(self, workflow_id: str) -> Workflow:
+        """Continues a failed workflow from the step that failed."""
+        path = f"/workflows/{encode_id(workflow_id)}/retry"
+        return decode_workflow(self._send_request("POST", path, key=generate_key()))
+
     def _send_request(self, method: str, path: str, body: Any = None, key: str | None = None, wait_s: float = 0) -> Any:
         return self._transport.send_request(method, self.id, self._path + path, body, key, wait_s)
 
@@ -115,6 +120,15 @@ class Client:
     def get_slot_map(self) -> dict[str, Any]:
         """Returns the serving processes' `urls`, and in `owners` the index in `urls` of each slot's owner."""
         return dict(self._transport.send_request("GET", None, "/v1/slots"))
+
+    def search_workflows(self, *, status: str = "", name: str = "", prefix: str = "") -> Iterator[tuple[str, Workflow]]:
+        """Yields the matching workflows of all sessions whose id starts with `prefix`, each after its session's id."""
+        query = {key: value for key, value in {"status": status, "name": name, "prefix": prefix}.items() if value}
+        cursor = ""
+        while cursor is not None:
+            page = self._transport.send_request("GET", None, "/v1/workflows?" + urlencode({**query, "cursor": cursor}))
+            yield from ((workflow["session"], decode_workflow(workflow)) for workflow in page["workflows"])
+            cursor = page["next_cursor"]
 
     def close(self) -> None:
         self._http.close()

@@ -2,7 +2,7 @@
 
 import base64
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypeAlias
 
 SqlValue: TypeAlias = None | int | float | str | bytes
@@ -30,6 +30,7 @@ class Workflow:
     status: str
     output: Any
     error: Any
+    waiting_for: list[dict[str, str]] = field(default_factory=list)
 
 
 def encode_value(value: SqlValue) -> Any:
@@ -61,4 +62,5 @@ def decode_reply(body: dict[str, Any]) -> Reply:
 
 
 def decode_workflow(body: dict[str, Any]) -> Workflow:
-    return Workflow(body["id"], body["name"], body["status"], body.get("output"), body.get("error"))
+    waiting_for = body.get("waiting_for", [])
+    return Workflow(body["id"], body["name"], body["status"], body.get("output"), body.get("error"), waiting_for)

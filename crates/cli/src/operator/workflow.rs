@@ -1,8 +1,11 @@
 //! `quirelog workflow`.
 
+mod bulk;
+
 use std::time::Duration;
 
 use anyhow::Context;
+use bulk::{Action, Filter};
 use quirelog_client::{Client, Method, Request, encode_path_segment};
 use quirelog_process::{parse_duration, read_text_file};
 use serde_json::value::{RawValue, to_raw_value};
@@ -10,8 +13,10 @@ use serde_json::value::{RawValue, to_raw_value};
 use super::connection::{Connection, ListLimit};
 use super::output::{RawObject, run_with_spinner};
 
-const STATUS_FIELDS: &[&str] = &["id", "name", "status", "created_at", "wake_at", "output", "error"];
-const LIST_FIELDS: &[&str] = &["id", "name", "status", "created_at", "wake_at", "error"];
+const STATUS_FIELDS: &[&str] = &["id", "name", "status", "created_at", "waiting_for", "wake_at", "output", "error"];
+const LIST_FIELDS: &[&str] = &["id", "name", "status", "created_at", "waiting_for", "wake_at", "error"];
+const SEARCH_FIELDS: &[&str] = &["session", "id", "name", "status", "waiting_for", "wake_at", "error"];
+const STATUSES: [&str; 6] = ["running", "waiting", "paused", "completed", "failed", "cancelled"];
 const JOURNAL_FIELDS: &[&str] = &["index", "name", "kind", "committed_at", "output", "error"];
 
 #[derive(clap::Args)]
@@ -45,8 +50,17 @@ pub enum WorkflowCommand {
     /// List a session's workflows
     List {
         session: String,
-        #[arg(long, value_parser = ["running", "waiting", "paused", "completed", "failed", "cancelled"])]
+        #[arg(long, value_parser = STATUSES)]
         status: Option<String>,
+        #[command(flatten)]
+        limit: ListLimit,
+    },
+    /// Find workflows across all sessions
+    Search {
+        #[arg(long, value_parser = STATUSES)]
+        status: Option<String>,
+        #[command(flatten)]
+        filter: Filter,
         #[command(flatten)]
         limit: ListLimit,
     },
@@ -86,6 +100,27 @@ pub enum WorkflowCommand {
     },
     /// Run a paused workflow again
     Resume(WorkflowReference),
+    /// Continue a failed workflow from the step that failed
+    Retry {
+        #[command(flatten)]
+        workflow: WorkflowReference,
+        #[command(flatten)]
+        wait: WaitOption,
+    },
+    /// Retry every failed workflow that matches
+    RetryAll(Filter),
+    /// Resume every paused workflow that matches
+    ResumeAll(Filter),
+    /// Cancel every workflow that matches
+    CancelAll {
+        #[arg(long, value_parser = ["running", "waiting", "paused"])]
+        status: String,
+        #[command(flatten)]
+        filter: Filter,
+        /// End them at once, without running any more of their code
+        #[arg(long)]
+        force: bool,
+    },
 }
 
 pub async fn run_command(command: WorkflowCommand, connection: &Connection) -> anyhow::Result<()> {
@@ -95,6 +130,20 @@ pub async fn run_command(command: WorkflowCommand, connection: &Connection) -> a
             let filter = status.map(|status| format!("?status={status}")).unwrap_or_default();
             let request = client.session(session).build_request(Method::GET, &format!("/workflows{filter}"))?;
             return output.print_items(&connection.fetch_items(request, "workflows", limit).await?, LIST_FIELDS);
+        }
+        WorkflowCommand::Search { status, filter, limit } => {
+            let request = filter.with_status(status).build_request();
+            let workflows = run_with_spinner("searching", connection.fetch_items(request, "workflows", limit)).await?;
+            return output.print_items(&workflows, SEARCH_FIELDS);
+        }
+        WorkflowCommand::RetryAll(filter) => {
+            return bulk::apply_action(connection, Action::Retry, "failed", filter).await;
+        }
+        WorkflowCommand::ResumeAll(filter) => {
+            return bulk::apply_action(connection, Action::Resume, "paused", filter).await;
+        }
+        WorkflowCommand::CancelAll { status, filter, force } => {
+            return bulk::apply_action(connection, Action::Cancel { force }, &status, filter).await;
         }
         WorkflowCommand::Journal { workflow, limit } => {
             let request = workflow.build_request(client, Method::GET, "/journal")?;
@@ -114,6 +163,9 @@ pub async fn run_command(command: WorkflowCommand, connection: &Connection) -> a
             workflow.build_request(client, Method::POST, &format!("/cancel?force={force}"))?
         }
         WorkflowCommand::Resume(workflow) => workflow.build_request(client, Method::POST, "/resume")?,
+        WorkflowCommand::Retry { workflow, wait } => wait.apply_to(
+            workflow.build_request(client, Method::POST, "/retry")?.with_key(&uuid::Uuid::now_v7().to_string()),
+        ),
     };
     output.print_object(
         &run_with_spinner("waiting for the workflow", client.call::<RawObject>(request)).await?,

@@ -25,3 +25,27 @@ async fn workflows_are_started_signalled_and_cancelled() {
     let list = cli.expect_text(&["workflow", "list", "books", "--status", "cancelled"]);
     assert!(list.contains("\nsecond sql_script cancelled") && !list.contains("first"), "{list}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workflows_that_match_a_search_are_retried_and_cancelled() {
+    let (_cluster, cli) = start_cluster(1).await;
+    let script = json!({"steps": [{"statements": [{"sql": "SELECT * FROM late"}]}, {"signal": "go"}]}).to_string();
+    for session in ["a/1", "a/2", "b/1"] {
+        cli.expect_text(&["workflow", "start", session, "w", "sql_script", &script, "--wait", "1m"]);
+        cli.expect_text(&["sql", session, "CREATE TABLE late(n)"]);
+    }
+    let list_sessions = |status| {
+        let workflows = cli.expect_json(&["workflow", "search", "--status", status]);
+        workflows.as_array().unwrap().iter().map(|workflow| workflow["session"].clone()).collect::<Vec<_>>()
+    };
+    assert_eq!(list_sessions("failed"), ["a/1", "a/2", "b/1"]);
+    cli.expect_error(&["workflow", "resume", "a/1", "w"], "use retry");
+    assert_eq!(cli.expect_json(&["workflow", "retry-all", "--name", "other"])["accepted_count"], 0);
+    assert_eq!(cli.expect_json(&["workflow", "retry-all", "--prefix", "a/"])["accepted_count"], 2);
+    assert_eq!(list_sessions("failed"), ["b/1"]);
+    cli.expect_text(&["workflow", "retry", "b/1", "w"]);
+    quirelog_testkit::wait_until("all wait", async || (list_sessions("waiting").len() == 3).then_some(())).await;
+    assert_eq!(cli.expect_json(&["workflow", "resume-all"])["accepted_count"], 0);
+    cli.expect_text(&["workflow", "cancel-all", "--status", "waiting", "--prefix", "a/", "--force"]);
+    assert_eq!(list_sessions("cancelled"), ["a/1", "a/2"]);
+}

@@ -226,7 +226,8 @@ impl Engine {
         }
     }
 
-    fn spawn_task<F>(self: &Arc<Self>, runtime: &Handle, create_task: impl FnOnce(Arc<Self>) -> F)
+    /// Runs a background task until the engine stops. If it panics, the process aborts.
+    pub fn spawn_task<F>(self: &Arc<Self>, runtime: &Handle, create_task: impl FnOnce(Arc<Self>) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {

@@ -14,6 +14,7 @@ use crate::sessions::{ListQuery, MoveOptions};
 use crate::slot_map::{SlotMap, SlotMapQuery};
 use crate::snapshots::SnapshotOptions;
 use crate::transactions::JournalQuery;
+use crate::workflow_search::{SearchPage, SearchQuery};
 use crate::workflows::{Parameters as RouteParameters, StartBody};
 
 type SchemaBuilder = fn(&mut SchemaGenerator) -> Schema;
@@ -123,7 +124,7 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::ListSessions => define_operation("List sessions in id order", STATUSES)
             .with_query::<ListQuery>(&["prefix", "cursor", "limit", "workflows"]),
         Route::ListWorkflows => define_operation("List the session's workflows", refer_to::<WorkflowPage>())
-            .with_query::<RouteParameters>(&["status", "cursor", "limit"]),
+            .with_query::<RouteParameters>(&["status", "cursor", "limit", "name"]),
         Route::StartWorkflow => define_operation("Start a workflow, once per id", WORKFLOW)
             .with_body::<StartBody>().with_query::<RouteParameters>(&["wait_ms"]),
         Route::GetWorkflow => define_operation("Get a workflow", WORKFLOW)
@@ -135,6 +136,10 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::CancelWorkflow => define_operation("Cancel a workflow", WORKFLOW).with_key()
             .with_query::<RouteParameters>(&["force", "wait_ms"]),
         Route::ResumeWorkflow => define_operation("Resume a paused workflow", WORKFLOW),
+        Route::RetryWorkflow => define_operation("Continue a failed workflow from the step that failed", WORKFLOW)
+            .with_key().with_query::<RouteParameters>(&["wait_ms"]),
+        Route::SearchWorkflows => define_operation("Find workflows across sessions", refer_to::<SearchPage>())
+            .with_query::<SearchQuery>(&["status", "name", "prefix", "cursor", "limit"]),
         Route::GetSlotMap => define_operation("Get the owner of each slot", refer_to::<SlotMap>())
             .with_query::<SlotMapQuery>(&["known_version"]),
         Route::GetCluster => define_operation("Get the nodes and the use of both tiers", USAGE),

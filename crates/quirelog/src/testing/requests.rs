@@ -113,6 +113,11 @@ impl TestEngine {
         self.call_route(session, "POST", &["workflows", id, "resume"], String::new()).await
     }
 
+    /// Continues a failed workflow from the step that failed.
+    pub async fn retry_workflow(&mut self, session: &str, id: &str) -> Result<WorkflowInfo> {
+        self.call_route(session, "POST", &["workflows", id, "retry"], String::new()).await
+    }
+
     /// Runs until idle, and returns the workflow's state.
     pub async fn get_workflow(&mut self, session: &str, id: &str) -> Result<WorkflowInfo> {
         self.run_until_idle().await?;

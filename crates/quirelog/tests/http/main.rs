@@ -18,4 +18,5 @@ mod slow_clients;
 mod snapshots;
 mod stuck_code;
 mod transactions;
+mod workflow_search;
 mod workflows;

@@ -45,6 +45,7 @@ const SESSION_ROUTES: &[Route] = &[
     ("GET", "/workflows/w/journal", "", Scope::Read, 200),
     ("POST", "/workflows/w/signals/query", "1", Scope::Write, 200),
     ("POST", "/%77orkflows/w/resume", "", Scope::Write, 200),
+    ("POST", "/workflows/w/retry", "", Scope::Write, 400),
     ("POST", "/workflows/w/cancel", "", Scope::Write, 200),
     ("POST", "/vacuum", "", Scope::Admin, 200),
     ("POST", "/verify", "", Scope::Admin, 200),
@@ -68,7 +69,7 @@ const CLUSTER_ROUTES: &[Route] = &[
     ("DELETE", "/v1/cluster/servers/absent", "", Scope::Admin, 404),
 ];
 
-const ANY_TOKEN_PATHS: [&str; 3] = ["/v1/sessions", "/v1/slots", "/openapi.json"];
+const ANY_TOKEN_PATHS: [&str; 4] = ["/v1/sessions", "/v1/workflows", "/v1/slots", "/openapi.json"];
 const PUBLIC_PATHS: [&str; 2] = ["/healthz", "/readyz"];
 
 const BOOKS: &str = "/v1/sessions/acme%2Fbooks";
@@ -343,4 +344,23 @@ async fn prefixed_token_cannot_restore_workflows_that_could_message_any_session(
         let request = cluster.build_request(0, "PUT", &format!("{BOOKS}/database?engine_state={engine_state}"), "");
         send_request(request.bearer_auth(token)).await.expect_error(status, code);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workflow_search_stays_within_the_prefix_of_the_token() {
+    let cluster = SecureCluster::start().await;
+    for path in [BOOKS, "/v1/sessions/aardvark", "/v1/sessions/other"] {
+        for id in ["first", "second"] {
+            cluster.send(&cluster.admin_token, "PUT", &format!("{path}/workflows/{id}"), START).await.expect_ok();
+        }
+    }
+    let (token, prefixed_token) = &cluster.tokens[0];
+    let search = async |token, query: &str| cluster.send(token, "GET", &format!("/v1/workflows?{query}"), "").await;
+    let page = search(prefixed_token, "").await.expect_ok();
+    let sessions: Vec<_> = page["workflows"].as_array().unwrap().iter().map(|found| &found["session"]).collect();
+    assert_eq!(sessions, ["acme/books"; 2]);
+    search(prefixed_token, "prefix=other").await.expect_error(403, "forbidden");
+    let foreign_cursor = search(token, "limit=1").await.expect_ok()["next_cursor"].take();
+    let query = format!("cursor={}", foreign_cursor.as_str().unwrap());
+    search(prefixed_token, &query).await.expect_error(400, "invalid_request");
 }

@@ -80,6 +80,28 @@ async fn change_without_a_marker_pauses_until_a_fix_is_resumed() {
 }
 
 #[tokio::test]
+async fn only_a_mismatch_resumes_by_itself_once_the_code_matches_again() -> Result<()> {
+    let panic = async |_: Context, (): ()| -> quirelog::Result<()> { panic!("in the first release") };
+    let mut engine = TestEngine::start(create_original_app().workflow("panic", panic)).await?;
+    engine.start_workflow(SESSION, "panicked", "panic", &()).await?;
+    engine.run_until_idle().await?;
+    sleep_through_deployment(&mut engine, App::new().workflow("main", close_with_unmarked_tax)).await?;
+    assert_eq!(engine.list_workflows(SESSION, Some(Status::Paused)).await?.len(), 2);
+
+    engine.deploy(create_original_app().workflow("panic", async |_: Context, (): ()| Ok(())));
+    let wait = async {
+        while get_status(&mut engine).await? != Status::Completed {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        anyhow::Ok(())
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait).await??;
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["accruals", "close"]);
+    assert_eq!(engine.get_workflow(SESSION, "panicked").await?.status, Status::Paused);
+    Ok(())
+}
+
+#[tokio::test]
 async fn every_kind_of_difference_pauses_with_its_cause() -> Result<()> {
     let change_result_type = async |context: Context, (): ()| context.transact("accruals", |_| Ok(String::new())).await;
     let await_foreign_future = |_: Context, (): ()| tokio::time::sleep(DAY).map(Ok);

@@ -19,6 +19,7 @@ use crate::message::{Binding, Message, MessageBatch, format_reply_inbox_name};
 use crate::tables::calls::{self, Call};
 use crate::tables::lifecycle::{self, NewWorkflow};
 use crate::tables::{self, inbox, outbox};
+use crate::{Status, events};
 
 pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &SessionId) -> Result<()> {
     loop {
@@ -118,20 +119,27 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
             step.remove_size_limit();
         }
         let db = step.engine();
-        let mut tasks = Vec::new();
+        let (mut tasks, mut accepted_messages) = (Vec::new(), Vec::new());
         if has_start || tables::has_tables(db)? {
             tables::ensure_tables(db)?;
             for (sequence, message) in &messages {
                 if outbox::accept_sequence(db, &batch.origin, *sequence)? {
                     tasks.extend(apply_message(step, &batch.origin, message)?);
+                    accepted_messages.push(message);
                 }
             }
             tables::update_summary(step)?;
         }
-        Ok::<_, Error>(tasks)
+        Ok::<_, Error>((tasks, accepted_messages))
     });
-    let (tasks, gate) = write.await?.split();
-    tasks?.into_iter().for_each(|task| wake_task(runtime, &session, task));
+    let (result, gate) = write.await?.split();
+    let (tasks, accepted_messages) = result?;
+    for message in accepted_messages {
+        if let Message::Start { workflow_id, name, .. } = message {
+            events::report_start(target, workflow_id, name);
+        }
+    }
+    tasks.into_iter().for_each(|task| wake_task(runtime, &session, task));
     gate.wait().await
 }
 
@@ -157,7 +165,9 @@ fn apply_message(step: &Step<'_>, origin: &str, message: &Message) -> Result<Opt
 }
 
 fn store_reply(db: &Connection, key: i64, callee_id: &str, outcome: &Outcome, now_ms: u64) -> Result<Option<Task>> {
-    let caller = lifecycle::find_by_key(db, key)?.filter(|row| !row.status.is_finished());
+    // A failed caller may be retried.
+    let caller =
+        lifecycle::find_by_key(db, key)?.filter(|row| !row.status.is_finished() || row.status == Status::Failed);
     let Some(caller) = caller else { return Ok(None) };
     inbox::insert_row(db, key, &format_reply_inbox_name(callee_id), outcome)?;
     caller.wake(db, now_ms)

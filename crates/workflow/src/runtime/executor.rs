@@ -12,13 +12,13 @@ use tokio::sync::Notify;
 use super::loader::load_workflow;
 use super::writer::{Transaction, Writer};
 use super::{Runtime, Task, WorkflowSession, take_notification};
-use crate::EntryKind;
 use crate::context::convert_to_ms;
 use crate::entry::{Defect, Entry, StepId};
 use crate::instance::Instance;
 use crate::message::OutgoingMessage;
 use crate::operations::{Exit, Operation, OperationId, Queue, Request};
 use crate::tables::{inbox, journal};
+use crate::{EntryKind, events};
 
 /// A waiting workflow stays in memory this long for each journal entry. Replaying an entry takes about a thousandth
 /// of that, which bounds replay's share of elapsed time however long the journal grows. See journal/workflow-eviction.md.
@@ -238,6 +238,7 @@ impl Executor<'_> {
         let has_attempts = starts_attempts || self.has_operation(Queue::Attempt);
         let is_busy = self.has_operation(Queue::Transact) || wake_at_ms.is_some_and(|deadline| deadline <= now_ms);
         let is_cancellable = self.instance.is_cancellable();
+        let (waits, last_error) = self.instance.lock_operations().describe_waits();
         let write = self.writer.write(|transaction| {
             if let Some(entry) = transaction.take_cancellation(is_cancellable)? {
                 return Ok(Some(entry));
@@ -248,7 +249,12 @@ impl Executor<'_> {
             if has_attempts || is_busy {
                 transaction.mark_running()?;
             } else {
-                transaction.row.mark_waiting(transaction.get_connection(), wake_at_ms)?;
+                transaction.row.mark_waiting(
+                    transaction.get_connection(),
+                    wake_at_ms,
+                    &waits,
+                    last_error.as_deref(),
+                )?;
                 transaction.is_summary_stale = true;
             }
             if has_attempts || !is_busy {
@@ -334,12 +340,15 @@ impl Executor<'_> {
             transaction.is_summary_stale = true;
             transaction.release_successor()
         });
-        write.await.0?;
-        self.session.workflows().notify_watchers(self.key);
-        if let Exit::Paused(Defect(reason)) = exit {
-            metrics::counter!("quirelog_workflow_pauses_total").increment(1);
-            tracing::warn!(session = %self.session.id(), workflow_id = self.instance.get_workflow_id(), reason, "workflow paused");
+        if write.await.0?.is_some() {
+            let (session, id) = (self.session.id(), self.instance.get_workflow_id());
+            match exit {
+                Exit::Returned(outcome) => events::report_finish(session, id, outcome.as_ref().err()),
+                Exit::Paused(Defect(reason)) => events::report_pause(session, id, reason),
+                Exit::ContinuedAsNew { .. } => {}
+            }
         }
+        self.session.workflows().notify_watchers(self.key);
         Ok(STOP)
     }
 }

@@ -80,7 +80,7 @@ impl HangGuard {
             tables::update_summary(step)
         });
         write.await?.wait().await??;
-        metrics::counter!("quirelog_workflow_pauses_total").increment(1);
+        crate::events::report_pause(session.id(), &self.workflow_id, reason);
         session.workflows().notify_watchers(self.key);
         Ok(())
     }

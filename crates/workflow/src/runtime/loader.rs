@@ -11,10 +11,11 @@ use crate::Context;
 use crate::context::SharedContext;
 use crate::instance::Instance;
 use crate::operations::Exit;
-use crate::tables::lifecycle::{self, Cancellation};
+use crate::registry::Definition;
+use crate::tables::lifecycle::{self, Cancellation, Source};
 use crate::tables::{self, journal};
 
-const PAGE_ENTRY_COUNT: u32 = 256;
+pub const PAGE_ENTRY_COUNT: u32 = 256;
 const MIN_DEFERRAL_MS: u64 = 1_000;
 const MAX_DEFERRAL_MS: u64 = 60_000;
 
@@ -69,22 +70,11 @@ async fn replay_workflow(
         return Ok(Ok(None));
     };
     let Some(definition) = runtime.registry.get_definition(&source.name) else {
-        let reason =
-            format!("workflow {:?} is not registered in serving process {}", source.name, runtime.engine.config.name);
-        return defer_workflow(session, key, &reason).await.map(|()| Ok(None));
+        return defer_workflow(session, key, &runtime.describe_missing_code(&source.name)).await.map(|()| Ok(None));
     };
 
-    let hang_guard = HangGuard::new(runtime, session, key, source.id.clone());
-    let shared = SharedContext {
-        session_id: session.id().clone(),
-        workflow_id: source.id,
-        workflow_key: key,
-        clock: runtime.engine.clock.clone(),
-        operations: Default::default(),
-    };
-    let context = Context { shared: Arc::new(shared) };
     let (input_bytes, mut entry_bytes) = (source.input.len(), 0);
-    let mut instance = (definition.start)(context, source.input, hang_guard);
+    let mut instance = start_instance(runtime, session, key, definition, source);
     let mut next_index = 0;
     'replay: while next_index < entry_count {
         if next_index > 0 {
@@ -121,6 +111,24 @@ async fn replay_workflow(
         entry_count,
         is_cancel_requested: row.cancellation == Cancellation::Requested,
     })))
+}
+
+pub fn start_instance(
+    runtime: &Arc<Runtime>,
+    session: &Arc<Session>,
+    key: i64,
+    definition: &Definition,
+    source: Source,
+) -> Box<dyn Instance> {
+    let hang_guard = HangGuard::new(runtime, session, key, source.id.clone());
+    let shared = SharedContext {
+        session_id: session.id().clone(),
+        workflow_id: source.id,
+        workflow_key: key,
+        clock: runtime.engine.clock.clone(),
+        operations: Default::default(),
+    };
+    (definition.start)(Context { shared: Arc::new(shared) }, source.input, hang_guard)
 }
 
 /// The delay equals the time since the first deferral, so it doubles with each one.

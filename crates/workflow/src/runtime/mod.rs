@@ -8,9 +8,12 @@
 mod binding;
 mod delivery;
 mod dispatcher;
+mod dry_run;
 mod executor;
 mod hang;
 mod loader;
+mod resumption;
+mod retry;
 mod writer;
 
 use std::panic::AssertUnwindSafe;
@@ -30,6 +33,7 @@ use quirelog_engine::session::Session;
 use quirelog_engine::{Engine, SessionWaker};
 use quirelog_format::SessionId;
 use quirelog_random::Backoff;
+pub use retry::plan_retry;
 use rustc_hash::FxHashMap;
 use tokio::sync::futures::OwnedNotified;
 use tokio::sync::{Notify, Semaphore};
@@ -60,6 +64,16 @@ pub struct Runtime {
 impl Runtime {
     pub fn new(engine: Arc<Engine>, registry: Arc<Registry>, peer: Weak<dyn Peer>) -> Self {
         Self { engine, registry, peer, hung_workflows: HungWorkflows::default() }
+    }
+
+    /// Starts the background work that concerns no single session. It ends when the engine stops.
+    pub fn spawn_tasks(self: &Arc<Self>) {
+        self.engine
+            .spawn_task(&tokio::runtime::Handle::current(), |_| resumption::resume_matching_workflows(self.clone()));
+    }
+
+    fn describe_missing_code(&self, name: &str) -> String {
+        format!("workflow {name:?} is not registered in serving process {}", self.engine.config.name)
     }
 
     /// Returns once `batch` is durable in `target`, which this process must own.
@@ -109,6 +123,8 @@ pub struct SessionState {
     transaction_permits: Semaphore,
     /// The running tasks by kind. A stored permit means that the task must read the tables again before it ends.
     tasks: Mutex<[FxHashMap<Task, Arc<Notify>>; 3]>,
+    /// Held from the planning of a retry to its commit.
+    pub(crate) retry_lock: tokio::sync::Mutex<()>,
     /// Whether a task was refused for lack of room.
     has_backlog: AtomicBool,
     /// By workflow key, with the number of watchers. Unlike a `watch` channel, `Notify` wakes them in a fixed order.
@@ -139,6 +155,7 @@ impl Default for SessionState {
         Self {
             transaction_permits: Semaphore::new(MAX_QUEUED_TRANSACTION_COUNT),
             tasks: Mutex::default(),
+            retry_lock: Default::default(),
             has_backlog: AtomicBool::new(false),
             watchers: Mutex::default(),
         }

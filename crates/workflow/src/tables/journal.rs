@@ -32,6 +32,28 @@ pub fn count_entries(db: &Connection, journal_key: i64) -> Result<u32> {
     super::query_value(db, sql, (compute_position(journal_key, 0), compute_position(journal_key, MAX_ENTRY_COUNT)))
 }
 
+pub fn count_bytes(db: &Connection, journal_key: i64) -> Result<usize> {
+    let sql = "SELECT total(octet_length(output)) FROM _quirelog_workflow_journal WHERE position BETWEEN ?1 AND ?2";
+    let range = (compute_position(journal_key, 0), compute_position(journal_key, MAX_ENTRY_COUNT));
+    super::query_value(db, sql, range).map(|size_bytes: f64| size_bytes as usize)
+}
+
+/// Deletes the entries at `indexes`, which are ascending, and moves the later ones down so that no gap remains.
+pub fn remove_entries(db: &Connection, journal_key: i64, indexes: &[u32]) -> Result<()> {
+    let mut removed_count = 0;
+    for index in indexes.first().copied().unwrap_or(u32::MAX)..count_entries(db, journal_key)? {
+        let position = compute_position(journal_key, index);
+        if indexes.binary_search(&index).is_ok() {
+            execute(db, "DELETE FROM _quirelog_workflow_journal WHERE position = ?1", [position])?;
+            removed_count += 1;
+        } else {
+            let sql = "UPDATE _quirelog_workflow_journal SET position = ?2 WHERE position = ?1";
+            execute(db, sql, (position, position - removed_count))?;
+        }
+    }
+    Ok(())
+}
+
 /// Returns at most `limit` entries, starting at `first_index`. It returns fewer if they are large.
 pub fn read_entries(db: &Connection, journal_key: i64, first_index: u32, limit: u32) -> Result<Vec<StoredEntry>> {
     let sql = "SELECT position & ?3, committed_at_ms, kind, name, occurrence, error, output \

@@ -8,7 +8,7 @@ use super::{Json, Millis, build_corruption_error, calls, execute, inbox, journal
 use crate::entry::Outcome;
 use crate::message::{Caller, MAX_PAYLOAD_BYTES, Message, OutgoingMessage};
 use crate::runtime::Task;
-use crate::{Error, Status};
+use crate::{Error, Status, Wait};
 
 /// Expiry times are rounded up to this fraction of the retention period, so that one wake-up prunes many workflows.
 const EXPIRY_BUCKET_COUNT: u64 = 45;
@@ -94,6 +94,17 @@ pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
     Ok(Source { id, name, input })
 }
 
+pub fn has_caller(db: &Connection, key: i64) -> Result<bool> {
+    query_value(db, "SELECT caller IS NOT NULL FROM _quirelog_workflows WHERE key = ?1", [key])
+}
+
+/// The key, name and reason of the first paused workflow after `after_key`.
+pub fn find_next_paused(db: &Connection, after_key: i64) -> Result<Option<(i64, String, String)>> {
+    let sql = "SELECT key, name, coalesce(error, '') FROM _quirelog_workflows \
+        WHERE status != 'completed' AND status = 'paused' AND key > ?1 ORDER BY key LIMIT 1";
+    Ok(db.prepare_cached(sql)?.query_row([after_key], |row| row.try_into()).optional()?)
+}
+
 /// The keys of at most `limit` active rows whose wake time has passed, oldest first.
 pub fn list_runnable(db: &Connection, now_ms: u64, limit: u32) -> Result<Vec<i64>> {
     list_due(db, true, now_ms, limit)
@@ -135,8 +146,8 @@ fn find_first_from_sender(db: &Connection, sender: &str) -> Result<Option<i64>> 
 
 impl WorkflowRow {
     fn set_status(&self, db: &Connection, status: Status, wake_at_ms: Option<u64>, error: Option<&str>) -> Result<()> {
-        let sql = "UPDATE _quirelog_workflows SET status = ?2, wake_at_ms = ?3, error = ?4, deferred_at_ms = NULL \
-            WHERE key = ?1";
+        let sql = "UPDATE _quirelog_workflows SET status = ?2, wake_at_ms = ?3, error = ?4, deferred_at_ms = NULL, \
+            output = NULL WHERE key = ?1";
         execute(db, sql, (self.key, status, wake_at_ms.map(Millis), error))?;
         let count_change = |counted| i64::from(status == counted) - i64::from(self.status == counted);
         let changes = (count_change(Status::Paused), count_change(Status::Failed));
@@ -164,8 +175,16 @@ impl WorkflowRow {
         Ok(self.status.is_active().then_some(Task::Execute(self.key)))
     }
 
-    pub fn mark_waiting(&self, db: &Connection, wake_at_ms: Option<u64>) -> Result<()> {
-        self.set_status(db, Status::Waiting, wake_at_ms, None)
+    /// A waiting workflow has no output, so that column holds `waits`.
+    pub fn mark_waiting(
+        &self,
+        db: &Connection,
+        wake_at_ms: Option<u64>,
+        waits: &[Wait],
+        error: Option<&str>,
+    ) -> Result<()> {
+        self.set_status(db, Status::Waiting, wake_at_ms, error)?;
+        execute(db, "UPDATE _quirelog_workflows SET output = ?2 WHERE key = ?1", (self.key, Json(waits))).map(drop)
     }
 
     pub fn mark_paused(&self, db: &Connection, reason: &str) -> Result<()> {
@@ -226,7 +245,10 @@ impl WorkflowRow {
         let (callee_id, caller): (String, Option<Json<Caller>>) =
             db.prepare_cached(sql)?.query_row([self.key], |row| row.try_into())?;
         execute(db, "UPDATE _quirelog_workflows SET output = ?2 WHERE key = ?1", (self.key, outcome.as_ref().ok()))?;
-        calls::delete_all(db, self.key)?;
+        // A retry may continue to wait for them.
+        if status != Status::Failed {
+            calls::delete_all(db, self.key)?;
+        }
 
         caller.map(|Json(caller)| enqueue_reply(step, caller, callee_id, reply)).transpose()
     }
@@ -294,12 +316,15 @@ pub fn prune_workflows(db: &Connection, keys: &[i64], mut row_budget: u32) -> Re
         row_budget -= journal::delete_entries(db, row.journal_key, row_budget)?;
         row_budget -= inbox::delete_rows(db, key, row_budget)?;
         if row_budget == 0 {
+            // A retry with part of the journal would repeat committed steps, so the row stays expired by any clock.
+            execute(db, "UPDATE _quirelog_workflows SET wake_at_ms = 0 WHERE key = ?1", [key])?;
             break;
         }
         row_budget -= 1;
         execute(db, "DELETE FROM _quirelog_workflows WHERE key = ?1", [key])?;
         execute(db, "DELETE FROM _quirelog_workflow_inputs WHERE key = ?1", [key])?;
         if row.status == Status::Failed {
+            calls::delete_all(db, key)?;
             execute(db, "UPDATE _quirelog_workflow_state SET failed_count = failed_count - 1", [])?;
         }
     }

@@ -7,13 +7,15 @@ use serde_json::value::RawValue;
 use super::{Json, Millis, build_corruption_error, journal, query_page};
 use crate::context::convert_to_timestamp;
 use crate::status::{JournalPage, WorkflowPage};
-use crate::{JournalEntry, Status, WorkflowInfo};
+use crate::{JournalEntry, Status, Wait, WaitKind, WorkflowInfo};
 
 macro_rules! select_info {
     ($output:literal, $condition:literal) => {
         concat!(
             "SELECT id, name, status, error, cancellation > 0, created_at_ms, wake_at_ms, key, ",
             $output,
+            // The index of statuses lacks these columns, so they are read only where they can be set.
+            ", CASE status WHEN 'waiting' THEN output END, CASE status WHEN 'waiting' THEN deferred_at_ms END",
             " FROM _quirelog_workflows WHERE ",
             $condition
         )
@@ -22,13 +24,21 @@ macro_rules! select_info {
 
 fn convert_row(row: &Row<'_>) -> rusqlite::Result<WorkflowInfo> {
     let status = row.get(2)?;
-    let wake_at = row.get::<_, Option<Millis>>(6)?.filter(|_| status == Status::Waiting);
+    let (wake_at, deferred_at): (Option<Millis>, Option<Millis>) = (row.get(6)?, row.get(10)?);
+    let waiting_for = match status {
+        Status::Running if wake_at.is_none() => vec![Wait { kind: WaitKind::Predecessor, name: row.get(1)? }],
+        _ if deferred_at.is_some() => vec![Wait { kind: WaitKind::Code, name: row.get(1)? }],
+        // The column is only informative, so a value that does not decode must not fail the request.
+        _ => row.get(9).map(|Json(waits)| waits).unwrap_or_default(),
+    };
+    let wake_at = wake_at.filter(|_| status == Status::Waiting);
     Ok(WorkflowInfo {
         id: row.get(0)?,
         name: row.get(1)?,
         status,
         output: row.get::<_, Option<Json<_>>>(8)?.map(|output| output.0),
         error: row.get(3)?,
+        waiting_for,
         is_cancel_requested: row.get(4)?,
         created_at: convert_to_timestamp(row.get::<_, Millis>(5)?.0),
         wake_at: wake_at.map(|time| convert_to_timestamp(time.0)),
@@ -36,24 +46,38 @@ fn convert_row(row: &Row<'_>) -> rusqlite::Result<WorkflowInfo> {
 }
 
 pub fn read_workflow(db: &Connection, key: i64) -> Result<WorkflowInfo> {
-    Ok(db.prepare_cached(select_info!("output", "key = ?1"))?.query_row([key], convert_row)?)
+    Ok(db
+        .prepare_cached(select_info!("CASE status WHEN 'completed' THEN output END", "key = ?1"))?
+        .query_row([key], convert_row)?)
 }
 
-/// Lists workflows in the order in which they were started.
-pub fn list_workflows(db: &Connection, status: Option<Status>, after_key: i64, limit: u32) -> Result<WorkflowPage> {
+/// Lists workflows in the order in which they were started. An empty `name` matches all.
+pub fn list_workflows(
+    db: &Connection,
+    status: Option<Status>,
+    name: &str,
+    after_key: i64,
+    limit: u32,
+) -> Result<WorkflowPage> {
     let sql = match status {
         // The literal conditions select the partial indexes.
         Some(Status::Completed) => {
-            select_info!("NULL", "status = 'completed' AND key > ?2 AND +id IS NOT NULL ORDER BY key LIMIT ?3")
+            select_info!(
+                "NULL",
+                "status = 'completed' AND key > ?2 AND +id IS NOT NULL AND ?4 IN ('', name) ORDER BY key LIMIT ?3"
+            )
         }
         Some(_) => select_info!(
             "NULL",
-            "status != 'completed' AND status = ?1 AND key > ?2 AND +id IS NOT NULL ORDER BY key LIMIT ?3"
+            "status != 'completed' AND status = ?1 AND key > ?2 AND +id IS NOT NULL AND ?4 IN ('', name) ORDER BY key LIMIT ?3"
         ),
-        None => select_info!("NULL", "?1 IS NULL AND key > ?2 AND +id IS NOT NULL ORDER BY key LIMIT ?3"),
+        None => select_info!(
+            "NULL",
+            "?1 IS NULL AND key > ?2 AND +id IS NOT NULL AND ?4 IN ('', name) ORDER BY key LIMIT ?3"
+        ),
     };
     let list_after =
-        |key: i64, limit| query_page(db, sql, (status, key, limit), |row| Ok((row.get(7)?, convert_row(row)?)));
+        |key: i64, limit| query_page(db, sql, (status, key, limit, name), |row| Ok((row.get(7)?, convert_row(row)?)));
     let rows: Vec<(i64, WorkflowInfo)> = list_after(after_key, limit)?;
     let next_cursor = match rows.last() {
         Some(&(last_key, _)) if !list_after(last_key, 1)?.is_empty() => Some(last_key.to_string()),

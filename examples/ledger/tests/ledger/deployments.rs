@@ -83,8 +83,7 @@ async fn invoice_that_sleeps_through_a_deployment_without_a_marker_pauses_until_
     assert_eq!((list_posted_steps(ledger, "old").await?, count_mails(&cluster, "old")), (json!("issue"), 0));
 
     deploy_release(&mut cluster, "tax_with_marker", PAYMENT_TERM).await?;
-    assert_eq!(ledger.get_workflow("old").await?.status, "paused");
-    ledger.resume_workflow("old").await?;
+    wait_for_status(ledger, "old", "completed").await;
     assert_eq!(ledger.wait_for_workflow("old", TIMEOUT).await?.output, json!({ "paid": { "reminder_count": 0 } }));
     assert_eq!(list_posted_steps(ledger, "old").await?, "issue record_payment");
     assert!(list_paused_sessions(&cluster).await?.is_empty());

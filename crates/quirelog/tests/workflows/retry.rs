@@ -1,0 +1,157 @@
+//! Continuing a failed workflow, and the text of its error.
+
+use anyhow::{Context as _, Result};
+use quirelog::testing::{TestEngine, TestRequest};
+use quirelog::workflow::{RetryPolicy, Status, WorkflowInfo, join};
+use quirelog::{App, Context};
+
+use crate::fixtures::*;
+
+/// Posts `event`, but fails until `repair_session` has run.
+async fn post_if_repaired(context: &Context, name: &str, event: &str) -> quirelog::Result<i64> {
+    context.transact(name, |db| db.execute("DELETE FROM repaired", []).map(|_| insert_event(db, event))?).await
+}
+
+async fn repair_session(engine: &mut TestEngine) -> Result<()> {
+    assert_eq!(get_status(engine).await?, Status::Failed);
+    engine.execute(SESSION, &["CREATE TABLE IF NOT EXISTS repaired(n)"]).await
+}
+
+async fn expect_refusal(engine: &mut TestEngine, session: &str, id: &str, expected_reason: &str) {
+    let message = engine.retry_workflow(session, id).await.expect_err("the retry is refused").to_string();
+    assert!(message.contains(expected_reason), "{message}");
+}
+
+#[tokio::test]
+async fn retry_runs_the_failed_steps_and_no_committed_one() {
+    async fn close(context: Context, (): ()) -> quirelog::Result<i64> {
+        _ = post_if_repaired(&context, "optional", "optional").await;
+        post_event(&context, "lock").await?;
+        let failures = join(post_if_repaired(&context, "post", "first"), post_if_repaired(&context, "post", "second"));
+        let ((first, second), concurrent) = join(failures, post_event(&context, "concurrent")).await;
+        first.and(second).and(concurrent)?;
+        post_event(&context, "unlock").await
+    }
+    let scenario = async |engine: &mut TestEngine| {
+        start_main(engine).await?;
+        repair_session(engine).await?;
+        assert!(engine.resume_workflow(SESSION, ID).await.unwrap_err().to_string().contains("use retry"));
+        engine.retry_workflow(SESSION, ID).await?;
+        assert_eq!(read_events(engine, SESSION).await?, ["lock", "concurrent", "first", "second", "unlock"]);
+        assert_eq!(engine.list_summaries().await?[0].1.failed_count, 0);
+        expect_refusal(engine, SESSION, ID, "it is completed, not failed").await;
+        Ok(())
+    };
+    check_with_crashes(|| App::new().workflow("main", close), scenario).await;
+}
+
+#[tokio::test]
+async fn retry_is_refused_after_a_compensation() -> Result<()> {
+    // The second branch waits for a step with the name of the first one's compensation.
+    async fn transfer(context: Context, (): ()) -> quirelog::Result<(i64, i64)> {
+        let credit = async {
+            let result = post_if_repaired(&context, "credit", "credit").await;
+            if result.is_err() {
+                context.transact("adjust", |db| insert_event(db, "refund")).await?;
+            }
+            result
+        };
+        let fee = async {
+            post_event(&context, "debit").await?;
+            context.transact("adjust", |db| insert_event(db, "fee")).await
+        };
+        futures::future::try_join(credit, fee).await
+    }
+    let mut engine = TestEngine::start(App::new().workflow("main", transfer)).await?;
+    start_main(&mut engine).await?;
+    repair_session(&mut engine).await?;
+    expect_refusal(&mut engine, SESSION, ID, "would fail again").await;
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["debit", "refund"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn neither_end_of_a_failed_call_is_retried() -> Result<()> {
+    let caller = async |context: Context, (): ()| context.call::<i64>(SESSION, "callee", &()).await;
+    let callee = async |context: Context, (): ()| post_if_repaired(&context, "credit", "credit").await;
+    let mut engine = TestEngine::start(App::new().workflow("main", caller).workflow("callee", callee)).await?;
+    start_main(&mut engine).await?;
+    repair_session(&mut engine).await?;
+    expect_refusal(&mut engine, SESSION, ID, "would fail again").await;
+    let callee_id = engine.list_workflows(SESSION, None).await?.remove(1).id;
+    expect_refusal(&mut engine, SESSION, &callee_id, "may have compensated").await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_gets_the_reply_that_arrived_after_the_failure() -> Result<()> {
+    async fn caller(context: Context, (): ()) -> quirelog::Result<(u8, i64)> {
+        futures::future::try_join(context.call("other", "callee", &()), post_if_repaired(&context, "post", "post"))
+            .await
+    }
+    let callee = async |context: Context, (): ()| context.sleep("work", DAY).await.map(|()| 7);
+    let mut engine = TestEngine::start(App::new().workflow("main", caller).workflow("callee", callee)).await?;
+    start_main(&mut engine).await?;
+    engine.advance_clock(2 * DAY).await?;
+    repair_session(&mut engine).await?;
+    engine.retry_workflow(SESSION, ID).await?;
+    assert_eq!(engine.get_output::<(u8, i64)>(SESSION, ID).await?, (7, 1));
+    assert_eq!(engine.list_workflows("other", None).await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_waits_again_for_a_signal_whose_payload_did_not_decode() -> Result<()> {
+    let approve = async |context: Context, (): ()| {
+        context.wait_for_signal_with_timeout::<u32>("approval", DAY).await.map_err(|_| quirelog::Error::new("refused"))
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", approve)).await?;
+    start_main(&mut engine).await?;
+    engine.send_signal(SESSION, ID, "approval", &"seven").await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Failed);
+    engine.retry_workflow(SESSION, ID).await?;
+    engine.send_signal(SESSION, ID, "approval", &7).await?;
+    assert_eq!(engine.get_output::<u32>(SESSION, ID).await?, 7);
+    Ok(())
+}
+
+#[tokio::test]
+async fn each_retry_key_makes_one_more_attempt_under_the_same_idempotency_key() -> Result<()> {
+    static ATTEMPT_KEYS: parking_lot::Mutex<Vec<String>> = parking_lot::Mutex::new(Vec::new());
+    async fn charge(context: Context, (): ()) -> quirelog::Result<()> {
+        let attempt = async |attempt: quirelog::workflow::Attempt| {
+            ATTEMPT_KEYS.lock().push(attempt.idempotency_key().into());
+            Err(quirelog::Error::new("the bank is down"))
+        };
+        context.run_with_policy("charge", RetryPolicy { max_attempts: 2, ..RetryPolicy::default() }, attempt).await
+    }
+    let mut engine = TestEngine::start(App::new().workflow("main", charge)).await?;
+    start_main(&mut engine).await?;
+    for key in ["first", "first", "second"] {
+        engine.advance_clock(DAY).await?;
+        let (segments, idempotency_key) = (&["workflows", ID, "retry"], Some(key));
+        let request = TestRequest { method: "POST", segments, idempotency_key, ..TestRequest::default() };
+        engine.send_request::<WorkflowInfo>(SESSION, request).await?;
+    }
+    assert_eq!(get_status(&mut engine).await?, Status::Failed);
+    let keys = ATTEMPT_KEYS.lock();
+    assert_eq!(*keys, vec![keys[0].clone(); 4]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn error_keeps_its_causes_and_a_retry_runs_the_fixed_code() -> Result<()> {
+    async fn parse_rate(context: Context, text: &str) -> quirelog::Result<u32> {
+        post_event(&context, "lock").await?;
+        Ok(text.parse().context("invalid rate").context("cannot close")?)
+    }
+    let create_app = |text| App::new().workflow("main", move |context, (): ()| parse_rate(context, text));
+    let mut engine = TestEngine::start(create_app("x")).await?;
+    start_main(&mut engine).await?;
+    assert_eq!(get_error_message(&mut engine).await?, "cannot close: invalid rate: invalid digit found in string");
+    engine.deploy(create_app("7"));
+    engine.retry_workflow(SESSION, ID).await?;
+    assert_eq!(engine.get_output::<u32>(SESSION, ID).await?, 7);
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["lock"]);
+    Ok(())
+}
