@@ -30,14 +30,6 @@ impl Ensemble {
     pub fn get_quorum(&self) -> Quorum {
         Quorum { ensemble_id: self.id, vote_count: self.members.len() / 2 + 1 }
     }
-
-    /// Whether the buffers in `reports` hold every acknowledged record between them: those that are provably intact
-    /// intersect every quorum, or all members have reported, of which at most one may have lost its data.
-    pub fn is_covered_by(&self, reports: &Members) -> bool {
-        let intact_count = self.members.iter().filter(|(node, id)| reports.get(node) == Some(id)).count();
-        intact_count + self.get_quorum().vote_count > self.members.len()
-            || self.members.keys().all(|node| reports.contains_key(node))
-    }
 }
 
 /// Votes add up only if they name the same quorum.

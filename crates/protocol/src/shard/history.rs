@@ -38,7 +38,7 @@ pub struct KnownHistory {
     pub buffered: Option<RecordId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RecordId {
     pub ownership: Ownership,
     pub lsn: Lsn,

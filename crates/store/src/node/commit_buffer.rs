@@ -30,6 +30,9 @@ struct BufferRecord {
     id: BufferId,
     first_index: u64,
     next_index: u64,
+    /// Set from the evidence of a loss until the buffer is in an ensemble again. The Raft log restores no buffered
+    /// record, so this outlasts the replica's own `Loss`.
+    has_lost_records: bool,
 }
 
 struct BufferedRecord {
@@ -85,10 +88,8 @@ pub struct CommitBuffer {
 
 impl CommitBuffer {
     pub fn create(context: &mut Context, group: GroupId) -> Self {
-        Self::from_record(
-            group,
-            BufferRecord { id: BufferId(context.generate_random()), first_index: 1, next_index: 1 },
-        )
+        let id = BufferId(context.generate_random());
+        Self::from_record(group, BufferRecord { id, first_index: 1, next_index: 1, has_lost_records: false })
     }
 
     fn from_record(group: GroupId, record: BufferRecord) -> Self {
@@ -123,7 +124,7 @@ impl CommitBuffer {
                 }
                 Err(DiskError::Corrupt(reason)) => {
                     tracing::error!(%group, index, reason, "cannot read an entry of the commit buffer");
-                    is_intact = false;
+                    (is_intact, buffer.record.has_lost_records) = (false, true);
                 }
                 Err(error) => return Err(error),
             }
@@ -144,6 +145,20 @@ impl CommitBuffer {
         if !has_defect(Defect::KeepBufferId) {
             self.record.id = BufferId(context.generate_random());
         }
+        self.write_record(context);
+    }
+
+    pub fn has_lost_records(&self) -> bool {
+        self.record.has_lost_records
+    }
+
+    pub fn set_lost_records(&mut self, context: &mut Context, has_lost_records: bool) {
+        if std::mem::replace(&mut self.record.has_lost_records, has_lost_records) != has_lost_records {
+            self.write_record(context);
+        }
+    }
+
+    fn write_record(&mut self, context: &mut Context) {
         if self.log != GroupId::CONTROL.get_buffer_log() {
             self.write_log(context, Vec::new());
         }
@@ -257,9 +272,14 @@ impl CommitBuffer {
         self.chains.iter().map(|(&ownership, chain)| (ownership, chain.complete_state.lsn)).collect()
     }
 
-    /// The records that neither `summary` nor `machine` covers.
-    pub fn list_records_beyond(&self, summary: &BufferSummary, machine: Option<&ShardMachine>) -> Vec<CommitRecord> {
-        let chains = self.chains.iter().filter_map(|(ownership, chain)| {
+    /// The records after `cursor` that neither `summary` nor `machine` covers, in ascending order.
+    pub fn list_records_beyond(
+        &self,
+        cursor: Option<RecordId>,
+        summary: &BufferSummary,
+        machine: Option<&ShardMachine>,
+    ) -> impl Iterator<Item = &CommitRecord> {
+        let chains = self.chains.iter().filter_map(move |(ownership, chain)| {
             let applied_lsn = match machine.map(|machine| machine.get_epoch_status(*ownership)) {
                 Some(EpochStatus::Ended) => return None,
                 Some(EpochStatus::Current { state, .. }) => state.lsn,
@@ -268,6 +288,6 @@ impl CommitBuffer {
             let index = summary.binary_search_by_key(ownership, |(ownership, _)| *ownership);
             Some(chain.list_records_after(index.map_or(Lsn(0), |index| summary[index].1).max(applied_lsn)))
         });
-        chains.flatten().cloned().collect()
+        chains.flatten().skip_while(move |record| Some(RecordId::from(*record)) <= cursor)
     }
 }

@@ -12,6 +12,7 @@ use raft::eraftpb::{EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::commit_buffer::BufferSummary;
+use super::coverage::ReportProgress;
 use super::incarnation::Incarnation;
 use super::restriction::RestrictionRequest;
 use super::verification::ReplicaReport;
@@ -100,12 +101,14 @@ pub struct CollectionRequest {
     /// The recipient's buffer according to the ensemble.
     pub member_buffer: Option<BufferId>,
     pub summary: BufferSummary,
+    /// What the recipient has reported to this collection so far.
+    pub progress: Option<ReportProgress>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BufferReport {
     pub id: CollectionId,
-    pub buffer: BufferId,
+    pub progress: ReportProgress,
     /// Whether the sender keeps up with the log well enough to join an ensemble.
     pub is_current: bool,
     pub records: Vec<CommitRecord>,

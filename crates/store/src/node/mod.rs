@@ -4,6 +4,7 @@
 mod commit_buffer;
 mod config;
 mod context;
+mod coverage;
 mod discovery;
 mod incarnation;
 mod job;
@@ -32,7 +33,7 @@ pub use self::context::Outputs;
 use self::discovery::Discovery;
 pub use self::job::{Completion, Job, JobKind};
 pub use self::machine::format_disks;
-pub use self::message::{GroupMessage, PeerMessage};
+pub use self::message::{GroupMessage, MemberMessage, PeerMessage};
 pub use self::record::{APPLIED_RECORD_KEY, Loss};
 pub use self::recovery::{RecoveryOutcome, force_recovery};
 use self::replica::Replica;
@@ -88,7 +89,8 @@ pub fn get_request_group(request: &RequestBody) -> GroupId {
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct NodeStatus {
-    /// Whether every replica that the map places here is a caught-up voter with a leader, and awaits no copy.
+    /// Whether every replica that the map places here is a caught-up voter with a leader, and awaits no copy
+    /// of a value and no overdue commit buffer.
     pub is_ready: bool,
     /// Whether, after [`Input::PrepareStop`], a restart without the witness would need only the nodes that answer now.
     #[serde(skip)]
@@ -181,6 +183,7 @@ impl Node {
                 && replica.is_in_ensemble()
                 && !replica.is_excluded_by_others(&self.context)
                 && status.leader.is_some()
+                && status.stalled_collection_cause.is_none()
                 && status.membership.voters.contains(&config.node)
                 && status.repair.missing_value_count == 0
         };

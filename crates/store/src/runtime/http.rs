@@ -50,7 +50,7 @@ async fn check_readiness(State(driver): State<Arc<Driver>>) -> (StatusCode, &'st
     } else {
         (
             StatusCode::SERVICE_UNAVAILABLE,
-            "a replica has no leader, has not caught up or is being repaired; see /status\n",
+            "a replica has no leader, has not caught up, waits for a commit buffer or is being repaired; see /status\n",
         )
     }
 }
@@ -69,6 +69,10 @@ async fn render_metrics(State(driver): State<Arc<Driver>>) -> String {
         ("quirelog_store_lagging_replicas", sum_replicas(&|replica| (!replica.is_caught_up).into())),
         ("quirelog_store_lost_replicas", sum_replicas(&|replica| replica.loss.is_some().into())),
         ("quirelog_store_lost_quorums", sum_replicas(&|replica| replica.has_lost_majority.into())),
+        (
+            "quirelog_store_stalled_collections",
+            sum_replicas(&|replica| replica.stalled_collection_cause.is_some().into()),
+        ),
         (
             "quirelog_store_restricted_replicas",
             sum_replicas(&|replica| replica.restriction.is_some_and(|restriction| restriction.is_registered).into()),

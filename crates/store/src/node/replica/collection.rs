@@ -7,16 +7,19 @@
 use std::collections::BTreeMap;
 
 use quirelog_faults::{Defect, has_defect};
+use quirelog_format::CommitRecord;
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::envelope::CommandBatch;
 use quirelog_protocol::shard::{
     BufferId, Command, EnsembleCommand, KnownHistory, MIN_MEMBER_COUNT, Members, Query, RecordId, WriterId,
+    get_record_charge,
 };
 use quirelog_state::DirectCommits;
 
 use super::Replica;
 use crate::node::Responder;
 use crate::node::context::Context;
+use crate::node::coverage::{Coverage, ReportProgress};
 use crate::node::machine::Machine;
 use crate::node::message::{BufferReport, CollectionId, CollectionRequest, MemberMessage};
 
@@ -36,7 +39,9 @@ struct Collection {
     /// The leader's applied index and state at the start.
     start_index: u64,
     direct_commits: DirectCommits,
-    reports: Members,
+    /// The collector's `tick_count` at the start.
+    start_tick: u64,
+    coverage: Coverage,
     requests: Vec<HeldRequest>,
 }
 
@@ -70,6 +75,16 @@ impl Collector {
 
     pub fn get_held_command_bytes(&self) -> usize {
         self.held_command_bytes
+    }
+
+    /// The age of the running collection.
+    pub fn count_waited_ticks(&self) -> u64 {
+        self.running.as_ref().map_or(0, |collection| self.tick_count - collection.start_tick)
+    }
+
+    pub fn explain_wait(&self) -> Option<String> {
+        let Collection { coverage, direct_commits, .. } = self.running.as_ref()?;
+        Some(coverage.explain_gap(direct_commits.ensemble.as_ref()?))
     }
 
     pub fn hold_request(&mut self, request: HeldRequest) {
@@ -134,7 +149,7 @@ impl Replica {
         if context.is_heartbeat_tick() {
             // A periodic collection finds the records that never reached the leader, and replaced buffers.
             leadership.collector.is_due = true;
-            self.request_buffer_reports(context);
+            self.request_buffer_reports(context, None);
             self.reconcile_ensemble(context);
         }
         self.propose_buffered_records();
@@ -182,7 +197,7 @@ impl Replica {
     }
 
     fn start_collection_if_due(&mut self, context: &mut Context) {
-        let node = self.get_node();
+        let (node, progress) = (self.get_node(), self.get_report_progress(None));
         let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else {
             return;
         };
@@ -197,34 +212,43 @@ impl Replica {
         }
         collector.is_due = false;
         collector.last_sequence += 1;
+        let mut coverage = Coverage::default();
+        coverage.record_progress(node, progress);
         collector.running = Some(Collection {
             sequence: collector.last_sequence,
             start_index: self.applied.index,
             direct_commits: direct_commits.clone(),
-            reports: Members::from([(node, self.buffer.get_id())]),
+            start_tick: collector.tick_count,
+            coverage,
             requests: std::mem::take(&mut collector.waiting_requests),
         });
         metrics::counter!("quirelog_store_collections_total").increment(1);
         self.propose_buffered_records();
-        self.request_buffer_reports(context);
+        self.request_buffer_reports(context, None);
     }
 
-    /// Asks each replica that has not answered the running collection.
-    fn request_buffer_reports(&mut self, context: &mut Context) {
+    /// Asks each replica whose report the running collection still needs, or `only_node` alone.
+    fn request_buffer_reports(&mut self, context: &mut Context, only_node: Option<NodeId>) {
         let Some(leadership) = &self.leadership else { return };
         let Some(collection) = &leadership.collector.running else { return };
         let members = collection.direct_commits.ensemble.as_ref().map(|ensemble| &ensemble.members);
         let summary = self.buffer.create_summary();
-        let voters = self.raft.store().membership.voters.iter();
-        for &node in voters.filter(|node| !collection.reports.contains_key(node)) {
+        let voters = self.raft.store().membership.voters.iter().copied();
+        let recipients = voters.filter(|&node| node != self.get_node() && only_node.is_none_or(|only| only == node));
+        for node in recipients.filter(|&node| collection.coverage.needs_report(node)) {
             let request = CollectionRequest {
                 id: CollectionId { term: leadership.term, sequence: collection.sequence },
                 start_index: collection.start_index,
                 member_buffer: members.and_then(|members| members.get(&node).copied()),
                 summary: summary.clone(),
+                progress: collection.coverage.get_progress(node),
             };
             self.send_to_member(context, 0, node, MemberMessage::CollectionRequest(request));
         }
+    }
+
+    fn get_report_progress(&self, cursor: Option<RecordId>) -> ReportProgress {
+        ReportProgress { buffer: self.buffer.get_id(), has_lost_records: self.has_lost_records(), cursor }
     }
 
     /// A member answers once it has applied what the leader had, seals included. Any other replica answers at once,
@@ -234,13 +258,37 @@ impl Replica {
             self.applied.index >= request.start_index || request.member_buffer != Some(self.buffer.get_id())
         };
         let Some((leader, request)) = self.collection_request.take_if(is_ready) else { return };
+        let (records, cursor) = self.list_requested_records(&request, context.config.max_message_bytes);
         let report = BufferReport {
             id: request.id,
-            buffer: self.buffer.get_id(),
+            progress: self.get_report_progress(cursor),
             is_current: self.applied.index >= request.start_index && self.is_caught_up(),
-            records: self.buffer.list_records_beyond(&request.summary, self.get_shard_machine()),
+            records,
         };
         self.send_to_member(context, 0, leader, MemberMessage::BufferReport(report));
+    }
+
+    /// Returns about `max_bytes` of records, and the last of them if more follow. A node outside the ensemble reports
+    /// none: the log holds all that it acknowledged, and while it lags its buffer is full of what the leader has applied.
+    fn list_requested_records(
+        &self,
+        request: &CollectionRequest,
+        max_bytes: usize,
+    ) -> (Vec<CommitRecord>, Option<RecordId>) {
+        if request.member_buffer.is_none() {
+            return (Vec::new(), None);
+        }
+        let progress = request.progress.filter(|progress| progress.buffer == self.buffer.get_id());
+        let cursor = progress.and_then(|progress| progress.cursor);
+        let mut remaining =
+            self.buffer.list_records_beyond(cursor, &request.summary, self.get_shard_machine()).peekable();
+        let (mut records, mut size_bytes) = (Vec::new(), 0);
+        while let Some(record) = remaining.next_if(|_| size_bytes < max_bytes as u64) {
+            size_bytes += get_record_charge(record);
+            records.push(record.clone());
+        }
+        let cursor = remaining.peek().and(records.last()).map(RecordId::from);
+        (records, cursor)
     }
 
     /// A late report no longer counts, but its records are as good as any.
@@ -248,22 +296,24 @@ impl Replica {
         let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.term == report.id.term) else {
             return;
         };
-        let collector = &mut leadership.collector;
+        let (collector, buffer) = (&mut leadership.collector, report.progress.buffer);
         if report.is_current {
-            collector.buffers.insert(from, (report.buffer, context.tick));
-        } else if collector.buffers.get(&from).is_none_or(|(buffer, _)| *buffer != report.buffer) {
-            collector.buffers.insert(from, (report.buffer, 0));
+            collector.buffers.insert(from, (buffer, context.tick));
+        } else if collector.buffers.get(&from).is_none_or(|(known_buffer, _)| *known_buffer != buffer) {
+            collector.buffers.insert(from, (buffer, 0));
         }
-        if let Some(collection) = collector.running.as_mut().filter(|running| running.sequence == report.id.sequence) {
-            collection.reports.insert(from, report.buffer);
-        }
+        let collection = collector.running.as_mut().filter(|running| running.sequence == report.id.sequence);
+        let has_more = collection.is_some_and(|collection| collection.coverage.record_progress(from, report.progress));
         self.buffer.insert_records(context, report.records);
+        if has_more {
+            self.request_buffer_reports(context, Some(from));
+        }
     }
 
     fn finish_collection_if_covered(&mut self, context: &mut Context) {
         let is_covered = |collection: &mut Collection| {
             let ensemble = collection.direct_commits.ensemble.as_ref();
-            ensemble.is_none_or(|ensemble| ensemble.is_covered_by(&collection.reports))
+            ensemble.is_none_or(|ensemble| collection.coverage.covers_ensemble(ensemble))
                 || has_defect(Defect::CollectFromLeaderOnly)
         };
         let Some(leadership) = &mut self.leadership else { return };

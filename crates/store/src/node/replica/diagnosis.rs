@@ -1,4 +1,4 @@
-//! Tells the operator why a replica has no leader.
+//! Tells the operator why a replica has no leader, or why a leader cannot finish a collection.
 
 use quirelog_protocol::control::NodeId;
 
@@ -47,6 +47,20 @@ impl Replica {
             Some(_) => "no majority of the voters has voted for one of them".to_owned(),
         };
         Some([cause].into_iter().chain(voters.iter().map(describe_voter)).collect::<Vec<_>>().join("; "))
+    }
+
+    pub(super) fn explain_stalled_collection(&self) -> Option<String> {
+        let collector = &self.leadership.as_ref()?.collector;
+        (collector.count_waited_ticks() >= FIRST_WARNING_TICKS).then(|| collector.explain_wait())?
+    }
+
+    /// Called on every tick.
+    pub(super) fn warn_of_stalled_collection(&self) {
+        let Some(leadership) = &self.leadership else { return };
+        if leadership.collector.count_waited_ticks() % WARNING_INTERVAL_TICKS == FIRST_WARNING_TICKS {
+            let (group, cause) = (self.group, self.explain_stalled_collection());
+            tracing::error!(%group, cause, "the leader cannot collect the acknowledged commit records");
+        }
     }
 
     /// Called on every tick.

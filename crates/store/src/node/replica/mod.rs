@@ -93,6 +93,8 @@ pub struct ReplicaStatus {
     pub term: u64,
     pub leader: Option<NodeId>,
     pub no_leader_cause: Option<String>,
+    /// Why this leader has been unable to collect the acknowledged records. No session opens or ends until it can.
+    pub stalled_collection_cause: Option<String>,
     pub load_error: Option<String>,
     /// Why the replica counts as lost, until it has caught up.
     pub loss: Option<Loss>,
@@ -126,6 +128,7 @@ impl Replica {
             term: self.raft.raft.term,
             leader: self.get_leader(),
             no_leader_cause: self.explain_missing_leader(),
+            stalled_collection_cause: self.explain_stalled_collection(),
             load_error: self.load_error.as_ref().map(DiskError::to_string),
             loss: log.record.loss,
             has_lost_majority: self.get_leader().is_none() && has_lost_majority(&self.list_reports()),
@@ -205,6 +208,7 @@ impl Replica {
         }
         self.update_leadership(context);
         self.warn_of_missing_leader(context);
+        self.warn_of_stalled_collection();
         self.sample_lags(context);
         self.supervise_cluster(context);
         if context.is_heartbeat_tick() {

@@ -13,8 +13,8 @@ use quirelog_protocol::net::ConnectionId;
 use quirelog_protocol::shard::{Command, Rejection, Reply};
 use quirelog_store::memory::{DiskImage, MemoryDisk};
 use quirelog_store::node::{
-    GroupMessage, Input, Job, LogWriter, Node, NodeConfig, NodeStatus, PeerMessage, ReplicaStatus, format_disks,
-    get_request_group,
+    GroupMessage, Input, Job, LogWriter, MemberMessage, Node, NodeConfig, NodeStatus, PeerMessage, ReplicaStatus,
+    format_disks, get_request_group,
 };
 use quirelog_store::storage::{DiskError, DiskResult, GroupId, LogWrite};
 
@@ -68,6 +68,8 @@ pub struct Cluster {
     is_on_leader_path: bool,
     pub fatal_errors: BTreeMap<u64, DiskError>,
     pub snapshot_chunk_count: usize,
+    /// The number of records in each delivered buffer report that had any.
+    pub reported_record_counts: Vec<usize>,
     pub message_hash: DefaultHasher,
 }
 
@@ -244,13 +246,23 @@ impl Cluster {
             self.message_hash.write(&encode_message(&(from, to, &messages)));
             let is_partitioned = [[from, to], [to, from]].iter().any(|pair| self.partitioned_pairs.contains(pair));
             if !is_partitioned && !self.isolated_nodes.contains(&from) && !self.isolated_nodes.contains(&to) {
-                let is_chunk =
-                    |message: &&PeerMessage| matches!(message, PeerMessage::Group(SHARD, GroupMessage::Chunk { .. }));
-                self.snapshot_chunk_count += messages.iter().filter(is_chunk).count();
+                messages.iter().for_each(|message| self.count_message(message));
                 self.send_input(to, Input::Messages { from: NodeId(from), messages });
             }
         }
         is_active
+    }
+
+    fn count_message(&mut self, message: &PeerMessage) {
+        match message {
+            PeerMessage::Group(SHARD, GroupMessage::Chunk { .. }) => self.snapshot_chunk_count += 1,
+            PeerMessage::Group(SHARD, GroupMessage::Member { message: MemberMessage::BufferReport(report), .. })
+                if !report.records.is_empty() =>
+            {
+                self.reported_record_counts.push(report.records.len());
+            }
+            _ => {}
+        }
     }
 
     pub fn advance_clock(&mut self) {

@@ -13,7 +13,7 @@ use super::direct_load::*;
 use crate::ledger::Ledger;
 
 /// Returns the roles too.
-fn create_cluster() -> (Cluster, Ledger, [u64; 3]) {
+pub fn create_cluster() -> (Cluster, Ledger, [u64; 3]) {
     let mut cluster = Cluster::create(3);
     wait_for_ensemble(&mut cluster, &[1, 2, 3]);
     let (ledger, roles) = (open_ledger(&mut cluster), cluster.get_roles());
@@ -21,7 +21,7 @@ fn create_cluster() -> (Cluster, Ledger, [u64; 3]) {
 }
 
 #[track_caller]
-fn wait_for_ensemble(cluster: &mut Cluster, nodes: &[u64]) {
+pub fn wait_for_ensemble(cluster: &mut Cluster, nodes: &[u64]) {
     let mut expected: Vec<_> = nodes.iter().copied().map(NodeId).collect();
     expected.sort();
     cluster.wait_until(|cluster| {
@@ -30,7 +30,7 @@ fn wait_for_ensemble(cluster: &mut Cluster, nodes: &[u64]) {
 }
 
 /// No time passes, so the leader proposes nothing.
-fn request_vote(cluster: &mut Cluster, node: u64, request: RequestBody) -> Option<bool> {
+pub fn request_vote(cluster: &mut Cluster, node: u64, request: RequestBody) -> Option<bool> {
     let response = cluster.send_request(node, request);
     while cluster.run_round() {}
     Some(
@@ -39,15 +39,25 @@ fn request_vote(cluster: &mut Cluster, node: u64, request: RequestBody) -> Optio
 }
 
 #[track_caller]
-fn commit_directly(cluster: &mut Cluster, ledger: &mut Ledger, nodes: [u64; 2]) {
+pub fn commit_directly(cluster: &mut Cluster, ledger: &mut Ledger, nodes: [u64; 2]) {
     assert_eq!(nodes.map(|node| request_vote(cluster, node, create_vote_request(ledger))), [Some(true); 2]);
     ledger.acknowledged_count += 1;
 }
 
 #[track_caller]
-fn assert_successor_opens_everything(cluster: &mut Cluster, ledger: &Ledger) {
+pub fn assert_successor_opens_everything(cluster: &mut Cluster, ledger: &Ledger) {
     let successor = continue_ledger(unwrap_reply(cluster.call_leader(wrap_command(&create_open_command()))));
     assert_eq!(successor.acknowledged_count, ledger.acknowledged_count);
+}
+
+#[track_caller]
+pub fn assert_open_waits(cluster: &mut Cluster, leader: u64) {
+    for _ in 0..5 {
+        let response = cluster.send_request(leader, wrap_command(&create_open_command()));
+        cluster.run_ticks(10);
+        let is_opened = matches!(response.poll_response(), Some(ResponseBody::Replies(replies)) if replies[0].is_ok());
+        assert!(!is_opened, "the session was opened without a record");
+    }
 }
 
 #[test]
@@ -140,12 +150,7 @@ fn takeover_waits_for_the_voter_that_an_old_buffer_formed_a_quorum_with() {
     cluster.partitioned_pairs = [[leader, absent]].into();
     cluster.restore_node(restored, backup);
     cluster.wait_until(|cluster| cluster.get_replica(restored, SHARD).unwrap().is_caught_up);
-    for _ in 0..5 {
-        let response = cluster.send_request(leader, wrap_command(&create_open_command()));
-        cluster.run_ticks(10);
-        let is_opened = matches!(response.poll_response(), Some(ResponseBody::Replies(replies)) if replies[0].is_ok());
-        assert!(!is_opened, "the session was opened without a record");
-    }
+    assert_open_waits(&mut cluster, leader);
     cluster.partitioned_pairs.clear();
     assert_successor_opens_everything(&mut cluster, &ledger);
 }
