@@ -308,6 +308,11 @@ impl Replica {
         if has_more {
             self.request_buffer_reports(context, Some(from));
         }
+        // Until the ensemble is replaced, it survives the loss of no other member.
+        let member_buffer = self.get_ensemble().and_then(|ensemble| ensemble.members.get(&from));
+        if member_buffer.is_some_and(|member_buffer| *member_buffer != buffer) {
+            self.reconcile_ensemble(context);
+        }
     }
 
     fn finish_collection_if_covered(&mut self, context: &mut Context) {
@@ -323,7 +328,9 @@ impl Replica {
         self.propose_buffered_records();
         let mut decisions: Vec<_> = direct_commits.seals.into_keys().map(EnsembleCommand::EndSealedEpoch).collect();
         if direct_commits.is_closing {
-            decisions.push(EnsembleCommand::Replace(self.choose_members(context)));
+            // A pending change may remove a voter, which no collection would then ask.
+            let members = if self.raft.raft.has_pending_conf() { Members::new() } else { self.choose_members(context) };
+            decisions.push(EnsembleCommand::Replace(members));
         }
         self.propose_decisions(decisions);
         let min_index = self.predict_last_index();
@@ -383,7 +390,9 @@ impl Replica {
         let members = self.choose_members(context);
         let decision = match &direct_commits.ensemble {
             Some(ensemble) if ensemble.members != members => EnsembleCommand::Close,
-            None if !members.is_empty() => EnsembleCommand::Replace(members.clone()),
+            None if !members.is_empty() && !self.raft.raft.has_pending_conf() => {
+                EnsembleCommand::Replace(members.clone())
+            }
             _ => return,
         };
         tracing::info!(group = %self.group, members = ?members.keys(), "changing the ensemble");

@@ -7,6 +7,7 @@ use quirelog_format::{Lsn, SessionId, ShardId};
 use quirelog_protocol::control::ServerId;
 use quirelog_protocol::envelope::{CommandBatch, RequestBody, ResponseBody};
 use quirelog_protocol::shard::{Command, CreditClass, KnownHistory, OpenRequest, Query, Reply, Votes};
+use quirelog_store::node::ReplicaStatus;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -112,6 +113,8 @@ impl DirectLoad {
         self.poll_takeover();
         self.poll_read();
         let Some(leader) = cluster.find_leader(SHARD) else { return };
+        let ReplicaStatus { ensemble, membership, .. } = cluster.get_replica(leader, SHARD).unwrap();
+        assert!(ensemble.iter().all(|node| membership.voters.contains(node)), "{ensemble:?} is outside {membership:?}");
         match self.random.random_range(0..100) {
             0..2 => drop(cluster.send_request(leader, wrap_command(&create_credit_command()))),
             2..5 if self.takeover.is_none() => {
