@@ -21,6 +21,11 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "Most disks of {{ $value }} groups on {{ $labels.instance }} have lost data" }
+      - alert: CollectionStalled
+        expr: quirelog_store_stalled_collections > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} shards led by {{ $labels.instance }} wait for a commit buffer" }
       - alert: StoreNodeNotReady
         expr: quirelog_store_ready == 0
         for: 15m

@@ -68,8 +68,8 @@ impl Coverage {
     /// Tells the operator why the reports do not cover `ensemble`.
     pub fn explain_gap(&self, ensemble: &Ensemble) -> String {
         let cause = if self.has_lost_quorum(ensemble) {
-            "a quorum of the ensemble has lost data, so acknowledged steps may be missing; restore a current disk, or \
-             run recover-store"
+            "a quorum of the ensemble has lost data, so acknowledged steps may be missing; start a lost node on its \
+             former disk if that exists, and if this remains, run recover-store"
         } else {
             "acknowledged steps may be only on a member that has not answered; if it is gone for good, start it with an \
              empty data directory"

@@ -32,6 +32,12 @@ fn reboot_node(cluster: &mut Cluster, node: u64, edit_image: ImageEdit) {
     });
 }
 
+fn recover_node(cluster: &mut Cluster, node: u64, lost_nodes: [u64; 2]) {
+    (1..=3).for_each(|node| cluster.kill_node(node));
+    force_recovery(&cluster.get_disk(node).to_disks(), NodeId(node), &lost_nodes.map(NodeId)).unwrap();
+    cluster.start_node(node);
+}
+
 #[track_caller]
 fn assert_stall_cause(cluster: &mut Cluster, leader: u64, expected_parts: [&str; 2]) {
     cluster.run_ticks(2 * LONG_WAIT_TICKS);
@@ -56,12 +62,25 @@ fn takeover_is_refused_after_both_voters_of_a_record_have_lost_it() {
         assert_open_waits(&mut cluster, leader);
         assert_stall_cause(&mut cluster, leader, [&format!("node {second} has lost"), "recover-store"]);
 
-        (1..=3).for_each(|node| cluster.kill_node(node));
-        force_recovery(&cluster.get_disk(leader).to_disks(), NodeId(leader), &[first, second].map(NodeId)).unwrap();
-        cluster.start_node(leader);
+        recover_node(&mut cluster, leader, [first, second]);
         ledger.acknowledged_count -= 1;
         assert_successor_opens_everything(&mut cluster, &ledger);
     }
+}
+
+#[test]
+fn forced_recovery_keeps_the_records_of_a_disk_that_was_found_again() {
+    let (mut cluster, mut ledger, [leader, first, second]) = create_cluster();
+    commit_directly(&mut cluster, &mut ledger, [first, second]);
+    let image = cluster.copy_disk(second);
+    cluster.partitioned_pairs = [[leader, second]].into();
+    reboot_node(&mut cluster, first, erase_disk);
+    cluster.partitioned_pairs.clear();
+    reboot_node(&mut cluster, second, erase_disk);
+    cluster.restore_node(second, image);
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    recover_node(&mut cluster, leader, [first, second]);
+    assert_successor_opens_everything(&mut cluster, &ledger);
 }
 
 #[test]
