@@ -1,22 +1,48 @@
-"""Runs a blocking HTTP call on another thread, so that the caller can stop waiting for it."""
+"""Runs a blocking HTTP call on another thread, so that the caller can stop waiting for it.
 
+The threads are daemons, and their number has no limit: a ThreadPoolExecutor would delay other calls, and the program's
+exit, until an abandoned call has timed out. They are reused, because starting one costs more than a request.
+"""
+
+import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
-from typing import TypeVar
+from queue import SimpleQueue
+from typing import Any, TypeVar
 
 T = TypeVar("T")
+Inbox = SimpleQueue[tuple[Callable[[], Any], Future[Any]]]
+
+MAX_IDLE_THREAD_COUNT = 64
+
+# One for each idle thread. A forked process has none of the threads.
+_idle_inboxes: list[Inbox] = []
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_idle_inboxes.clear)
 
 
 def run_in_background(function: Callable[[], T]) -> Future[T]:
-    """Uses a daemon thread: an executor would delay the program's exit until an abandoned call has timed out."""
+    try:
+        inbox = _idle_inboxes.pop()
+    except IndexError:
+        inbox = SimpleQueue()
+        threading.Thread(target=_serve_inbox, args=(inbox,), name="quirelog", daemon=True).start()
     future: Future[T] = Future()
-
-    def run_function() -> None:
-        try:
-            future.set_result(function())
-        except Exception as error:  # noqa: BLE001 - the future raises it in the caller's thread
-            future.set_exception(error)
-
-    threading.Thread(target=run_function, name="quirelog", daemon=True).start()
+    inbox.put((function, future))
     return future
+
+
+def _serve_inbox(inbox: Inbox) -> None:
+    while True:
+        _run_function(*inbox.get())
+        if len(_idle_inboxes) >= MAX_IDLE_THREAD_COUNT:
+            return
+        _idle_inboxes.append(inbox)
+
+
+def _run_function(function: Callable[[], T], future: Future[T]) -> None:
+    try:
+        future.set_result(function())
+    except Exception as error:  # noqa: BLE001 - the future raises it in the caller's thread
+        future.set_exception(error)
