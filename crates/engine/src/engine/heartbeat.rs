@@ -13,6 +13,8 @@ use super::load_meter::LoadMeter;
 use super::membership::Membership;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// The workers cannot log their own stall.
+const STALL_WARNING_MS: u32 = 1_000;
 const LOAD_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// Applies while the control group suspects that this process is slow. Ten heartbeats a second often miss a packet loss of 5%.
 const SAMPLING_INTERVAL: Duration = Duration::from_millis(20);
@@ -57,7 +59,10 @@ pub async fn send_heartbeats(
     let (mut next_load_report_at, mut interval) = (sent_at, HEARTBEAT_INTERVAL);
     let (mut health, mut slow_heartbeat) = (ServerHealth::default(), None);
     loop {
-        health.stall_ms = stall_meter.add_time(std::mem::replace(&mut sent_at, Instant::now()).elapsed());
+        let stall_ms = stall_meter.add_time(std::mem::replace(&mut sent_at, Instant::now()).elapsed());
+        if std::mem::replace(&mut health.stall_ms, stall_ms) < STALL_WARNING_MS && stall_ms >= STALL_WARNING_MS {
+            tracing::warn!(stall_ms, "the workers make no progress; if that lasts, this process loses its slots");
+        }
         let mut load = Vec::new();
         if sent_at >= next_load_report_at {
             next_load_report_at = sent_at.max(next_load_report_at + LOAD_REPORT_INTERVAL);
