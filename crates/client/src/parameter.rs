@@ -4,7 +4,9 @@
 //! the client refuses to send, and that the server would refuse too.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
+use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Number, Value, json};
 
 use crate::{Error, Statement};
@@ -41,11 +43,13 @@ fn convert_real(real: f64) -> Value {
 }
 
 /// Returns the body of a transaction or a query.
-pub(crate) fn build_statements_body(statements: &[Statement]) -> Result<Value, Error> {
+pub(crate) fn build_statements_body(statements: &[Statement]) -> Result<Box<RawValue>, Error> {
     for (index, statement) in statements.iter().enumerate() {
         if let Some(real) = statement.params.iter().find_map(|value| value.get(NON_FINITE_FIELD)) {
             return Err(Error::InvalidArgument(format!("parameter {real} of statement {index} is not finite")));
         }
     }
-    Ok(json!({ "statements": statements }))
+    // A `Value` in between would allocate for each statement and parameter.
+    to_raw_value(&BTreeMap::from([("statements", statements)]))
+        .map_err(|error| Error::InvalidArgument(error.to_string()))
 }

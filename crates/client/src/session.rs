@@ -72,7 +72,7 @@ impl Session {
     /// Commits `statements` at most once per `idempotency_key`. A repeated call returns the first reply.
     pub async fn transact_with_key(&self, idempotency_key: &str, statements: &[Statement]) -> Result<StepReply, Error> {
         let request = self.build_request(Method::POST, "/transactions")?.with_key(idempotency_key);
-        self.client.call(request.with_body(build_statements_body(statements)?)).await
+        self.client.call(request.with_raw_body(build_statements_body(statements)?)).await
     }
 
     pub async fn query(&self, statements: &[Statement]) -> Result<StepReply, Error> {
@@ -196,6 +196,8 @@ impl Session {
     }
 
     async fn query_path(&self, path: &str, statements: &[Statement]) -> Result<StepReply, Error> {
-        self.client.call(self.build_request(Method::POST, path)?.with_body(build_statements_body(statements)?)).await
+        self.client
+            .call(self.build_request(Method::POST, path)?.with_raw_body(build_statements_body(statements)?))
+            .await
     }
 }
