@@ -23,4 +23,4 @@ Option 3. After an attempt whose reply was lost, the outcome stays `unknown` eve
 That is sometimes more cautious than necessary, and never wrong.
 
 Status, snapshots and exports are not forwarded: they read the shard or a pin, so they work while the owner is down. A
-clone goes to the owner of its target. Forwarding uses pooled HTTP/1.1 connections; HTTP/2 was not compared.
+clone goes to the owner of its target. Forwarding first used pooled HTTP/1.1 connections; [client-failover.md](client-failover.md) moved small requests to HTTP/2.
