@@ -1,6 +1,7 @@
 //! What every Quirelog process shares: options, logging, metrics and signals.
 
 mod descriptors;
+mod metric_descriptions;
 mod options;
 mod resources;
 mod text_file;
@@ -15,6 +16,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 pub use descriptors::{get_descriptor_limit, reserve_descriptors};
+pub use metric_descriptions::METRIC_DESCRIPTIONS;
 use metrics_exporter_prometheus::PrometheusBuilder;
 pub use metrics_exporter_prometheus::PrometheusHandle;
 pub use options::{describe_toml_error, parse_duration, parse_options, parse_size_bytes, try_parse_options};
@@ -48,6 +50,7 @@ pub fn install_metrics() -> &'static PrometheusHandle {
         let handle = recorder.handle();
         // An application's own recorder, if it installed one, receives the metrics instead.
         let _ = metrics::set_global_recorder(recorder);
+        metric_descriptions::describe_metrics();
         // Histograms buffer every sample until upkeep, so without it memory grows between scrapes.
         let upkeep_handle = handle.clone();
         std::thread::spawn(move || {

@@ -1,3 +1,5 @@
+use quirelog_client::{Client, Method, Request};
+use quirelog_testkit::Role;
 use serde_json::json;
 
 use crate::cli::start_cluster;
@@ -48,4 +50,28 @@ async fn workflows_that_match_a_search_are_retried_and_cancelled() {
     assert_eq!(cli.expect_json(&["workflow", "resume-all"])["accepted_count"], 0);
     cli.expect_text(&["workflow", "cancel-all", "--status", "waiting", "--prefix", "a/", "--force"]);
     assert_eq!(list_sessions("cancelled"), ["a/1", "a/2"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn metrics_count_each_start_and_end_of_a_workflow_once() {
+    let (cluster, cli) = start_cluster(1).await;
+    let scripts = [
+        ("completed", json!({"steps": []}), "1m"),
+        ("failed", json!({"steps": [{"statements": [{"sql": "SELECT * FROM absent"}]}]}), "1m"),
+        ("cancelled", json!({"steps": [{"signal": "go"}]}), "0s"),
+    ];
+    for (id, script, wait) in scripts.iter().chain(&scripts) {
+        cli.expect_text(&["workflow", "start", "books", id, "sql_script", &script.to_string(), "--wait", wait]);
+    }
+    cli.expect_text(&["workflow", "cancel", "books", "cancelled", "--force"]);
+    let mut text = String::new();
+    for node in cluster.list_nodes(Role::Server) {
+        let client = Client::new([node.url]).unwrap();
+        text += &client.send(Request::new(Method::GET, "/metrics")).await.unwrap().text().await.unwrap();
+    }
+    for (event, expected_count) in [("starts", 3), ("completions", 1), ("failures", 1), ("cancellations", 1)] {
+        let name = format!("quirelog_workflow_{event}_total");
+        assert!(text.contains(&format!("\n{name} {expected_count}\n")), "{name}: {text}");
+    }
+    assert_eq!(text.matches("# HELP ").count(), text.matches("# TYPE ").count(), "{text}");
 }
