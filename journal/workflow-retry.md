@@ -48,4 +48,14 @@ one dry run for each slot assignment. A dry run cannot tell whether a panic or h
 
 The shards count only failed and paused workflows. Indexing names or other statuses there would add bytes to every commit record, so
 other searches ask each session's owner, 16 at a time. A wait is stored in the row's unused `output` column, which needs no new
-version of the tables. Neither the search nor the extra write per wait has been timed.
+version of the tables. The extra UPDATE for each wait has not been timed.
+
+On a local cluster of three serving processes (the optimized dev profile, a shared 32-core machine at a load of about 100), with 5,000
+sessions that were all open, of which 1,250 had a failed workflow and 3,750 a waiting one:
+
+| Operation | Time |
+| --- | --- |
+| Search for `failed`, two runs | 0.38 s, 0.44 s |
+| Search for `waiting`, which asks all 5,000 | 1.56 s, 1.57 s |
+| Search for `paused`, with no match | 6 ms, 16 ms |
+| `retry-all`, one run. All 1,250 then completed, each with exactly one row inserted | 2.2 s |
