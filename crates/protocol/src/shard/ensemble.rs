@@ -10,9 +10,23 @@ use serde::{Deserialize, Serialize};
 use super::Ownership;
 use crate::control::NodeId;
 
-/// Identifies a replica's commit buffer. Random, and replaced whenever the buffer may have lost a record.
+/// Identifies a replica's commit buffer. Random, and replaced whenever the buffer may have lost a record. The high
+/// half is its *lineage*, which is replaced only on evidence of a loss.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BufferId(pub u64);
+
+impl BufferId {
+    const LINEAGE_MASK: u64 = u64::MAX << 32;
+
+    /// Another id of the same lineage.
+    pub fn to_successor(self, random: u64) -> Self {
+        Self(self.0 & Self::LINEAGE_MASK | random & !Self::LINEAGE_MASK)
+    }
+
+    pub fn has_same_lineage(self, other: Self) -> bool {
+        (self.0 ^ other.0) & Self::LINEAGE_MASK == 0
+    }
+}
 
 /// A sole replica is the leader, so a direct commit would save nothing.
 pub const MIN_MEMBER_COUNT: usize = 2;

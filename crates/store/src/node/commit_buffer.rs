@@ -30,15 +30,15 @@ struct BufferRecord {
     id: BufferId,
     first_index: u64,
     next_index: u64,
-    /// Set from the evidence of a loss until the buffer is in an ensemble again. The Raft log restores no buffered
-    /// record, so this outlasts the replica's own `Loss`.
-    has_lost_records: bool,
 }
 
 struct BufferedRecord {
     record: CommitRecord,
     /// The entry of the buffer's log that holds it.
     log_index: u64,
+    /// The sequence number of that entry's write. Until it is durable the record counts toward the buffer's size, which
+    /// bounds the queue of a stalled disk.
+    write_sequence: u64,
     received_tick: u64,
 }
 
@@ -89,7 +89,7 @@ pub struct CommitBuffer {
 impl CommitBuffer {
     pub fn create(context: &mut Context, group: GroupId) -> Self {
         let id = BufferId(context.generate_random());
-        Self::from_record(group, BufferRecord { id, first_index: 1, next_index: 1, has_lost_records: false })
+        Self::from_record(group, BufferRecord { id, first_index: 1, next_index: 1 })
     }
 
     fn from_record(group: GroupId, record: BufferRecord) -> Self {
@@ -124,7 +124,7 @@ impl CommitBuffer {
                 }
                 Err(DiskError::Corrupt(reason)) => {
                     tracing::error!(%group, index, reason, "cannot read an entry of the commit buffer");
-                    (is_intact, buffer.record.has_lost_records) = (false, true);
+                    is_intact = false;
                 }
                 Err(error) => return Err(error),
             }
@@ -141,24 +141,11 @@ impl CommitBuffer {
     }
 
     /// Ends the buffer's membership in every ensemble so far. It keeps the records that it still has.
-    pub fn replace_id(&mut self, context: &mut Context) {
+    pub fn replace_id(&mut self, context: &mut Context, has_lost_data: bool) {
         if !has_defect(Defect::KeepBufferId) {
-            self.record.id = BufferId(context.generate_random());
+            let random = context.generate_random();
+            self.record.id = if has_lost_data { BufferId(random) } else { self.record.id.to_successor(random) };
         }
-        self.write_record(context);
-    }
-
-    pub fn has_lost_records(&self) -> bool {
-        self.record.has_lost_records
-    }
-
-    pub fn set_lost_records(&mut self, context: &mut Context, has_lost_records: bool) {
-        if std::mem::replace(&mut self.record.has_lost_records, has_lost_records) != has_lost_records {
-            self.write_record(context);
-        }
-    }
-
-    fn write_record(&mut self, context: &mut Context) {
         if self.log != GroupId::CONTROL.get_buffer_log() {
             self.write_log(context, Vec::new());
         }
@@ -197,7 +184,7 @@ impl CommitBuffer {
         records.entry(record.state.lsn).or_insert_with(|| {
             self.size_bytes += get_record_charge(&record);
             self.unproposed_bytes += get_record_charge(&record);
-            BufferedRecord { record, log_index, received_tick }
+            BufferedRecord { record, log_index, write_sequence: self.write_sequence, received_tick }
         });
     }
 
@@ -232,6 +219,7 @@ impl CommitBuffer {
             chain.records.retain(|&lsn, buffered| {
                 let has_expired = lsn > chain.complete_state.lsn
                     && may_expire
+                    && buffered.write_sequence <= context.persisted_sequence
                     && context.tick - buffered.received_tick >= EXPIRY_TICKS;
                 let is_needed = lsn > applied_lsn && !has_expired;
                 if is_needed {

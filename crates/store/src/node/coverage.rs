@@ -10,83 +10,106 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportProgress {
     pub buffer: BufferId,
-    /// Whether there is evidence that the replica has lost records for which it may have voted.
-    pub has_lost_records: bool,
     /// The last reported record, if more follow it.
     pub cursor: Option<RecordId>,
 }
 
-#[derive(Default)]
-pub struct Coverage(BTreeMap<NodeId, ReportProgress>);
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum BufferStatus {
+    Unreported,
+    Intact,
+    /// As after a reboot: the buffer may be an old copy, but nothing shows that.
+    Unproven,
+    /// The Raft log restores no buffered record, so this holds also after the replica has caught up.
+    Lost,
+}
+
+pub struct Coverage {
+    ensemble: Option<Ensemble>,
+    reports: BTreeMap<NodeId, ReportProgress>,
+}
 
 impl Coverage {
+    pub fn new(ensemble: Option<Ensemble>) -> Self {
+        Self { ensemble, reports: BTreeMap::new() }
+    }
+
     /// Returns whether `progress` is new, and leaves more records to request.
     pub fn record_progress(&mut self, node: NodeId, progress: ReportProgress) -> bool {
-        let is_stale = self.0.get(&node).is_some_and(|known| {
+        let is_stale = self.reports.get(&node).is_some_and(|known| {
             known.buffer == progress.buffer
                 && progress.cursor.is_some_and(|cursor| known.cursor.is_none_or(|known| cursor <= known))
         });
         if is_stale || !self.needs_report(node) {
             return false;
         }
-        self.0.insert(node, progress);
+        self.reports.insert(node, progress);
         progress.cursor.is_some()
     }
 
-    /// A node that has lost records is asked again, because it may be restarted on its current disk.
+    /// A node that has lost its buffer is asked again, because it may be restarted on its former disk.
     pub fn needs_report(&self, node: NodeId) -> bool {
-        self.find_complete_report(node).is_none_or(|report| report.has_lost_records)
+        matches!(self.get_status(node), BufferStatus::Unreported | BufferStatus::Lost)
     }
 
     pub fn get_progress(&self, node: NodeId) -> Option<ReportProgress> {
-        self.0.get(&node).copied()
+        self.reports.get(&node).copied()
     }
 
-    fn find_complete_report(&self, node: NodeId) -> Option<ReportProgress> {
-        self.get_progress(node).filter(|progress| progress.cursor.is_none())
+    pub fn get_member_buffer(&self, node: NodeId) -> Option<BufferId> {
+        self.ensemble.as_ref()?.members.get(&node).copied()
     }
 
-    /// The buffers that are provably intact must intersect every quorum. Otherwise all members must have reported, and
-    /// those with evidence of a loss must not be a quorum.
-    pub fn covers_ensemble(&self, ensemble: &Ensemble) -> bool {
-        let members = &ensemble.members;
-        let is_intact = |&(&node, &id): &(&NodeId, &BufferId)| {
-            self.find_complete_report(node).is_some_and(|found| found.buffer == id)
+    fn get_status(&self, node: NodeId) -> BufferStatus {
+        let Some(ReportProgress { buffer, cursor: None }) = self.get_progress(node) else {
+            return BufferStatus::Unreported;
         };
-        members.iter().filter(is_intact).count() + ensemble.get_quorum().vote_count > members.len()
-            || (members.keys().all(|&node| self.find_complete_report(node).is_some())
-                && !self.has_lost_quorum(ensemble))
+        match self.get_member_buffer(node) {
+            Some(member_buffer) if !member_buffer.has_same_lineage(buffer) => BufferStatus::Lost,
+            Some(member_buffer) if member_buffer != buffer => BufferStatus::Unproven,
+            _ => BufferStatus::Intact,
+        }
     }
 
-    fn has_lost_quorum(&self, ensemble: &Ensemble) -> bool {
-        let is_lost = |&(&node, &id): &(&NodeId, &BufferId)| {
-            self.get_progress(node).is_some_and(|report| report.has_lost_records && report.buffer != id)
-        };
-        ensemble.members.iter().filter(is_lost).count() >= ensemble.get_quorum().vote_count
+    fn list_members(&self) -> impl Iterator<Item = NodeId> {
+        self.ensemble.iter().flat_map(|ensemble| ensemble.members.keys().copied())
     }
 
-    /// Tells the operator why the reports do not cover `ensemble`.
-    pub fn explain_gap(&self, ensemble: &Ensemble) -> String {
-        let cause = if self.has_lost_quorum(ensemble) {
+    fn count_members(&self, status: BufferStatus) -> usize {
+        self.list_members().filter(|&node| self.get_status(node) == status).count()
+    }
+
+    /// The intact buffers must intersect every quorum. Otherwise all members must have reported, and the lost ones must
+    /// not be a quorum.
+    pub fn is_complete(&self) -> bool {
+        let Some(ensemble) = &self.ensemble else { return true };
+        self.count_members(BufferStatus::Intact) + ensemble.get_quorum().vote_count > ensemble.members.len()
+            || (self.count_members(BufferStatus::Unreported) == 0 && !self.has_lost_quorum())
+    }
+
+    fn has_lost_quorum(&self) -> bool {
+        let lost_count = self.count_members(BufferStatus::Lost);
+        self.ensemble.as_ref().is_some_and(|ensemble| lost_count >= ensemble.get_quorum().vote_count)
+    }
+
+    /// Tells the operator why the coverage is incomplete.
+    pub fn explain_gap(&self) -> String {
+        let cause = if self.has_lost_quorum() {
             "a quorum of the ensemble has lost data, so acknowledged steps may be missing; start a lost node on its \
              former disk if that exists, and if this remains, run recover-store"
         } else {
             "acknowledged steps may be only on a member that has not answered; if it is gone for good, start it with an \
              empty data directory"
         };
-        let describe_member = |(&node, &id): (&NodeId, &BufferId)| {
-            let description = match self.find_complete_report(node) {
-                None => "has not answered",
-                Some(report) if report.buffer == id => "has an intact commit buffer",
-                Some(report) if report.has_lost_records => "has lost records of its commit buffer",
-                Some(_) => "cannot prove that its commit buffer is current",
+        let describe_member = |node: NodeId| {
+            let description = match self.get_status(node) {
+                BufferStatus::Unreported => "has not answered",
+                BufferStatus::Intact => "has an intact commit buffer",
+                BufferStatus::Unproven => "cannot prove that its commit buffer is current",
+                BufferStatus::Lost => "has lost records of its commit buffer",
             };
             format!("node {} {description}", node.0)
         };
-        [cause.to_owned()]
-            .into_iter()
-            .chain(ensemble.members.iter().map(describe_member))
-            .collect::<Vec<_>>()
-            .join("; ")
+        [cause.to_owned()].into_iter().chain(self.list_members().map(describe_member)).collect::<Vec<_>>().join("; ")
     }
 }

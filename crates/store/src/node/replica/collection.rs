@@ -83,8 +83,7 @@ impl Collector {
     }
 
     pub fn explain_wait(&self) -> Option<String> {
-        let Collection { coverage, direct_commits, .. } = self.running.as_ref()?;
-        Some(coverage.explain_gap(direct_commits.ensemble.as_ref()?))
+        Some(self.running.as_ref()?.coverage.explain_gap())
     }
 
     pub fn hold_request(&mut self, request: HeldRequest) {
@@ -197,7 +196,7 @@ impl Replica {
     }
 
     fn start_collection_if_due(&mut self, context: &mut Context) {
-        let (node, progress) = (self.get_node(), self.get_report_progress(None));
+        let node = self.get_node();
         let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else {
             return;
         };
@@ -212,8 +211,8 @@ impl Replica {
         }
         collector.is_due = false;
         collector.last_sequence += 1;
-        let mut coverage = Coverage::default();
-        coverage.record_progress(node, progress);
+        let mut coverage = Coverage::new(direct_commits.ensemble.clone());
+        coverage.record_progress(node, ReportProgress { buffer: self.buffer.get_id(), cursor: None });
         collector.running = Some(Collection {
             sequence: collector.last_sequence,
             start_index: self.applied.index,
@@ -231,7 +230,6 @@ impl Replica {
     fn request_buffer_reports(&mut self, context: &mut Context, only_node: Option<NodeId>) {
         let Some(leadership) = &self.leadership else { return };
         let Some(collection) = &leadership.collector.running else { return };
-        let members = collection.direct_commits.ensemble.as_ref().map(|ensemble| &ensemble.members);
         let summary = self.buffer.create_summary();
         let voters = self.raft.store().membership.voters.iter().copied();
         let recipients = voters.filter(|&node| node != self.get_node() && only_node.is_none_or(|only| only == node));
@@ -239,16 +237,12 @@ impl Replica {
             let request = CollectionRequest {
                 id: CollectionId { term: leadership.term, sequence: collection.sequence },
                 start_index: collection.start_index,
-                member_buffer: members.and_then(|members| members.get(&node).copied()),
+                member_buffer: collection.coverage.get_member_buffer(node),
                 summary: summary.clone(),
                 progress: collection.coverage.get_progress(node),
             };
             self.send_to_member(context, 0, node, MemberMessage::CollectionRequest(request));
         }
-    }
-
-    fn get_report_progress(&self, cursor: Option<RecordId>) -> ReportProgress {
-        ReportProgress { buffer: self.buffer.get_id(), has_lost_records: self.has_lost_records(), cursor }
     }
 
     /// A member answers once it has applied what the leader had, seals included. Any other replica answers at once,
@@ -261,7 +255,7 @@ impl Replica {
         let (records, cursor) = self.list_requested_records(&request, context.config.max_message_bytes);
         let report = BufferReport {
             id: request.id,
-            progress: self.get_report_progress(cursor),
+            progress: ReportProgress { buffer: self.buffer.get_id(), cursor },
             is_current: self.applied.index >= request.start_index && self.is_caught_up(),
             records,
         };
@@ -317,9 +311,7 @@ impl Replica {
 
     fn finish_collection_if_covered(&mut self, context: &mut Context) {
         let is_covered = |collection: &mut Collection| {
-            let ensemble = collection.direct_commits.ensemble.as_ref();
-            ensemble.is_none_or(|ensemble| collection.coverage.covers_ensemble(ensemble))
-                || has_defect(Defect::CollectFromLeaderOnly)
+            collection.coverage.is_complete() || has_defect(Defect::CollectFromLeaderOnly)
         };
         let Some(leadership) = &mut self.leadership else { return };
         let Some(Collection { direct_commits, requests, .. }) = leadership.collector.running.take_if(is_covered) else {

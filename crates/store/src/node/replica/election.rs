@@ -152,10 +152,10 @@ impl Replica {
     pub(super) fn clear_loss_if_caught_up(&mut self, context: &mut Context) {
         let record = &self.raft.store().record;
         if (record.loss.is_some() || record.is_loss_accepted) && self.is_caught_up() {
-            self.buffer.set_lost_records(context, self.has_lost_records());
             let record = &mut self.raft.mut_store().record;
             (record.loss, record.is_loss_accepted) = (None, false);
-            self.write_sequence = context.write_log(record.to_write(self.group));
+            // The report that lets the replica join an ensemble waits for this, or a reboot would repeat the loss.
+            self.write_record(context);
         }
     }
 

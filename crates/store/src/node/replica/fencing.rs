@@ -98,7 +98,7 @@ impl Replica {
         self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
         self.update_leadership(context);
         self.reports.clear();
-        self.buffer.replace_id(context);
+        self.buffer.replace_id(context, self.raft.store().record.loss.is_some());
         self.presence = PresenceState::new(context);
         self.write_record(context);
     }

@@ -34,7 +34,7 @@ impl Replica {
         let mut buffer = match CommitBuffer::load(disks, group)? {
             Some((buffer, true)) => buffer,
             Some((mut buffer, false)) => {
-                buffer.replace_id(context);
+                buffer.replace_id(context, true);
                 buffer
             }
             None => CommitBuffer::create(context, group),
@@ -100,7 +100,7 @@ impl Replica {
             record.begin_incarnation(context);
         }
         if record.vote_floor.is_none() || !buffer.is_stored() {
-            buffer.replace_id(context);
+            buffer.replace_id(context, record.loss.is_some());
         }
         let write_sequence =
             if is_stored { context.write_log(LogWrite { clear, ..record.to_write(group) }) } else { 0 };

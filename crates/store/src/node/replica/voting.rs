@@ -35,10 +35,6 @@ impl Replica {
         ensemble.is_none_or(|ensemble| ensemble.members.get(&self.get_node()) == Some(&self.buffer.get_id()))
     }
 
-    pub(super) fn has_lost_records(&self) -> bool {
-        self.buffer.has_lost_records() || self.raft.store().record.loss.is_some()
-    }
-
     /// Whether the replica has applied `record`, or holds it and all before it.
     pub(super) fn holds_record(&mut self, record: RecordId) -> bool {
         let Some((Machine::Shard(machine), _)) = &self.state else { return false };
@@ -108,9 +104,6 @@ impl Replica {
     }
 
     pub(super) fn prune_buffer(&mut self, context: &mut Context) {
-        if self.get_ensemble().is_some() && self.is_in_ensemble() {
-            self.buffer.set_lost_records(context, false);
-        }
         let may_expire = self.has_replayed_log();
         if let Some((Machine::Shard(machine), _)) = &self.state {
             self.buffer.prune(context, machine, may_expire);

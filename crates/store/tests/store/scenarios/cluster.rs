@@ -169,6 +169,11 @@ impl Cluster {
         }
     }
 
+    /// The entries that wait for the log of `node`.
+    pub fn count_queued_entries(&self, node: u64) -> usize {
+        self.processes[&node].log_writes.iter().map(|write| write.entries.len()).sum()
+    }
+
     pub fn get_node_status(&self, node: u64) -> Option<NodeStatus> {
         Some(self.processes.get(&node)?.node.get_status())
     }

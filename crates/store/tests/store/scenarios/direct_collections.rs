@@ -98,6 +98,43 @@ fn loss_stops_counting_once_the_replica_has_joined_an_ensemble() {
     assert_successor_opens_everything(&mut cluster, &ledger);
 }
 
+/// The ensemble names the new buffer, but the replica reboots before it has applied that.
+#[test]
+fn loss_before_an_ensemble_does_not_count_against_it() {
+    let (mut cluster, ledger, [leader, first, second]) = create_cluster();
+    cluster.kill_node(first);
+    wait_for_ensemble(&mut cluster, &[leader, second]);
+    cluster.restore_node(first, DiskImage::default());
+    while !cluster.get_replica(leader, SHARD).unwrap().ensemble.contains(&NodeId(first)) {
+        if !cluster.run_round() {
+            cluster.advance_clock();
+        }
+    }
+    cluster.cut_power(first);
+    cluster.restore_node(second, DiskImage::default());
+    cluster.start_node(first);
+    assert_successor_opens_everything(&mut cluster, &ledger);
+}
+
+/// Records that lack their predecessor expire, which must not make room while their writes are still queued.
+#[test]
+fn stalled_disk_queues_a_bounded_number_of_records() {
+    let (mut cluster, mut ledger, [_, follower, _]) = create_cluster();
+    cluster.stalled_logs.insert(follower);
+    cluster.isolated_nodes.insert(follower);
+    let mut send_records = |cluster: &mut Cluster| {
+        for _ in 0..100 {
+            ledger.acknowledged_count += 2;
+            request_vote(cluster, follower, create_vote_request(&ledger));
+        }
+        cluster.run_ticks(LONG_WAIT_TICKS);
+        cluster.count_queued_entries(follower)
+    };
+    let entry_count = send_records(&mut cluster);
+    assert!(entry_count > 0);
+    assert_eq!(send_records(&mut cluster), entry_count);
+}
+
 /// Raft has a leader and a quorum, and moves the replica of the absent member to a new node.
 #[test]
 fn member_that_is_gone_beside_a_rebooted_one_is_named_and_can_be_started_empty() {
