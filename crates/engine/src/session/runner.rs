@@ -205,7 +205,7 @@ impl<'a> Execution<'a> {
         }
         runner.miss_counter.increment(1);
         runner.waiting_counter.increment(u64::from(self.miss_count == 0));
-        if !self.has_bulk_miss && view.is_in_bulk_pack(page) {
+        if !self.has_bulk_miss && view.needs_bulk_read(page) {
             self.has_bulk_miss = true;
             runner.bulk_waiting_counter.increment(1);
         }

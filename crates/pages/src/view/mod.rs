@@ -10,7 +10,7 @@ mod walk_reader;
 use std::sync::{Arc, Weak};
 
 pub use blocking::BlockingSource;
-use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, SessionUid, Tier};
+use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, SessionUid};
 use quirelog_protocol::shard::SessionImage;
 pub(crate) use tail::Tail;
 
@@ -123,9 +123,9 @@ impl View {
         async move { view.fetch_pages(&[number]).await }
     }
 
-    /// Whether a fetch of the page reads bulk storage or the disk cache.
-    pub fn is_in_bulk_pack(&self, number: PageNumber) -> bool {
-        self.0.packs.find_page_tier(number) == Some(Tier::Bulk)
+    /// Whether a fetch of the page waits for bulk storage.
+    pub fn needs_bulk_read(&self, number: PageNumber) -> bool {
+        self.0.packs.needs_bulk_read(number)
     }
 
     fn record_misses(&self, numbers: &[PageNumber]) {

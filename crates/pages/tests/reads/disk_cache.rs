@@ -62,6 +62,15 @@ async fn damaged_block_is_fetched_again_once() {
     assert_eq!(read_blocks(&fixture, &set, PAGE_COUNT).await, 0);
 }
 
+#[tokio::test(start_paused = true)]
+async fn page_is_read_without_a_miss_from_tmpfs_which_has_no_non_blocking_reads() {
+    let directory = TempDir::new_in("/dev/shm").unwrap();
+    let fixture = Fixture::new(build_disk_config(&directory, Some(4 << 20)));
+    let set = fixture.open_bulk_pack(PAGE_COUNT).await;
+    set.load_index(set.manifest().packs[0].id).await.unwrap();
+    assert!(set.try_read_page(PageNumber(1)) == Some(build_page(1, 1)));
+}
+
 /// No write is synced, so a power loss may keep any subset of the file's sectors, and any earlier length.
 #[tokio::test(start_paused = true)]
 async fn file_torn_by_a_power_loss_costs_only_the_lost_blocks() {

@@ -1,5 +1,6 @@
 //! A reader's handle on the blocks of one pack in the disk cache.
 
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
@@ -61,7 +62,15 @@ impl CachedPack {
     pub fn try_read_block(&self, index: &PackIndex, block_index: u32) -> Option<Block> {
         self.get_use_count(block_index)?;
         let file = self.cache.directory.find_open_file(&self.entry)?;
-        let bytes = file.try_read_range(index.get_byte_range(block_index..block_index + 1))?;
+        let range = index.get_byte_range(block_index..block_index + 1);
+        let bytes = match file.try_read_range(range.clone()) {
+            // On tmpfs and overlayfs, one thread at a time risks a wait.
+            Err(error) if error.kind() == ErrorKind::Unsupported && !self.cache.is_slow.load(Relaxed) => {
+                let _guard = self.cache.blocking_read_lock.try_lock()?;
+                file.read_range(range).ok()?
+            }
+            result => result.ok()?,
+        };
         let block = verify_block(&self.entry, index, block_index, bytes.into())?;
         metrics::counter!("quirelog_disk_cache_lookups_total").increment(1);
         metrics::counter!("quirelog_disk_cache_inline_hits_total").increment(1);

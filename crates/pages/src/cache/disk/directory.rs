@@ -231,8 +231,9 @@ impl Directory {
         let used_bytes = self.used_bytes.load(Relaxed);
         // The cache directory may have been deleted.
         if let Some(space) = self.parent.ancestors().find_map(|path| rustix::fs::statvfs(path).ok()) {
-            let available_bytes = space.f_bavail * space.f_frsize;
-            let capacity_bytes = compute_capacity_bytes(self.configured_bytes, used_bytes, available_bytes);
+            let (total_bytes, available_bytes) = (space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize);
+            let capacity_bytes =
+                compute_capacity_bytes(self.configured_bytes, total_bytes, used_bytes, available_bytes);
             self.capacity_bytes.store(capacity_bytes, Relaxed);
             metrics::gauge!("quirelog_disk_cache_capacity_bytes").set(capacity_bytes as f64);
         }

@@ -76,12 +76,13 @@ impl PackFile {
         Ok(bytes)
     }
 
-    /// Returns `range` if the kernel has all of it in memory. It never waits for the disk.
-    pub fn try_read_range(&self, range: Range<u64>) -> Option<Vec<u8>> {
+    /// Returns `range` if the kernel has all of it in memory. It never waits for the disk, and fails with `Unsupported`
+    /// on a file system that cannot promise that.
+    pub fn try_read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         let buffers = &mut [io::IoSliceMut::new(&mut bytes)];
-        let size_bytes = rustix::io::preadv2(&self.0, buffers, range.start, rustix::io::ReadWriteFlags::NOWAIT);
-        (size_bytes == Ok(bytes.len())).then_some(bytes)
+        let size_bytes = rustix::io::preadv2(&self.0, buffers, range.start, rustix::io::ReadWriteFlags::NOWAIT)?;
+        if size_bytes == bytes.len() { Ok(bytes) } else { Err(io::ErrorKind::WouldBlock.into()) }
     }
 
     pub fn write_blocks(&self, offset: u64, blocks: &[Block]) -> io::Result<()> {

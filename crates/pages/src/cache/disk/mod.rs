@@ -21,6 +21,7 @@ use std::time::Duration;
 pub(crate) use cached_pack::CachedPack;
 use directory::Directory;
 pub(crate) use draft::DraftPack;
+use parking_lot::Mutex;
 use quirelog_format::{Block, ClusterId, PackId, SessionUid};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, mpsc};
 use tokio::time::{Instant, timeout_at};
@@ -49,6 +50,8 @@ pub(crate) struct DiskCache {
     /// One permit per byte.
     queue_budget: Arc<Semaphore>,
     read_permits: Arc<Semaphore>,
+    /// Held by a thread that runs steps while it reads a file system without non-blocking reads.
+    blocking_read_lock: Mutex<()>,
     /// Set once the files of earlier processes are known.
     loaded: Arc<SetOnce<()>>,
     /// Whether the last read that waited for the disk took longer than `SLOW_DISK_TIME`.
@@ -67,6 +70,7 @@ impl DiskCache {
             jobs,
             queue_budget: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
+            blocking_read_lock: Mutex::new(()),
             loaded,
             is_slow: AtomicBool::new(false),
         }))

@@ -3,15 +3,20 @@
 
 use super::table::{BlockTable, MAX_USE_COUNT};
 
-/// Free space that no cache takes, whatever its configured size.
-const RESERVED_BYTES: u64 = 1 << 30;
+/// Free space that no cache takes, whatever its configured size: a tenth of the file system, up to this.
+const MAX_RESERVED_BYTES: u64 = 1 << 30;
 /// Without a configured size, a cache holds at most this many times the space that is still free. One process takes
 /// four fifths of an empty disk, and N processes converge to equal shares of 4 / (4N + 1) without knowing of each other.
 const USED_TO_FREE_RATIO: u64 = 4;
 
-/// `available_bytes` is the file system's free space, beside the `used_bytes` of this cache.
-pub(super) fn compute_capacity_bytes(configured_bytes: Option<u64>, used_bytes: u64, available_bytes: u64) -> u64 {
-    let usable_bytes = (used_bytes + available_bytes).saturating_sub(RESERVED_BYTES);
+/// Of the file system's `total_bytes`, this cache has `used_bytes`, and `available_bytes` are free.
+pub(super) fn compute_capacity_bytes(
+    configured_bytes: Option<u64>,
+    total_bytes: u64,
+    used_bytes: u64,
+    available_bytes: u64,
+) -> u64 {
+    let usable_bytes = (used_bytes + available_bytes).saturating_sub(MAX_RESERVED_BYTES.min(total_bytes / 10));
     configured_bytes.unwrap_or(usable_bytes / (USED_TO_FREE_RATIO + 1) * USED_TO_FREE_RATIO).min(usable_bytes)
 }
 
@@ -51,21 +56,22 @@ mod tests {
     #[test]
     fn processes_on_one_disk_converge_to_equal_shares_and_leave_space_free() {
         let disk_bytes = 131 * GIB;
-        let mut used_bytes = [compute_capacity_bytes(None, 0, disk_bytes), 0, 0];
+        let mut used_bytes = [compute_capacity_bytes(None, disk_bytes, 0, disk_bytes), 0, 0];
         assert_eq!(used_bytes[0], 104 * GIB);
         for index in (0..3).cycle().take(300) {
             let available_bytes = disk_bytes - used_bytes.iter().sum::<u64>();
-            assert!(available_bytes > RESERVED_BYTES);
-            used_bytes[index] = compute_capacity_bytes(None, used_bytes[index], available_bytes);
+            assert!(available_bytes > MAX_RESERVED_BYTES);
+            used_bytes[index] = compute_capacity_bytes(None, disk_bytes, used_bytes[index], available_bytes);
         }
         assert!(used_bytes.iter().all(|size_bytes| size_bytes.abs_diff(40 * GIB) < GIB / 100), "{used_bytes:?}");
     }
 
     #[test]
     fn configured_size_applies_until_the_disk_is_nearly_full() {
-        assert_eq!(compute_capacity_bytes(Some(90 * GIB), 0, 100 * GIB), 90 * GIB);
-        assert_eq!(compute_capacity_bytes(Some(90 * GIB), 10 * GIB, 0), 9 * GIB);
-        assert_eq!(compute_capacity_bytes(None, 0, GIB / 2), 0);
+        assert_eq!(compute_capacity_bytes(Some(90 * GIB), 100 * GIB, 0, 100 * GIB), 90 * GIB);
+        assert_eq!(compute_capacity_bytes(Some(90 * GIB), 100 * GIB, 10 * GIB, 0), 9 * GIB);
+        assert_eq!(compute_capacity_bytes(None, 100 * GIB, 0, GIB / 2), 0);
+        assert_eq!(compute_capacity_bytes(None, 1000, 0, 1000), 720);
     }
 
     #[test]
