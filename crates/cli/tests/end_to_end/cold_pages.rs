@@ -36,6 +36,8 @@ async fn assert_cold_pages_are_fetched_at_the_same_time(first_sql: &str) {
     session.transact(&build_document_insert(1000)).await.unwrap();
     session.run_maintenance("promote").await.unwrap();
     drop_all_caches(&mut cluster).await;
+    // Slots still return to the restarted processes, and a new owner would miss the journal's pages first.
+    pin_session(&cluster, session.id(), "server-0").await;
     // This loads the journal's pages, so the first miss of the next step is in one of its statements.
     execute_sql(&session, "SELECT 1").await;
     // No read completes until the test has counted them.

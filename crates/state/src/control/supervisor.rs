@@ -199,8 +199,9 @@ impl ControlSupervisor {
         let server_count = machine.map.servers.values().filter(|info| !info.is_draining).count();
         if server_count != self.membership.0 {
             self.membership = (server_count, now_ms);
-            // Lets the cold opens of a failover finish before more slots move.
-            self.next_rebalance_ms = now_ms + REBALANCE_INTERVAL_MS;
+            // Lets the cold opens of a failover finish before more slots move. While the cluster starts, slots return to
+            // their former owners before sessions open elsewhere.
+            self.next_rebalance_ms = now_ms + if machine.is_starting { 0 } else { REBALANCE_INTERVAL_MS };
         }
         if server_count == 0 {
             return;

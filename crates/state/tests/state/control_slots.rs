@@ -360,7 +360,6 @@ fn restart_of_all_servers_gives_each_its_slots_back() {
             cluster.restart_server(server);
             cluster.run_for(start_interval_ms);
         }
-        cluster.run_for(2_000);
         assert!(cluster.list_owner_names() == expected_names, "start_interval_ms {start_interval_ms}");
     }
 }
