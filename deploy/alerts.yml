@@ -125,11 +125,11 @@ groups:
         annotations: { summary: "{{ $value | humanizePercentage }} of bulk storage requests fail or are denied" }
       - alert: LowCacheHitRate
         expr: >
-          sum(rate(quirelog_transactions_with_page_miss_total[15m])) / sum(rate(quirelog_commits_total[15m])) > 0.2
+          sum(rate(quirelog_transactions_with_bulk_miss_total[15m])) / sum(rate(quirelog_commits_total[15m])) > 0.05
           and sum(rate(quirelog_commits_total[15m])) > 100
         for: 30m
         labels: { severity: ticket }
-        annotations: { summary: "{{ $value }} transactions per commit wait for a page that is not in memory" }
+        annotations: { summary: "{{ $value }} transactions per commit wait for bulk storage" }
       - alert: FrequentFencing
         expr: sum(rate(quirelog_fenced_commits_total[5m])) > 0
         for: 15m

@@ -36,7 +36,7 @@ A memory cache hit through nine packs took 305 ns of real time in the developmen
   `MultipartStore`.
 - An attempt's timeout doubles after each timeout. With a fixed one, a slow link would restart uploads forever.
 - The disk cache is a ring file that starts empty, not a cache library. The pack index already has a hash for every
-  block, so the cache needs no format or recovery. The cost is a cold cache after a restart.
+  block, so the cache needs no format or recovery. The cost is a cold cache after a restart. [local-copy.md](local-copy.md) has what replaced it.
 
 ## SlowDown
 

@@ -131,7 +131,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_throttled_steps_total", "Steps delayed because the hot tier is nearly full"),
     ("quirelog_token_file_valid", "1 if the last read of the token file succeeded"),
     ("quirelog_transaction_page_misses_total", "Rollbacks of transactions to fetch a page"),
-    ("quirelog_transactions_with_bulk_miss_total", "Transactions that missed a page of a bulk pack"),
+    ("quirelog_transactions_with_bulk_miss_total", "Transactions that waited for a page from bulk storage"),
     ("quirelog_transactions_with_page_miss_total", "Transactions that needed a page that was not in memory"),
     ("quirelog_workflow_automatic_resumes_total", "Paused workflows resumed because the code matches their journal again"),
     ("quirelog_workflow_cancellations_total", "Workflows that ended as cancelled"),

@@ -1,0 +1,131 @@
+# The local copy of large ledgers
+
+## Problem
+
+In the fleet workload, large ledgers had 7 times the p99 of small ones, and 12% of all steps missed a page of a bulk pack.
+The misses were leaves of indexes on random keys, so no warm set could hold them. The disk cache was a 4 GiB ring that
+started empty and took only blocks that a step had already waited for. One busy 84 MiB ledger read 477 MiB of its own uploads
+back in 20,000 steps. Small ledgers missed too, because hot packs were cached in memory only.
+
+The old benchmark hid most of this: its keys were sequential and its indexes were built in one pass. No test counted the
+GETs after a promotion.
+
+## Design
+
+| Question | Choice | Alternatives |
+| --- | --- | --- |
+| Layout | One sparse file per pack, with blocks at their offsets in the pack. Deleting is an unlink, evicting a hole, and the size is `st_blocks` | A ring or a log of segments needs an index of its own, a cleaner for dead packs, and a rewrite to erase a deleted ledger. Not built |
+| Crash safety | No fsync. A trailer lists the blocks, and each is checked against the pack's index when read | A journal would only make the trailer exact, and the check is needed anyway |
+| Size | At most four times the space that is still free, so N processes on one disk converge to 4 / (4N + 1) each | A share of the disk overcommits it with two processes. A fixed reserve gives everything to the first |
+| Reads in the VFS | `preadv2` with `RWF_NOWAIT`. A page that needs the device rolls the step back, as any miss does | A blocking read lets a hung disk stop every worker. Polling would burn the 120 us that the device takes. Not built |
+| Eviction | The lowest use count first. Counts halve each time that the cache turns over, and a merge's output inherits them | See below |
+| Fill order | The pack with the most misses per absent byte | By B-tree: a block of a ledger that grew by inserts mixes the pages of many trees, so that would fetch the same blocks |
+| Fill budget | Equal shares of one rate, halved while reads are slow | A central allocator would lend unused shares. A failover spreads over all survivors, so there is little to lend |
+
+## Results
+
+Three serving processes, 600 small ledgers and 18 of 128 MiB, half with random keys, at 1,000 steps/s without reports or batches, with
+32 MiB of memory cache. Each run starts with empty caches and measures from second 35 to 63. The two versions alternated three times on
+a quiet 32-core machine, with the three scenarios running side by side. All audits passed. The new version includes other
+changes, so only the ratios and the GETs belong to this one.
+
+| | 0.1.0 | Local copy |
+| --- | --- | --- |
+| Disk holds everything: small p99, ms | 20.1, 19.3, 19.8 | 5.0, 4.3, 4.0 |
+| Large p99, ms | 154, 145, 157 | 5.2, 4.2, 4.2 |
+| GETs per step; bytes | 0.09-0.13; 12-15 KB | 0; 0 |
+| Disk holds a quarter: large p50, ms | 28.9, 27.6, 27.1 | 13.8, 16.0, 17.0 |
+| Large p99, ms | 205, 215, 208 | 174, 179, 184 |
+| GETs per step | 0.26-0.28 | 0.24 |
+| After `kill -9`: moved large ledgers' p99 in the first 2 s, ms | 843, 1,037, 710 | 230, 374, 338 |
+| The same from 10 to 30 s | 395, 204, 231 | 3.9, 3.9, 3.7 |
+| Unmoved small ledgers' p99 in the first 10 s, over their baseline | 10.5, 18.2, 7.9 | 2.1, 1.7, 1.5 |
+
+The last row misses the target of 1.5 in two runs; here two survivors take a third of the fleet. 0.1.0 was still prefetching in the first scenario,
+at 4 MiB/s. Ledgers of 6 GiB and separate machines were not run, and the kernel held every file in memory.
+
+### What each part gained by itself
+
+The same workload at 500 steps/s on 200 small and 12 large ledgers, one run each, with one part switched off. The machine's load
+average was 75 to 160 on 32 cores, so only counts are given. They are per 100 commits, from second 30 or 40 on.
+
+| | Rollbacks for a miss | Demand GETs | Reads of the hot tier |
+| --- | --- | --- | --- |
+| 0.1.0 with a large cache | 16.5 | 8.4 | 7.4 |
+| Everything on | 0.01 | 0 | 0.07 |
+| Without filling | 9.2 | 16.3 | 0 |
+| Without reads in the VFS | 19.2 | 0 | 0 |
+| Without hot packs on disk | 5.0 | 0 | 5.9 |
+| A quarter of the disk, 0.1.0 | 16.7 | 23.5 | 6.1 |
+| A quarter, hot blocks ranked like bulk blocks (the first version) | 15.2 | **25.9** | 5.3 |
+| A quarter, hot blocks only in free room, no use counts | 15.6 | 24.7 | 6.5 |
+| A quarter, as shipped | 15.4 | 21.9 | 7.5 |
+| The minute after a failover, 0.1.0 | 20.8 | 7.7 | 13.4 |
+| The same, as shipped, two runs | 0.7, 0.6 | 1.7, 2.2 | 0 |
+
+With uniformly random keys no policy can do much with a quarter of the disk. The fleet's runs are too short to promote much, so
+writing through was measured on one 84 MiB ledger with random keys, over 20,000 steps that uploaded about 300 MiB:
+
+| | GETs | MiB |
+| --- | --- | --- |
+| 0.1.0 | 6,049 | 477 |
+| Neither writing through nor filling | 7,300 | 429 |
+| Filling only | 2,711 | 384 |
+| Both | 0 | 0 |
+
+## Trade-offs
+
+**Compressed against plain blocks.** `measure_local_copy` reads random pages of a 128 MiB ledger from the cache and from the plain
+file, in the development profile at a load average of 100. The plain read is a lower bound, since it verifies nothing.
+
+| | Disk, random and sequential keys | Median in the kernel's cache | Median from the device |
+| --- | --- | --- | --- |
+| Plain pages | 128 and 125 MiB | 3 us | 123-137 us |
+| **Compressed blocks** | 55 and 39 MiB | 16-19 us | 186-249 us |
+
+A step reads a few such pages, so compression costs it about 50 us of 2 ms. It fits 2.3 to 3.2 times as much on the disk and
+in the kernel's cache, needs no decompression while filling, and is covered by the hashes that the manifest already has.
+
+**Filling eagerly against on evidence.** 48 ledgers of 32 MiB at 20 steps/s for a minute, from empty caches:
+
+| Misses before a session is filled | Bulk misses per 100 commits | GET bytes per step |
+| --- | --- | --- |
+| 1 | 1.9 | 463 KB |
+| **16** | 1.6 | 446 KB |
+| 128 | 16.8 | 49 KB |
+
+The first two do not differ, since every ledger of this workload soon has 16 misses. What 16 saves on a ledger that is looked up
+only once was not measured. At 128 the steps pay ten times the misses for a ninth of the bytes.
+
+**Backing off.** Sixty empty processes start together in simulated time, on a link of 20 MiB/s, a tenth of the fleet's (`measure_local_copy`):
+
+| Budget | Use of the link | Demand reads, p50 | p99 |
+| --- | --- | --- | --- |
+| No filling | 18% | 33 ms | 145 ms |
+| Half the link | 52% | 34 ms | 142 ms |
+| 2.5 times the link, without backing off | 92% | 1,200 ms | 1,400 ms |
+| **The same, backing off** | 81% | 47 ms | 177 ms |
+
+**Hedging against request cost**, from `measure_reads`, at 30 ms median and 200 ms p99:
+
+| Share of reads that are sent twice | 0 | 0.05 | **0.1** | 0.25 | 0.5 | All, after 10 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| p99, ms | 197 | 156 | 132 | 117 | 114 | 96 |
+| GETs per read | 1.00 | 1.05 | 1.10 | 1.24 | 1.48 | 1.92 |
+
+The first tenth buys 65 ms, and the next 14% of requests 15 ms. A warm ledger sends none, so the share stayed.
+
+**A standby copy on a second process** was not built. It doubles the disk and the GETs of every promotion, to save the seconds or minutes of
+filling after a failure. A process that restarts gets its former slots back instead. The control group's leader remembers
+them only in memory, so a restart of the stores too loses the match between disks and slots.
+
+## What went wrong
+
+- The first controller compared latency with the lowest that it had seen. The benchmark reads at 1 ms before it sets 30 ms, so filling
+  stayed at its minimum, and after 80 s the ledgers were still cold. The baseline now has a floor, and rises while filling has all but stopped.
+- Filling began during a failover's first steps, and had fetched 2.5 to 8.4% of a 128 MiB ledger before its first commit, in the runs of the
+  first table (0.1.0: 1.6 to 2.8%). It now waits two seconds, and two later runs of the smaller workload fetched 0.6 and 0.4%.
+- Hot blocks displaced bulk blocks from a small disk, and made it worse than 0.1.0.
+- Writes that found the queue full were dropped, so a writer that outran the disk lost half of a pack. An upload now waits, once, for up to 200 ms.
+- tmpfs refuses `RWF_NOWAIT`, so every read from it rolled back. There one thread at a time now reads normally, and a hang of such a file system holds that step.
+- After a restart the filler could download blocks before the directory had been read. A test that failed in a third of its runs showed it.
