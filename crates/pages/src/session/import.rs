@@ -86,7 +86,7 @@ impl<'a> ImportWriter<'a> {
             packs.extend(warm_set.build_packs().await?);
         }
         let uid = session.ownership.uid;
-        // Without a session, misses start no prefetch, and a missing pack is reported as the end of the epoch.
+        // Without a session, misses start no filling, and a missing pack is reported as the end of the epoch.
         let retention = Arc::new(Retention::Owner { session: Weak::new(), holds });
         let pack_set = PackSet::new(&session.services.pack_store, uid, manifest, &blobs);
         Ok(StagedImport {
