@@ -32,7 +32,23 @@ to take it, on the pool of the *current* handle. With another runtime's handle e
 in `on_thread_start`, and later spawns go to a pool that was shut down. The watchdog only has to unpark that thread. This uses public
 calls, but relies on where tokio spawns. If that changes, the result is the handover option, and a test fails.
 
-MEASUREMENTS
+## Measurements on a busy machine
+
+The machine had 32 cores and a load average of 75 to 130, so latencies are mostly noise. One serving process with 2 workers took 5,000
+post-invoice steps/s on 2,000 ledgers, and the variants alternated. The figures are the serving process's CPU time per step, in us.
+
+| Variant | First series, with a tick of 1 ms | Second series | Median p99 of the second, ms |
+| --- | --- | --- | --- |
+| Release 0.1.0 | 110, 116, 114 | 114, 110, 85, 108, 95 | 25 |
+| Inline, unwatched | 117, 125, 104 | 126, 111, 125, 107, 123 | 22 |
+| Watchdog | 125, 128, 127 | 126, 126, 122, 101, 128 | 39 |
+| Threads | 138, 146, 131 | 134, 157, 134, 139, 174 | 25 |
+| Handover | 212, 209, 179 | | |
+
+In `quirelog-bench overload`, beside a long function or a stuck workflow, the other ledgers' p99 was 0.7 to 7.6 s with unwatched inline
+execution, and thousands of steps were refused in each phase of 3 s. It was 14 to 343 ms with the watchdog and 22 to 512 ms with
+threads, against 14 to 74 ms with nothing beside. Threads mostly had the lower p99 and fewer refusals, above all beside cold reports.
+That comparison is uneven: their pool grows when the machine preempts it, and admission does not see its queue.
 
 ## The watchdog's tick
 
