@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use quirelog_format::{PackId, Page, PageNumber};
 use roaring::RoaringBitmap;
 
-use super::read_ahead::{InitialWindow, PageBatch, ReadAhead};
+use super::read_ahead::{PageBatch, ReadAhead, WindowPolicy};
 use super::read_ahead_budget::ReadAheadBudget;
 use super::{PackError, PackSet};
 use crate::bulk::Priority;
@@ -52,7 +52,7 @@ impl PackSet {
         let (pages, priority) = (1..=self.manifest().state.page_count, Priority::Scan);
         let fill_caches = page_count <= MAX_CACHED_BATCH_PAGE_COUNT;
         let selection = PageSelection { packs: None, pages, priority, bypass_caches: false, fill_caches };
-        let batches = self.stream_batches(selection, Some(filter), InitialWindow::Full);
+        let batches = self.stream_batches(selection, Some(filter), WindowPolicy::Fixed);
         let read =
             async move { Ok(PageBatch { pages: batches.map_ok(|batch| batch.pages).try_concat().await?, budget }) };
         (page_count, spawn_cancellable(read))
@@ -84,7 +84,7 @@ impl PackSet {
                 Ok(page)
             })
         };
-        self.stream_batches(selection, filter, InitialWindow::SlowStart).map_ok(flatten_batch).try_flatten().boxed()
+        self.stream_batches(selection, filter, WindowPolicy::SlowStart).map_ok(flatten_batch).try_flatten().boxed()
     }
 
     /// Yields the same pages in batches, which are decompressed in parallel ahead of the consumer.
@@ -92,11 +92,11 @@ impl PackSet {
         &self,
         selection: PageSelection,
         filter: Option<RoaringBitmap>,
-        initial_window: InitialWindow,
+        window_policy: WindowPolicy,
     ) -> BoxStream<'static, Result<PageBatch, PackError>> {
         let (set, store) = (self.clone(), self.0.store.clone());
         let batches = async move {
-            let read_ahead = ReadAhead::start(&set, &selection, filter, initial_window).await?;
+            let read_ahead = ReadAhead::start(&set, &selection, filter, window_policy).await?;
             Ok::<_, PackError>(stream::try_unfold(read_ahead, |mut read_ahead| async move {
                 Ok(read_ahead.read_next_batch().await?.map(|batch| (batch, read_ahead)))
             }))

@@ -32,12 +32,13 @@ const MAX_RUN_SHARE_DIVISOR: u64 = 80;
 /// A stream without budget hands over a segment in this many parts.
 const SEGMENT_PART_COUNT: u32 = 8;
 
-/// How many bytes a stream requests before its consumer has taken any.
+/// How many bytes a stream requests ahead of its consumer.
 #[derive(Clone, Copy)]
-pub(super) enum InitialWindow {
+pub(super) enum WindowPolicy {
     /// One request, doubling with every round trip, for a consumer that may stop early.
     SlowStart,
-    Full,
+    /// A quarter of the limit from the start, for one of a walk's batches. Each has two in flight.
+    Fixed,
 }
 
 /// Pages in ascending order, with the budget for their decompressed size.
@@ -102,6 +103,7 @@ pub(super) struct ReadAhead {
     /// The sum of the segments' sizes, and its limit.
     requested_bytes: u64,
     window_bytes: u64,
+    max_window_bytes: u64,
     /// What the consumer has not yet taken of the last finished segment.
     finished_pages: VecDeque<StoredPage>,
 }
@@ -112,7 +114,7 @@ impl ReadAhead {
         set: &PackSet,
         selection: &PageSelection,
         filter: Option<RoaringBitmap>,
-        initial_window: InitialWindow,
+        window_policy: WindowPolicy,
     ) -> Result<Self, PackError> {
         let PageSelection { packs: chosen, pages: range, priority, bypass_caches, .. } = selection;
         if let Some(absent) = chosen.iter().flatten().find(|id| set.0.packs.iter().all(|pack| pack.info.id != **id)) {
@@ -145,6 +147,10 @@ impl ReadAhead {
             cursors.push(PackCursor { pack, index, pages, run: None });
         }
         let config = &set.0.store.0.config;
+        let [window_bytes, max_window_bytes] = match window_policy {
+            WindowPolicy::SlowStart => [config.scan_request_bytes.into(), config.scan_read_ahead_bytes],
+            WindowPolicy::Fixed => [config.scan_read_ahead_bytes / 4; 2],
+        };
         Ok(Self {
             store: set.0.store.clone(),
             budget: ReadAheadBudget::new(set),
@@ -155,10 +161,8 @@ impl ReadAhead {
             pages_per_segment: (config.scan_request_bytes / page_size).max(1),
             segments: VecDeque::new(),
             requested_bytes: 0,
-            window_bytes: match initial_window {
-                InitialWindow::SlowStart => config.scan_request_bytes.into(),
-                InitialWindow::Full => config.scan_read_ahead_bytes,
-            },
+            window_bytes,
+            max_window_bytes,
             finished_pages: VecDeque::new(),
         })
     }
@@ -191,7 +195,7 @@ impl ReadAhead {
         pages.sort_by_key(|page| page.number);
         self.finished_pages = pages.into();
         self.requested_bytes -= segment.size_bytes;
-        self.window_bytes = (self.window_bytes + segment.size_bytes).min(self.store.0.config.scan_read_ahead_bytes);
+        self.window_bytes = (self.window_bytes + segment.size_bytes).min(self.max_window_bytes);
         self.segments.pop_front();
         Ok(())
     }

@@ -10,7 +10,7 @@ use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{Page, PageNumber};
 use tokio::sync::mpsc;
 
-use super::read_ahead::{InitialWindow, PageBatch};
+use super::read_ahead::{PageBatch, WindowPolicy};
 use super::{PackError, PackSet, PageSelection};
 use crate::bulk::Priority;
 use crate::task::{TaskHandle, spawn_cancellable};
@@ -55,7 +55,7 @@ impl SegmentFeed {
         let pages = first_page.0..=set.manifest().state.page_count;
         let selection =
             PageSelection { packs: None, pages, priority: Priority::Scan, bypass_caches: false, fill_caches };
-        let mut segments = set.stream_batches(selection, None, InitialWindow::SlowStart);
+        let mut segments = set.stream_batches(selection, None, WindowPolicy::SlowStart);
         let (sender, receiver) = mpsc::channel(QUEUED_SEGMENT_COUNT);
         let task = spawn_cancellable(async move {
             while let Ok(permit) = sender.reserve().await {

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::fixture::{Cluster, create_config};
 
 const ROW_COUNT: i64 = 30_000;
-/// About 12,000 pages in 3,000 blocks. Each case takes over 700 round trips if it reads one page at a time.
+/// About 12,000 pages in 3,000 blocks. The cases take several hundred round trips if they read one page at a time.
 const CREATE_LEDGER_SQL: &str = "
     CREATE TABLE invoice (id TEXT PRIMARY KEY, customer INTEGER, cents INTEGER, memo TEXT);
     CREATE INDEX invoice_by_customer ON invoice (customer);

@@ -31,7 +31,7 @@ async fn start_cold_cluster(latency: Duration) -> Cluster {
     cluster
 }
 
-/// Every read takes `LATENCY`, so the duration bounds the number of sequential ones. One at a time, they would be 170.
+/// Every read takes `LATENCY`, so the duration bounds the number of sequential ones. Without the prefetch they are over 50.
 #[tokio::test(flavor = "multi_thread")]
 async fn statements_of_a_batch_fetch_their_pages_in_parallel() {
     const LATENCY: Duration = Duration::from_millis(300);
@@ -46,7 +46,7 @@ async fn statements_of_a_batch_fetch_their_pages_in_parallel() {
         let reply = cluster.api(1).post(&path, json!({"statements": statements})).await.expect_ok();
         let max_round_trip_count = started_at.elapsed().div_duration_f64(LATENCY);
         assert!(list_rowids().enumerate().all(|(index, rowid)| reply["results"][index]["rows"] == json!([[rowid]])));
-        assert!(max_round_trip_count < 50.0, "up to {max_round_trip_count} round trips for {route}");
+        assert!(max_round_trip_count < 30.0, "up to {max_round_trip_count} round trips for {route}");
     }
 }
 
