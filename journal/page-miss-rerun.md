@@ -52,3 +52,4 @@ single extra run of option 3. `quirelog-bench f2 --before 60s` on virtual machin
 
 It shortens the tail and adds hardly any reads. The median after a kill did not gain; that run's machine was the slower.
 A closure in a workflow is opaque, so its misses are still fetched one after another.
+[cold-reads.md](cold-reads.md) extends this to large batches and long statements.

@@ -50,4 +50,45 @@ fingerprint, swaps the page source, and resets the page cache unless the connect
 - Rust code that enables more rusqlite features can register a collation or a module on a shared connection, and SQLite
   offers no cheap way to notice. A replaced built-in function closes the connection, and the authorizer refuses new
   function names; a built-in name registered with another argument count is not detected.
-- Ledgers migrated at different sizes get different root pages and stop sharing. Their cost then lies between the first two rows.
+
+## Ledgers with their own root pages and statistics
+
+The choice above was measured on clones. Real ledgers are migrated, imported and analyzed one by one, and SQLite compiles
+root pages and statistics into statements, so no two shared a connection. With 833 ledgers and 256 idle connections, most
+steps parsed the schema. After `ANALYZE` a connection also served only one state, so each query after a write opened one.
+
+`cargo bench -p quirelog-sqlite -- tables`, 833 ledgers chosen uniformly, microseconds per step, on a shared machine with a
+load average of 60 to 130:
+
+| | Clones | Own root pages | And analyzed |
+| --- | --- | --- | --- |
+| 50 tables, before | 24 | 472 | 1,014 |
+| 50 tables, a connection kept for each, three runs | 23 to 28 | 50, 51, 92 | 60, 68, 92 |
+| 200 tables, before | 22 | Over 1,000: unfinished after 200 s | The same |
+| 200 tables, kept, at the highest load | 24 | 98 | 105 |
+| MiB kept for 50 tables, with and without lookaside | | 206, 135 | 322, 252 |
+| MiB kept for 200 tables, with lookaside | | 421 | 881 |
+
+The changes, which replace what the list above says of the fingerprint and of `ANALYZE`:
+
+- **Connections beyond a thread's 16 wait in a cache that is bounded by bytes**, without their pages. The runs above gave it
+  enough. With 200 tables, 833 ledgers need more than the default of 192 MiB.
+- **Statistics are part of the fingerprint**, which is now a SHA-256 hash, so a connection outlives writes.
+- **Lookaside memory is off.** It was a third of an idle connection, and clones ran in 23.3 us without it and 23.9 with it.
+
+In a whole serving process (`quirelog-bench steady --servers 1 --small-ledgers 831 --large-ledgers 2 --large-sizes 2MiB --rate 2000`,
+beside the same with `--identical-clones`, load average 80 to 90), CPU per commit was 500, 491 and 438 us against 465, 437 and 432:
+1.08, 1.12 and 1.01 times that of clones. `0b37a27` took 889 to 1,219 us either way, because its analyzed clones shared nothing
+either. It was overloaded in those runs, and other changes lie between the two.
+
+What remains is 25 to 65 us of CPU cache misses, spread evenly over the profile. Where a step costs 200 us, that is more than
+a tenth. Only real sharing would remove it, and these ways to it were rejected:
+
+| Option | Why not |
+| --- | --- |
+| Patch root pages in compiled statements | Needs a fork of SQLite or its private structures. A mistake writes into the wrong B-tree |
+| Translate page numbers in the VFS | Must rewrite child, overflow and freelist pointers on every read and write, with the same risk |
+| Alias roots beyond the end of the file | SQLite refuses a page above the page count, and allocates from it |
+| `auto_vacuum`, which keeps roots at the start | Adds pointer-map writes to every split, and does nothing for existing files |
+| Compare only the tables that a statement uses | Helps until a hot table gets a later index, or is analyzed |
+| Drop `sqlite_stat4`, which is nearly half of an analyzed connection | Changes query plans. The only switch at run time is a test interface, and a trial with it saved nothing |
