@@ -1,6 +1,6 @@
 //! One class of work in the scheduler: what each session has started in this round, and what waits. No I/O.
 //!
-//! Work is counted in *units* of CPU time. A session starts up to one turn of them in a round. What it uses beyond that is a
+//! Work is counted in *units* of CPU time. A session starts up to `TURN_UNITS` in a round. What it uses beyond that is a
 //! debt, which later rounds pay off.
 
 use std::collections::VecDeque;
@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::{Refusal, SessionKey};
 
-pub const TURN_UNITS: usize = 16;
+const TURN_UNITS: usize = 16;
 /// When many sessions wait, a turn shrinks to this many starts, so that a flooded one gets little more than the others.
 const MIN_TURN_START_COUNT: usize = 4;
 /// Bounds the delay that one slow transaction costs its own session.
@@ -30,8 +30,7 @@ const MAX_WAITER_COUNT: usize = 8_192;
 pub type Decision = Result<(), Refusal>;
 
 pub struct Lane {
-    pub round_units: usize,
-    pub turn_units: usize,
+    round_units: usize,
     remaining_units: usize,
     /// The sessions that have waiters, a debt, or work in this round.
     accounts: FxHashMap<SessionKey, Account>,
@@ -92,7 +91,6 @@ impl Lane {
     pub fn new(round_units: usize) -> Self {
         Self {
             round_units,
-            turn_units: TURN_UNITS,
             remaining_units: round_units,
             accounts: FxHashMap::default(),
             turns: VecDeque::new(),
@@ -125,11 +123,11 @@ impl Lane {
             return false;
         }
         let account = self.accounts.entry(session).or_default();
-        if account.used_units >= self.turn_units || !account.waiters.is_empty() {
+        if account.used_units >= TURN_UNITS || !account.waiters.is_empty() {
             return false;
         }
         self.remaining_units = self.remaining_units.saturating_sub(account.record_start());
-        self.has_busy_session |= account.used_units >= self.turn_units / 2;
+        self.has_busy_session |= account.used_units >= TURN_UNITS / 2;
         true
     }
 
@@ -139,7 +137,7 @@ impl Lane {
         let extra_units = units.clamp(1, MAX_DEBT_UNITS) - 1;
         account.used_units = (account.used_units + extra_units.saturating_sub(account.extra_units)).min(MAX_DEBT_UNITS);
         account.extra_units = extra_units;
-        self.has_busy_session |= account.used_units >= self.turn_units / 2;
+        self.has_busy_session |= account.used_units >= TURN_UNITS / 2;
     }
 
     /// Decides whether a request of `session` may wait. Nothing is refused for its wait while one round can start all
@@ -177,7 +175,7 @@ impl Lane {
         (self.remaining_units, self.has_busy_session) = (self.round_units, false);
         self.accounts.retain(|_, account| {
             let was_active = account.used_units > 0 || !account.waiters.is_empty();
-            account.used_units = account.used_units.saturating_sub(self.turn_units);
+            account.used_units = account.used_units.saturating_sub(TURN_UNITS);
             was_active
         });
         let can_refuse = can_refuse && self.waiter_count > self.round_units;
@@ -185,8 +183,8 @@ impl Lane {
         for _ in 0..self.turns.len() {
             let Some((session, _)) = self.turns.pop_front_if(|_| self.remaining_units > 0) else { return };
             let account = self.accounts.get_mut(&session).expect("a session with a turn has an account");
-            let (previous_count, has_turn) = (account.waiters.len(), account.used_units < self.turn_units);
-            while account.used_units < self.turn_units
+            let (previous_count, has_turn) = (account.waiters.len(), account.used_units < TURN_UNITS);
+            while account.used_units < TURN_UNITS
                 && self.remaining_units > 0
                 && previous_count - account.waiters.len() < turn_start_count
                 && let Some(waiter) = account.waiters.pop_front()

@@ -17,16 +17,12 @@ use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::Instant;
 
 use crate::SessionKey;
-use crate::lane::{Decision, Lane, TURN_UNITS};
+use crate::lane::{Decision, Lane};
 
 /// About the CPU time of a simple step, and the least that any work is charged.
 const UNIT: Duration = Duration::from_micros(100);
 /// Arriving work starts the next round after this long, in case a task blocks the dispatcher's worker.
 const MAX_ROUND_DURATION: Duration = Duration::from_millis(500);
-/// Refusals that have not caught up for this long never will: requests arrive faster than they can be refused, as they
-/// do when clients retry at once. Only waiting slows those down, so refusals then get `BACKLOGGED_REFUSAL_UNITS`.
-const REFUSAL_BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
-const BACKLOGGED_REFUSAL_UNITS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
@@ -47,8 +43,8 @@ impl Class {
         match self {
             Self::Request => 64,
             Self::Workflow => 32,
-            Self::Refusal => 192,
-            Self::Connection => 16,
+            // A prompt refusal brings the next request or a retry, which would leave no time for steps.
+            Self::Refusal | Self::Connection => 16,
         }
     }
 }
@@ -68,11 +64,8 @@ pub struct Scheduler {
 struct State {
     /// By `Class`.
     lanes: [Lane; Class::ALL.len()],
-    worker_count: usize,
     /// `Some` while the dispatcher runs.
     round_started_at: Option<Instant>,
-    /// Since when every round has left refusals waiting while the whole process was congested.
-    refusals_waiting_since: Option<Instant>,
 }
 
 impl Scheduler {
@@ -80,8 +73,7 @@ impl Scheduler {
     pub fn new(runtime: &Handle) -> Self {
         let worker_count = runtime.metrics().num_workers();
         let lanes = Class::ALL.map(|class| Lane::new(class.get_share_units() * worker_count));
-        let state =
-            Arc::new(Mutex::new(State { lanes, worker_count, round_started_at: None, refusals_waiting_since: None }));
+        let state = Arc::new(Mutex::new(State { lanes, round_started_at: None }));
         Self { state, is_timed: runtime.runtime_flavor() == RuntimeFlavor::MultiThread }
     }
 
@@ -178,23 +170,15 @@ async fn dispatch_rounds(state: Arc<Mutex<State>>, is_multi_threaded: bool) {
 }
 
 impl State {
+    /// The refusals of a few flooded sessions do not count, since other sessions' clients still need connections.
     fn is_refusal_backlogged(&self, now: Instant) -> bool {
-        self.refusals_waiting_since.is_some_and(|since| now - since > REFUSAL_BACKLOG_TIMEOUT)
+        self.lanes[Class::Request as usize].is_congested(now) && self.lanes[Class::Refusal as usize].has_waiters()
     }
 
     fn start_round(&mut self, now: Instant) {
         self.round_started_at = Some(now);
-        let is_congested = self.lanes[Class::Request as usize].is_congested(now);
-        let refusal_units =
-            if self.is_refusal_backlogged(now) { BACKLOGGED_REFUSAL_UNITS } else { Class::Refusal.get_share_units() };
-        let refusals = &mut self.lanes[Class::Refusal as usize];
-        refusals.round_units = refusal_units * self.worker_count;
-        // Short turns hold back a flooded session. When all are refused, they would only delay the busiest one's replies.
-        refusals.turn_units = if is_congested { TURN_UNITS.max(refusals.round_units / 3) } else { TURN_UNITS };
         for (class, lane) in Class::ALL.into_iter().zip(&mut self.lanes) {
             lane.start_round(now, class == Class::Request);
         }
-        let is_behind = is_congested && self.lanes[Class::Refusal as usize].has_waiters();
-        self.refusals_waiting_since = is_behind.then(|| self.refusals_waiting_since.unwrap_or(now));
     }
 }

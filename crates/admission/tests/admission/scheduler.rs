@@ -1,4 +1,5 @@
 use std::cell::RefCell;
+use std::pin::Pin;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -56,34 +57,34 @@ async fn lasting_queue_refuses_requests_but_never_workflows() {
     assert_eq!(scheduler.admit_request(get_key(9_000)).await, Ok(()));
 }
 
-/// Offers 1,000 refusals and 1,000 connections for 100 ms, and returns how many of each started.
-async fn run_overloaded_round(scheduler: &Scheduler) -> [usize; 2] {
-    let mut waiters = [Class::Refusal, Class::Connection].map(|class| {
-        let mut waiters: Vec<_> =
-            (0..1_000).map(|index| Box::pin(scheduler.wait_for_turn(class, get_key(index)))).collect();
-        waiters.retain_mut(|waiter| unconstrained(waiter).now_or_never().is_none());
-        waiters
-    });
-    tokio::time::advance(Duration::from_millis(100)).await;
-    waiters.each_mut().map(|waiters| {
-        waiters.retain_mut(|waiter| unconstrained(waiter).now_or_never().is_none());
-        1_000 - waiters.len()
-    })
+/// Returns the futures that could not finish at once.
+fn start_all<F: Future>(futures: impl Iterator<Item = F>) -> Vec<Pin<Box<F>>> {
+    let mut futures: Vec<_> = futures.map(Box::pin).collect();
+    remove_finished(&mut futures);
+    futures
+}
+
+/// Returns their number.
+fn remove_finished<F: Future + Unpin>(futures: &mut Vec<F>) -> usize {
+    futures.extract_if(.., |future| unconstrained(future).now_or_never().is_some()).count()
 }
 
 #[tokio::test(start_paused = true)]
-async fn refusals_that_cannot_catch_up_give_way_to_steps_and_hold_back_connections() {
+async fn under_overload_refusals_and_connections_give_way_to_requests() {
     let scheduler = Scheduler::new(&Handle::current());
-    let (mut requests, mut started_counts) = (Vec::new(), Vec::new());
-    for _ in 0..30 {
-        for session in 0..1_000 {
-            let mut request = Box::pin(scheduler.admit_request(get_key(session)));
-            requests.extend(unconstrained(&mut request).now_or_never().is_none().then_some(request));
-        }
-        started_counts.push(run_overloaded_round(&scheduler).await);
-    }
-    let ([first_refusals, first_connections], [last_refusals, last_connections]) =
-        (started_counts[1], started_counts[29]);
-    assert!(first_connections == 1_000 && last_connections < 100, "{started_counts:?}");
-    assert!(last_refusals * 5 < first_refusals, "{started_counts:?}");
+    let start_waits = |class| {
+        let scheduler = &scheduler;
+        start_all((0..1_000).map(move |session| scheduler.wait_for_turn(class, get_key(session))))
+    };
+    let mut refusals = start_waits(Class::Refusal);
+    let mut requests = start_all((0..1_000).map(|session| scheduler.admit_request(get_key(session))));
+    assert!(start_waits(Class::Connection).is_empty());
+
+    tokio::time::advance(Duration::from_secs(1)).await;
+    assert_eq!(scheduler.admit_request(get_key(1_000)).await, Err(Refusal::ProcessBusy));
+    assert!(start_waits(Class::Connection).len() > 900);
+    tokio::task::yield_now().await;
+    let refusal_count = remove_finished(&mut refusals);
+    assert!(refusal_count > 0 && remove_finished(&mut requests) >= 4 * refusal_count);
+    join_all(refusals).await;
 }
