@@ -73,6 +73,8 @@ within 500 ms. Both are shares of the capacity before the phase, which was up to
 - **The target of 85% is missed**, narrowly for served steps and widely for timely ones. A client that queues without dropping is
   timely only if every excess request is answered, and at a fifth of a step for each, that leaves 75% at best. Only a client that
   sheds load itself, as the Rust client does, can have both.
+- This is a trade. With two workers on other machines, prompt refusals had kept 61-78% of such a client's steps timely
+  ([overload.md](overload.md)). That setup was not repeated. The collapse under retries decided it.
 - Pacing every accept, also beside a flood of one ledger, showed no gain in noisy runs. Other clients' connections queue behind the flood's.
 
 ### Beside half the capacity
