@@ -25,7 +25,7 @@ const MAX_STATEMENT_COUNT: usize = 2_048;
 /// The prefetch lets other tasks run after this time.
 const TIME_SLICE: Duration = Duration::from_micros(500);
 
-/// Starts a task that calls `Session::prefetch_statements`, if that can help. It is called after a transaction's first miss.
+/// Starts a task that calls `Session::prefetch_statements`, if that can help. It is called before a transaction's first rerun.
 pub type StartPrefetch<'a> = &'a (dyn Fn() -> Option<AbortOnDropHandle<()>> + Sync);
 
 impl Session {

@@ -186,13 +186,17 @@ impl<'a> Execution<'a> {
     }
 
     pub async fn prepare_rerun(&mut self, rerun: Rerun, view: View) -> Result<()> {
+        if let Some(start_prefetch) = self.start_prefetch.take() {
+            self.prefetch = start_prefetch();
+        }
         match rerun {
             Rerun::PageMiss(page) => self.fetch_page(page, view).await?,
             Rerun::InlineBudgetExceeded => self.is_blocking = true,
             Rerun::LongPattern => self.allows_long_patterns = true,
         }
-        // A blocking run would occupy a thread to wait for the same pages, one at a time.
-        if let Some(prefetch) = self.prefetch.take_if(|_| self.is_blocking) {
+        // A blocking run would occupy a thread to wait for the same pages, one at a time. A transaction that has
+        // missed none is probably warm, so its prefetch only runs beside it.
+        if let Some(prefetch) = self.prefetch.take_if(|_| self.is_blocking && self.miss_count > 0) {
             prefetch.await.ok();
         }
         Ok(())
@@ -200,9 +204,6 @@ impl<'a> Execution<'a> {
 
     async fn fetch_page(&mut self, page: PageNumber, view: View) -> Result<()> {
         let runner = &self.executor.runner;
-        if let Some(start_prefetch) = self.start_prefetch.take() {
-            self.prefetch = start_prefetch();
-        }
         runner.miss_counter.increment(1);
         runner.waiting_counter.increment(u64::from(self.miss_count == 0));
         if !self.has_bulk_miss && view.needs_bulk_read(page) {
