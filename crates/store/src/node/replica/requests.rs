@@ -8,7 +8,7 @@ use bytes::Bytes;
 use quirelog_format::PinId;
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::envelope::{CommandBatch, ResponseBody};
-use quirelog_protocol::shard::{Command, Query, Rejection, ShardUsage};
+use quirelog_protocol::shard::{Command, KnownHistory, Query, Rejection, ShardUsage, WriterId};
 use quirelog_state::{Answer, ShardSupervisor, StorageError};
 use raft::ReadState;
 use raft::eraftpb::{Message, MessageType};
@@ -272,6 +272,14 @@ impl Replica {
         let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else {
             return;
         };
+        // The evidence enters the log, so that the shard also refuses the processes that lack it.
+        if let Some(&Query::CheckHistory(known)) = queries.first()
+            && machine.check_history(known).is_err()
+            && machine.check_history(KnownHistory::default()).is_ok()
+        {
+            let command = Command::ExtendHistory { writer: WriterId::default(), known };
+            leadership.queue_entry(CommandBatch::encode([&command]).0, None);
+        }
         let answer_query = |query| match (machine.query(query)?, &replication) {
             (answer, Some(replication)) => {
                 leadership.release_indexes.filter_answer(machine, replication, query, answer)

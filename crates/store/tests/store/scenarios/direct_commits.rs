@@ -4,7 +4,7 @@ use quirelog_faults::{Defect, set_thread_defect};
 use quirelog_format::{Lsn, ShardId};
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::envelope::{RequestBody, ResponseBody};
-use quirelog_protocol::shard::{Command, KnownHistory, Rejection, Reply, Votes};
+use quirelog_protocol::shard::{Command, KnownHistory, Query, RecordId, Rejection, Reply, Votes};
 use quirelog_store::memory::DiskImage;
 use quirelog_store::node::force_recovery;
 
@@ -212,6 +212,17 @@ fn forced_recovery_keeps_the_survivors_buffered_records() {
     force_recovery(&cluster.get_disk(survivor).to_disks(), NodeId(survivor), &[leader, other].map(NodeId)).unwrap();
     cluster.start_node(survivor);
     assert_successor_opens_everything(&mut cluster, &ledger);
+}
+
+/// Its sender may stop before it has sent a command.
+#[test]
+fn query_that_names_a_missing_record_stops_the_shard_for_every_process() {
+    let (mut cluster, ledger, _) = create_cluster();
+    let buffered = Some(RecordId { ownership: ledger.ownership, lsn: Lsn(ledger.acknowledged_count + 1) });
+    let queries = vec![Query::CheckHistory(KnownHistory { buffered, ..KnownHistory::default() })];
+    for request in [RequestBody::Queries { shard: ShardId(0), queries }, wrap_command(&create_open_command())] {
+        assert_eq!(cluster.call_leader(request), ResponseBody::Replies(vec![Err(Rejection::RolledBack)]));
+    }
 }
 
 #[test]
