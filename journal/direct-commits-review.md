@@ -57,7 +57,7 @@ Debug builds on a loaded machine. The second group ran after the lineage fix, an
 | --- | --- | --- |
 | Random schedules, both paths | Stopped after 5 false refusals | 1,000 seeds of two tests and 400 beside an absent voter: none failed |
 | `pages` | 1,000 seeds: 1 false refusal | 1,000 seeds: 1 failed, see below |
-| `restored-cluster` | 1,000 seeds: 1 failed, see above | 300 seeds: RESTORED |
+| `restored-cluster` | 1,000 seeds: 1 failed, see above | 300 seeds: none failed |
 | `lost-disks` | 1,000 seeds: none failed | 300 seeds: none failed |
 | `engine`, `deletes` | | 300 seeds each: none failed |
 | `quirelog-harness faults` | 4 minutes, 23,510 steps: passed | 3 minutes, 20,534 steps: passed |
