@@ -65,7 +65,7 @@ within 500 ms. Both are shares of the capacity before the phase, which was up to
 | --- | --- | --- | --- |
 | At once (0b37a27) | 16, 31, 44% | 3, 20, 36% | 2, 1, 2%; nearly all steps timed out after 30 s |
 | Three per step, and a quarter after falling behind for 1 s (77f322a) | 55, 59, 56% | 4, 6, 5% | 47, 44, 50%; no step failed |
-| **A quarter per step, and new connections wait meanwhile** | 84, 76, 74% | 14, 7, 6% | Not measured on that machine |
+| **A quarter per step, and new connections wait meanwhile** | 84, 76, 74% | 14, 7, 6% | 90, 80, 79%, on a shared machine; no step failed |
 
 - The middle row was meant to give each kind of client its best policy. It lost on both counts. The client's connections are all
   taken in the first second, and its own FIFO queue then makes every step late, however promptly the server refuses. With retries a step
@@ -75,6 +75,8 @@ within 500 ms. Both are shares of the capacity before the phase, which was up to
   sheds load itself, as the Rust client does, can have both.
 - This is a trade. With two workers on other machines, prompt refusals had kept 61-78% of such a client's steps timely
   ([overload.md](overload.md)). That setup was not repeated. The collapse under retries decided it.
+- On that shared machine (load average 15 to 80, phases of 5 s), the Rust client with TLS and no retries had 76, 76 and 81% timely steps at
+  a p99 of 0.5 s. Alternating with it, 0b37a27 had 86, 45 and 96% at 0.7-0.9 s.
 - Pacing every accept, also beside a flood of one ledger, showed no gain in noisy runs. Other clients' connections queue behind the flood's.
 
 ### Beside half the capacity
