@@ -26,6 +26,8 @@ use crate::{Error, PagesConfig, Result, View};
 
 /// Bytes of pages that a compaction reads between two turns of the pacer.
 const PACED_SLICE_BYTES: u64 = 4 << 20;
+/// A compaction stops waiting for the pacer at this many stored pages per 100 live ones, because promotions outrun it.
+const MAX_PACED_STORED_PERCENT: u64 = 170;
 /// Limit on the live pages of a hot merge, whose output stays in memory until it is published.
 const MAX_HOT_MERGE_BYTES: u64 = 16 << 20;
 
@@ -118,7 +120,10 @@ impl<'a> MergeInput<'a> {
         while let Some(page) = self.read_next_page().await? {
             unpaid_bytes += page.size_bytes() as u64;
             if guard.plan.job == Job::Compaction && unpaid_bytes >= PACED_SLICE_BYTES {
-                guard.wait_for_turn(std::mem::take(&mut unpaid_bytes) / BULK_COST_DIVISOR).await;
+                let cost_bytes = std::mem::take(&mut unpaid_bytes) / BULK_COST_DIVISOR;
+                if guard.session.state.lock().get_bulk_page_percent() < MAX_PACED_STORED_PERCENT {
+                    guard.wait_for_turn(cost_bytes).await;
+                }
             }
             let should_cache = self.is_page_in_memory(page.number());
             builder.add_page(page, should_cache).await?;

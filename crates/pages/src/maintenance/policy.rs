@@ -3,8 +3,9 @@
 /// Stored pages may reach this multiple of live pages, in percent, before garbage is collected. The margin below 200
 /// covers the garbage that appears while a merge runs.
 const MAX_STORED_PERCENT: u64 = 180;
-/// It is collected earlier if the next promotion would take stored pages above this.
+/// The limit is lowered, at most to the second value, so that the next promotion leaves stored pages below the first.
 const MAX_EXPECTED_PERCENT: u64 = 190;
+const MIN_STORED_PERCENT: u64 = 150;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum MergeGoal {
@@ -43,12 +44,13 @@ pub(super) fn select_packs(packs: &[PackSize], limits: &MergeLimits, goal: Merge
 
     let stored_page_count: u64 = packs.iter().map(|pack| pack.stored_page_count).sum();
     let live_page_count: u64 = packs.iter().map(|pack| pack.live_page_count).sum();
-    let has_excess_garbage = stored_page_count * 100 > live_page_count * MAX_STORED_PERCENT
-        || (stored_page_count + limits.expected_page_count) * 100 > live_page_count * MAX_EXPECTED_PERCENT;
+    let expected_percent = limits.expected_page_count * 100 / live_page_count.max(1);
+    let max_percent =
+        MAX_EXPECTED_PERCENT.saturating_sub(expected_percent).clamp(MIN_STORED_PERCENT, MAX_STORED_PERCENT);
     let mut sparse_packs = match goal {
         MergeGoal::Complete => find_packs(&|pack| pack.live_page_count < pack.stored_page_count),
-        MergeGoal::Amortized if has_excess_garbage => {
-            find_packs(&|pack| pack.stored_page_count * 100 > pack.live_page_count * MAX_STORED_PERCENT)
+        MergeGoal::Amortized if stored_page_count * 100 > live_page_count * max_percent => {
+            find_packs(&|pack| pack.stored_page_count * 100 > pack.live_page_count * max_percent)
         }
         MergeGoal::Amortized => Vec::new(),
     };

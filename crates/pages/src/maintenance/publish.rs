@@ -207,9 +207,7 @@ fn install_manifest(
 /// Finding live pages reads every index of a tier, so it is done only after an edit that may call for a merge.
 fn note_new_packs(state: &mut State, added_packs: &[BuiltPack]) {
     let has_added = |tier| added_packs.iter().any(|pack| pack.info.tier == tier && !pack.info.is_warm_set);
-    let bulk_packs = state.manifest.packs.iter().filter(|info| info.tier == Tier::Bulk);
-    let bulk_page_count: u64 = bulk_packs.map(|info| u64::from(info.page_count)).sum();
-    let has_shrunk = bulk_page_count > 2 * u64::from(state.manifest.state.page_count);
+    let has_shrunk = state.get_bulk_page_percent() > 200;
     if has_added(Tier::Hot) {
         state.maintenance.set_merge_check(Tier::Hot, true);
     }

@@ -191,6 +191,13 @@ impl State {
         TailSize { record_bytes: self.tail_bytes, page_bytes: page_count * u64::from(self.current.page_size) }
     }
 
+    /// The pages of the bulk packs per 100 pages of the database, rounded up.
+    pub(super) fn get_bulk_page_percent(&self) -> u64 {
+        let bulk_packs = self.manifest.packs.iter().filter(|pack| pack.tier == Tier::Bulk);
+        let page_count: u64 = bulk_packs.map(|pack| u64::from(pack.page_count)).sum();
+        (100 * page_count).div_ceil(self.manifest.state.page_count.max(1).into())
+    }
+
     /// Whether steps must wait for a checkpoint.
     pub fn is_tail_full(&self, config: &PagesConfig) -> bool {
         self.get_tail_size().is_full(config)
