@@ -54,6 +54,8 @@ by about its own size. The second bounds an open. At 10,000 steps/s it means 2 t
 times either maximum, steps wait. The memory budget's sweep also checkpoints a session with a tail of 64 KiB or more,
 since that frees as much as an eviction and shortens every later reload.
 
+[write-amplification.md](write-amplification.md) later raised both limits fourfold for busy sessions.
+
 ## Known costs
 
 - On a large ledger, checkpoints still write 3.7 times the record bytes, because inserts into indexes scatter. A 16 MiB

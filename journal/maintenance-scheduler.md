@@ -1,0 +1,87 @@
+# One maintenance scheduler, paced for each shard
+
+## Problem
+
+On sixty machines, lowering the hot budget at full load raised the small ledgers' p99 290 times for a minute
+([sixty-machines.md](sixty-machines.md)). The store nodes' log writes rose 3.5 times, and use fell to about 50% although the goal
+was 66%. On three serving processes the same cut cost 6 to 9 times.
+
+## Cause
+
+- Three schedulers started jobs: a task per session and job, a task per request, and the engine's loop over the shard's list. Each
+  had its own limit, all counted jobs instead of bytes, and the engine's permits lapsed after 1 s, so a slow shard got more jobs.
+- A listed session was rewritten however long ago it was listed.
+- Up to 2 MiB of packs travelled inside an edit, on the connection of the commits.
+
+No test saw this. The in-memory store has no bandwidth, and the tests of the budget maintained one session at a time.
+
+## Design
+
+- `plan.rs` is a pure function from a session's facts and its shard's use to the next job of each of three lanes. A request from an
+  operator, the memory budget or the shard only sets a fact.
+- `runner.rs` admits a job (retry delay, permit, pacer), plans it again, and runs it under a guard that the job takes as an
+  argument. The three job locks are gone: the schedule, under the session's mutex, says what runs, and asserts that two jobs never
+  share an input.
+- A job that waited more than 200 ms asks the shard whether the session is still listed. Repeating the shard's rule in the owner
+  would have needed the unspent credit, which the owner does not see.
+- Hot packs are at most 512 KiB and are staged one at a time on the upload connection. A staged blob needs room of its own, so a
+  shard too full for that gets it inside the edit, as before.
+- The shard's list alternates rewrites and promotions. With rewrites first, a paced owner would not reach the promotions, which free
+  the most for their cost.
+
+### The pacer
+
+Each process has a token bucket for each shard. Jobs that steps or memory wait for bypass it.
+
+| Choice | Reason |
+| --- | --- |
+| The lowest rate is 512 KiB/s for the process plus 4 KiB for each commit | Garbage comes from commits, so noise in the latency cannot stop maintenance |
+| The rate rises by 20% after each window in which a job waited, and halves after one whose slowest commit took 1.3 times the usual | The target is a p99. A mean hides a stall of 1% of the commits |
+| Above 88% use the rate is at least 8 times the lowest | At 90% small ledgers are refused, which is worse than a delay |
+| A job pays before it starts. Only a compaction pays as it reads | A job that is slowed halfway holds the session's tail |
+| Saved credit is one second of the base rate | The first version saved 4 MiB. Every process spends that at the moment of a cut |
+
+The shard could grant these bytes, as it grants credit. That is one more logged command for each grant, and the leader does not see
+the latency of commits that go directly to a quorum. The owners do, so each steers itself, as TCP senders do. Whether sixty of them
+converge was not measured.
+
+## Measurements
+
+**The pacer by itself.** The test `budget_cut_is_absorbed_without_doubling_the_commit_latency` has four servers on a shard with one
+disk of 50 MB/s, in simulated time, and cuts the budget so that use is 85%. The commits' p99 over the next 10 s goes from 5 to 7 ms.
+With `wait_for_turn` returning at once it goes to 113 ms.
+
+**Asking the shard again.** When the pressure ends 10 ms after the listing, the old code went on to free 12% of the hot bytes, and the
+new code frees at most 5%. **Staging** shrinks the edit of a 128 KiB checkpoint from 130,728 bytes to under 1,024. Its effect on latency by
+itself was not measured.
+
+**On real processes**, `quirelog-bench f3 --budget-factor 1.1` with three serving processes and short phases: a baseline of 10 s, 15 to
+25 s after the cut, and 20 s of fault. The new code also has the direct commit path and the local copy. The figures are the small ledgers' p99
+as a multiple of the baseline, one run for each row. No step of a small ledger failed, and no run exceeded the budget.
+
+| Machine and load | Version | Baseline | After the cut | Fault | Recovery, by halves |
+| --- | --- | --- | --- | --- | --- |
+| Quiet, 32 cores; 924 ledgers, 1,000 steps/s | `0b37a27` | 9.3 ms | 2.14 | 1.52 | 1.37, 1.11 |
+| | `9903ad0` | 3.5 ms | 1.69 | 1.76 | 1.52, 1.46 |
+| Load average 65 to 100; 408 ledgers, 300 steps/s | `0b37a27` | 246 ms | 2.23 | 1.85 | 0.37, 0.24 |
+| | | 61 ms | 2.25 | 0.87 | 0.71, 0.67 |
+| | New, before the last tuning | 17 ms | 1.01 | 2.44 | 11.56, 1.37 |
+| | `9903ad0` | 21 ms | 3.44 | 2.22 | 1.49, 2.40 |
+| | | 12 ms | 1.53 | 1.60 | 2.10, 1.58 |
+
+The quiet run meets the limit of 2, and its p99 after the cut is 6 ms against 20. The others vary as much without maintenance as with it,
+and decide nothing. At this size the old code shows 2 and not 290, so **the overload on sixty machines is not shown to be gone**.
+
+## What went wrong
+
+- The first simulated test passed on the old code too. Its sessions freed so much for each rewrite that the burst lasted 1% of the
+  run. Its sessions now free less for each byte written, and it fails without the pacer.
+- Runs on the shared machine, at a load average of 65 to 180 on 32 cores, could not compare latencies. In one, version 0.1.0 did not
+  even reach the end of the scenario.
+
+## Not done
+
+- Hot packs are still compressed on the async workers, in slices of 64 KiB.
+- Packs still share each store node's log, peer connections and fsync with commits, and reach its disk twice.
+- A pack in pieces smaller than 512 KiB would need a command that appends to a staged blob. Smaller packs instead would lengthen every
+  page lookup, which tries the packs in turn.
