@@ -32,8 +32,9 @@ pub struct StoreLink {
     store: Arc<MemoryStore>,
     /// While true, commands are applied but their replies wait.
     pub are_replies_held: watch::Sender<bool>,
-    /// While true, each commit's reply takes 2 ms from its first poll, which limits the shard's throughput.
+    /// While true, the replies to commits come one at a time and 2 ms apart, which limits the shard's throughput.
     pub is_throttled: AtomicBool,
+    throttle: Arc<tokio::sync::Mutex<()>>,
     /// While true, heartbeats are lost and new maps wait.
     pub is_control_cut: watch::Sender<bool>,
     /// While true, lookups of tombstones wait.
@@ -54,7 +55,9 @@ impl Store for StoreLink {
         let is_commit = matches!(command, Command::Commit(_));
         let reply = self.store.submit(shard, command);
         if is_commit && self.is_throttled.load(Ordering::Relaxed) {
+            let throttle = self.throttle.clone();
             return Box::pin(async move {
+                let _turn = throttle.lock().await;
                 tokio::time::sleep(Duration::from_millis(2)).await;
                 reply.await
             });
@@ -139,6 +142,7 @@ impl Cluster {
                 store: cluster.store.clone(),
                 are_replies_held: watch::Sender::new(false),
                 is_throttled: AtomicBool::new(false),
+                throttle: Arc::default(),
                 is_control_cut: watch::Sender::new(false),
                 are_tombstones_held: watch::Sender::new(false),
             });
