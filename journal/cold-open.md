@@ -1,6 +1,6 @@
 # Cold open, and the first runs on large ledgers
 
-[docs/large-ledgers.md](../docs/large-ledgers.md) defines the scenarios and has the final figures. The first two sections
+[figures-of-0.1.0.md](figures-of-0.1.0.md#large-ledgers) has the final figures. The first two sections
 were measured on virtual machines with 8 cores and a disk, each running a whole cluster and its load generator. Every
 figure is one run, and the machines' idle p99 varies from 4 to 13 ms.
 
@@ -204,7 +204,7 @@ same connection. A connection of their own was not tried.
 
 ## At full size, the other ledgers did not gain
 
-[docs/large-ledgers.md](../docs/large-ledgers.md#a-serving-process-fails-f2) has four failovers of `718628b`, with eight serving
+[figures-of-0.1.0.md](figures-of-0.1.0.md#a-serving-process-fails-f2) has four failovers of `718628b`, with eight serving
 processes. They used other machines than those of `d173246`, six store nodes instead of nine and 60 s of load instead of 90, so they
 are no controlled comparison.
 

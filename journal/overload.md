@@ -269,7 +269,7 @@ The window now holds 4 KiB for each stream, and a test sends 12,000 steps at onc
 
 ## The final runs
 
-[docs/benchmarks.md](../docs/benchmarks.md#overload) has them: phases of 10 s, built with LTO, on three other machines. They are worse than
+[figures-of-0.1.0.md](figures-of-0.1.0.md#overload) has those that were kept: phases of 10 s, built with LTO, on three other machines. They are worse than
 the runs above in two places. Beside a flood the others had 90-93%, with 2,100-3,300 refusals; the probe design had 63, 86 and 100%.
 And the stalls at 90% cost up to 26% of the steps, on a machine whose capacity fell by 22% during the run, so that the load exceeded it.
 

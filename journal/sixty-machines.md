@@ -2,8 +2,8 @@
 
 ## Problem
 
-Every earlier figure came from three serving processes. [docs/scaling.md](../docs/scaling.md) has the machines, the
-commands and the current results; this entry records how they were reached. Each row is one run, with its audit passed
+Every earlier figure came from three serving processes. [figures-of-0.1.0.md](figures-of-0.1.0.md#sixty-machines) has the machines, the
+commands and the final results; this entry records how they were reached. Each row is one run, with its audit passed
 unless noted. The virtual machines are noisy: equal runs gave a small-ledger p50 of 10.8 and 12.7 ms, so a difference
 of that size proves nothing. Where a row holds several changes, they were not measured apart. The sections up to
 [the second campaign](#the-second-campaign-718628b) are from builds up to about `6fd57b5`, which they call the final one.

@@ -244,7 +244,7 @@ p99 of 12 to 18 ms, the other after 7 minutes, of which the first five had a p99
 
 The benchmark used to run all rates on one cluster. Its result then depended on the rates before, and Quirelog reached its
 limit with three times PostgreSQL's rows. Each rate now starts on empty ledgers, for both systems, and
-[docs/benchmarks.md](../docs/benchmarks.md) reports a long run beside them. That change is not a gain of the engine: by the
+[figures-of-0.1.0.md](figures-of-0.1.0.md#other-runs) reports a long run beside them. That change is not a gain of the engine: by the
 old method, the build before this round had a p99 of 8.7 ms at 60,000/s and 13.3 at 80,000.
 
 ## The ratio on two machines
@@ -281,7 +281,7 @@ PostgreSQL has passed at 17,000 steps/s on a quiet host, and against that those 
 | `--duration 10m` | 20,000 | 1.7, 1.9 | 6.8, 7.6 | 11.6, 17.3 | 354, 360 | 0.43, 0.69 |
 | `--duration 2m` | 60,000 | 3.3 | 12.8 | 19.3 | 188 | 0.55 |
 
-Six later runs on quiet machines, now in [docs/benchmarks.md](../docs/benchmarks.md#results), had a median of 4.4, and one reached 5.
+Six later runs on quiet machines, now in [figures-of-0.1.0.md](figures-of-0.1.0.md#results), had a median of 4.4, and one reached 5.
 PostgreSQL passed at 18,000 steps/s in four of them, so **the ratios above owe something to the load during its runs**. A step also took about a fifth more
 CPU time on the quiet machines, with the baseline too. The commits in between added sector checksums and the admission queue. Alternating
 twice on the loaded machine at 80,000/s, they cost nothing visible: 166 and 164 us against 169 and 171 before. A last run

@@ -1,4 +1,4 @@
-//! The fleet workload, a mix of small and multi-gigabyte ledgers, and its failure scenarios. docs/large-ledgers.md
+//! The fleet workload, a mix of small and multi-gigabyte ledgers, and its failure scenarios. docs/benchmarks.md
 //! describes them.
 
 mod aging;
