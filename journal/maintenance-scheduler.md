@@ -78,6 +78,15 @@ and decide nothing. At this size the old code shows 2 and not 290, so **the over
   run. Its sessions now free less for each byte written, and it fails without the pacer.
 - Runs on the shared machine, at a load average of 65 to 180 on 32 cores, could not compare latencies. In one, version 0.1.0 did not
   even reach the end of the scenario.
+- A refused checkpoint starved the job that would free its room. Seed 4883 of the simulator's `pages` suite stayed at 55,582 of 65,536 hot
+  bytes for two minutes: a database of 23 KB had 47 KB of hot packs and a tail that was due. The shard listed it on every poll, but the
+  planner put the due checkpoint first, the shard refused it, and the failure dropped the listing. The old code ran listed jobs in a task
+  of their own, and the tests of a full shard had automatic checkpoints off. Larger credit targets and direct commits were suspected
+  too, but the unspent credit was 245 bytes.
+
+  Now the first refusal keeps the listing, and while both last the tail does not count as due. Putting only the rewrite first would not
+  do: the shard can refuse that too, and the promotion that follows is not planned for a due tail of a small session, and is aborted for
+  an overdue one. The cost is that the checkpoint is retried only after the listed job ends.
 
 ## Not done
 

@@ -85,6 +85,11 @@ impl Schedule {
         self.is_checkpoint_requested && self.can_checkpoint()
     }
 
+    /// Whether the shard had no room for the last checkpoint.
+    fn is_checkpoint_refused(&self) -> bool {
+        self.find_failure(Job::Checkpoint).is_some_and(|failure| failure.error == Error::HotTierFull)
+    }
+
     pub fn is_listed(&self) -> bool {
         self.listing.is_some()
     }
@@ -161,8 +166,11 @@ impl Schedule {
         };
         // While bulk storage is down, merging is the only way to free hot bytes.
         self.should_check_hot_packs |= lane == Lane::Promotion;
+        let (is_refused, was_checkpoint_refused) = (*error == Error::HotTierFull, self.is_checkpoint_refused());
         match &mut self.listing {
-            Some(listing) if job == Job::Rewrite && *error == Error::HotTierFull => listing.is_rewrite_refused = true,
+            Some(listing) if job == Job::Rewrite && is_refused => listing.is_rewrite_refused = true,
+            // The listed job runs next.
+            Some(_) if job == Job::Checkpoint && is_refused && !was_checkpoint_refused => {}
             // The shard lists the session again.
             _ => {
                 self.listing.take_if(|_| job.replaces_tail() || lane == Lane::Promotion);
@@ -208,6 +216,8 @@ impl State {
         let get_age = || schedule.last_checkpoint_at.map_or(Duration::MAX, |time| time.elapsed());
         match self.get_tail_size().get_status(config, get_age) {
             _ if !schedule.waiters[Lane::Hot as usize].is_empty() => TailStatus::Overdue,
+            // A due checkpoint would precede or abort the listed job, and only that job frees the room for it.
+            _ if schedule.is_listed() && schedule.is_checkpoint_refused() => TailStatus::Worthwhile,
             status if schedule.is_checkpoint_requested => status.max(TailStatus::Due),
             status => status,
         }

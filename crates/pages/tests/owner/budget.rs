@@ -154,6 +154,55 @@ async fn tail_and_garbage_of_a_small_session_are_reclaimed_in_one_edit() {
     model.assert_session_matches(&cluster.open_session("a").await).await;
 }
 
+/// Opens a small session with garbage in its hot packs and `tail_page_count` pages in its tail, in a shard at 93% use,
+/// which refuses its checkpoint. The checkpoint is due at 32 pages and overdue at 64.
+async fn open_session_with_refused_checkpoint(cluster: &Cluster, tail_page_count: u32) -> (OwnedSession, Model) {
+    let server = cluster.start_server(PagesConfig { merge_fan_in: 100, ..create_manual_config() });
+    let (session, mut model) = (server.open_session("a").await, Model::new(1));
+    model.resize(&session, 120).await;
+    session.checkpoint().await.unwrap();
+    model.update_pages(&session, (1..=120).filter(|number| number % 4 != 0)).await;
+    session.checkpoint().await.unwrap();
+    model.update_pages(&session, 1..=tail_page_count).await;
+    set_budget(cluster, cluster.get_usage().await.hot_bytes * 100 / 93).await;
+    let config = PagesConfig { max_checkpoint_page_bytes: 16 << 10, max_blob_bytes: 128 << 10, ..create_config() };
+    let session = cluster.start_server(config).open_session("a").await;
+    session.get_view().await.unwrap();
+    assert!(session.get_state().size_bytes() <= cluster.get_usage().await.max_hot_database_bytes);
+    (session, model)
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_checkpoint_does_not_starve_the_rewrite_that_frees_room() {
+    for tail_page_count in [40, 70] {
+        let cluster = Cluster::with_limits(4 * BUDGET_BYTES, 128 << 10);
+        cluster.set_bulk_outage(true);
+        // The reserve for rewrites grows with the shard's use.
+        let _sessions = fill_with_small_sessions(&cluster, &cluster.start_server(create_manual_config()), 200).await;
+        let (session, model) = open_session_with_refused_checkpoint(&cluster, tail_page_count).await;
+        session.run_maintenance().await.unwrap();
+        let status = cluster.get_status("a").await;
+        assert_eq!((status.tail_bytes, status.manifest.estimate_rewrite_gain_bytes()), (0, 0));
+        model.assert_session_matches(&session).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_checkpoint_does_not_starve_the_promotion_that_follows_a_refused_rewrite() {
+    for tail_page_count in [40, 70] {
+        let cluster = Cluster::with_limits(BUDGET_BYTES, 128 << 10);
+        let (session, mut model) = open_session_with_refused_checkpoint(&cluster, tail_page_count).await;
+        // Longer than a checkpoint that the shard would accept waits for the upload of the tail.
+        cluster.bulk.state.lock().median_latency = Duration::from_secs(2);
+        session.run_maintenance().await.unwrap();
+        let status = cluster.get_status("a").await;
+        assert_eq!((status.tail_bytes, status.manifest.iterate_unpromoted_packs().count()), (0, 0));
+        wait_until_idle().await;
+        model.update_random_pages(&session, 1).await;
+        model.assert_session_matches(&session).await;
+    }
+}
+
 /// Returns a large session with a hot pack and a tail, in a shard that other sessions keep under pressure.
 async fn create_session_under_pressure(cluster: &Cluster, server: &Server) -> (OwnedSession, Model) {
     let (session, mut model) = (server.open_session("large").await, Model::new(1));

@@ -72,10 +72,14 @@ impl Cluster {
     }
 
     pub fn with_budget(hot_budget_bytes: u64) -> Self {
+        Self::with_limits(hot_budget_bytes, THRESHOLD_BYTES)
+    }
+
+    pub fn with_limits(hot_budget_bytes: u64, promotion_threshold_bytes: u64) -> Self {
         let settings = ClusterSettings {
             shard_count: 1,
             hot_budget_bytes,
-            promotion_threshold_bytes: THRESHOLD_BYTES,
+            promotion_threshold_bytes,
             ..MemoryStore::DEFAULT_SETTINGS
         };
         Self { store: Arc::new(MemoryStore::new(settings)), bulk: Arc::default(), server_count: AtomicU64::new(0) }
