@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{CommitRecord, DatabaseState, get_generation};
+use quirelog_protocol::control::ServerId;
 use quirelog_protocol::shard::{Ensemble, EnsembleCommand, Ownership, RecordId, Rejection, get_record_charge};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +53,16 @@ impl ShardMachine {
             _ if ownership.epoch.0 > self.header.last_sequence => EpochStatus::Unknown,
             _ => EpochStatus::Ended,
         }
+    }
+
+    /// The current epochs that `servers` own, in ascending order.
+    pub fn list_epochs_of(&self, servers: &[ServerId]) -> Vec<Ownership> {
+        let sessions = self.sessions.values();
+        let owned = sessions.filter(|session| session.owner.is_some_and(|owner| servers.contains(&owner.server)));
+        let mut ownerships: Vec<_> =
+            owned.map(|session| Ownership { uid: session.uid, epoch: session.epoch }).collect();
+        ownerships.sort_unstable();
+        ownerships
     }
 
     /// Whether the owner of the record's session holds enough credit for it.

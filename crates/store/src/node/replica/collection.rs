@@ -5,10 +5,11 @@
 //! that was sealed, or an ensemble that was closed, by then. It proposes them, and then what was waiting for them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use quirelog_faults::{Defect, has_defect};
 use quirelog_format::CommitRecord;
-use quirelog_protocol::control::NodeId;
+use quirelog_protocol::control::{ClusterMap, NodeId};
 use quirelog_protocol::envelope::CommandBatch;
 use quirelog_protocol::shard::{
     BufferId, Command, EnsembleCommand, KnownHistory, MIN_MEMBER_COUNT, Members, Query, RecordId, WriterId,
@@ -62,6 +63,8 @@ pub struct Collector {
     tick_count: u64,
     /// The commit index that the followers were last sent on purpose.
     announced_index: u64,
+    /// The cluster map at the last tick.
+    map: Option<Arc<ClusterMap>>,
 }
 
 impl Collector {
@@ -152,6 +155,26 @@ impl Replica {
             self.reconcile_ensemble(context);
         }
         self.propose_buffered_records();
+    }
+
+    /// Seals all epochs of a removed serving process at once. Otherwise each open by a successor would seal one, and wait.
+    pub(super) fn close_epochs_of_removed_servers(&mut self, context: &Context) {
+        let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else {
+            return;
+        };
+        let previous_map = std::mem::replace(&mut leadership.collector.map, context.map.clone());
+        let (Some(previous_map), Some(map)) = (previous_map, &context.map) else { return };
+        if previous_map.version == map.version || machine.get_direct_commits().ensemble.is_none() {
+            return;
+        }
+        let servers = previous_map.servers.keys().copied();
+        let removed_servers: Vec<_> = servers.filter(|server| !map.servers.contains_key(server)).collect();
+        if !removed_servers.is_empty() {
+            let commands: Vec<_> = machine.list_epochs_of(&removed_servers).into_iter().map(Command::Close).collect();
+            if !commands.is_empty() {
+                leadership.queue_entry(CommandBatch::encode(&commands).0, None);
+            }
+        }
     }
 
     /// Proposes buffered records, and starts or finishes a collection, where that is due.

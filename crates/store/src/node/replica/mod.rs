@@ -222,6 +222,7 @@ impl Replica {
             self.maintain_storage(context);
         }
         self.prune_buffer(context);
+        self.close_epochs_of_removed_servers(context);
         self.tick_collector(context);
     }
 

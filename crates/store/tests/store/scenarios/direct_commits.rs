@@ -2,7 +2,7 @@
 
 use quirelog_faults::{Defect, set_thread_defect};
 use quirelog_format::{Lsn, ShardId};
-use quirelog_protocol::control::NodeId;
+use quirelog_protocol::control::{ControlCommand, NodeId, ServerInfo};
 use quirelog_protocol::envelope::{RequestBody, ResponseBody};
 use quirelog_protocol::shard::{Command, KnownHistory, Query, RecordId, Rejection, Reply, Votes};
 use quirelog_store::memory::DiskImage;
@@ -223,6 +223,21 @@ fn query_that_names_a_missing_record_stops_the_shard_for_every_process() {
     for request in [RequestBody::Queries { shard: ShardId(0), queries }, wrap_command(&create_open_command())] {
         assert_eq!(cluster.call_leader(request), ResponseBody::Replies(vec![Err(Rejection::RolledBack)]));
     }
+}
+
+#[test]
+fn successor_of_a_removed_server_opens_its_records_at_the_first_attempt() {
+    let (mut cluster, mut ledger, [leader, first, second]) = create_cluster();
+    let info = ServerInfo { name: "server".to_owned(), url: "http://server".to_owned(), is_draining: false };
+    cluster.change_cluster(ControlCommand::AddServer { server: SERVER, info });
+    cluster.run_ticks(10);
+    commit_directly(&mut cluster, &mut ledger, [first, second]);
+    cluster.change_cluster(ControlCommand::RemoveServer(SERVER));
+    cluster.run_ticks(10);
+    let response = cluster.send_request(leader, wrap_command(&create_open_command()));
+    while cluster.run_round() {}
+    let successor = continue_ledger(unwrap_reply(response.poll_response().unwrap()));
+    assert_eq!(successor.acknowledged_count, ledger.acknowledged_count);
 }
 
 #[test]

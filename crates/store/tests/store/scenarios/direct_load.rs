@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use super::cluster::{Cluster, PendingResponse, SHARD, unwrap_reply, wrap_command};
 use crate::ledger::Ledger;
 
-const SERVER: ServerId = ServerId(2);
+pub const SERVER: ServerId = ServerId(2);
 const MAX_OWNER_COUNT: usize = 3;
 /// After this many rounds without a quorum, an owner sends its record again.
 const RESEND_ROUND_COUNT: u64 = 40;
