@@ -20,6 +20,8 @@ use crate::shard::{Query, Rejection, Reply};
 const CALLS_PER_EXTRA_BATCH: usize = 6;
 const MAX_EXTRA_BATCH_COUNT: usize = 6;
 const READ_WINDOW: usize = 8;
+/// An open may preload more than a batch holds, so this is also the number of opens in flight after a failover.
+const OPEN_WINDOW: usize = 16;
 const STAGE_WINDOW: usize = 2;
 const CONTROL_WINDOW: usize = 64;
 
@@ -53,7 +55,8 @@ impl LaneKind {
     fn get_window(self, config: &StoreClientConfig) -> usize {
         match self {
             Self::Commit | Self::EpochCheck => config.commit_window,
-            Self::Open | Self::Read => READ_WINDOW,
+            Self::Open => OPEN_WINDOW,
+            Self::Read => READ_WINDOW,
             Self::Stage => STAGE_WINDOW,
             Self::Control | Self::MapWatch => CONTROL_WINDOW,
         }

@@ -179,10 +179,10 @@ impl Replica {
 
     /// Proposes buffered records, and starts or finishes a collection, where that is due.
     pub(super) fn advance_collector(&mut self, context: &mut Context) {
+        self.announce_commit_index();
         if self.leadership.is_none() || self.group.to_shard().is_none() {
             return;
         }
-        self.announce_commit_index();
         if self.buffer.get_unproposed_bytes() >= PROPOSAL_BYTES {
             self.propose_buffered_records();
         }
@@ -192,9 +192,10 @@ impl Replica {
     }
 
     /// Followers vote by their applied state, so they must not wait for the next append to learn of an open or a seal.
+    /// Nor must a shard's leader wait for it to learn from its control replica that a serving process was removed.
     fn announce_commit_index(&mut self) {
-        let has_ensemble = self.get_ensemble().is_some();
-        if let Some(leadership) = self.leadership.as_mut().filter(|_| has_ensemble)
+        let is_urgent = self.get_ensemble().is_some() || self.group.to_shard().is_none();
+        if let Some(leadership) = self.leadership.as_mut().filter(|_| is_urgent)
             && std::mem::replace(&mut leadership.collector.announced_index, self.applied.index) < self.applied.index
         {
             self.raft.raft.bcast_append();
