@@ -63,6 +63,5 @@ Debug builds on a loaded machine. The second group ran after the lineage fix, an
 | `quirelog-harness faults` | 4 minutes, 23,510 steps: passed | 3 minutes, 20,534 steps: passed |
 | `quirelog-harness f1` | 150 cycles: passed | |
 
-The `pages` seed is not fixed. Its shard stayed at 55,582 of 65,536 hot bytes, with no promotion backlog and empty commit
-buffers, and refused a step with `HotTierFull` for two minutes. That points to the draining of a tiny budget, not to the
-commit path, but the cause was not established.
+The `pages` seed refused a step with `HotTierFull` for two minutes. The cause was in the
+[maintenance scheduler](maintenance-scheduler.md#what-went-wrong), not in the commit path, and is fixed.

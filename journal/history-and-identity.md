@@ -61,6 +61,12 @@ the founder's case, so a change of replicas makes the writer append an empty bat
 Writing the marker before each acknowledgement would be exact, but puts S3 on the commit path and stops small sessions in
 an outage. What remains undetected is a restore to within the marker's last 2 s while no process with a receipt survives.
 
+Detection is also a race, which is still open. In 2 of 2,300 seeds of `restored-cluster` (237 and 1693 at `9a4c386`), a process without
+evidence committed on the restored shard 307 and 98 ms after its election, before the one process with evidence had reached the new
+leader. That process was partitioned from the leader in the first seed, and was still looking for it in the second. Both fail
+`SingleOwner`. A shard whose replicas have all restarted could wait for its recent writers before it serves. That would delay every
+restart of a whole cluster and needs a timeout for writers that are gone, so it narrows the race without closing it. It was not built.
+
 After a forced recovery, sessions open only 4 s after the marker names the new generation, so that running processes of
 the other side have read it. That is a clock, and so a second line of defence; the first is still to erase the lost disks.
 
