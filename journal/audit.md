@@ -325,3 +325,11 @@ one bad value, and no log named a cause for the missing leader. Since 3575f2b a 
    a damaged value. It was catching up, and later entries had freed those values. No client got `corrupt_data`, but the remedy for
    that alert is to delete the session. Fixed in d173246; run 10 repeated the fault without that message.
 6. A page of workflows has 10,000 items by default, and the manual said 1,000. The manual was corrected.
+
+## A false alarm after direct commits
+
+A full local run with seed 3, after the new commit path, admission and local copy, broke one rule: `older_history`, 18 times in
+`restore_and_damage`. The other ten disk losses and the load had no violation. No step was missing. The cluster had kept serving with all
+its steps, probably because the zeroed sector now held a commit buffer's entry that nothing reads again. Until then this scenario had
+always ended in a refusal, so the rule had never seen a repeated step's reply, which is the first reply and predates later steps.
+The rule now dates such a reply by the first attempt that may have committed it. The scenario should also be made to damage the Raft entry.

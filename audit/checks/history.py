@@ -16,17 +16,24 @@ def check_history(attempts: list[Attempt], loss: Attempt) -> Violations:
     for session_attempts in group_attempts(requests, lambda a: a.session).values():
         steps = [a for a in session_attempts if a.operation == "history_step" and a.is_success]
         for attempt in filter(is_answer, session_attempts):
-            yield from check_answer(attempt, steps)
+            yield from check_answer(attempt, find_read_time(attempt, session_attempts), steps)
     if not any(a.operation == "history_step" and a.is_success and a.end_time < loss.start_time for a in requests):
         yield "coverage", f"no step was acknowledged before {loss}"
     yield from check_refusals(attempts, loss)
 
 
-def check_answer(answer: Attempt, steps: list[Attempt]) -> Violations:
+def find_read_time(answer: Attempt, session_attempts: list[Attempt]) -> float:
+    """A repeated step gets the reply of the attempt that committed it, which may be any earlier one with its key."""
+    if answer.operation != "history_step" or not answer.is_success:
+        return float(answer.arguments.get("snapshot_time", answer.start_time))
+    copies = (a for a in session_attempts if a.arguments.get("key") == answer.arguments["key"])
+    return min(a.start_time for a in copies if not a.is_not_committed)
+
+
+def check_answer(answer: Attempt, read_time: float, steps: list[Attempt]) -> Violations:
     rows = answer.reply["results"][-1]["rows"] if answer.is_success else []
     if any(session != answer.session for session, _, _ in rows):
         yield "foreign_rows", f"a session has rows of another: {answer}"
-    read_time = answer.arguments.get("snapshot_time", answer.start_time)
     earlier_steps = [step for step in steps if step.end_time < read_time or step is answer]
     expected_rows = [[answer.session, step.arguments["key"], step.arguments["row_count"]] for step in earlier_steps]
     if missing_count := sum(row not in rows for row in expected_rows):

@@ -137,6 +137,19 @@ def test_a_loss_of_disks_must_leave_every_step_or_a_refusal(changes: Changes, ex
     assert list_rules(check_record, record, changes) == expected_rules
 
 
+@pytest.mark.parametrize(("changes", "expected_rules"), [({}, set()), ({"first": REFUSED}, {"older_history"})])
+def test_a_repeated_step_reads_as_of_the_attempt_that_committed_it(changes: Changes, expected_rules: set[str]) -> None:
+    first_reply = build_rows(["acme", "a", 1])
+    record = build_record(
+        first=("history_step", "acme", {"key": "a", "row_count": 1}, UNANSWERED),
+        second=("history_step", "acme", {"key": "b", "row_count": 1}, build_rows(["acme", "a", 1], ["acme", "b", 1])),
+        loss=("disk_loss", "", {}, build_reply()),
+        repeated=("history_step", "acme", {"key": "a", "row_count": 1}, first_reply),
+        readiness=("readiness", "", {}, build_reply()),
+    )
+    assert list_rules(check_record, record, changes) == expected_rules
+
+
 def build_script_output(*values: int) -> dict[str, Json]:
     return build_reply(status="completed", output={"results": [[{}, {"rows": [[value]]}] for value in values]})
 
