@@ -48,10 +48,11 @@ written and checked before the code, and found no error in the rules above. Swit
 | 1 | No | A lost disk and a change of ensemble | 6,956,106 |
 | 1 | Yes | The same | 73,319,570 |
 | 2 | No | The same | 673,941,796 |
+| 1 | No | One each of a restart, a reboot, a lost disk, a change of leader and a change of ensemble | 1,088,311,087 |
 
-One of every fault together did not finish in about 40 minutes on 8 cores, so reboots and a second change of ensemble are covered only
-by the random schedules. The model allows one lost disk and has no sizes, and five of the six faults that
-[the review](direct-commits-review.md) found in the code are of those kinds or concern rollbacks, which it also lacks.
+Those took about 50 minutes on 8 cores. The test's last two cases, three reboots and a second change of ensemble, were not run to their end,
+so only the random schedules cover them. The model allows one lost disk, and has no sizes and no restored cluster. That is where
+[the review](direct-commits-review.md) found its faults in the code.
 
 The store's random schedules catch five planted defects within 19 seeds. Two narrower ones, a kept buffer id and a vote during replay,
 needed scripts: 300 seeds missed the first. The simulator catches four. It missed a skipped collection in 40 seeds.
@@ -73,7 +74,7 @@ each serving process. Each cell is the median as a multiple of the probe's media
 
 The larger window looks better, but it also slowed the probe, through the tunnel: its absolute medians were higher in all six pairs. It
 stays at 2 until it is measured on a real network. At 60,000 steps/s each of the four saturated in one of its two runs, with the probe's p99
-at about a second or more, so **capacity on separate machines is not established**.
+at 0.9 s or more, so **capacity on separate machines is not established**.
 
 One store node faulty, at 2,000 steps/s on 2,000 ledgers. One run each, of 10 or 16 s. Cells are p99 and maximum, in ms.
 
@@ -99,21 +100,36 @@ real cluster has a network, and because of the second table.
 
 ## Failover got slower, and what recovered it
 
-The first version made a takeover worse. After SIGKILL of a serving process with about 830 ledgers, on the machines above:
+The first version made a takeover worse. After SIGKILL of a serving process with about 800 ledgers, on the machines above. The
+network was faster in the last row's runs, with a step's median at 6 ms instead of 8 to 11, so its gain is overstated. Release 0.1.0 took 517 and 884 ms.
 
 | Version | p50 and p99 of the next commit, ms |
 | --- | --- |
 | Leader path | 453, 838 |
 | Direct, each open seals its own epoch and retries | 802, 1,263 |
 | The leader seals all epochs of a removed process at once | 559, 1,046 and 579, 1,064 |
-| FAILOVER_ROW |
+| Also 16 opens in flight, and the control group announces its commits at once | 331, 818 and 356, 762 and 377, 861 |
 
-An open may preload 2 MiB, so it fills a batch, and a lane had only eight in flight. Each retry took one of those places for a round trip
+An open may preload 2 MiB, so it fills a batch, and a lane had only eight in flight. Each retry occupied one of them for a round trip
 and a commit. The wrong guess was that a seal would add only its own few milliseconds.
 
 Two other changes were made by reasoning, and not measured by themselves. Replies are handled in any order, because a record that falls
 back to the leader held up the acknowledgements behind it. Credit is sized for a second of traffic instead of 100 ms, so that it lasts
 through an election.
+
+## The whole release against 0.1.0 on one machine
+
+Three alternating runs on a quiet 32-core machine: 50,000 ledgers aged by a million steps, 8 s at each rate. This includes every other
+change of the release, such as admission and the watchdog.
+
+| Steps/s | p99 in ms, 0.1.0 | Now | CPU per step in us, 0.1.0 | Now |
+| --- | --- | --- | --- | --- |
+| 20,000 | 7.1, 5.7, 6.4 | 5.5, 5.6, 4.8 | 333, 321, 327 | 402, 417, 379 |
+| 40,000 | 14.3, 7.2, 8.1 | 5.2, 5.8, 4.7 | 259, 251, 258 | 290, 294, 288 |
+| 60,000 | 30.2, 6.9, 8.2 | 14.5, 9.4, 10.0 | 222, 211, 216 | 242, 247, 242 |
+
+The added CPU time is nearly all in the serving process: 81, 32 and 21 us at the medians. It has not been profiled. The comparison above
+puts 5 to 10 us of it at high rates, and 20 to 40 at low ones, on sending three requests and reading three replies.
 
 ## Left
 
