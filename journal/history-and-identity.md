@@ -70,6 +70,32 @@ restart of a whole cluster and needs a timeout for writers that are gone, so it 
 After a forced recovery, sessions open only 4 s after the marker names the new generation, so that running processes of
 the other side have read it. That is a clock, and so a second line of defence; the first is still to erase the lost disks.
 
+## A rollback of the control group is not detected
+
+This is open. Seed 1365 of `restored-cluster` fails `Progress` at `8a5a412`: after the restore, one session gets no reply for 120 s from a healthy
+store, and no process reports that it is not ready. A temporary log line for every map that a process receives showed the cause.
+
+| Time (ms) | Event |
+| --- | --- |
+| 2,464 | The disks are backed up, at map version 6 |
+| 2,657 and 2,809 | Version 7 removes server 2, and version 8 adds it again. Server 1 adopts version 8, and server 2 stays at 6 |
+| 3,260 | All disks are restored. No shard reports a rollback |
+| 5,857 | The control group commits a different version 7, which server 2 adopts. The map does not change again |
+
+A process adopts only a higher version, so server 1 keeps the lost map. It forwards requests under slot assignment 8, which server 2
+never gets, and which server 2 therefore refuses. Receipts cover only the shards, and the suite's other seeds mostly end in a shard's
+refusal, which hides the state of the map. The map only routes requests, so this costs availability and no data.
+
+Two remedies were tried in that seed, by a temporary change just before the last reads. After a forced recovery, which raises every
+version above the lost ones, all three sessions answer without a restart of the servers. They also do after a restart of the servers alone.
+
+Neither of these fixes was built:
+
+| Option | Drawback |
+| --- | --- |
+| The leader logs a command that raises the version above a watcher's `known_version` | Misses a restored group that reaches that version before the watcher returns. The watcher then applies updates to a different map with the same version |
+| A watch names a hash of its map, and a mismatch raises every version as a forced recovery does | Covers that case, but needs a new logged command and the hashes of earlier versions |
+
 ## The identity
 
 The founding members are formatted one by one and must write equal states, so `init-store` cannot draw a random number.
