@@ -72,7 +72,7 @@ each serving process. Each cell is the median as a multiple of the probe's media
 | 6,000 | 1.21, 1.31 | 1.01, 1.17 | 0.95, 0.95 | 0.71, 0.69 |
 | 20,000 | 1.38, 1.42 | 1.13, 1.35 | 1.14, 1.01 | 0.77, 0.97 |
 
-The larger window looks better, but it also slowed the probe, through the tunnel: its absolute medians were higher in all six pairs. It
+The larger window looks better, but the probe was slower beside it, perhaps through the tunnel, and its absolute medians were higher in all six pairs. It
 stays at 2 until it is measured on a real network. At 60,000 steps/s each of the four saturated in one of its two runs, with the probe's p99
 at 0.9 s or more, so **capacity on separate machines is not established**.
 
@@ -128,8 +128,8 @@ change of the release, such as admission and the watchdog.
 | 40,000 | 14.3, 7.2, 8.1 | 5.2, 5.8, 4.7 | 259, 251, 258 | 290, 294, 288 |
 | 60,000 | 30.2, 6.9, 8.2 | 14.5, 9.4, 10.0 | 222, 211, 216 | 242, 247, 242 |
 
-The added CPU time is nearly all in the serving process: 81, 32 and 21 us at the medians. It has not been profiled. The comparison above
-puts 5 to 10 us of it at high rates, and 20 to 40 at low ones, on sending three requests and reading three replies.
+The added CPU time is nearly all in the serving process: 81, 32 and 21 us at the medians. It has not been profiled. On the 8-core machines, the
+direct path alone added a median of 30 us there at 5,000 steps/s, and of 3 us at 15,000.
 
 ## Left
 

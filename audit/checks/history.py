@@ -17,6 +17,9 @@ def check_history(attempts: list[Attempt], loss: Attempt) -> Violations:
         steps = [a for a in session_attempts if a.operation == "history_step" and a.is_success]
         for attempt in filter(is_answer, session_attempts):
             yield from check_answer(attempt, find_read_time(attempt, session_attempts), steps)
+        for first, *retries in group_attempts(steps, lambda a: a.arguments["key"]).values():
+            for retry in (retry for retry in retries if retry.reply != first.reply):
+                yield "older_history", f"an acknowledged step ran again, with another reply: {retry}"
     if not any(a.operation == "history_step" and a.is_success and a.end_time < loss.start_time for a in requests):
         yield "coverage", f"no step was acknowledged before {loss}"
     yield from check_refusals(attempts, loss)

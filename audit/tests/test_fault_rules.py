@@ -137,7 +137,14 @@ def test_a_loss_of_disks_must_leave_every_step_or_a_refusal(changes: Changes, ex
     assert list_rules(check_record, record, changes) == expected_rules
 
 
-@pytest.mark.parametrize(("changes", "expected_rules"), [({}, set()), ({"first": REFUSED}, {"older_history"})])
+@pytest.mark.parametrize(
+    ("changes", "expected_rules"),
+    [
+        ({}, set()),
+        ({"first": REFUSED}, {"older_history"}),
+        ({"first": build_reply(lsn=7, results=[{"rows": [["acme", "a", 1]]}])}, {"older_history"}),
+    ],
+)
 def test_a_repeated_step_reads_as_of_the_attempt_that_committed_it(changes: Changes, expected_rules: set[str]) -> None:
     first_reply = build_rows(["acme", "a", 1])
     record = build_record(
