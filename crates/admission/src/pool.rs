@@ -34,6 +34,7 @@ struct State {
     /// Has no entry with 0.
     session_amounts: FxHashMap<SessionKey, usize>,
     waiters: VecDeque<Waiter>,
+    refusal_count: u64,
 }
 
 struct Waiter {
@@ -74,9 +75,17 @@ impl Pool {
         self.0.state.lock().used_amount
     }
 
-    /// Whether more than half is in use, so that the largest permits are refused or soon will be.
-    pub fn is_scarce(&self) -> bool {
-        self.get_used_amount() > self.0.capacity / 2
+    /// How often a permit was refused or had to wait.
+    pub fn get_refusal_count(&self) -> u64 {
+        self.0.state.lock().refusal_count
+    }
+
+    /// Whether more than half is in use, so that the largest permits are refused or soon will be. One session alone
+    /// makes it scarce only once there have been more than `known_refusal_count` refusals.
+    pub fn is_scarce(&self, known_refusal_count: u64) -> bool {
+        let state = self.0.state.lock();
+        let is_contended = state.session_amounts.len() > 1 || state.refusal_count > known_refusal_count;
+        is_contended && state.used_amount > self.0.capacity / 2
     }
 
     pub fn get_session_amount(&self, session: SessionKey) -> usize {
@@ -151,6 +160,7 @@ impl Shared {
         let is_within_limit = previous_amount == held_amount || session_amount <= self.session_limit;
         let has_room = is_within_limit && state.used_amount + added_amount + headroom <= self.capacity;
         if !has_room && state.used_amount != held_amount {
+            state.refusal_count += 1;
             return false;
         }
         state.used_amount += added_amount;

@@ -16,6 +16,8 @@ const SCARCE_TIMEOUT_DIVISOR: u32 = 15;
 pub struct TransferTimer<'a> {
     /// The pool that the transfer's memory comes from.
     pool: &'a Pool,
+    /// The pool's count when the transfer began.
+    refusal_count: u64,
     timeout: Duration,
     /// How far the client is behind the minimum rate.
     lag: Duration,
@@ -23,7 +25,7 @@ pub struct TransferTimer<'a> {
 
 impl<'a> TransferTimer<'a> {
     pub fn new(pool: &'a Pool, timeout: Duration) -> Self {
-        Self { pool, timeout, lag: Duration::ZERO }
+        Self { pool, refusal_count: pool.get_refusal_count(), timeout, lag: Duration::ZERO }
     }
 
     pub async fn wait_for_client<T>(&mut self, progress: impl Future<Output = T>) -> Result<T> {
@@ -34,7 +36,7 @@ impl<'a> TransferTimer<'a> {
                 let detail = format!("the client fell {:?} behind {MIN_BYTES_PER_SECOND} bytes/s", self.timeout);
                 return Err(Error::invalid_request(detail));
             }
-            if self.lag >= scarce_timeout && self.pool.is_scarce() {
+            if self.lag >= scarce_timeout && self.pool.is_scarce(self.refusal_count) {
                 let detail =
                     format!("the client fell {scarce_timeout:?} behind while other requests needed its memory");
                 return Err(Error::new(ErrorCode::Overloaded, detail));

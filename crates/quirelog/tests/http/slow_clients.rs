@@ -106,6 +106,21 @@ async fn client_that_stops_reading_is_disconnected_by_the_owner_and_by_a_forward
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn client_that_pauses_keeps_its_reply_while_nothing_else_needs_the_memory() {
+    let cluster = Cluster::start_with(1, |config| {
+        config.limits.request_memory_bytes = 16 << 20;
+        config.limits.transfer_timeout = Duration::from_secs(30);
+    });
+    let cluster = cluster.await;
+    cluster.create_ledger("a", 0).await;
+    let (status, mut stream) = start_large_step(&cluster, 0, "a").await;
+    assert_eq!(status, 200);
+    // Twice the timeout that applies while memory is scarce.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    stream.read_exact(&mut vec![0; REPLY_BYTES]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn unread_http2_reply_frees_its_memory() {
     let cluster = Cluster::start_with(1, |config| {
         config.limits.request_memory_bytes = 16 << 20;
