@@ -1,7 +1,7 @@
 # Fuzzing the decoders and the API
 
 Property tests fed the decoders random and mutated bytes, but a checksum stops nearly all of those before the code behind
-it. The targets in `crates/fuzz` recompute the checksums, or edit a valid file, so they need no stored corpus.
+it. The targets in `tools/fuzz` recompute the checksums, or edit a valid file, so they need no stored corpus.
 
 | Target | First run, 8 min | Second run, 5 min | Failures |
 | --- | --- | --- | --- |

@@ -1,4 +1,4 @@
-//! The serving process for the black-box audit in `audit/`: the ledger application, plus workflows whose external
+//! The serving process for the black-box audit in `tools/audit/`: the ledger application, plus workflows whose external
 //! calls, messages and timers the audit can observe. It connects to any address in their input: use it only in tests.
 
 use std::process::ExitCode;

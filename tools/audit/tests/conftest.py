@@ -7,12 +7,12 @@ from pathlib import Path
 
 import pytest
 
-REPOSITORY = Path(__file__).parents[2]
+TOOLS_DIRECTORY = Path(__file__).parents[2]
 
 
 @pytest.fixture(scope="session")
 def record_path(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    directory, binaries = tmp_path_factory.mktemp("audit"), REPOSITORY / "target/debug"
+    directory, binaries = tmp_path_factory.mktemp("audit"), TOOLS_DIRECTORY.parent / "target/debug"
     data_directory, path = directory / "cluster", directory / "record.jsonl"
     server_binary = binaries / "examples/audit_server"
     options = ["--data-dir", str(data_directory), "--port", "0", "--server-binary", str(server_binary)]
@@ -25,12 +25,12 @@ def record_path(tmp_path_factory: pytest.TempPathFactory) -> Path:
             bulk_url = next(node["url"] for node in nodes if node["role"] == "s3")
             command = [sys.executable, "-m", "audit", "record", str(path), "--urls", urls, "--bulk-url", bulk_url]
             command += ["--duration", "12", "--settle", "5", "--processes", "2", "--large-rows", "200"]
-            with subprocess.Popen(command, cwd=REPOSITORY, stdout=subprocess.PIPE, text=True) as recorder:
+            with subprocess.Popen(command, cwd=TOOLS_DIRECTORY, stdout=subprocess.PIPE, text=True) as recorder:
                 assert recorder.stdout is not None
                 assert "load runs" in recorder.stdout.readline()
                 # The timeout exceeds the period, so that a slow machine cannot fail a test.
                 command = [sys.executable, "-m", "audit", "mark-healthy", str(path), "--duration", "12"]
-                subprocess.run([*command, "--timeout", "60"], cwd=REPOSITORY, check=True)
+                subprocess.run([*command, "--timeout", "60"], cwd=TOOLS_DIRECTORY, check=True)
                 assert recorder.wait() == 0
         finally:
             process.terminate()

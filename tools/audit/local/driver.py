@@ -92,8 +92,8 @@ def run_load(cluster: LocalCluster, record_path: Path, run: LocalRun) -> Iterato
     command = [sys.executable, "-m", "audit", "record", str(record_path), "--bulk-url", cluster.bulk_url]
     command += ["--urls", ",".join(server.url for server in cluster.servers), "--processes", "1"]
     command += ["--duration", str(run.duration_s), "--settle", str(SETTLE_S), "--large-rows", "1000"]
-    repository = Path(__file__).parents[2]
-    with subprocess.Popen(command, cwd=repository, stdout=subprocess.PIPE, text=True, process_group=0) as recorder:
+    tools_directory = Path(__file__).parents[2]
+    with subprocess.Popen(command, cwd=tools_directory, stdout=subprocess.PIPE, text=True, process_group=0) as recorder:
         try:
             if recorder.stdout is None or not recorder.stdout.readline():
                 raise RuntimeError("the recorder could not create its sessions")

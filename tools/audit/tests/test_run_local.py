@@ -7,7 +7,7 @@ from pathlib import Path
 
 from audit.record import read_record
 
-REPOSITORY = Path(__file__).parents[2]
+TOOLS_DIRECTORY = Path(__file__).parents[2]
 
 
 def list_command_lines() -> list[str]:
@@ -19,10 +19,10 @@ def list_command_lines() -> list[str]:
 
 
 def test_two_empty_disks_cause_a_refusal_and_the_run_leaves_no_process(tmp_path: Path) -> None:
-    binaries, directory = REPOSITORY / "target/debug", tmp_path / "run/wipe_two"
+    binaries, directory = TOOLS_DIRECTORY.parent / "target/debug", tmp_path / "run/wipe_two"
     command = [sys.executable, "-m", "audit", "run-local", str(directory.parent), "--scenario", "wipe_two"]
     command += ["--binary", str(binaries / "quirelog"), "--server-binary", str(binaries / "examples/audit_server")]
-    subprocess.run(command, cwd=REPOSITORY, check=True)
+    subprocess.run(command, cwd=TOOLS_DIRECTORY, check=True)
     record = read_record(directory / "record.jsonl")
     assert any(attempt.operation == "readiness" and attempt.status == 503 for attempt in record)
     assert sorted(path.name for path in directory.iterdir()) == ["dev.log", "logs", "record.jsonl"]
