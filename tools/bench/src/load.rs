@@ -8,7 +8,9 @@ use std::io::IsTerminal;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use hdrhistogram::Histogram;
+use jiff::Timestamp;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand_distr::{Distribution, Exp};
@@ -19,6 +21,15 @@ pub const SATURATED_P50_MS: f64 = 100.0;
 const MAX_BACKLOG_S: u32 = 2;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_LATENCY_US: u64 = 3_600_000_000;
+
+/// Waits for the time of a `--start-at` option, and fails if that has passed.
+pub async fn wait_for_start(start_at: Option<Timestamp>) -> anyhow::Result<()> {
+    if let Some(start_at) = start_at {
+        let delay = Duration::try_from(Timestamp::now().duration_until(start_at));
+        tokio::time::sleep(delay.ok().with_context(|| format!("the setup ended after --start-at {start_at}"))?).await;
+    }
+    Ok(())
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct LoadPlan {

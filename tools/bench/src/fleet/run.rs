@@ -24,7 +24,7 @@ use super::population::{
 };
 use super::remote_generator::{FleetDescription, RemoteGenerators};
 use super::timeline::draw_timeline;
-use crate::load::LatencyStats;
+use crate::load::{LatencyStats, wait_for_start};
 
 const METRICS_TIMEOUT: Duration = Duration::from_secs(5);
 /// The default of `--promotion-threshold`.
@@ -125,11 +125,7 @@ impl Fleet {
             0 => generator.open_ledgers().await.map(|()| LoadSource::Local(Arc::new(generator)))?,
             count => LoadSource::Remote(RemoteGenerators::accept(&options.listen, count, &description).await?.into()),
         };
-        if let Some(start_at) = options.start_at {
-            let delay = Duration::try_from(Timestamp::now().duration_until(start_at));
-            tokio::time::sleep(delay.ok().with_context(|| format!("the setup ended after --start-at {start_at}"))?)
-                .await;
-        }
+        wait_for_start(options.start_at).await?;
 
         let create_server_client = |url| cluster.create_client(url, METRICS_TIMEOUT, Duration::ZERO);
         let server_clients: Vec<_> = description.urls.chunks(1).map(create_server_client).collect::<Result<_, _>>()?;

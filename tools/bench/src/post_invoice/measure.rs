@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
+use jiff::Timestamp;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
@@ -16,7 +17,7 @@ use super::workload::{Backend, ExpectedTotals, Invoice, create_invoice_generator
 use crate::cpu::{CpuSample, read_stolen_seconds};
 use crate::disk::DiskSample;
 use crate::floor::{FloorProbe, format_floor_comparison};
-use crate::load::{LatencyStats, LoadPlan, SATURATED_P50_MS, run_open_loop};
+use crate::load::{LatencyStats, LoadPlan, SATURATED_P50_MS, run_open_loop, wait_for_start};
 
 pub const P99_LIMIT_MS: f64 = 10.0;
 const RESEND_CONCURRENCY: usize = 64;
@@ -35,6 +36,9 @@ pub struct WorkloadOptions {
     /// Unmeasured time before that
     #[arg(long, value_parser = humantime::parse_duration, default_value = "5s", alias = "warm-up")]
     pub warmup: Duration,
+    /// Start the first rate at this time, such as 2030-01-31T12:00:00Z, so that several machines can load one cluster together
+    #[arg(long, value_name = "TIME")]
+    pub start_at: Option<Timestamp>,
 }
 
 pub struct RateResult {
@@ -112,6 +116,7 @@ pub async fn measure_checked_rates<B: Backend>(
         unresolved_invoices: Mutex::default(),
     });
     run.age_ledgers(options.aging_steps.into()).await.context("cannot age the ledgers")?;
+    wait_for_start(options.start_at).await?;
     let mut results = Vec::new();
     for &rate_per_s in rates_per_s {
         run.measure_rate(rate_per_s, options.warmup).await?;

@@ -45,8 +45,13 @@ impl Backend for LossyBackend {
 
 #[tokio::test]
 async fn lost_step_voids_the_figures() {
-    let options =
-        WorkloadOptions { ledgers: 1, aging_steps: 0, duration: Duration::from_millis(100), warmup: Duration::ZERO };
+    let options = WorkloadOptions {
+        ledgers: 1,
+        aging_steps: 0,
+        duration: Duration::from_millis(100),
+        warmup: Duration::ZERO,
+        start_at: None,
+    };
     let error = measure_checked_rates(LossyBackend, None, FloorProbe::default(), &options, &[1000])
         .await
         .err()
