@@ -66,6 +66,41 @@ for a session that was never deleted, and learn a better one from a refusal that
 which has not written to a recreated session yet, and loses the reply to that first write, gets `session_deleted` with an
 unknown outcome instead of a transparent retry.
 
+## A first attempt that is ordered after a DELETE
+
+A request that has not reached the owner yet can be bound again after a concurrent DELETE, and then recreates the session. The
+question was whether a client can ever see that as a history that is not linearizable, or as a payment that ran twice.
+
+Attempts with one sequence take effect in at most one incarnation: the owner refuses them in every later one, and every earlier one
+was deleted, and so fenced, before the sequence was read. Within that incarnation the key deduplicates them. So a write can run
+twice only if its sequence changes after an attempt that ran, or if an attempt has no sequence or key. The sequence changes in these cases:
+
+| Who changes it | When | Why no attempt has run or will |
+| --- | --- | --- |
+| The receiving process | Its first attempt was refused | Each handler checks the tombstone once, before any effect, and no other copy exists |
+| The client, after a process's later attempt was refused | The last delete is no newer than the sequence that the process knew on arrival | The old sequence was already out of date when the first of that process's attempts left |
+| The client, in either case | Every earlier attempt ended with `not_committed` | A hedged attempt counts as unknown from the moment its copy is sent |
+
+The write then takes effect once, after the DELETE and before its own reply. Its caller was waiting throughout, so the two requests
+overlap and this order is legal. A request that starts after the DELETE's reply cannot reach the old incarnation, whose epoch has ended.
+
+The argument held for the engine. Checking its premise for every request that the shipped programs send found two exceptions:
+
+- The Rust client repeated and hedged any request that was built with `build_request`, but added a key and a sequence only if the
+  caller had supplied the key. `quirelog workflow cancel` and `resume` supplied none. A late copy could cancel the next run, or the workflow of a
+  recreated session, and a library user's raw transaction could commit twice. The client now adds the key itself, where it decides to retry
+  (`write_without_a_key_is_sent_again_with_one_key_and_sequence`).
+- A DELETE carried no sequence, because it is never repeated. But its caller repeats it after a timeout, and then imports a backup, while a
+  load balancer still holds the first copy. That history is linearizable, since the first outcome is unknown, but it destroys a ledger. A DELETE
+  now carries the sequence (`delete_that_its_client_gave_up_on_spares_a_later_incarnation`).
+
+Both tests failed before. The earlier tests had used only the typed methods, and no test had delayed a DELETE.
+
+What remains cannot be decided by the engine. A client that sends no `Quirelog-Bound-Sequence` repeats a write, the repeat commits, the
+session is deleted, and then the first copy arrives. It has the same bytes as a new write, which must create the session. Keeping the keys
+across a delete would tell them apart, but would keep a deleted ledger's replies for the whole retention, and would swallow the writes of a
+program that deletes a ledger and loads it again under the same keys. The same holds for a proxy that repeats requests by itself.
+
 ## Messages
 
 A message is bound exactly, by a lookup of the target's tombstone before the `send` or `call` is committed. The counter that

@@ -63,6 +63,7 @@ pub struct Request {
     pub path: String,
     /// The session whose owner should receive the request.
     pub session: Option<String>,
+    /// Without one, a transaction or a POST to a workflow gets a new key for each call.
     pub idempotency_key: Option<String>,
     pub body: Option<Value>,
     /// JSON text that is sent in place of `body`. Unlike a `Value`, it keeps every digit of a number.
@@ -101,6 +102,12 @@ impl Request {
 
     pub fn without_timeout(self) -> Self {
         Self { is_long_running: true, ..self }
+    }
+
+    /// Whether the server needs an idempotency key to recognize a second attempt of this request.
+    fn needs_key(&self) -> bool {
+        let route = self.path.strip_prefix("/v1/sessions/").and_then(|path| path.split(['/', '?']).nth(1));
+        self.method == Method::POST && matches!(route, Some("transactions" | "workflows"))
     }
 }
 
@@ -187,9 +194,13 @@ impl Client {
 
     async fn send_with_retries<T, F: Future<Output = reqwest::Result<T>>>(
         &self,
-        request: Request,
+        mut request: Request,
         read_response: impl Fn(Response) -> F,
     ) -> Result<T, Error> {
+        if request.idempotency_key.is_none() && request.needs_key() {
+            // The server indexes version 7 UUIDs by time, so checking a new key never reads bulk storage.
+            request.idempotency_key = Some(uuid::Uuid::now_v7().to_string());
+        }
         let (router, session) = (&self.0.router, request.session.as_deref());
         let started_at = Instant::now();
         let has_time_for = |delay| started_at.elapsed() + delay < self.0.options.retry_timeout;
@@ -249,9 +260,10 @@ impl Client {
     }
 
     /// All attempts of a write carry one sequence, so that none runs in a session that was deleted after another.
+    /// A delete carries one too: it can arrive after its caller has given up, deleted the session and created it again.
     fn find_bound_sequence(&self, request: &Request) -> Option<u64> {
-        let is_repeatable_write = request.idempotency_key.is_some() || request.method == Method::PUT;
-        let session = request.session.as_ref().filter(|_| is_repeatable_write)?;
+        let is_write = request.idempotency_key.is_some() || matches!(request.method, Method::PUT | Method::DELETE);
+        let session = request.session.as_ref().filter(|_| is_write)?;
         Some(self.0.bound_sequences.get(session).unwrap_or(0))
     }
 

@@ -28,11 +28,6 @@ fn encode_id(id: &str) -> Result<String, Error> {
     }
 }
 
-/// The server indexes version 7 UUIDs by time, so checking a new key never reads bulk storage.
-fn generate_key() -> String {
-    uuid::Uuid::now_v7().to_string()
-}
-
 #[derive(Deserialize)]
 struct LsnReply {
     lsn: u64,
@@ -66,13 +61,12 @@ impl Session {
 
     /// Commits `statements` as one step, under a new idempotency key.
     pub async fn transact(&self, statements: &[Statement]) -> Result<StepReply, Error> {
-        self.transact_with_key(&generate_key(), statements).await
+        self.client.call(self.build_transaction(statements)?).await
     }
 
     /// Commits `statements` at most once per `idempotency_key`. A repeated call returns the first reply.
     pub async fn transact_with_key(&self, idempotency_key: &str, statements: &[Statement]) -> Result<StepReply, Error> {
-        let request = self.build_request(Method::POST, "/transactions")?.with_key(idempotency_key);
-        self.client.call(request.with_raw_body(build_statements_body(statements)?)).await
+        self.client.call(self.build_transaction(statements)?.with_key(idempotency_key)).await
     }
 
     pub async fn query(&self, statements: &[Statement]) -> Result<StepReply, Error> {
@@ -168,25 +162,24 @@ impl Session {
     pub async fn signal_workflow(&self, workflow_id: &str, signal_name: &str, payload: Value) -> Result<(), Error> {
         let path = format!("/signals/{}", encode_id(signal_name)?);
         let request = self.build_workflow_request(Method::POST, workflow_id, &path)?;
-        self.client.send(request.with_key(&generate_key()).with_body(payload)).await.map(drop)
+        self.client.send(request.with_body(payload)).await.map(drop)
     }
 
     pub async fn cancel_workflow(&self, workflow_id: &str) -> Result<Workflow, Error> {
-        self.client
-            .call(self.build_workflow_request(Method::POST, workflow_id, "/cancel")?.with_key(&generate_key()))
-            .await
+        self.client.call(self.build_workflow_request(Method::POST, workflow_id, "/cancel")?).await
     }
 
     pub async fn resume_workflow(&self, workflow_id: &str) -> Result<Workflow, Error> {
-        // The key binds all attempts to one incarnation of the session.
-        let request = self.build_workflow_request(Method::POST, workflow_id, "/resume")?;
-        self.client.call(request.with_key(&generate_key())).await
+        self.client.call(self.build_workflow_request(Method::POST, workflow_id, "/resume")?).await
     }
 
     /// Continues a failed workflow from the step that failed.
     pub async fn retry_workflow(&self, workflow_id: &str) -> Result<Workflow, Error> {
-        let request = self.build_workflow_request(Method::POST, workflow_id, "/retry")?;
-        self.client.call(request.with_key(&generate_key())).await
+        self.client.call(self.build_workflow_request(Method::POST, workflow_id, "/retry")?).await
+    }
+
+    fn build_transaction(&self, statements: &[Statement]) -> Result<Request, Error> {
+        Ok(self.build_request(Method::POST, "/transactions")?.with_raw_body(build_statements_body(statements)?))
     }
 
     async fn upload_database(&self, path: &str, database: Body) -> Result<u64, Error> {

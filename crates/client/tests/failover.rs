@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use quirelog_client::{Client, ClientOptions, Error, SlotMap};
+use quirelog_client::{Client, ClientOptions, Error, Method, SlotMap};
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -146,6 +146,22 @@ async fn request_to_a_silent_owner_is_sent_again_with_its_key_and_sequence() {
     assert_eq!(owner.list_steps("next"), []);
     owner.mode.send_replace(Mode::Replying);
     learn_slot_map(&client, &owner).await;
+}
+
+#[tokio::test]
+async fn write_without_a_key_is_sent_again_with_one_key_and_sequence() {
+    for path in
+        ["/transactions", "/workflows/w/cancel?force=false", "/workflows/w/resume", "/workflows/w/signals/query"]
+    {
+        let [owner, other] = start_servers().await;
+        let client = create_client(&[&owner, &other], false);
+        learn_slot_map(&client, &owner).await;
+        owner.mode.send_replace(Mode::Silent);
+        client.send(client.session("late").build_request(Method::POST, path).unwrap()).await.unwrap();
+        let [first_attempt] = &owner.list_steps("late")[..] else { panic!("the owner gets one attempt") };
+        assert!(first_attempt.key.is_some() && first_attempt.bound_sequence.is_some(), "{first_attempt:?}");
+        assert_eq!(other.list_steps("late"), std::slice::from_ref(first_attempt));
+    }
 }
 
 #[tokio::test]

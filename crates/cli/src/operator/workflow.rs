@@ -157,15 +157,15 @@ pub async fn run_command(command: WorkflowCommand, connection: &Connection) -> a
         WorkflowCommand::Signal { workflow, name, payload, key } => {
             let request =
                 workflow.build_request(client, Method::POST, &format!("/signals/{}", encode_path_segment(&name)))?;
-            request.with_key(&key.unwrap_or_else(|| uuid::Uuid::now_v7().to_string())).with_raw_body(payload)
+            Request { idempotency_key: key, ..request.with_raw_body(payload) }
         }
         WorkflowCommand::Cancel { workflow, force } => {
             workflow.build_request(client, Method::POST, &format!("/cancel?force={force}"))?
         }
         WorkflowCommand::Resume(workflow) => workflow.build_request(client, Method::POST, "/resume")?,
-        WorkflowCommand::Retry { workflow, wait } => wait.apply_to(
-            workflow.build_request(client, Method::POST, "/retry")?.with_key(&uuid::Uuid::now_v7().to_string()),
-        ),
+        WorkflowCommand::Retry { workflow, wait } => {
+            wait.apply_to(workflow.build_request(client, Method::POST, "/retry")?)
+        }
     };
     output.print_object(
         &run_with_spinner("waiting for the workflow", client.call::<RawObject>(request)).await?,

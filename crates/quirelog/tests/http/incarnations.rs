@@ -5,6 +5,8 @@ use std::time::Duration;
 use quirelog::{App, Context};
 use quirelog_client::{Client, ClientOptions, Statement};
 use serde_json::json;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::{Api, Cluster, HttpReply, build_statements, wait_until};
 
@@ -132,6 +134,37 @@ async fn client_retry_does_not_reach_a_later_incarnation() {
         assert_eq!(api.query_value("a", COUNT).await, 0);
         cluster.nodes[1].link.are_replies_held.send_replace(false);
     }
+}
+
+/// Returns the first DELETE that `listener` receives, and closes its connection without a reply.
+async fn intercept_delete(listener: &TcpListener) -> String {
+    loop {
+        let (mut stream, mut head) = (BufReader::new(listener.accept().await.unwrap().0), String::new());
+        while !head.ends_with("\r\n\r\n") && stream.read_line(&mut head).await.unwrap() > 0 {}
+        if head.starts_with("DELETE") {
+            return head;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delete_that_its_client_gave_up_on_spares_a_later_incarnation() {
+    let cluster = start_cluster().await;
+    let (api, balancer) = (cluster.api(0), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let session = Client::new([format!("http://{}", balancer.local_addr().unwrap())]).unwrap().session("a");
+    let (result, late_request) = tokio::join!(session.delete(), intercept_delete(&balancer));
+    assert_eq!(result.unwrap_err().outcome(), quirelog_client::Outcome::Unknown);
+    // The second delete learns the sequence of the first from a refusal.
+    for _ in 0..2 {
+        Client::new([&api.url]).unwrap().session("a").delete().await.unwrap();
+        api.transact("a", &[CREATE, INSERT]).await.expect_ok();
+    }
+
+    let mut stream = TcpStream::connect(api.url.trim_start_matches("http://")).await.unwrap();
+    stream.write_all(late_request.as_bytes()).await.unwrap();
+    let status_line = BufReader::new(stream).lines().next_line().await.unwrap().unwrap();
+    assert_eq!(status_line, "HTTP/1.1 404 Not Found");
+    assert_eq!(api.query_value("a", COUNT).await, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -72,5 +72,5 @@ async fn send_action(client: &Client, action: Action, found: &FoundWorkflow) -> 
         Action::Cancel { force } => format!("/cancel?force={force}&wait_ms=0"),
     };
     let request = client.session(&found.session).build_workflow_request(Method::POST, &found.workflow.id, &path)?;
-    client.send(request.with_key(&uuid::Uuid::now_v7().to_string())).await.map(drop)
+    client.send(request).await.map(drop)
 }
