@@ -160,10 +160,15 @@ wait_for_servers() {
 run_load() {
     require_options servers bulk credentials data
     (($# > 0)) || fail "role load needs a subcommand of quirelog-bench after --"
-    local server floor_addresses=() fleet_arguments=(--bulk-url "http://${options[bulk]}" --ledger-dir "$data/ledgers")
+    local server store store_urls=() floor_addresses=() fleet_arguments=(--bulk-url "http://${options[bulk]}" --ledger-dir "$data/ledgers")
     for server in "${servers[@]}"; do
         floor_addresses+=("$(offset_port "$server" 1)")
     done
+    for store in "${stores[@]}"; do
+        store_urls+=("https://$(offset_port "$store" 1)")
+    done
+    ((${#stores[@]} == 0)) || export QUIRELOG_BENCH_STORE_URLS
+    QUIRELOG_BENCH_STORE_URLS=$(join_with_commas "${store_urls[@]}")
     [[ $1 != post-invoice && $1 != overload ]] || fleet_arguments=()
     exec "$bench" "$@" --urls "$(join_with_commas "${servers[@]/#/https://}")" "${client_arguments[@]}" \
         --floor-addresses "$(join_with_commas "${floor_addresses[@]}")" "${fleet_arguments[@]}"

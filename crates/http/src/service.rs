@@ -18,6 +18,7 @@ use quirelog_engine::error::{Error, Outcome, Result};
 use quirelog_engine::idempotency_key::parse_key_header;
 use quirelog_engine::{Engine, Limits};
 use quirelog_format::SessionId;
+use quirelog_process::{Stage, StageTimer};
 use quirelog_workflow::MAX_BATCH_BYTES;
 use serde_json::json;
 
@@ -113,10 +114,12 @@ impl Service {
             Err(error) => return build_error_response(error),
         };
         let (cpu, key) = (&router.engine.runner.admission.cpu, SessionKey::from(&session));
+        let mut timer = StageTimer::start_sampled();
         let mut response = if let Err(refusal) = cpu.admit_request(key).await {
             skip_body(body).await;
             self.refusal_replies.build_response(refusal, is_write)
         } else {
+            timer.end_stage(Stage::Admission);
             let work = pin!(self.serve_session_request(route, session.clone(), parts, body, prefix, connection));
             cpu.measure_work(Class::Request, key, work).await.unwrap_or_else(build_error_response)
         };

@@ -4,6 +4,7 @@ mod descriptors;
 mod metric_descriptions;
 mod options;
 mod resources;
+mod stage_timer;
 mod text_file;
 
 use std::fs::DirBuilder;
@@ -17,9 +18,10 @@ use std::time::Duration;
 
 pub use descriptors::{get_descriptor_limit, reserve_descriptors};
 pub use metric_descriptions::METRIC_DESCRIPTIONS;
-use metrics_exporter_prometheus::PrometheusBuilder;
 pub use metrics_exporter_prometheus::PrometheusHandle;
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
 pub use options::{describe_toml_error, parse_duration, parse_options, parse_size_bytes, try_parse_options};
+pub use stage_timer::{STAGE_METRIC_NAME, STAGE_NAMES, Stage, StageTimer};
 pub use text_file::read_text_file;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
@@ -45,8 +47,10 @@ pub fn init_logging() {
 pub fn install_metrics() -> &'static PrometheusHandle {
     static HANDLE: OnceLock<PrometheusHandle> = OnceLock::new();
     HANDLE.get_or_init(|| {
-        let builder = PrometheusBuilder::new().set_buckets(&LATENCY_BUCKETS_S).expect("the bucket list is not empty");
-        let recorder = builder.build_recorder();
+        let builder = PrometheusBuilder::new().set_buckets(&LATENCY_BUCKETS_S).and_then(|builder| {
+            builder.set_buckets_for_metric(Matcher::Full(STAGE_METRIC_NAME.into()), &stage_timer::STAGE_BUCKETS_S)
+        });
+        let recorder = builder.expect("no bucket list is empty").build_recorder();
         let handle = recorder.handle();
         // An application's own recorder, if it installed one, receives the metrics instead.
         let _ = metrics::set_global_recorder(recorder);

@@ -82,6 +82,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_session_reloads_total", "Evicted tails read again from the hot tier"),
     ("quirelog_sqlite_connections_opened_total", "SQLite connections opened"),
     ("quirelog_sqlite_temporary_files_total", "Temporary files that SQLite opened"),
+    ("quirelog_stage_seconds", "Duration of each stage of a step, for one step in 16"),
     ("quirelog_staged_commits_total", "Large transactions committed as packs"),
     ("quirelog_store_applied_commands_total", "Commands applied by this node's replicas"),
     ("quirelog_store_applied_written_bytes_total", "Bytes written to value files"),

@@ -11,6 +11,7 @@ use tempfile::TempDir;
 use crate::cpu::{RoleProcess, read_allowed_cores, set_allowed_cores};
 use crate::credentials::CredentialOptions;
 use crate::floor::FloorProbe;
+use crate::stages::StageProbe;
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Cluster")]
@@ -26,6 +27,9 @@ pub struct ClusterOptions {
     /// The first `floor-hop` of each chain on the machines of the cluster at --urls, separated by commas
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires = "urls")]
     pub floor_addresses: Vec<String>,
+    /// The HTTP ports of the store nodes of the cluster at --urls, separated by commas, for their stages of a step
+    #[arg(long, value_name = "URL", value_delimiter = ',', env = "QUIRELOG_BENCH_STORE_URLS")]
+    pub store_urls: Vec<String>,
     /// The `quirelog` binary to measure. The workflow benchmarks run the `quirelog-bench-server` beside it [default: the
     /// one beside this program]
     #[arg(long, value_name = "FILE", conflicts_with = "urls")]
@@ -77,6 +81,7 @@ pub struct BenchCluster {
     /// Holds the credentials.
     pub client_options: ClientOptions,
     pub floor: FloorProbe,
+    pub stages: StageProbe,
     /// `None` with `--urls`. The processes come first, so that they end before their files are removed.
     pub local: Option<(LocalCluster, TempDir)>,
 }
@@ -87,7 +92,8 @@ impl BenchCluster {
         let mut client_options = options.credentials.load_client_options()?;
         if !options.urls.is_empty() {
             let floor = FloorProbe::new(&options.floor_addresses);
-            return Ok(Self { urls: options.urls.clone(), client_options, floor, local: None });
+            let stages = StageProbe::new(options.urls.iter().chain(&options.store_urls), &client_options)?;
+            return Ok(Self { urls: options.urls.clone(), client_options, floor, stages, local: None });
         }
         let directory = options.create_data_directory()?;
         let mut dev_options = DevOptions {
@@ -114,7 +120,9 @@ impl BenchCluster {
         eprintln!("started a cluster; its nodes are listed in {}/cluster.json", directory.path().display());
         let urls = cluster.list_nodes(Role::Server).into_iter().map(|node| node.url).collect();
         let floor = FloorProbe::start_local(directory.path())?;
-        Ok(Self { urls, client_options, floor, local: Some((cluster, directory)) })
+        let node_urls = cluster.nodes().iter().filter(|node| node.role != Role::S3).map(|node| &node.url);
+        let stages = StageProbe::new(node_urls, &client_options)?;
+        Ok(Self { urls, client_options, floor, stages, local: Some((cluster, directory)) })
     }
 
     /// Gives each serving process `core_count` of the cores that the cluster may use, and the other nodes the rest. Does

@@ -12,4 +12,5 @@ pub mod load;
 pub mod operations;
 pub mod overload;
 pub mod post_invoice;
+pub mod stages;
 pub mod workflows;

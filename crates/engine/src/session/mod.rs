@@ -24,6 +24,7 @@ pub use prefetch::StartPrefetch;
 use quirelog_admission::{Admission, SessionKey};
 use quirelog_format::{Lsn, PageSource, SessionId, WorkflowSummary, WriteSet, WrittenPages};
 use quirelog_pages::{CommitError, Gate, OwnedSession, View};
+use quirelog_process::{Stage, StageTimer};
 use runner::Execution;
 pub use runner::{Executor, Runner};
 pub use step::Step;
@@ -125,12 +126,14 @@ impl Session {
         mut body: impl FnMut(&mut Step<'_>) -> Result<T, E> + Send,
         start_prefetch: Option<StartPrefetch<'_>>,
     ) -> Result<Gated<Result<T, E>>> {
+        let mut timer = StageTimer::start_sampled();
         self.owned.wait_for_backlog_room().await?;
         let mut execution = Execution::new(&self.executor, start_prefetch);
         let mut was_overtaken = false;
         loop {
             let mut lock = self.admit_and_lock().await?;
             let view = self.get_view().await?;
+            timer.end_stage(Stage::SessionLock);
             let attempt;
             let permit = execution.acquire_thread(&self.get_admission().step_threads).await;
             if permit.is_some() && !was_overtaken {
@@ -152,12 +155,14 @@ impl Session {
             match attempt {
                 Ok(Ok((value, Some(write_set), summary))) => {
                     let gate = self.commit(lock, view, write_set, summary).await?;
+                    timer.end_stage(Stage::Execution);
                     return Ok(Gated::new(Ok(value), gate));
                 }
                 Ok(result) => return Ok(self.gate_on_view(result.map(|(value, ..)| value), &view)),
                 Err(rerun) => {
                     drop(lock);
                     execution.prepare_rerun(rerun, view).await.map_err(|error| self.convert_error(error))?;
+                    timer.end_stage(Stage::PageFetch);
                 }
             }
         }

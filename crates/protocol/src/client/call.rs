@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quirelog_format::{Lsn, ShardId};
+use quirelog_process::{Stage, StageTimer};
 use tokio::sync::{mpsc, oneshot};
 
 use super::driver::Event;
@@ -31,6 +32,7 @@ pub(super) enum Call {
     Command {
         encoded: Vec<u8>,
         record: Option<RecordId>,
+        timer: StageTimer,
         reply_bytes: usize,
         sender: ReplySender<Reply>,
     },
@@ -48,6 +50,12 @@ pub(super) enum Call {
 impl Call {
     pub fn is_votable(&self) -> bool {
         matches!(self, Self::Command { record: Some(_), .. } | Self::Query { query: Query::CheckEpoch(_), .. })
+    }
+
+    pub fn end_stage(&mut self, stage: Stage) {
+        if let Self::Command { timer, .. } = self {
+            timer.end_stage(stage);
+        }
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -157,7 +165,14 @@ impl Caller {
             Command::Commit(record) if record.state.lsn > Lsn(1) => Some(record.into()),
             _ => None,
         };
-        self.enqueue_call(GroupId::Shard(shard), kind, |sender| Call::Command { encoded, record, reply_bytes, sender })
+        let timer = record.map_or_else(StageTimer::default, |_| StageTimer::start_sampled());
+        self.enqueue_call(GroupId::Shard(shard), kind, |sender| Call::Command {
+            encoded,
+            record,
+            timer,
+            reply_bytes,
+            sender,
+        })
     }
 
     fn send_query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {

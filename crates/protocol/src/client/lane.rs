@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 
 use quirelog_format::ShardId;
+use quirelog_process::Stage;
 use tokio::time::Instant;
 
 use super::StoreClientConfig;
@@ -196,7 +197,10 @@ impl Lane {
                     _ => {}
                 }
                 let results = results.into_iter().skip(check_count);
-                calls.zip(results).for_each(|(call, result)| call.complete_shard_call(result));
+                for (mut call, result) in calls.zip(results) {
+                    call.end_stage(Stage::LeaderFallback);
+                    call.complete_shard_call(result);
+                }
             }
             ResponseBody::Control(result) => calls.for_each(|call| call.complete_control_call(result.clone())),
             ResponseBody::Failed(message) => calls.for_each(|call| call.fail(StoreError::Unavailable(message.clone()))),

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quirelog_format::ShardId;
+use quirelog_process::Stage;
 use tokio::time::Instant;
 
 use super::StoreClientConfig;
@@ -101,7 +102,8 @@ impl QuorumLane {
     ) -> (RequestBody, usize) {
         let (mut calls, mut records, mut ownerships) = (Vec::new(), Vec::new(), Vec::new());
         let is_full = |records: &Vec<u8>| records.len() >= config.max_batch_bytes;
-        while let Some(call) = self.queue.pop_front_if(|_| !is_full(&records)) {
+        while let Some(mut call) = self.queue.pop_front_if(|_| !is_full(&records)) {
+            call.end_stage(Stage::BatchWait);
             match &call {
                 Call::Command { encoded, .. } if call.is_votable() => records.extend_from_slice(encoded),
                 Call::Query { query: Query::CheckEpoch(ownership), .. } => ownerships.push(*ownership),
@@ -161,7 +163,8 @@ impl QuorumLane {
             self.suspended_until = now + config.probe_delay;
         }
         let (mut vote_indexes, mut acknowledged_calls) = (0.., Vec::with_capacity(batch.calls.len()));
-        for call in std::mem::take(&mut batch.calls) {
+        for mut call in std::mem::take(&mut batch.calls) {
+            call.end_stage(Stage::QuorumRoundTrip);
             if call.is_votable() && vote_indexes.next().is_some_and(|vote_index| batch.has_quorum(vote_index)) {
                 acknowledged_calls.push(call);
             } else {

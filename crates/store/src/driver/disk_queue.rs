@@ -4,14 +4,15 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use metrics::{Counter, Histogram, counter, histogram};
 use parking_lot::Mutex;
+use quirelog_process::{Stage, StageTimer};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
 
 use crate::node::{Input, Job, JobKind, LogWriter, NodeConfig};
 use crate::storage::{DiskError, DiskResult, Disks, GroupId, LogWrite};
@@ -43,6 +44,8 @@ pub struct DiskQueues {
     writer: Mutex<Option<LogWriter>>,
     next_batch: Mutex<LogBatch>,
     events: Vec<mpsc::UnboundedSender<DiskResult<Input>>>,
+    /// For metrics only: the latest log write of each partition.
+    write_intervals: Mutex<BTreeMap<usize, Range<Instant>>>,
     write_duration: Histogram,
     written_bytes: Counter,
 }
@@ -67,6 +70,7 @@ impl DiskQueues {
             writer: Mutex::new(Some(writer)),
             next_batch: Mutex::default(),
             events,
+            write_intervals: Mutex::default(),
             write_duration: histogram!("quirelog_store_log_write_seconds"),
             written_bytes: counter!("quirelog_store_log_written_bytes_total"),
         }
@@ -107,13 +111,23 @@ impl DiskQueues {
         let start = Instant::now();
         writer.write(&batch.writes)?;
         *writer_slot = Some(writer);
+        let end = Instant::now();
         for (partition, sequence) in batch.sequences {
+            self.write_intervals.lock().insert(partition, start..end);
             self.send_event(partition, Ok(Input::Persisted(sequence)));
         }
-        self.write_duration.record(start.elapsed());
+        self.write_duration.record(end - start);
         let entries = batch.writes.iter().flat_map(|write| &write.entries);
         self.written_bytes.increment(entries.map(|entry| entry.data.len() as u64).sum());
         Ok(())
+    }
+
+    /// For a request that `partition` has just answered. `timer` started at its arrival.
+    pub fn record_stages(&self, partition: usize, mut timer: StageTimer) {
+        let Some(interval) = self.write_intervals.lock().get(&partition).cloned() else { return };
+        timer.end_stage_at(Stage::StoreQueue, interval.start);
+        timer.end_stage_at(Stage::StoreFsync, interval.end);
+        timer.end_stage(Stage::StoreReply);
     }
 
     pub fn execute_job(self: &Arc<Self>, partition: usize, job: Job) {

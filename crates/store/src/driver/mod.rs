@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use quirelog_format::ClusterId;
+use quirelog_process::StageTimer;
 use quirelog_protocol::codec::decode_message;
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::envelope::{RequestBody, ResponseBody};
@@ -150,7 +151,15 @@ impl ConnectionHandler for Driver {
         }
         let (partition, connection) =
             (self.config.get_partition(get_request_group(&body)), responder.get_connection_id());
-        let responder = Box::new(|response| responder.respond(response));
+        let is_commit = matches!(body, RequestBody::VoteOnCommits { .. });
+        let timing = is_commit.then(StageTimer::start_sampled).filter(StageTimer::is_sampled);
+        let timing = timing.map(|timer| (timer, self.disk_queues.clone()));
+        let responder = Box::new(move |response| {
+            responder.respond(response);
+            if let Some((timer, disk_queues)) = timing {
+                disk_queues.record_stages(partition, timer);
+            }
+        });
         self.send_input(partition, Input::Request { connection, body, responder }).await;
     }
 

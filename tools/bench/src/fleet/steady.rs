@@ -39,14 +39,14 @@ pub async fn run_scenario(options: SteadyOptions) -> anyhow::Result<()> {
             tokio::time::sleep(options.warm_up).await;
             let read_counters =
                 async || tokio::try_join!(fleet.monitor.sum_metrics(COUNTERS), cluster.bulk.get_stats());
-            let (before, floor, ()) = tokio::join!(
+            let (before, floor, stages) = tokio::join!(
                 read_counters(),
                 cluster.base.floor.measure_latency(options.duration),
-                tokio::time::sleep(options.duration)
+                cluster.base.stages.measure_stages(options.duration)
             );
-            Ok((before?, read_counters().await?, floor?))
+            Ok((before?, read_counters().await?, floor?, stages))
         };
-        let (((totals_before, bulk_before), (totals, bulk), floor), dropped_count) =
+        let (((totals_before, bulk_before), (totals, bulk), floor, stages), dropped_count) =
             fleet.run_load_at_rate(rate, options.warm_up + options.duration, script).await?;
         let [small, _, large] = fleet.print_latency(&format!("{rate} steps/s"), measured_from_s.., |_| true);
         println!("large p99 is {:.2} times small p99", large.get_quantile_ms(0.99) / small.get_quantile_ms(0.99));
@@ -58,7 +58,7 @@ pub async fn run_scenario(options: SteadyOptions) -> anyhow::Result<()> {
             std::array::from_fn(|index| totals[index] - totals_before[index]);
         println!(
             "serving processes: {:.0} commits/s, {:.0} us of CPU each; {:.2}% had a page miss; {forward_count} \
-             forwarded requests, {open_count} opens",
+             forwarded requests, {open_count} opens{stages}",
             commit_count / options.duration.as_secs_f64(),
             1e6 * cpu_s / commit_count,
             100.0 * miss_count / commit_count,

@@ -18,6 +18,7 @@ use crate::cpu::{CpuSample, read_stolen_seconds};
 use crate::disk::DiskSample;
 use crate::floor::{FloorProbe, format_floor_comparison};
 use crate::load::{LatencyStats, LoadPlan, SATURATED_P50_MS, run_open_loop, wait_for_start};
+use crate::stages::StageReport;
 
 pub const P99_LIMIT_MS: f64 = 10.0;
 const RESEND_CONCURRENCY: usize = 64;
@@ -53,6 +54,7 @@ pub struct RateResult {
     cpu_seconds_by_role: BTreeMap<&'static str, f64>,
     disk_usage: Option<DiskSample>,
     stolen_seconds: f64,
+    stages: StageReport,
 }
 
 impl RateResult {
@@ -82,7 +84,7 @@ impl fmt::Display for RateResult {
             let [bytes, flushes] = [written_bytes, flush_count].map(|count| count as f64 / step_count);
             write!(formatter, ", disk {bytes:.0} B and {flushes:.3} flushes/step")?;
         }
-        write!(formatter, ", steal {:.2} cores", self.stolen_seconds / self.elapsed.as_secs_f64())
+        write!(formatter, ", steal {:.2} cores{}", self.stolen_seconds / self.elapsed.as_secs_f64(), self.stages)
     }
 }
 
@@ -167,6 +169,8 @@ impl<B: Backend> Run<B> {
         let (earlier_step_count, retry_count_before) =
             (self.next_invoice_id.load(Relaxed) - 1, self.backend.get_retry_count());
         let (run, generate_invoice) = (self.clone(), create_invoice_generator(self.ledger_count)?);
+        let stage_probe = self.backend.get_stage_probe();
+        let stages_before = stage_probe.take_sample().await;
         let cpu_before = CpuSample::take(self.backend.list_processes());
         let take_disk_sample = || DiskSample::take(self.data_directory.as_ref()?);
         let (disk_before, stolen_seconds_before, start) = (take_disk_sample(), read_stolen_seconds()?, Instant::now());
@@ -189,6 +193,7 @@ impl<B: Backend> Run<B> {
             cpu_seconds_by_role,
             disk_usage,
             stolen_seconds,
+            stages: stage_probe.take_sample().await.subtract(&stages_before),
         })
     }
 

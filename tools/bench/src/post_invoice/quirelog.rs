@@ -10,6 +10,7 @@ use super::workload::{Backend, Invoice, LedgerTotals};
 use crate::cluster::BenchCluster;
 use crate::cpu::RoleProcess;
 use crate::http::{HttpPool, OwnerHint, encode_request};
+use crate::stages::StageProbe;
 
 const SETUP_CONCURRENCY: usize = 512;
 const SCHEMA: [&str; 6] = [
@@ -47,6 +48,7 @@ pub struct QuirelogBackend {
     run_id: u32,
     owners: Vec<OwnerHint>,
     processes: Vec<RoleProcess>,
+    stages: StageProbe,
 }
 
 impl QuirelogBackend {
@@ -72,7 +74,14 @@ impl QuirelogBackend {
     fn new(cluster: &BenchCluster, transport: Transport, run_id: u32, ledger_count: usize) -> anyhow::Result<Self> {
         let (aging_transport, owners) =
             (Transport::create_pool(cluster)?, (0..ledger_count).map(OwnerHint::new).collect());
-        Ok(Self { transport, aging_transport, run_id, owners, processes: cluster.list_processes() })
+        Ok(Self {
+            transport,
+            aging_transport,
+            run_id,
+            owners,
+            processes: cluster.list_processes(),
+            stages: cluster.stages.clone(),
+        })
     }
 
     /// The same ledgers through `transport`.
@@ -173,6 +182,10 @@ impl Backend for QuirelogBackend {
             Transport::Pool(_) => 0,
             Transport::Clients(clients) => clients.iter().map(Client::get_retry_count).sum(),
         }
+    }
+
+    fn get_stage_probe(&self) -> StageProbe {
+        self.stages.clone()
     }
 
     async fn read_totals(&self) -> anyhow::Result<Vec<LedgerTotals>> {

@@ -8,6 +8,7 @@ use rand_distr::{Distribution, Zipf};
 use uuid::Uuid;
 
 use crate::cpu::RoleProcess;
+use crate::stages::StageProbe;
 
 const ZIPF_EXPONENT: f64 = 0.8;
 
@@ -75,6 +76,10 @@ pub trait Backend: Send + Sync + 'static {
     /// The attempts after a request's first, so far.
     fn get_retry_count(&self) -> u64 {
         0
+    }
+
+    fn get_stage_probe(&self) -> StageProbe {
+        StageProbe::default()
     }
 
     /// In the order of the ledger indexes.

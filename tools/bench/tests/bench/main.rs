@@ -108,13 +108,18 @@ fn failure_scenarios_time_the_recovery_and_audit_every_ledger() {
 #[test]
 fn post_invoice_checks_every_ledger_of_a_real_cluster() {
     let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
-        .args("post-invoice --tls --ledgers 50 --rates 200 --duration 500ms --warmup 0s --server-threads 1".split(' '))
+        .args("post-invoice --tls --ledgers 50 --rates 200 --duration 2s --warmup 0s --server-threads 1".split(' '))
         .args(["--aging-steps=300", "--parent-dir", env!("CARGO_TARGET_TMPDIR")])
         .output()
         .unwrap();
     let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success() && stderr.contains("all 50 ledgers match"), "{stderr}");
     assert!(stdout.starts_with("quirelog 200/s") && stdout.contains("aged by 300 steps, floor p50"), "{stdout}");
+    for stage in
+        "admission session_lock execution batch_wait quorum_round_trip store_queue store_fsync store_reply".split(' ')
+    {
+        assert!(stdout.contains(&format!("stage {stage} ")), "{stage} has no sample: {stdout}");
+    }
 }
 
 #[test]
