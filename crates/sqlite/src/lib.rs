@@ -9,10 +9,12 @@ mod connection;
 mod context;
 mod database;
 mod error;
+mod excerpt;
 mod execution_timer;
 #[allow(unsafe_code)]
 mod ffi;
 mod import;
+mod json_patch;
 mod memory_budget;
 mod options;
 mod overlay;

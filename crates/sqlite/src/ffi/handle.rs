@@ -12,6 +12,7 @@ use rusqlite::{Connection, OpenFlags, ffi};
 
 use super::check_result_code;
 use super::counters::install_counters;
+use super::excerpt_functions::install_excerpt_functions;
 use super::hooks::install_hooks;
 use super::math::install_math_functions;
 use super::random_blob::install_random_blob;
@@ -64,8 +65,11 @@ impl Handle {
         &self.engine
     }
 
-    /// Records the current settings as the reference for `have_settings_changed`.
+    /// Records the current settings as the reference for `have_settings_changed`. It first replaces FTS5's functions,
+    /// which takes a statement that reads the schema, so `open` cannot.
     pub fn record_settings(&mut self) -> rusqlite::Result<()> {
+        // SAFETY: the connection is open, and the owner frees the context after it.
+        unsafe { install_excerpt_functions(self.owner.raw, self.owner.context) }?;
         let Owner { raw, sentinel, .. } = &mut self.owner;
         assert!(sentinel.is_null(), "record_settings was called twice");
         // SAFETY: the connection is open, and the owner finalizes the statement.

@@ -1,8 +1,10 @@
 //! Everything that touches SQLite's C interface. The callbacks here only translate; the decisions are in safe code.
 
 mod allocator;
+mod call;
 mod column_names;
 mod counters;
+mod excerpt_functions;
 mod handle;
 mod hooks;
 mod long_patterns;

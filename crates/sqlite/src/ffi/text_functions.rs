@@ -1,30 +1,20 @@
-//! Replaces SQLite's quadratic string functions with those of `text_search` and `pattern`.
+//! Replaces SQLite's quadratic string functions with those of `text_search`, `pattern` and `json_patch`.
 
 use std::ffi::{CStr, c_int};
-use std::ptr;
 
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
+use rusqlite::types::ValueRef;
 
+use super::call::{Call, CallError, CallResult, Value};
 use super::long_patterns::{LONG_PATTERN_MESSAGE, MAX_BUILT_IN_PATTERN_BYTES};
 use super::{ScalarFunction, create_function};
 use crate::context::Context;
+use crate::json_patch::apply_patch;
 use crate::pattern::Pattern;
-use crate::text_search::{self, InterruptCheck, Interrupted};
+use crate::text_search;
 
 /// SQLite's default limit.
 const MAX_PATTERN_BYTES: usize = 50_000;
-
-/// A result code for the call.
-struct CallError(c_int);
-
-impl From<Interrupted> for CallError {
-    fn from(_: Interrupted) -> Self {
-        Self(ffi::SQLITE_INTERRUPT)
-    }
-}
-
-/// A call's result is NULL unless it is set.
-type CallResult = Result<(), CallError>;
 
 macro_rules! export {
     ($function:expr) => {{
@@ -34,20 +24,22 @@ macro_rules! export {
             arguments: *mut *mut sqlite3_value,
         ) {
             // SAFETY: SQLite calls this as `install_functions` registered it.
-            unsafe { call_function(raw, argument_count, arguments, $function) }
+            unsafe { Call::run(raw, argument_count, arguments, ffi::sqlite3_user_data(raw), $function) }
         }
         call
     }};
 }
 
 /// The forms of `trim` and `unhex` with one argument are linear already.
-const FUNCTIONS: [(&CStr, c_int, ScalarFunction); 6] = [
+const FUNCTIONS: [(&CStr, c_int, ScalarFunction); 8] = [
     (c"instr", 2, export!(find_substring)),
     (c"replace", 3, export!(replace_text)),
     (c"unhex", 2, export!(decode_hex)),
     (c"ltrim", 2, export!(trim_text::<true, false>)),
     (c"rtrim", 2, export!(trim_text::<false, true>)),
     (c"trim", 2, export!(trim_text::<true, true>)),
+    (c"json_patch", 2, export!(|call| patch_json(call, "json_patch"))),
+    (c"jsonb_patch", 2, export!(|call| patch_json(call, "jsonb_patch"))),
 ];
 const PATTERN_FUNCTIONS: [(&CStr, c_int, ScalarFunction); 3] = [
     (c"like", 2, export!(match_pattern::<true>)),
@@ -87,28 +79,9 @@ unsafe fn install_functions(
 ) -> rusqlite::Result<()> {
     // SAFETY: guaranteed by the caller.
     functions.iter().try_for_each(|&(name, argument_count, function)| unsafe {
-        create_function(database, name, argument_count, ffi::SQLITE_DETERMINISTIC, context, function)
+        let subtype_flag = if name == c"json_patch" { ffi::SQLITE_RESULT_SUBTYPE } else { 0 };
+        create_function(database, name, argument_count, ffi::SQLITE_DETERMINISTIC | subtype_flag, context, function)
     })
-}
-
-/// # Safety
-/// `raw` must be a running call with these arguments, whose user data is a live `Context`.
-unsafe fn call_function(
-    raw: *mut sqlite3_context,
-    argument_count: c_int,
-    arguments: *mut *mut sqlite3_value,
-    function: fn(&Call) -> CallResult,
-) {
-    // SAFETY: guaranteed by the caller.
-    unsafe {
-        let arguments = std::slice::from_raw_parts(arguments.cast::<Value>(), argument_count as usize);
-        let call = Call { raw, arguments, context: &*ffi::sqlite3_user_data(raw).cast::<Context>() };
-        match function(&call) {
-            Ok(()) => {}
-            Err(CallError(ffi::SQLITE_NOMEM)) => ffi::sqlite3_result_error_nomem(raw),
-            Err(CallError(code)) => ffi::sqlite3_result_error_code(raw, code),
-        }
-    }
 }
 
 fn find_substring(call: &Call) -> CallResult {
@@ -163,9 +136,7 @@ fn decode_hex(call: &Call) -> CallResult {
     let Some((text, separators)) = call.get_two_texts() else { return Ok(()) };
     let mut output = call.allocate_output(text.len() / 2)?;
     if text_search::decode_hex(text, separators, &mut call.create_interrupt_check(), |piece| output.append(piece))? {
-        let (start, size_bytes) = (output.start.cast(), output.size_bytes as u64);
-        // SAFETY: the call is running, and SQLite copies the bytes.
-        unsafe { ffi::sqlite3_result_blob64(call.raw, start, size_bytes, ffi::SQLITE_TRANSIENT()) };
+        return call.set_blob(output.get_bytes());
     }
     Ok(())
 }
@@ -182,131 +153,17 @@ fn trim_text<const TRIMS_START: bool, const TRIMS_END: bool>(call: &Call) -> Cal
     call.set_text(text)
 }
 
-/// A running call of a function.
-struct Call<'a> {
-    raw: *mut sqlite3_context,
-    arguments: &'a [Value],
-    context: &'a Context,
-}
-
-impl Call<'_> {
-    fn get_two_texts(&self) -> Option<(&[u8], &[u8])> {
-        Some((self.arguments[0].get_text()?, self.arguments[1].get_text()?))
-    }
-
-    fn create_interrupt_check(&self) -> InterruptCheck<impl Fn() -> bool> {
-        InterruptCheck::new(|| self.context.should_interrupt())
-    }
-
-    /// SQLite's allocator charges the transaction's memory budget.
-    fn allocate_output(&self, capacity_bytes: usize) -> Result<Output, CallError> {
-        // SAFETY: the call is running, and a negative value only reads the limit.
-        unsafe {
-            let limit_bytes =
-                ffi::sqlite3_limit(ffi::sqlite3_context_db_handle(self.raw), ffi::SQLITE_LIMIT_LENGTH, -1);
-            if capacity_bytes > limit_bytes as usize {
-                return Err(CallError(ffi::SQLITE_TOOBIG));
-            }
-            let start = ffi::sqlite3_malloc64(capacity_bytes as u64 + 1).cast::<u8>();
-            if start.is_null() {
-                Err(CallError(ffi::SQLITE_NOMEM))
-            } else {
-                Ok(Output { start, size_bytes: 0, capacity_bytes })
-            }
+fn patch_json(call: &Call, function_name: &str) -> CallResult {
+    let arguments = [call.arguments[0].to_reference()?, call.arguments[1].to_reference()?];
+    let set_result = |result: ValueRef<'_>| match result {
+        ValueRef::Text(text) => call.set_json_text(text),
+        ValueRef::Blob(blob) => call.set_blob(blob),
+        _ => Ok(()),
+    };
+    apply_patch(function_name, arguments, || call.context.should_interrupt(), set_result).unwrap_or_else(|error| {
+        match error.sqlite_error().map(|error| error.extended_code.get()) {
+            None | Some(ffi::SQLITE_ERROR) => call.set_error(&error.to_string()),
+            Some(code) => Err(CallError(code)),
         }
-    }
-
-    fn set_integer(&self, value: i64) -> CallResult {
-        // SAFETY: the call is running.
-        unsafe { ffi::sqlite3_result_int64(self.raw, value) };
-        Ok(())
-    }
-
-    fn set_error(&self, message: &str) -> CallResult {
-        // SAFETY: the call is running, and SQLite copies the message.
-        unsafe { ffi::sqlite3_result_error(self.raw, message.as_ptr().cast(), message.len() as c_int) };
-        Ok(())
-    }
-
-    fn set_text(&self, text: &[u8]) -> CallResult {
-        let size_bytes = c_int::try_from(text.len()).map_err(|_| CallError(ffi::SQLITE_TOOBIG))?;
-        // SAFETY: the call is running, and SQLite copies the bytes.
-        unsafe { ffi::sqlite3_result_text(self.raw, text.as_ptr().cast(), size_bytes, ffi::SQLITE_TRANSIENT()) };
-        Ok(())
-    }
-}
-
-/// A live value. Reading it in one form invalidates a slice of another, so each function reads it in one.
-#[repr(transparent)]
-struct Value(*mut sqlite3_value);
-
-impl Value {
-    fn get_type(&self) -> c_int {
-        // SAFETY: the value is live.
-        unsafe { ffi::sqlite3_value_type(self.0) }
-    }
-
-    fn get_size_bytes(&self) -> usize {
-        // SAFETY: the value is live.
-        unsafe { ffi::sqlite3_value_bytes(self.0) as usize }
-    }
-
-    /// `None` for NULL, and after a failed allocation, which also fails the statement.
-    fn get_text(&self) -> Option<&[u8]> {
-        // SAFETY: the value is live, and its size is read after the conversion.
-        unsafe {
-            let start = ffi::sqlite3_value_text(self.0);
-            (!start.is_null()).then(|| std::slice::from_raw_parts(start, self.get_size_bytes()))
-        }
-    }
-
-    fn get_blob(&self) -> Result<&[u8], CallError> {
-        if self.get_size_bytes() == 0 {
-            return Ok(&[]);
-        }
-        // SAFETY: the value is a live blob.
-        let blob = unsafe {
-            let start = ffi::sqlite3_value_blob(self.0).cast::<u8>();
-            (!start.is_null()).then(|| std::slice::from_raw_parts(start, self.get_size_bytes()))
-        };
-        blob.ok_or(CallError(ffi::SQLITE_NOMEM))
-    }
-
-    fn visit_copy<T>(&self, visit: impl FnOnce(&Self) -> Result<T, CallError>) -> Result<T, CallError> {
-        // SAFETY: the value is live. The copy is freed after its last use, and freeing null does nothing.
-        unsafe {
-            let copy = Self(ffi::sqlite3_value_dup(self.0));
-            let result = if copy.0.is_null() { Err(CallError(ffi::SQLITE_NOMEM)) } else { visit(&copy) };
-            ffi::sqlite3_value_free(copy.0);
-            result
-        }
-    }
-}
-
-/// A buffer from SQLite's allocator.
-struct Output {
-    start: *mut u8,
-    size_bytes: usize,
-    capacity_bytes: usize,
-}
-
-impl Output {
-    fn append(&mut self, piece: &[u8]) {
-        assert!(piece.len() <= self.capacity_bytes - self.size_bytes, "the output exceeds its capacity");
-        // SAFETY: the buffer has room for `piece`, which lies outside it.
-        unsafe { ptr::copy_nonoverlapping(piece.as_ptr(), self.start.add(self.size_bytes), piece.len()) };
-        self.size_bytes += piece.len();
-    }
-
-    fn get_bytes(&self) -> &[u8] {
-        // SAFETY: `append` has initialized these bytes.
-        unsafe { std::slice::from_raw_parts(self.start, self.size_bytes) }
-    }
-}
-
-impl Drop for Output {
-    fn drop(&mut self) {
-        // SAFETY: the buffer is from `sqlite3_malloc64`.
-        unsafe { ffi::sqlite3_free(self.start.cast()) };
-    }
+    })
 }

@@ -137,3 +137,73 @@ fn replacement_keeps_the_value_limit_and_works_in_a_schema() {
     let sql = format!("SELECT replace({LONG_TEXT}, 'a', {LONG_TEXT})");
     expect_sql_error(database.read(|db| query_rows(db, &sql)), "too big");
 }
+
+/// Objects with duplicate, escaped and deleted keys. Those with 1,500 keys are patched in pieces.
+const JSON_DOCUMENTS: &str = r#"CREATE TABLE object AS
+        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 1500), size(count, step) AS (VALUES (3, 1), (1500, 1), (1500, 7))
+        SELECT '{' || group_concat(iif(i % 5, '"k', '"\u006b') || (i * step % 1400) || '":'
+            || CASE (i + step) % 4 WHEN 0 THEN 'null' WHEN 1 THEN i WHEN 2 THEN '[null]' ELSE '{"a":null,"b' || step || '":0x1F}' END) || '}' AS value
+        FROM size, n WHERE i <= count GROUP BY count, step;
+    CREATE TABLE document (value);
+    INSERT INTO document SELECT value FROM object UNION ALL SELECT jsonb(value) FROM object
+        UNION ALL SELECT '{"k1":{"x":1,"y":' || value || '},"z":[' || value || '],"k1":{"x":null}}' FROM object
+        UNION ALL VALUES (NULL), (1), (1.5), ('"é"'), ('null'), ('{}'), ('{"k1":{"y":2}}'), (printf('[%.*c]', 40000, ' '))"#;
+
+#[test]
+fn json_patch_equals_that_of_sqlite() {
+    let database = TestDatabase::create(&create_pool(), JSON_DOCUMENTS);
+    let calls = "json_array(json_patch(a.value, b.value)), typeof(jsonb_patch(a.value, b.value)), json(jsonb_patch(a.value, b.value))";
+    check_against_sqlite(&database, JSON_DOCUMENTS, &format!("SELECT {calls} FROM document a, document b"));
+    for arguments in ["'{', '{}'", "'{}', '{'", "'{}', printf('%.*c', 40000, '{')"] {
+        let result = database.read(|db| query_rows(db, &format!("SELECT json_patch({arguments})")));
+        expect_sql_error(result, "malformed JSON");
+    }
+}
+
+/// SQLite's own would take hours.
+#[test]
+fn json_patch_with_many_keys_is_interrupted_at_the_step_timeout() {
+    let schema = "CREATE TABLE t AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 500000)
+        SELECT json_group_object('k' || i, i) AS value FROM n";
+    let mut database = TestDatabase::create(&create_pool(), schema);
+    database.limits.execution_timeout = Duration::from_millis(200);
+    for call in ["json_patch(value, value)", "jsonb_patch('{}', '{\"a\":' || value || '}')"] {
+        let result = database.read(|db| query_rows(db, &format!("SELECT length({call}) FROM t")));
+        assert!(matches!(result, Err(Error::Timeout(_))), "{call}: {result:?}");
+    }
+}
+
+#[test]
+fn snippet_and_highlight_equal_those_of_sqlite() {
+    for options in ["tokenize = unicode61", "tokenize = trigram", "detail = column", "content = ''"] {
+        let schema = format!(
+            "CREATE VIRTUAL TABLE memo USING fts5(title, body, {options});
+            CREATE TABLE piece (value);
+            INSERT INTO piece VALUES (''), ('aaa '), ('aaa bbb. '), ('bbb: ccc '), ('é ccc ccc ccc, '), ('aaaa.bbb' || char(10));
+            INSERT INTO memo SELECT nullif(d.value || a.value, ''), a.value || b.value || c.value || d.value FROM piece a, piece b, piece c, piece d"
+        );
+        let database = TestDatabase::create(&create_pool(), &schema);
+        let phrases = if options == "detail = column" { "aaa OR aaa" } else { r#""aaa bbb" OR "bbb ccc" OR bbb"# };
+        for query in ["aaa", "aaa OR ccc", "title: bbb", "aaa*", phrases] {
+            let snippets = [(-1, 0), (-1, 1), (-1, 3), (0, 2), (1, 4), (1, 7), (-5, 100)]
+                .map(|(column, size)| format!("snippet(memo, {column}, '[', ']', '...', {size})"));
+            let highlights =
+                [-1, 0, 1, 2].map(|column| format!("highlight(memo, {column}, '[', iif(rowid % 2, ']', NULL))"));
+            let sql = format!("SELECT {}, {} FROM memo('{query}')", snippets.join(", "), highlights.join(", "));
+            check_against_sqlite(&database, &schema, &sql);
+        }
+        for (call, message) in [("snippet(memo, 2, 1, 1, 1, 1)", "out of range"), ("highlight(memo)", "wrong number")] {
+            expect_sql_error(database.read(|db| query_rows(db, &format!("SELECT {call} FROM memo('aaa')"))), message);
+        }
+    }
+}
+
+/// SQLite's own `snippet` would take 20 minutes.
+#[test]
+fn many_matches_are_highlighted_within_the_step_timeout() {
+    let schema = "CREATE VIRTUAL TABLE memo USING fts5(body);
+        INSERT INTO memo VALUES (replace(printf('%.*c', 300000, 'a'), 'a', 'a. '))";
+    let database = TestDatabase::create(&create_pool(), schema);
+    assert_eq!(database.query::<String>("SELECT snippet(memo, 0, '[', ']', '~', 2) FROM memo('a')"), "[a]. [a]~");
+    assert_eq!(database.query::<i64>("SELECT length(highlight(memo, 0, '[', ']')) FROM memo('a')"), 1_500_000);
+}
