@@ -36,6 +36,8 @@ pub enum FleetCommand {
     F2(node_failure::ServerFailureOptions),
     /// Delay or lose the packets that one serving process sends to the store, under the fleet workload
     SlowServer(node_failure::SlowServerOptions),
+    /// Restart every serving process with empty caches under the fleet workload
+    RestartServers(node_failure::LoadOptions),
     /// Kill the store node that leads the most groups under the fleet workload
     StoreKill(node_failure::NodeFailureOptions),
     /// Slow down and then stop bulk storage under the fleet workload, with a tight hot budget
@@ -58,6 +60,7 @@ pub async fn run_fleet_command(command: FleetCommand) -> anyhow::Result<()> {
         FleetCommand::Generator(options) => remote_generator::run_generator(options).await,
         FleetCommand::F2(options) => node_failure::run_server_failure(options).await,
         FleetCommand::SlowServer(options) => node_failure::run_slow_server(options).await,
+        FleetCommand::RestartServers(options) => node_failure::run_server_restart(options).await,
         FleetCommand::StoreKill(options) => node_failure::run_store_failure(options).await,
         FleetCommand::F3(options) => bulk_slowdown::run_scenario(options).await,
         FleetCommand::StorageCost(options) => storage_cost::run_scenario(options).await,

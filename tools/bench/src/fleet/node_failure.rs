@@ -1,7 +1,7 @@
 //! Scenarios in which one process fails under load: a serving process, or a store node.
 //!
-//! With `--urls` the fault comes from outside, at `--start-at` plus `--warm-up` plus `--before`. The serving process that fails must be
-//! the first of `--urls`.
+//! With `--urls` the fault comes from outside, at `--start-at` plus `--warm-up` plus `--before`. A serving process that fails alone
+//! must be the first of `--urls`.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -23,6 +23,7 @@ use crate::load::LatencyStats;
 
 /// The time that the moved ledgers get to return to their normal latency.
 const RECOVERY_S: f64 = 10.0;
+const MINUTE_S: f64 = 60.0;
 /// Between this machine and the one that injects a fault from outside.
 const MAX_CLOCK_OFFSET: Duration = Duration::from_millis(50);
 /// The bytes that each ledger has read from bulk storage are counted from this long before the failure.
@@ -31,7 +32,7 @@ const MAP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CONCURRENT_STATUS_COUNT: usize = 128;
 
 #[derive(clap::Args)]
-struct LoadOptions {
+pub struct LoadOptions {
     #[command(flatten)]
     fleet: FleetOptions,
     /// Duration of the load before the baseline
@@ -68,10 +69,10 @@ pub struct SlowServerOptions {
     #[command(flatten)]
     load: LoadOptions,
     /// Added to what the process sends
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "0s")]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "0s", conflicts_with = "urls")]
     delay: Duration,
     /// The share of its packets that arrive only after a retransmission timeout
-    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100), conflicts_with = "urls")]
     loss_percent: u8,
 }
 
@@ -134,17 +135,40 @@ pub async fn run_server_failure(ServerFailureOptions { failure, hang }: ServerFa
     let (moved_uids, failed_at_s) = fleet.run_load(options.get_failure_delay() + options.after, script).await?;
 
     let (is_moved, recovered_at_s) = (|index| moved_uids.contains_key(&index), failed_at_s + RECOVERY_S);
-    fleet.print_latency("baseline", options.warm_up.as_secs_f64()..failed_at_s - 1.0, |_| true);
+    let [baseline, ..] = fleet.print_latency("baseline", options.warm_up.as_secs_f64()..failed_at_s - 1.0, |_| true);
     print_pending_steps(&fleet, failed_at_s, is_moved);
     fleet.print_latency("moved, first 2 s", failed_at_s..failed_at_s + 2.0, is_moved);
     fleet.print_latency("not moved, first 2 s", failed_at_s..failed_at_s + 2.0, |index| !is_moved(index));
-    fleet.print_latency("not moved, first 10 s", failed_at_s..recovered_at_s, |index| !is_moved(index));
+    let [others, ..] =
+        fleet.print_latency("not moved, first 10 s", failed_at_s..recovered_at_s, |index| !is_moved(index));
+    print_p99_ratio("not moved, first 10 s", &others, &baseline);
     fleet.print_latency("moved, after 10 s", recovered_at_s.., is_moved);
+    print_minutes(&fleet, "moved", failed_at_s, options.after, is_moved);
+    print_minutes(&fleet, "all", failed_at_s, options.after, |_| true);
     // A paused owner resumes, fenced, before the audit.
     if let Some((processes, _)) = &mut cluster.base.local {
         processes.signal_node(&victim_name, Signal::CONT)?;
     }
     fleet.finish().await.map(drop)
+}
+
+fn print_p99_ratio(label: &str, stats: &LatencyStats, baseline: &LatencyStats) {
+    let ratio = stats.get_quantile_ms(0.99) / baseline.get_quantile_ms(0.99);
+    println!("{label}: the small ledgers' p99 is {ratio:.2} times the baseline's");
+}
+
+/// Prints the latency in each whole minute of `duration`, which begins at `start_s`.
+fn print_minutes(
+    fleet: &Fleet,
+    label: &str,
+    start_s: f64,
+    duration: Duration,
+    includes_ledger: impl Fn(usize) -> bool,
+) {
+    for minute in 1..=(duration.as_secs_f64() / MINUTE_S) as u32 {
+        let end_s = start_s + MINUTE_S * f64::from(minute);
+        fleet.print_latency(&format!("{label}, minute {minute}"), end_s - MINUTE_S..end_s, &includes_ledger);
+    }
 }
 
 /// Prints the time from the failure to the reply, for the load's steps that were sent before it and answered after it.
@@ -197,27 +221,28 @@ async fn probe_ledgers(fleet: &std::sync::Arc<Fleet>, probes: Vec<Probe>, failed
             let (latency, is_success) = (failed_at.elapsed(), result.is_ok());
             let Some((uid, earlier_bytes)) = earlier_reads else { return Ok((latency, is_success, None)) };
             let fetched_bytes = fleet.monitor.bulk.get_session_read_bytes(&uid).await? - earlier_bytes;
-            anyhow::Ok((latency, is_success, Some((fetched_bytes as f64, ledger.file.size_bytes as f64))))
+            anyhow::Ok((latency, is_success, Some((fetched_bytes, ledger.file.size_bytes))))
         })
     });
     let [mut all_stats, mut large_stats] = [LatencyStats::default(), LatencyStats::default()];
-    let (mut max_fetched_bytes, mut max_fetched_share) = (0.0_f64, 0.0_f64);
+    let mut max_fetched_bytes_by_size = BTreeMap::new();
     for probe in join_all(probes).await {
         let (latency, is_success, large_ledger_bytes) = probe??;
         all_stats.record(latency, is_success);
         if let Some((fetched_bytes, size_bytes)) = large_ledger_bytes {
             large_stats.record(latency, is_success);
-            max_fetched_bytes = max_fetched_bytes.max(fetched_bytes);
-            max_fetched_share = max_fetched_share.max(fetched_bytes / size_bytes);
+            let max_fetched_bytes = max_fetched_bytes_by_size.entry(size_bytes).or_insert(0);
+            *max_fetched_bytes = fetched_bytes.max(*max_fetched_bytes);
         }
     }
     print_stats("failure to next commit, all moved ledgers", &all_stats);
     print_stats("failure to next commit, large ledgers", &large_stats);
-    println!(
-        "fetched for one large ledger until its probe committed: at most {:.2} MiB, and at most {:.3}% of the ledger",
-        max_fetched_bytes / BYTES_PER_MIB,
-        100.0 * max_fetched_share
-    );
+    let format_share = |(size_bytes, fetched_bytes): (u64, u64)| {
+        let [size_mib, fetched_mib] = [size_bytes, fetched_bytes].map(|bytes| bytes as f64 / BYTES_PER_MIB);
+        format!("{fetched_mib:.2} of {size_mib:.0} MiB ({:.2}%)", 100.0 * fetched_mib / size_mib)
+    };
+    let shares: Vec<_> = max_fetched_bytes_by_size.into_iter().map(format_share).collect();
+    println!("the most that one large ledger fetched until its probe committed: {}", shares.join(", "));
     Ok(())
 }
 
@@ -225,30 +250,57 @@ pub async fn run_slow_server(options: SlowServerOptions) -> anyhow::Result<()> {
     let fault = LinkFault { delay: options.delay, loss_ratio: f64::from(options.loss_percent) / 100.0 };
     let options = options.load;
     let (mut cluster, fleet) = Fleet::create("slow-server", &options.fleet).await?;
-    let network = StoreNetwork::install(cluster.get_processes()?).await?;
-    cluster.restart_servers().await?;
-    let victim = cluster.get_processes()?.nodes()[0].clone();
+    let mut local_link = None;
+    if let Some((processes, _)) = &mut cluster.base.local {
+        let network = StoreNetwork::install(processes).await?;
+        cluster.restart_servers().await?;
+        local_link = Some((network, cluster.get_processes()?.nodes()[0].clone()));
+    }
+    let set_fault = |fault| local_link.iter().try_for_each(|(network, victim)| network.set_fault(victim, fault));
+    let victim_name = cluster.find_server_name(&cluster.base.urls[0]).await?;
     let script = async {
         sleep(options.get_failure_delay()).await;
-        tokio::task::block_in_place(|| network.set_fault(&victim, fault))?;
+        tokio::task::block_in_place(|| set_fault(fault))?;
         let (failed_at_s, mut was_member) = (fleet.record_event("slow network"), true);
         while fleet.get_time_s() < failed_at_s + options.after.as_secs_f64() {
             let status = fleet.monitor.client.get_cluster().await?;
-            let is_member = status["nodes"].as_array().into_iter().flatten().any(|node| node["name"] == victim.name);
+            let is_member = status["nodes"].as_array().into_iter().flatten().any(|node| node["name"] == victim_name);
             if is_member != std::mem::replace(&mut was_member, is_member) {
                 let event = if is_member { "rejoined" } else { "excluded" };
-                println!("{} {event} after {:.1} s", victim.name, fleet.record_event(event) - failed_at_s);
+                println!("{victim_name} {event} after {:.1} s", fleet.record_event(event) - failed_at_s);
             }
             sleep(MAP_POLL_INTERVAL).await;
         }
         Ok(failed_at_s)
     };
     let failed_at_s = fleet.run_load(options.get_failure_delay() + options.after, script).await?;
-    fleet.print_latency("baseline", failed_at_s - options.before.as_secs_f64()..failed_at_s - 1.0, |_| true);
-    fleet.print_latency("first 10 s", failed_at_s..failed_at_s + RECOVERY_S, |_| true);
-    fleet.print_latency("after 10 s", failed_at_s + RECOVERY_S.., |_| true);
-    network.set_fault(&victim, LinkFault::default())?;
+    print_recovery(&fleet, &options, failed_at_s);
+    set_fault(LinkFault::default())?;
     fleet.finish().await.map(drop)
+}
+
+pub async fn run_server_restart(options: LoadOptions) -> anyhow::Result<()> {
+    let (mut cluster, fleet) = Fleet::create("restart-servers", &options.fleet).await?;
+    let script = async {
+        sleep(options.get_failure_delay()).await;
+        let failed_at_s = fleet.record_event("restart");
+        if cluster.base.local.is_some() {
+            cluster.restart_servers().await?;
+        }
+        Ok(failed_at_s)
+    };
+    let failed_at_s = fleet.run_load(options.get_failure_delay() + options.after, script).await?;
+    print_recovery(&fleet, &options, failed_at_s);
+    print_minutes(&fleet, "all", failed_at_s, options.after, |_| true);
+    fleet.finish().await.map(drop)
+}
+
+fn print_recovery(fleet: &Fleet, options: &LoadOptions, failed_at_s: f64) {
+    let baseline_s = failed_at_s - options.before.as_secs_f64()..failed_at_s - 1.0;
+    let [baseline, ..] = fleet.print_latency("baseline", baseline_s, |_| true);
+    fleet.print_latency("first 10 s", failed_at_s..failed_at_s + RECOVERY_S, |_| true);
+    let [recovered, ..] = fleet.print_latency("after 10 s", failed_at_s + RECOVERY_S.., |_| true);
+    print_p99_ratio("after 10 s", &recovered, &baseline);
 }
 
 pub async fn run_store_failure(failure: NodeFailureOptions) -> anyhow::Result<()> {
