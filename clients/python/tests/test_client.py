@@ -4,6 +4,7 @@ import os
 import signal
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection, HTTPResponse
 from typing import Any
 
 import httpx
@@ -73,15 +74,14 @@ def test_retry_does_not_recreate_a_deleted_session(
 ) -> None:
     session = client.get_session("deleted")
     session_url = f"{servers[0]['url']}/v1/sessions/deleted"
-    send_request = httpx.Client.send
 
-    def delete_session_and_lose_reply(*arguments: Any, **options: Any) -> httpx.Response:
+    def delete_session_and_lose_reply(connection: HTTPConnection) -> HTTPResponse:
         monkeypatch.undo()
-        send_request(*arguments, **options).raise_for_status()
+        assert connection.getresponse().status == 200
         httpx.delete(session_url).raise_for_status()
-        raise httpx.ReadError("the connection was reset")
+        raise ConnectionResetError
 
-    monkeypatch.setattr(httpx.Client, "send", delete_session_and_lose_reply)
+    monkeypatch.setattr(HTTPConnection, "getresponse", delete_session_and_lose_reply)
     with pytest.raises(QuirelogError) as failure:
         session.transact("CREATE TABLE t (a)")
     assert (failure.value.code, failure.value.outcome) == ("session_deleted", "unknown")
@@ -126,3 +126,15 @@ def test_real_that_json_cannot_represent_is_refused(client: Client, value: float
 def test_token_may_start_with_a_byte_order_mark(servers: list[dict[str, Any]]) -> None:
     with Client([server["url"] for server in servers], token="\ufeffsecret\r\n") as client:
         assert client.get_session("token").transact("CREATE TABLE t (a)").lsn == 1
+
+
+def test_large_request_and_reply_arrive_whole(client: Client) -> None:
+    session, text = client.get_session("large"), "ä" * 200_000
+    for _ in range(3):
+        assert session.transact(("SELECT length(?)", [text])).results[0].rows == [(len(text),)]
+        assert session.query("SELECT zeroblob(300000)").results[0].rows == [(bytes(300_000),)]
+
+
+def test_key_with_a_line_break_is_refused(client: Client) -> None:
+    with pytest.raises(ValueError, match="header"):
+        client.get_session("line-break").transact("SELECT 1", key="a\r\nb: c")

@@ -3,15 +3,19 @@
 import itertools
 import os
 import signal
+import socket
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
+from urllib.parse import urlsplit
 
-import httpx
 import pytest
 
 from quirelog import Client
+from quirelog.connections import Connection
+from quirelog.messages import Request
 from quirelog.router import compute_slot
 
 Servers = list[dict[str, Any]]
@@ -26,13 +30,13 @@ SESSION_IDS = (f"ledger-{index}" for index in itertools.count())
 def sent_urls(monkeypatch: pytest.MonkeyPatch) -> list[str]:
     """The URL of every request that a client sends."""
     urls: list[str] = []
-    send = httpx.Client.send
+    write_request = Connection.write_request
 
-    def record_and_send(client: httpx.Client, request: httpx.Request, **options: Any) -> httpx.Response:
-        urls.append(str(request.url))
-        return send(client, request, **options)
+    def record_and_write(connection: Connection, request: Request) -> None:
+        urls.append(connection.url + request.path)
+        write_request(connection, request)
 
-    monkeypatch.setattr(httpx.Client, "send", record_and_send)
+    monkeypatch.setattr(Connection, "write_request", record_and_write)
     return urls
 
 
@@ -69,6 +73,24 @@ def test_first_request_of_a_session_goes_to_its_owner(servers: Servers, sent_url
         assert session.get_status()["slot"] == compute_slot(session.id)
 
 
+def test_prompt_step_stays_on_the_calling_thread(servers: Servers, monkeypatch: pytest.MonkeyPatch) -> None:
+    reading_threads: list[threading.Thread] = []
+    receive = socket.SocketIO.readinto
+
+    def record_and_receive(stream: socket.SocketIO, buffer: Any) -> int | None:
+        reading_threads.append(threading.current_thread())
+        return receive(stream, buffer)
+
+    def run_step() -> bool:
+        session.transact("SELECT 1")
+        return threading.current_thread() in reading_threads
+
+    monkeypatch.setattr(socket.SocketIO, "readinto", record_and_receive)
+    with Client(servers[0]["url"]) as client:
+        session = client.get_session("inline")
+        wait_until(run_step)
+
+
 def test_slow_step_is_sent_once(servers: Servers, sent_urls: list[str]) -> None:
     with Client([server["url"] for server in servers]) as client:
         client.get_session("slow").transact(SLOW_STEP)
@@ -79,18 +101,19 @@ def test_slow_step_is_sent_once(servers: Servers, sent_urls: list[str]) -> None:
 def test_no_step_goes_to_an_owner_that_is_unreachable_or_not_given(
     servers: Servers, sent_urls: list[str], monkeypatch: pytest.MonkeyPatch, uses_only_given_urls: bool
 ) -> None:
-    balancer_url, send = servers[0]["url"], httpx.HTTPTransport.handle_request
+    balancer_url, write_request = servers[0]["url"], Connection.write_request
 
-    def drop_other_packets(transport: httpx.HTTPTransport, request: httpx.Request) -> httpx.Response:
-        if not str(request.url).startswith(balancer_url + "/"):
-            raise httpx.ConnectTimeout("the address is unreachable")
-        return send(transport, request)
+    def drop_other_packets(connection: Connection, request: Request) -> None:
+        if connection.url != balancer_url:
+            sent_urls.append(connection.url + request.path)
+            raise TimeoutError("the address is unreachable")
+        write_request(connection, request)
 
-    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", drop_other_packets)
+    monkeypatch.setattr(Connection, "write_request", drop_other_packets)
     with Client(balancer_url, uses_only_given_urls=uses_only_given_urls) as client:
         for session_id in list(itertools.islice(SESSION_IDS, 20)) * 2:
             client.get_session(session_id).transact("SELECT 1")
-    other_paths = {httpx.URL(url).path for url in sent_urls if not url.startswith(balancer_url + "/")}
+    other_paths = {urlsplit(url).path for url in sent_urls if not url.startswith(balancer_url + "/")}
     assert other_paths == (set() if uses_only_given_urls else {"/healthz"})
 
 

@@ -1,7 +1,7 @@
 """Python client for Quirelog's HTTP API."""
 
 from .client import Client, Session
-from .transport import QuirelogError
+from .messages import QuirelogError
 from .values import Reply, Result, SqlValue, Statement, Workflow
 
 __all__ = ["Client", "QuirelogError", "Reply", "Result", "Session", "SqlValue", "Statement", "Workflow"]

@@ -8,8 +8,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any, Self
 from urllib.parse import quote, urlencode
 
-import httpx
-
+from .retries import RetryPolicy
 from .transport import Transport
 from .values import Reply, Statement, Workflow, decode_reply, decode_workflow, encode_statement
 
@@ -104,14 +103,9 @@ class Client:
         retry_timeout_s: float = 120,
         uses_only_given_urls: bool = False,
     ) -> None:
-        # The contents of a token file may start with a byte order mark.
-        headers = {} if token is None else {"Authorization": "Bearer " + token.removeprefix("\ufeff").strip()}
-        # With a limit, attempts that wait for a silent process could hold every connection.
-        limits = httpx.Limits(max_connections=None, max_keepalive_connections=None)
-        tls_context = ssl.create_default_context(cafile=ca_file)
-        self._http = httpx.Client(headers=headers, verify=tls_context, limits=limits, trust_env=False)
         urls = [urls] if isinstance(urls, str) else urls
-        self._transport = Transport(self._http, urls, timeout_s, retry_timeout_s, uses_only_given_urls)
+        policy = RetryPolicy(token, timeout_s, retry_timeout_s)
+        self._transport = Transport(urls, policy, ssl.create_default_context(cafile=ca_file), uses_only_given_urls)
 
     def get_session(self, session_id: str) -> Session:
         """Sends nothing: the first successful write creates the session."""
@@ -131,7 +125,7 @@ class Client:
             cursor = page["next_cursor"]
 
     def close(self) -> None:
-        self._http.close()
+        self._transport.close()
 
     def __enter__(self) -> Self:
         return self

@@ -1,0 +1,71 @@
+"""HTTP requests, responses and errors, independent of how they are transmitted."""
+
+import json
+from dataclasses import dataclass
+from decimal import Decimal
+from typing import Any, Literal
+
+Outcome = Literal["not_committed", "unknown"]
+
+
+class QuirelogError(Exception):
+    """A failed request. `outcome` covers all attempts: after "unknown", repeat the write with the same key."""
+
+    def __init__(self, code: str, detail: str, retryable: bool, outcome: Outcome) -> None:
+        super().__init__(f"{code}: {detail}")
+        self.code = code
+        self.detail = detail
+        self.retryable = retryable
+        self.outcome = outcome
+        self.idempotency_key: str | None = None
+
+
+class TransportError(QuirelogError):
+    """An attempt that got no response."""
+
+    def __init__(self, url: str, cause: Exception, was_connected: bool) -> None:
+        super().__init__("transport", f"{url}: {cause!r}", True, "unknown" if was_connected else "not_committed")
+        # A step that is slower than the timeout says nothing about the process.
+        self.is_connection_failure = not (was_connected and isinstance(cause, TimeoutError))
+
+
+def parse_real(text: str) -> float | Decimal:
+    """Returns a float unless that would change the number. Only a workflow's output can hold such a number."""
+    real, exact = float(text), Decimal(text)
+    return real if Decimal(repr(real)) == exact else exact
+
+
+encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"), allow_nan=False).encode
+decode_json = json.JSONDecoder(parse_float=parse_real).decode
+
+
+@dataclass(frozen=True)
+class Request:
+    method: str
+    path: str
+    timeout_s: float
+    headers: dict[str, bytes]
+    body: bytes | None = None
+
+
+@dataclass(frozen=True)
+class Response:
+    status: int
+    # The names are in lower case.
+    headers: dict[str, str]
+    body: bytes
+
+    @property
+    def is_success(self) -> bool:
+        return 200 <= self.status < 300
+
+    def parse_json(self) -> Any:
+        return decode_json(self.body.decode())
+
+    def parse_problem(self) -> QuirelogError:
+        if not self.headers.get("content-type", "").startswith("application/problem+json"):
+            # A proxy's reply says nothing about whether the request reached the owner.
+            return QuirelogError("transport", f"HTTP {self.status}", self.status >= 500, "unknown")
+        problem = self.parse_json()
+        outcome: Outcome = "unknown" if problem.get("outcome") == "unknown" else "not_committed"
+        return QuirelogError(problem["code"], problem["detail"], problem["retryable"], outcome)

@@ -1,0 +1,82 @@
+"""What each attempt of an idempotent request carries, and what follows its failure. This module does no I/O."""
+
+import time
+from typing import Any
+
+from .backoff import Backoff
+from .messages import QuirelogError, Request, Response, encode_json
+
+INITIAL_BACKOFF_S = 0.01
+MAX_BACKOFF_S = 1.0
+SESSION_CACHE_CAPACITY = 100_000
+BOUND_SEQUENCE_HEADER = "quirelog-bound-sequence"
+
+
+class RetryPolicy:
+    """What all requests of a client share."""
+
+    def __init__(self, token: str | None, timeout_s: float, retry_timeout_s: float) -> None:
+        # The contents of a token file may start with a byte order mark.
+        self.headers = (
+            {} if token is None else {"authorization": b"Bearer " + token.removeprefix("\ufeff").strip().encode()}
+        )
+        self.timeout_s = timeout_s
+        self.retry_timeout_s = retry_timeout_s
+        # Only sessions that were once deleted have an entry.
+        self.bound_sequences: dict[str, bytes] = {}
+
+    def store_bound_sequence(self, session_id: str, sequence: bytes) -> None:
+        if len(self.bound_sequences) >= SESSION_CACHE_CAPACITY:
+            self.bound_sequences.clear()
+        self.bound_sequences[session_id] = sequence
+
+
+class Call:
+    """One request across its attempts. `wait_s` is how long the server may hold it before it answers."""
+
+    def __init__(
+        self,
+        policy: RetryPolicy,
+        method: str,
+        session_id: str | None,
+        path: str,
+        body: Any,
+        key: str | None,
+        wait_s: float,
+    ) -> None:
+        headers = policy.headers.copy()
+        if body is not None:
+            headers["content-type"] = b"application/json"
+        if key is not None:
+            headers["idempotency-key"] = key.encode()
+        # All attempts of a write carry one sequence, so that none runs in a session that was deleted after another.
+        if session_id is not None and (key is not None or method == "PUT"):
+            headers[BOUND_SEQUENCE_HEADER] = policy.bound_sequences.get(session_id, b"0")
+        encoded_body = None if body is None else encode_json(body).encode()
+        self.request = Request(method, path, policy.timeout_s + wait_s, headers, encoded_body)
+        self.session_id = session_id
+        self.deadline = time.monotonic() + wait_s + policy.retry_timeout_s
+        self.may_have_committed = False
+        self._policy = policy
+        self._key = key
+        self._backoff = Backoff(INITIAL_BACKOFF_S, MAX_BACKOFF_S)
+
+    def handle_refusal(self, response: Response) -> float:
+        """As `handle_error`, for a response that is not a success."""
+        if self.session_id is not None and (sequence := response.headers.get(BOUND_SEQUENCE_HEADER, "").encode()):
+            self._policy.store_bound_sequence(self.session_id, sequence)
+            if not self.may_have_committed:
+                self.request.headers[BOUND_SEQUENCE_HEADER] = sequence
+                return 0
+        retry_after = response.headers.get("retry-after", "")
+        return self.handle_error(response.parse_problem(), int(retry_after) if retry_after.isdecimal() else 0)
+
+    def handle_error(self, error: QuirelogError, min_delay_s: float = 0) -> float:
+        """Returns the delay in seconds before the next attempt, or raises `error` with the outcome of all attempts."""
+        self.may_have_committed |= error.outcome == "unknown"
+        delay_s = self._backoff.take_delay_s(min_delay_s)
+        if error.retryable and time.monotonic() + delay_s <= self.deadline:
+            return delay_s
+        error.outcome = "unknown" if self.may_have_committed else "not_committed"
+        error.idempotency_key = self._key
+        raise error
