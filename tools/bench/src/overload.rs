@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use abuse::Abuse;
+use abuse::{Abuse, AbuseRuntime};
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -28,6 +28,8 @@ use crate::http::{HttpPool, StatusError};
 use crate::load::{LoadPlan, run_open_loop};
 use crate::post_invoice::{Backend, ExpectedTotals, Invoice, QuirelogBackend, Transport, create_invoice_generator};
 
+/// The capacity is measured again around each phase, for this share of `--duration`, because it falls as the ledgers grow.
+const CAPACITY_DURATION_DIVISOR: u32 = 2;
 /// Closed-loop clients that measure the capacity.
 const CAPACITY_CLIENT_COUNT: usize = 256;
 /// For each of the two clients. With the retrying client's 512, they stay below a serving process's default limit.
@@ -41,6 +43,9 @@ pub struct OverloadOptions {
     /// Time of each phase
     #[arg(long, value_parser = humantime::parse_duration, default_value = "5s")]
     pub duration: Duration,
+    /// Time of full load before the first phase. Steps on new ledgers are cheaper, until the process's memory has filled
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "30s")]
+    pub warm_up: Duration,
     /// A step counts toward the goodput if it is acknowledged this soon after its intended send time
     #[arg(long, value_parser = humantime::parse_duration, default_value = "500ms")]
     pub deadline: Duration,
@@ -48,7 +53,7 @@ pub struct OverloadOptions {
     #[arg(long, value_name = "FACTOR", value_delimiter = ',', default_value = "0.5,2,0.5")]
     pub loads: Vec<f64>,
     /// What runs beside the ordinary steps in each later phase
-    #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "steps,slow-queries,large-requests,stalled-uploads,unread-replies,long-functions,looping-workflows,spinning-transactions,sleeping-transactions,blocking-calls,cold-reports")]
+    #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "steps,slow-queries,large-requests,stalled-uploads,unread-replies,long-functions,looping-workflows,spinning-transactions,sleeping-transactions,blocking-calls,cold-reports,scans,snapshots")]
     pub abuses: Vec<Abuse>,
     /// The rate of the ordinary steps in those phases, as a multiple of the capacity
     #[arg(long, value_name = "FACTOR", default_value_t = 0.5)]
@@ -70,6 +75,15 @@ pub enum ClientKind {
     Rust,
     /// The Rust client with its defaults
     RustRetrying,
+}
+
+struct PhaseResult {
+    /// Steps per second that were acknowledged within the phase.
+    throughput: f64,
+    /// Steps per second that were acknowledged within `--deadline`.
+    goodput: f64,
+    p99_ms: f64,
+    description: String,
 }
 
 struct Run {
@@ -134,23 +148,18 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
         wrong_answer_count: AtomicU64::new(0),
     });
 
-    let (capacity, cpu_per_step_us) = run.measure_capacity().await?;
-    let mut lines = vec![format!("capacity: {capacity:.0} steps/s, {cpu_per_step_us:.0} us of serving CPU per step")];
-    for load in &run.options.loads {
-        lines.push(format!("{load} x capacity: {}", run.offer_steps(load * capacity).await?));
+    run.measure_capacity(run.options.warm_up).await?;
+    let mut lines = Vec::new();
+    for &load in &run.options.loads {
+        lines.push(run.measure_load(load).await?);
     }
+    let abuse_runtime = AbuseRuntime::start()?;
     for &abuse in &run.options.abuses {
-        if abuse == Abuse::ColdReports {
+        if matches!(abuse, Abuse::ColdReports | Abuse::Scans) {
             run.long_work.create_cold_ledgers(&cluster).await.context("cannot create the cold ledgers")?;
         }
-        let (ordinary, abusive) =
-            tokio::try_join!(run.offer_steps(run.options.ordinary_load * capacity), run.offer_abuse(abuse, capacity))?;
-        let (success_count, error_count) = (abusive.get_success_count(), abusive.error_count);
-        lines.push(format!("beside {abuse:?} ({success_count} served, {error_count} not): {ordinary}"));
+        lines.push(run.measure_abuse(abuse, &abuse_runtime).await?);
     }
-    // Steps cost more as the ledgers grow.
-    let (capacity, cpu_per_step_us) = run.measure_capacity().await?;
-    lines.push(format!("capacity at the end: {capacity:.0} steps/s, {cpu_per_step_us:.0} us of serving CPU per step"));
     lines.extend(run.error_counts.lock().iter().map(|(message, count)| format!("{count} x {message}")));
     run.check_ledgers().await.context("the figures are void")?;
     println!("{}\nall {ledger_count} ledgers match", lines.join("\n"));
@@ -167,13 +176,46 @@ impl Run {
         1e6 * self.sample_cpu().compute_seconds_since(cpu_at_start).values().sum::<f64>() / step_count as f64
     }
 
-    /// Returns the steps per second, and their CPU time each.
-    async fn measure_capacity(&self) -> anyhow::Result<(f64, f64)> {
+    async fn measure_load(self: &Arc<Self>, load: f64) -> anyhow::Result<String> {
+        let capacity_duration = self.options.duration / CAPACITY_DURATION_DIVISOR;
+        let capacity_before = self.measure_capacity(capacity_duration).await?;
+        let phase = self.offer_steps(load * capacity_before).await?;
+        let capacity_after = self.measure_capacity(capacity_duration).await?;
+        let [throughput_percent, goodput_percent] =
+            [phase.throughput, phase.goodput].map(|rate| 200.0 * rate / (capacity_before + capacity_after));
+        Ok(format!(
+            "{load} x capacity ({capacity_before:.0}/s before, {capacity_after:.0}/s after): \
+             throughput {throughput_percent:.0}%, goodput {goodput_percent:.0}% of their mean; {}",
+            phase.description
+        ))
+    }
+
+    /// Compares the ordinary steps beside `abuse` with those just before it.
+    async fn measure_abuse(self: &Arc<Self>, abuse: Abuse, runtime: &AbuseRuntime) -> anyhow::Result<String> {
+        let capacity = self.measure_capacity(self.options.duration / CAPACITY_DURATION_DIVISOR).await?;
+        let rate_per_s = self.options.ordinary_load * capacity;
+        // The maintenance that the full load has left behind would inflate the baseline.
+        tokio::time::sleep(self.options.duration / CAPACITY_DURATION_DIVISOR).await;
+        let alone = self.offer_steps(rate_per_s).await?;
+        let abusive = runtime.run_future(self.clone().offer_abuse(abuse, capacity));
+        let (beside, abusive) = tokio::try_join!(self.offer_steps(rate_per_s), abusive)?;
+        Ok(format!(
+            "beside {abuse:?} ({} served, {} not): p99 is {:.1} x the {:.1} ms alone; {}",
+            abusive.get_success_count(),
+            abusive.error_count,
+            beside.p99_ms / alone.p99_ms,
+            alone.p99_ms,
+            beside.description
+        ))
+    }
+
+    /// Returns the steps per second.
+    async fn measure_capacity(&self, duration: Duration) -> anyhow::Result<f64> {
         let create_invoice = create_invoice_generator(self.options.ledgers as usize)?;
-        let (start, cpu_at_start) = (Instant::now(), self.sample_cpu());
+        let start = Instant::now();
         let run_client = async |_| {
             let (mut rng, mut step_count) = (rand::make_rng(), 0);
-            while start.elapsed() < self.options.duration {
+            while start.elapsed() < duration {
                 let invoice = create_invoice(&mut rng, self.next_invoice_id.fetch_add(1, Relaxed));
                 self.backend.post_invoice(&invoice).await?;
                 self.expected_totals.add_invoice(&invoice);
@@ -182,11 +224,11 @@ impl Run {
             anyhow::Ok(step_count)
         };
         let step_count: u64 = try_join_all((0..CAPACITY_CLIENT_COUNT).map(run_client)).await?.into_iter().sum();
-        Ok((step_count as f64 / start.elapsed().as_secs_f64(), self.compute_cpu_per_step_us(&cpu_at_start, step_count)))
+        Ok(step_count as f64 / start.elapsed().as_secs_f64())
     }
 
-    /// Sends steps to the ordinary ledgers, and describes the result.
-    async fn offer_steps(self: &Arc<Self>, rate_per_s: f64) -> anyhow::Result<String> {
+    /// Sends steps to the ordinary ledgers.
+    async fn offer_steps(self: &Arc<Self>, rate_per_s: f64) -> anyhow::Result<PhaseResult> {
         let OverloadOptions { ledgers, duration, deadline, .. } = self.options;
         let (run, create_invoice) = (self.clone(), create_invoice_generator(ledgers as usize)?);
         let (start, cpu_at_start) = (Instant::now(), self.sample_cpu());
@@ -209,12 +251,13 @@ impl Run {
         let overloaded_count = self.overloaded_count.swap(0, Relaxed);
         let other_error_count = std::mem::take(&mut stats.error_count) - overloaded_count;
         let [p50, p99] = [0.5, 0.99].map(|quantile| stats.get_quantile_ms(quantile));
-        Ok(format!(
-            "offered {rate_per_s:.0}/s, throughput {throughput:.0}/s, goodput {goodput:.0}/s, \
+        let description = format!(
+            "offered {rate_per_s:.0}/s, \
              acknowledged p50 {p50:.1} p99 {p99:.1} ms, {overloaded_count} overloaded, \
              {other_error_count} other errors, drained in {drain_ms} ms, \
              {cpu_per_step_us:.0} us of serving CPU per step, peak memory so far {peak_mib:.0} MiB"
-        ))
+        );
+        Ok(PhaseResult { throughput, goodput, p99_ms: p99, description })
     }
 
     async fn post_invoice_once(&self, client: &QuirelogBackend, invoice: Invoice) -> anyhow::Result<()> {

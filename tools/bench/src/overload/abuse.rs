@@ -3,15 +3,19 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use anyhow::Context;
 use parking_lot::Mutex;
 use quirelog_client::Statement;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
+use rustix::thread::{CpuSet, sched_setaffinity};
 use serde_json::json;
+use tokio::runtime::{Builder, Runtime};
 use uuid::Uuid;
 
 use super::{MAX_CONNECTION_COUNT, Run};
 use crate::app::StuckCode;
+use crate::cpu::read_allowed_cores;
 use crate::http::encode_request;
 use crate::load::{LatencyStats, LoadPlan, run_open_loop};
 use crate::post_invoice::{Invoice, create_invoice_generator};
@@ -46,6 +50,36 @@ pub enum Abuse {
     BlockingCalls,
     /// 20 reports/s on 70 ledgers in bulk storage, whose clients leave after a second
     ColdReports,
+    /// 64 concurrent scans of whole ledgers in bulk storage
+    Scans,
+    /// 100 steps/s on one ledger, each followed by a snapshot that is kept
+    Snapshots,
+}
+
+/// Sends the abuse from one core, so that it does not delay the ordinary steps inside the benchmark.
+pub struct AbuseRuntime(Option<Runtime>);
+
+impl AbuseRuntime {
+    pub fn start() -> anyhow::Result<Self> {
+        let mut cores = CpuSet::new();
+        read_allowed_cores(std::process::id())?.last().into_iter().for_each(|core| cores.set(*core as usize));
+        let confine_thread = move || _ = sched_setaffinity(None, &cores);
+        let mut builder = Builder::new_multi_thread();
+        Ok(Self(Some(builder.worker_threads(1).on_thread_start(confine_thread).enable_all().build()?)))
+    }
+
+    pub async fn run_future<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = anyhow::Result<T>> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        self.0.as_ref().context("the runtime has stopped")?.spawn(future).await?
+    }
+}
+
+impl Drop for AbuseRuntime {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 impl Abuse {
@@ -58,11 +92,11 @@ impl Abuse {
 }
 
 impl Run {
-    pub(super) async fn offer_abuse(self: &Arc<Self>, abuse: Abuse, capacity: f64) -> anyhow::Result<LatencyStats> {
+    pub(super) async fn offer_abuse(self: Arc<Self>, abuse: Abuse, capacity: f64) -> anyhow::Result<LatencyStats> {
         let (rate_per_s, max_in_flight_count) = match abuse {
             Abuse::Steps => (2.0 * capacity, MAX_CONNECTION_COUNT as u32),
             Abuse::SlowQueries => (1_000.0, 256),
-            Abuse::LargeRequests | Abuse::StalledUploads => (100.0, 64),
+            Abuse::LargeRequests | Abuse::StalledUploads | Abuse::Scans | Abuse::Snapshots => (100.0, 64),
             Abuse::UnreadReplies => (10.0, 64),
             Abuse::LongFunctions => (2.0, 64),
             Abuse::ColdReports => (20.0, 256),
@@ -99,6 +133,8 @@ impl Run {
                     Abuse::SleepingTransactions => run_workflow(StuckCode::SleepingTransaction).await,
                     Abuse::BlockingCalls => run_workflow(StuckCode::BlockingCall).await,
                     Abuse::ColdReports => run.long_work.run_cold_report(invoice.invoice_id).await.map(count_answer),
+                    Abuse::Scans => run.long_work.run_scan(invoice.invoice_id).await.map(count_answer),
+                    Abuse::Snapshots => run.long_work.write_and_snapshot().await,
                 };
                 result.is_ok()
             })

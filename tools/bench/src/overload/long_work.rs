@@ -1,4 +1,4 @@
-//! The abuses that hold a serving process's threads: long SQL functions, stuck workflow code and cold reports.
+//! The abuses that hold a serving process's threads: long SQL functions, stuck workflow code and cold reports. And snapshots.
 
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ const LONG_FUNCTION_QUERY: &str = "SELECT printf('%.*c', 3000000, 'a') LIKE '%' 
 /// How long each workflow holds its thread. It is below the step timeout, so that a phase leaves no thread behind.
 const STUCK_DURATION: Duration = Duration::from_secs(1);
 const WORKFLOW_TIMEOUT: Duration = Duration::from_secs(120);
+
+const SNAPSHOT_TTL: Duration = Duration::from_secs(60);
 
 const COLD_LEDGER_COUNT: i64 = 70;
 const SETUP_CONCURRENCY: usize = 8;
@@ -56,7 +58,7 @@ impl LongWork {
 
     /// Creates the ledgers of `run_cold_report`, and gives bulk storage its usual latency.
     pub async fn create_cold_ledgers(&self, cluster: &BenchCluster) -> anyhow::Result<()> {
-        let (nodes, _) = cluster.local.as_ref().context("cold-reports cannot be used with --urls")?;
+        let (nodes, _) = cluster.local.as_ref().context("cold-reports and scans cannot be used with --urls")?;
         let source = self.create_session();
         source.transact(&COLD_LEDGER_STATEMENTS.map(Statement::new)).await?;
         source.run_maintenance("promote").await?;
@@ -71,6 +73,22 @@ impl LongWork {
         let reply = tokio::time::timeout(REPORT_TIMEOUT, ledger.query(&report)).await??;
         let row_count = (1..=40_000_u64).filter(|number| number * 40_503 % 65_521 < 0x1000).count();
         Ok(reply.results[0].rows == [[row_count; 2]])
+    }
+
+    pub async fn run_scan(&self, index: i64) -> anyhow::Result<bool> {
+        let scan = [Statement::new("SELECT sum(length(memo)) FROM invoice")];
+        Ok(self.get_cold_ledger(index % COLD_LEDGER_COUNT).query(&scan).await?.results[0].rows == [[40_000 * 280]])
+    }
+
+    /// Replaces 100 KB, which the previous snapshot then keeps in the hot tier.
+    pub async fn write_and_snapshot(&self) -> anyhow::Result<()> {
+        let session = self.client.session(format!("snapshots-{}", self.run_id));
+        let statements = [
+            "CREATE TABLE IF NOT EXISTS item (id INTEGER PRIMARY KEY, value)",
+            "REPLACE INTO item VALUES (1, randomblob(100000))",
+        ];
+        session.transact(&statements.map(Statement::new)).await?;
+        Ok(session.create_snapshot(SNAPSHOT_TTL).await.map(drop)?)
     }
 
     fn create_session(&self) -> Session {

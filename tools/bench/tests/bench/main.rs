@@ -146,7 +146,9 @@ fn workflow_and_one_ledger_benchmarks_pass_their_checks_on_a_real_cluster() {
 #[test]
 fn overload_checks_every_ledger_of_a_real_cluster() {
     let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
-        .args("overload --ledgers 20 --duration 50ms --servers 1 --stores 1 --server-threads 1".split(' '))
+        .args(
+            "overload --ledgers 20 --warm-up 50ms --duration 50ms --servers 1 --stores 1 --server-threads 1".split(' '),
+        )
         .args(["--parent-dir", env!("CARGO_TARGET_TMPDIR")])
         .output()
         .unwrap();
