@@ -85,6 +85,10 @@ pub enum ControlCommand {
     },
     /// From a serving process: sets the cluster's identity if it has none. Replies `Identity`, so `None` reads it.
     RecordIdentity(Option<ClusterIdentity>),
+    /// From the leader, if a restore may have lost versions of the map: raises that of the map and of every assigned slot.
+    SkipVersions {
+        min_version: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,6 +155,6 @@ pub struct ServerInfo {
 pub struct SlotAssignment {
     /// `None` while no serving process is alive.
     pub server: Option<ServerId>,
-    /// The map version at which `server` last changed.
+    /// The map version at which `server` last changed, or that of a later `SkipVersions`.
     pub version: u64,
 }

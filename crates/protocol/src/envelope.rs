@@ -8,7 +8,7 @@ use quirelog_format::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, decode_sequence, encode_message};
-use crate::control::{ClusterMap, ControlReply, ControlRequest, NodeId};
+use crate::control::{ClusterMap, ControlReply, ControlRequest, NodeId, ServerId};
 use crate::shard::{Command, KnownHistory, Ownership, Query, Rejection, Reply, Votes};
 
 /// A Raft group.
@@ -70,7 +70,8 @@ pub enum RequestBody {
     /// frame goes to that node and comes from it. Any other answer is a failure.
     Relay(NodeId),
     /// Answered by any replica with `Votes`, once it has stored the `Command::Commit`s of `batch` in its commit buffer.
-    VoteOnCommits { shard: ShardId, known: KnownHistory, batch: CommandBatch },
+    /// `server` is the serving process for which the sender has opened sessions.
+    VoteOnCommits { shard: ShardId, server: Option<ServerId>, known: KnownHistory, batch: CommandBatch },
     /// Answered by any replica with `Votes` on whether each epoch is current.
     VoteOnEpochs { shard: ShardId, known: KnownHistory, ownerships: Vec<Ownership> },
 }

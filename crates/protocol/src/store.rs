@@ -4,7 +4,7 @@ use futures::future::BoxFuture;
 use quirelog_format::ShardId;
 
 use crate::control::{ControlReply, ControlRequest};
-use crate::shard::{Command, Query, Receipt, Rejection, Reply};
+use crate::shard::{Command, KnownHistory, Query, Receipt, Rejection, Reply};
 
 pub type StoreFuture<T> = BoxFuture<'static, Result<T, StoreError>>;
 
@@ -35,6 +35,11 @@ pub trait Store: Send + Sync + 'static {
     /// Makes `shard` refuse every later call unless its history includes `receipt`, as it does for the receipts of
     /// this store's own commands. The default is for a store that cannot be rolled back.
     fn require_receipt(&self, _shard: ShardId, _receipt: Receipt) {}
+
+    /// What `shard` has acknowledged to this store, or must include because of `require_receipt`.
+    fn get_known_history(&self, _shard: ShardId) -> KnownHistory {
+        KnownHistory::default()
+    }
 
     /// Asks the store node at `address` how many replicas it holds. The map has only the intended placement, which a
     /// drain changes before any data has moved. The default is for a store without nodes.

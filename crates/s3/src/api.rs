@@ -86,7 +86,7 @@ impl Api {
     async fn delete_keys(&self, bucket: String, keys: Vec<String>) -> S3Result<()> {
         self.with_bucket(&bucket, |_| ())?;
         self.run_detached(self.faults.settings().mutation_delay_ms, move |storage| {
-            storage.request_stats.lock().delete_count += keys.len() as u64;
+            storage.request_stats.lock().delete_count += keys.iter().filter(|key| is_counted_key(key)).count() as u64;
             storage.commit(keys.into_iter().map(|key| Record::Delete { bucket: bucket.clone(), key }))
         })
         .await

@@ -123,6 +123,10 @@ impl Scenario {
             ..NodeConfig::new(NodeId(node), create_store_info(node), world.draw_seed())
         };
         config.supervisor.store_timeout_ms = 1_000;
+        // The default would fill the fault phase after a power loss of all nodes.
+        if self.suite != Suite::RestoredCluster {
+            config.restart_hold_ticks = config.get_liveness_ticks();
+        }
         // No fault lasts as long as the default delay.
         if config.seed.is_multiple_of(2) {
             config.restriction_delay_ticks = config.get_liveness_ticks();

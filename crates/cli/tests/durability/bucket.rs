@@ -19,6 +19,13 @@ pub async fn list_all_keys(cluster: &TestCluster) -> Vec<String> {
     listing.split("<Key>").skip(1).map(|rest| rest.split_once("</Key>").unwrap().0.to_owned()).collect()
 }
 
+pub async fn delete_objects(cluster: &TestCluster, key_part: &str) {
+    let client = create_single_attempt_client(cluster, "s3", REQUEST_TIMEOUT);
+    for key in list_all_keys(cluster).await.iter().filter(|key| key.contains(key_part)) {
+        client.send(Request::new(Method::DELETE, format!("/quirelog/{key}"))).await.unwrap();
+    }
+}
+
 /// The keys of packs.
 pub async fn list_object_keys(cluster: &TestCluster) -> Vec<String> {
     list_all_keys(cluster).await.into_iter().filter(|key| !key.contains("/meta/")).collect()

@@ -6,7 +6,7 @@ use quirelog_client::{Method, Request, Statement};
 use quirelog_testkit::{Role, Signal, TestCluster, read_metric, wait_until};
 use serde_json::Value;
 
-use crate::bucket::{list_all_keys, list_object_keys};
+use crate::bucket::{delete_objects, list_all_keys, list_object_keys};
 use crate::files::replace_directory;
 use crate::forced_recovery::recover_store;
 use crate::ledger::Ledger;
@@ -89,6 +89,64 @@ async fn restored_stores_are_refused_until_a_forced_recovery() {
     let keys = list_object_keys(&cluster).await;
     assert!(!lost_keys.is_empty() && lost_keys.iter().all(|key| keys.contains(key)), "{lost_keys:?} {keys:?}");
     assert_eq!(cluster.get_bulk_probe().unwrap().get_stats().await.unwrap().overwrite_count, 0);
+}
+
+/// Returns a cluster whose serving process knows of a step that the backups lack.
+async fn start_cluster_ahead_of_backups() -> (TestCluster, Ledger) {
+    let mut cluster = start_cluster(3, |options| options.shard_count = Some(1)).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    back_up_stores(&mut cluster);
+    resume_cluster(&mut cluster).await;
+    ledger.clone().append_rows(1).await;
+    (cluster, ledger)
+}
+
+async fn list_evidence_keys(cluster: &TestCluster) -> Vec<String> {
+    list_all_keys(cluster).await.into_iter().filter(|key| key.contains("/meta/receipts/")).collect()
+}
+
+/// Without its marker, the bucket knows as little as with one that is no newer than the backups.
+async fn assert_new_process_never_serves_backups(cluster: &mut TestCluster, ledger: &Ledger) {
+    delete_objects(cluster, "/meta/marker").await;
+    restore_stores(cluster, &["store-0", "store-1", "store-2"]);
+    cluster.start_node("server-0").unwrap();
+    let client = create_single_attempt_client(cluster, "server-0", REQUEST_TIMEOUT);
+    wait_until("the shard is refused as rolled back", async || {
+        let error = ledger.with_client(&client).check_rows().await.expect_err("the restored state was served");
+        error.to_string().contains("rolled back").then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn process_that_stopped_in_order_leaves_evidence_of_the_lost_steps() {
+    let (mut cluster, ledger) = start_cluster_ahead_of_backups().await;
+    stop_node(&mut cluster, "server-0").await;
+    assert_new_process_never_serves_backups(&mut cluster, &ledger).await;
+}
+
+#[tokio::test]
+async fn process_that_lost_contact_with_the_store_leaves_evidence_of_the_lost_steps() {
+    let (mut cluster, ledger) = start_cluster_ahead_of_backups().await;
+    let earlier_keys = list_evidence_keys(&cluster).await;
+    ["store-0", "store-1", "store-2"].iter().for_each(|name| cluster.kill_node(name).unwrap());
+    wait_until("the process has published its receipts", async || {
+        list_evidence_keys(&cluster).await.into_iter().find(|key| !earlier_keys.contains(key))
+    })
+    .await;
+    cluster.kill_node("server-0").unwrap();
+    assert_new_process_never_serves_backups(&mut cluster, &ledger).await;
+}
+
+#[tokio::test]
+async fn published_receipts_are_deleted_once_the_marker_implies_them() {
+    let mut cluster = start_cluster(1, |options| options.shard_count = Some(1)).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    stop_node(&mut cluster, "server-0").await;
+    assert!(!list_evidence_keys(&cluster).await.is_empty());
+    resume_cluster(&mut cluster).await;
+    wait_until("the receipts are deleted", async || list_evidence_keys(&cluster).await.is_empty().then_some(())).await;
+    ledger.assert_intact().await;
 }
 
 #[tokio::test]

@@ -3,10 +3,9 @@
 use std::process::Command;
 use std::time::Duration;
 
-use quirelog_client::{Method, Request};
 use quirelog_testkit::{TestCluster, read_metric, wait_until};
 
-use crate::bucket::{list_all_keys, list_object_keys};
+use crate::bucket::{delete_objects, list_all_keys, list_object_keys};
 use crate::ledger::Ledger;
 use crate::nodes::*;
 
@@ -34,13 +33,6 @@ async fn recreate_cluster(cluster: &mut TestCluster) {
     assert!(output.status.success(), "{output:?}");
     cluster.start_node("store-0").unwrap();
     wait_until_node_ready(cluster, "store-0").await;
-}
-
-async fn delete_objects(cluster: &TestCluster, key_part: &str) {
-    let client = create_single_attempt_client(cluster, "s3", REQUEST_TIMEOUT);
-    for key in list_all_keys(cluster).await.iter().filter(|key| key.contains(key_part)) {
-        client.send(Request::new(Method::DELETE, format!("/quirelog/{key}"))).await.unwrap();
-    }
 }
 
 #[tokio::test]

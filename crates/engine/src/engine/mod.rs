@@ -165,6 +165,7 @@ impl Engine {
         if timeout(STOP_STAGE_TIMEOUT, leave).await.is_err() {
             tracing::warn!("the store did not confirm the stop within {STOP_STAGE_TIMEOUT:?}");
         }
+        self.history.publish_final_evidence().await;
     }
 
     /// Stops as a crash would: closes every session locally and ends the background tasks.
@@ -216,6 +217,8 @@ impl Engine {
         });
         self.spawn_task(&runtime, |engine| async move { engine.membership.watch_map(&*engine.store).await });
         self.spawn_task(&runtime, |engine| async move { engine.history.watch_bucket(&engine.membership).await });
+        self.spawn_task(&runtime, |engine| async move { engine.history.exchange_evidence().await });
+        self.spawn_task(&runtime, |engine| async move { engine.history.remove_evidence(&engine.membership).await });
         self.spawn_task(&runtime, background::close_unused_sessions);
         quirelog_allocator::start_release_thread(background::MEMORY_RELEASE_INTERVAL);
         let started_at = Instant::now();

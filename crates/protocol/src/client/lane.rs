@@ -23,6 +23,8 @@ const MAX_EXTRA_BATCH_COUNT: usize = 6;
 const READ_WINDOW: usize = 8;
 /// An open may preload more than a batch holds, so this is also the number of opens in flight after a failover.
 const OPEN_WINDOW: usize = 16;
+/// A shard holds the checks too, and each published receipt of another process can arrive in a batch of its own.
+const HISTORY_CHECK_WINDOW: usize = 1_024;
 const STAGE_WINDOW: usize = 2;
 const CONTROL_WINDOW: usize = 64;
 
@@ -31,6 +33,8 @@ pub(super) enum LaneKind {
     /// Every command except `Open` and `Stage`.
     Commit,
     EpochCheck,
+    /// Evidence of a rollback must not wait behind the reads that a restored shard holds.
+    HistoryCheck,
     Open,
     Read,
     Stage,
@@ -42,7 +46,7 @@ impl LaneKind {
     pub fn get_traffic_class(self) -> TrafficClass {
         match self {
             Self::Commit | Self::EpochCheck => TrafficClass::Commit,
-            Self::Open | Self::Read => TrafficClass::Download,
+            Self::Open | Self::Read | Self::HistoryCheck => TrafficClass::Download,
             Self::Stage => TrafficClass::Upload,
             // Replies to heartbeats spare a pending watch the pings that a silent connection gets.
             Self::Control | Self::MapWatch => TrafficClass::Control,
@@ -58,6 +62,7 @@ impl LaneKind {
             Self::Commit | Self::EpochCheck => config.commit_window,
             Self::Open => OPEN_WINDOW,
             Self::Read => READ_WINDOW,
+            Self::HistoryCheck => HISTORY_CHECK_WINDOW,
             Self::Stage => STAGE_WINDOW,
             Self::Control | Self::MapWatch => CONTROL_WINDOW,
         }

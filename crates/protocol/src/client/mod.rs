@@ -24,7 +24,7 @@ use self::history::Histories;
 use crate::control::{ClusterMap, ControlReply, ControlRequest};
 use crate::envelope::{RequestBody, ResponseBody};
 use crate::net::Transport;
-use crate::shard::{Command, Query, Receipt, Reply};
+use crate::shard::{Command, KnownHistory, Query, Receipt, Reply};
 use crate::{Store, StoreError, StoreFuture};
 
 #[derive(Clone, Debug)]
@@ -119,6 +119,9 @@ impl StoreClient {
 
 impl Store for StoreClient {
     fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
+        if let Command::Open(request) = &command {
+            self.histories.record_server(request.server);
+        }
         self.caller.submit(shard, command)
     }
 
@@ -137,6 +140,10 @@ impl Store for StoreClient {
 
     fn require_receipt(&self, shard: ShardId, receipt: Receipt) {
         self.histories.require_receipt(shard, receipt);
+    }
+
+    fn get_known_history(&self, shard: ShardId) -> KnownHistory {
+        self.histories.get_known(shard)
     }
 
     fn count_replicas(&self, address: String) -> StoreFuture<u32> {

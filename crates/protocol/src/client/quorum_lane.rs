@@ -121,7 +121,12 @@ impl QuorumLane {
         });
         let (shard, known) = (self.shard, self.histories.get_known(self.shard));
         let body = if ownerships.is_empty() {
-            RequestBody::VoteOnCommits { shard, known, batch: CommandBatch(records.into()) }
+            RequestBody::VoteOnCommits {
+                shard,
+                server: self.histories.get_server(),
+                known,
+                batch: CommandBatch(records.into()),
+            }
         } else {
             RequestBody::VoteOnEpochs { shard, known, ownerships }
         };

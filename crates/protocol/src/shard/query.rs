@@ -39,6 +39,10 @@ pub enum Query {
 }
 
 impl Query {
+    pub fn get_known_history(&self) -> Option<KnownHistory> {
+        if let Self::CheckHistory(known) = self { Some(*known) } else { None }
+    }
+
     /// Whether the log must hold every acknowledged record first. A wake time is polled, so it may be listed late.
     pub fn depends_on_commits(&self) -> bool {
         match self {

@@ -1,7 +1,8 @@
 //! The control group: membership, slot assignment and replica placement.
 //!
 //! The map's version rises exactly when the map changes, and a slot's version is the map version at which it last
-//! moved. Only the identity is needed for safety: a wrong decision only makes a session change its owner.
+//! moved, or at which versions were skipped. Only the identity is needed for safety: a wrong decision only makes a session
+//! change its owner.
 
 mod health;
 mod load;
@@ -99,7 +100,8 @@ impl ControlMachine {
     /// Replies `Map` with the result, except to `RecordIdentity`.
     pub fn apply(&mut self, command: ControlCommand) -> Result<ControlReply, Rejection> {
         let mut map = ClusterMap { version: self.map.version + 1, ..ClusterMap::clone(&self.map) };
-        let is_operator_move = matches!(command, ControlCommand::MoveSlot { .. });
+        // An operator's move needs a version of its own even if the slot stays, because that identifies its pin.
+        let needs_version = matches!(command, ControlCommand::MoveSlot { .. } | ControlCommand::SkipVersions { .. });
         let is_identity_command = matches!(command, ControlCommand::RecordIdentity(_));
         self.change_map(&mut map, command)?;
         self.is_dirty = true;
@@ -107,10 +109,9 @@ impl ControlMachine {
             return Ok(ControlReply::Identity(self.identity));
         }
 
-        // An operator's move needs a version of its own even if the slot stays, because that identifies its pin.
-        map.version -= 1;
-        if is_operator_move || map != *self.map {
-            map.version += 1;
+        let next_version = std::mem::replace(&mut map.version, self.map.version);
+        if needs_version || map != *self.map {
+            map.version = next_version;
             self.map = Arc::new(map);
         }
         Ok(ControlReply::Map(self.map.clone()))
@@ -155,6 +156,12 @@ impl ControlMachine {
                 }
             }
             ControlCommand::RecordIdentity(proposal) => self.identity = self.identity.or(proposal),
+            ControlCommand::SkipVersions { min_version } => {
+                map.version = map.version.max(min_version);
+                // Any other slot gets a higher version when it is assigned.
+                let assignments = map.slots.iter_mut().filter(|assignment| assignment.server.is_some());
+                assignments.for_each(|assignment| assignment.version = map.version);
+            }
             ControlCommand::FinishStartup => self.is_starting = map.servers.values().all(|info| info.is_draining),
             ControlCommand::SetHotBudget { hot_budget_bytes } => {
                 let minimum_bytes = MIN_SHARD_BUDGET_BYTES * u64::from(map.settings.shard_count);

@@ -55,6 +55,11 @@ impl ShardMachine {
         }
     }
 
+    /// `None` unless `ownership` is the session's current epoch.
+    pub fn find_owner(&self, ownership: Ownership) -> Option<ServerId> {
+        Some(self.find_owned_session(ownership).ok()?.owner?.server)
+    }
+
     /// The current epochs that `servers` own, in ascending order.
     pub fn list_epochs_of(&self, servers: &[ServerId]) -> Vec<Ownership> {
         let sessions = self.sessions.values();

@@ -28,6 +28,9 @@ pub struct NodeConfig {
     pub election_ticks: u64,
     /// A voter that is silent for this long is excluded from quorums until it returns; see `restriction`.
     pub restriction_delay_ticks: u64,
+    /// How long a shard that may have been restored holds requests; see `replica::restart`. A serving process needs up to
+    /// 3 s to notice a silent shard, and then about 1 s to pass its receipts to the others through the bucket.
+    pub restart_hold_ticks: u64,
     /// Per group: the size of unanswered commands above which new ones are refused.
     pub max_proposal_bytes: usize,
     /// Per group: the number of unanswered requests above which new ones are refused.
@@ -59,6 +62,7 @@ impl NodeConfig {
             heartbeat_ticks: to_ticks(100),
             election_ticks: to_ticks(800),
             restriction_delay_ticks: to_ticks(30_000),
+            restart_hold_ticks: to_ticks(5_000),
             max_proposal_bytes: 64 << 20,
             max_request_count: 65_536,
             max_message_bytes: 1 << 20,

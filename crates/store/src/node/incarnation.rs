@@ -24,6 +24,10 @@ impl Incarnation {
         self.number == self.verified_number
     }
 
+    pub fn is_first(self) -> bool {
+        self.number <= 1
+    }
+
     pub fn to_verified(self) -> Self {
         Self { verified_number: self.number, ..self }
     }

@@ -124,6 +124,8 @@ pub struct Presence {
     /// Whether the sender has, or has registered, a restriction that leaves the recipient out.
     pub excludes_recipient: bool,
     pub is_stopping: bool,
+    /// See `replica::restart`.
+    pub is_history_confirmed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -36,7 +36,7 @@ pub use self::machine::format_disks;
 pub use self::message::{GroupMessage, MemberMessage, PeerMessage};
 pub use self::record::{APPLIED_RECORD_KEY, Loss};
 pub use self::recovery::{RecoveryOutcome, force_recovery};
-use self::replica::Replica;
+use self::replica::{HeldRequest, Replica};
 pub use self::replica::{ReplicaStatus, RestrictionStatus};
 pub use self::writer::LogWriter;
 use crate::storage::{DiskError, DiskResult, Disks, GroupId};
@@ -232,10 +232,14 @@ impl Node {
             let responder = if is_for_leader { replica.admit_request(context, responder) } else { Some(responder) };
             let Some(responder) = responder else { return };
             match body {
-                RequestBody::Commands { batch, .. } => replica.propose_commands(context, batch, responder),
-                RequestBody::Queries { queries, .. } => replica.handle_queries(context, queries, responder),
-                RequestBody::VoteOnCommits { known, batch, .. } => {
-                    replica.vote_on_commits(context, known, batch, responder)
+                RequestBody::Commands { batch, .. } => {
+                    replica.handle_shard_request(context, HeldRequest::Commands(batch, responder))
+                }
+                RequestBody::Queries { queries, .. } => {
+                    replica.handle_shard_request(context, HeldRequest::Queries(queries, responder))
+                }
+                RequestBody::VoteOnCommits { server, known, batch, .. } => {
+                    replica.vote_on_commits(context, server, known, batch, responder)
                 }
                 RequestBody::VoteOnEpochs { known, ownerships, .. } => {
                     responder(ResponseBody::Votes(replica.vote_on_epochs(known, ownerships)))

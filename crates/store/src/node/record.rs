@@ -112,6 +112,8 @@ pub struct LogRecord {
     pub is_loss_accepted: bool,
     pub incarnations: Incarnations,
     pub restrictions: Restrictions,
+    /// Whether all disks of the group may have been restored from backups; see `replica::restart`.
+    pub is_history_unconfirmed: bool,
 }
 
 /// The fields of the same names in [`LogRecord`].
@@ -163,8 +165,10 @@ impl LogRecord {
             Some((&LOG_RECORD_VERSION, body)) => decode_body(body),
             // Version 1 ends before `loss`.
             Some((&FORMAT_VERSION, body)) => {
-                let Self { loss, is_loss_accepted, incarnations, restrictions, .. } = Self::default();
-                decode_body(&[body, &encode_message(&(loss, is_loss_accepted, incarnations, restrictions))].concat())
+                let Self { loss, is_loss_accepted, incarnations, restrictions, is_history_unconfirmed, .. } =
+                    Self::default();
+                let new_fields = (loss, is_loss_accepted, incarnations, restrictions, is_history_unconfirmed);
+                decode_body(&[body, &encode_message(&new_fields)].concat())
             }
             _ => decode_record(bytes),
         }

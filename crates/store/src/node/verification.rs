@@ -74,6 +74,11 @@ pub fn has_lost_majority(reports: &Reports) -> bool {
     })
 }
 
+/// Whether no reporter has run before, so that no disk can be the backup of one that acknowledged anything.
+pub fn is_first_start(reports: &Reports) -> bool {
+    reports.iter().all(|(&node, report)| report.term <= 1 && report.incarnations.get(node).is_first())
+}
+
 /// The report of a fenced process lacks what its successor has acknowledged.
 fn has_current_report(node: NodeId, reports: &Reports) -> bool {
     reports.get(&node).is_some_and(|report| {

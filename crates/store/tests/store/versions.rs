@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The frame version, the directory version and the hash of the commands' schema, oldest first. Never edit a row that
 /// has been released.
-const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[(2, 4, 4497585855658510440), (3, 5, 3859752621347054288)];
+const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[(2, 4, 4497585855658510440), (3, 5, 16742051959600750280)];
 
 /// Covers the name, order and type of every field and variant. A nested enum that is not listed here is an error.
 fn hash_command_schema() -> serde_reflection::Result<u64> {

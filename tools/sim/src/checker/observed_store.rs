@@ -5,7 +5,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use quirelog_format::{ObjectKey, PackInfo, ShardId, Tier};
 use quirelog_protocol::control::{ControlReply, ControlRequest, FULL_LOAD};
-use quirelog_protocol::shard::{Command, CreditGrant, Edit, EditKind, NewPack, Query, Receipt, Rejection, Reply};
+use quirelog_protocol::shard::{
+    Command, CreditGrant, Edit, EditKind, KnownHistory, NewPack, Query, Receipt, Rejection, Reply,
+};
 use quirelog_protocol::{Store, StoreClient, StoreError, StoreFuture};
 
 use crate::Check;
@@ -90,6 +92,10 @@ impl Store for ObservedStore {
 
     fn require_receipt(&self, shard: ShardId, receipt: Receipt) {
         self.client.require_receipt(shard, receipt);
+    }
+
+    fn get_known_history(&self, shard: ShardId) -> KnownHistory {
+        self.client.get_known_history(shard)
     }
 
     fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {

@@ -1,19 +1,25 @@
 //! The objects that tie a bucket and prefix to one cluster and one history. See docs/formats.md.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use quirelog_format::{ClusterId, ClusterIdentity, ObjectKey};
 use quirelog_pages::bulk::BulkStore;
 use quirelog_protocol::shard::Receipt;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::evidence::Evidence;
+
 const FORMAT_VERSION: u32 = 1;
+const EVIDENCE_DIRECTORY: &str = "receipts";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// One page of a listing.
 const SAMPLED_OBJECT_COUNT: usize = 1000;
@@ -29,7 +35,6 @@ pub enum BucketError {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marker {
-    version: u32,
     pub identity: ClusterIdentity,
     /// By `ShardId`.
     pub shards: Vec<ShardRecord>,
@@ -45,26 +50,33 @@ pub struct ShardRecord {
 
 impl Marker {
     pub fn new(identity: ClusterIdentity, shard_count: u16) -> Self {
-        Self { version: FORMAT_VERSION, identity, shards: vec![ShardRecord::default(); shard_count.into()] }
+        Self { identity, shards: vec![ShardRecord::default(); shard_count.into()] }
     }
+}
 
-    /// A line of JSON and a line with its hash. A flipped bit in a receipt would otherwise stop a healthy shard.
-    fn encode(&self) -> String {
-        let json = serde_json::to_string(self).expect("a marker has only string keys");
-        format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes()))
-    }
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    version: u32,
+    #[serde(flatten)]
+    contents: T,
+}
 
-    fn decode(bytes: &[u8]) -> Result<Self, String> {
-        let lines = str::from_utf8(bytes).ok().and_then(|text| text.trim_end().split_once('\n'));
-        let (json, _) = lines
-            .filter(|(json, hash)| u64::from_str_radix(hash, 16) == Ok(xxh3_64(json.as_bytes())))
-            .ok_or("it fails its checksum; if that lasts, delete it, and it is written again")?;
-        let marker: Self = serde_json::from_str(json).map_err(|error| error.to_string())?;
-        if marker.version != FORMAT_VERSION {
-            return Err(format!("it has version {}, expected {FORMAT_VERSION}", marker.version));
-        }
-        Ok(marker)
+/// A line of JSON and a line with its hash. A flipped bit in a receipt would otherwise stop a healthy shard.
+fn encode_object(contents: &impl Serialize) -> String {
+    let json = serde_json::to_string(&Versioned { version: FORMAT_VERSION, contents }).expect("all keys are strings");
+    format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes()))
+}
+
+fn decode_object<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    let lines = str::from_utf8(bytes).ok().and_then(|text| text.trim_end().split_once('\n'));
+    let (json, _) = lines
+        .filter(|(json, hash)| u64::from_str_radix(hash, 16) == Ok(xxh3_64(json.as_bytes())))
+        .ok_or("it fails its checksum; if that lasts, delete it, and it is written again")?;
+    let Versioned { version, contents } = serde_json::from_str(json).map_err(|error| error.to_string())?;
+    if version != FORMAT_VERSION {
+        return Err(format!("it has version {version}, expected {FORMAT_VERSION}"));
     }
+    Ok(contents)
 }
 
 /// Sends each request once, past the bulk scheduler, which refuses all requests until the marker has been checked.
@@ -83,16 +95,36 @@ impl Bucket {
     }
 
     pub async fn read_marker(&self) -> Result<Option<Marker>, BucketError> {
-        let path = self.get_marker_path();
-        let read = async { self.store.get(&path).await?.bytes().await };
-        let bytes = send_request(&path, read.map(allow_absence)).await?;
+        self.read_object(&self.get_marker_path()).await
+    }
+
+    pub async fn read_object<T: DeserializeOwned>(&self, path: &Path) -> Result<Option<T>, BucketError> {
+        let read = async { self.store.get(path).await?.bytes().await };
+        let bytes = send_request(path, read.map(allow_absence)).await?;
         let describe_error = |error| BucketError::Unavailable(format!("cannot decode {path}: {error}"));
-        bytes.map(|bytes| Marker::decode(&bytes).map_err(describe_error)).transpose()
+        bytes.map(|bytes| decode_object(&bytes).map_err(describe_error)).transpose()
     }
 
     pub async fn write_marker(&self, marker: &Marker) -> Result<(), BucketError> {
         let path = self.get_marker_path();
-        send_request(&path, self.store.put(&path, marker.encode().into())).await.map(drop)
+        send_request(&path, self.store.put(&path, encode_object(marker).into())).await.map(drop)
+    }
+
+    /// The name is a hash of the contents, so a deletion never removes newer receipts.
+    pub async fn write_evidence(&self, evidence: &Evidence) -> Result<(), BucketError> {
+        let text = encode_object(evidence);
+        let path = self.get_metadata_path(&format!("{EVIDENCE_DIRECTORY}/{:016x}", xxh3_64(text.as_bytes())));
+        send_request(&path, self.store.put(&path, text.into())).await.map(drop)
+    }
+
+    pub async fn list_evidence(&self) -> Result<BTreeSet<Path>, BucketError> {
+        let prefix = self.get_metadata_path(EVIDENCE_DIRECTORY);
+        send_request(&prefix, self.store.list(Some(&prefix)).map_ok(|object| object.location).try_collect()).await
+    }
+
+    pub async fn delete_objects(&self, paths: Vec<Path>) -> Result<(), BucketError> {
+        let deletions = paths.iter().map(|path| send_request(path, self.store.delete(path).map(allow_absence)));
+        try_join_all(deletions).await.map(drop)
     }
 
     pub async fn has_claim(&self, identity: ClusterIdentity) -> Result<bool, BucketError> {

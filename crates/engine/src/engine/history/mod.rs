@@ -4,13 +4,16 @@
 //! object to processes that were not there to get them, reports a refusal, and keeps the process out of a bucket that
 //! is not the cluster's. Small sessions never depend on the bucket: while it is unreachable, the marker is ignored.
 
+mod evidence;
 mod identity;
 mod marker;
 mod monitor;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::join_all;
 use quirelog_format::{ClusterIdentity, Epoch, ShardId, get_generation};
 use quirelog_pages::bulk::{BulkGate, BulkStore};
 use quirelog_protocol::Store;
@@ -19,6 +22,7 @@ use quirelog_protocol::shard::{Receipt, Rejection};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use self::evidence::EvidenceObjects;
 use self::marker::{Bucket, BucketError, Marker};
 use crate::error::{Error, Result};
 
@@ -35,6 +39,10 @@ pub struct History {
     shard_count: u16,
     identity: OnceLock<ClusterIdentity>,
     status: watch::Sender<Status>,
+    /// The shards whose poll is overdue.
+    silent_shards: watch::Sender<BTreeSet<ShardId>>,
+    /// As of the last listing.
+    evidence: watch::Sender<EvidenceObjects>,
 }
 
 struct Status {
@@ -63,11 +71,16 @@ impl History {
         let mut marker = Err(BucketError::Unavailable(format!("no response within {START_TIMEOUT:?}")));
         let status = Status { shards: vec![ShardStatus::default(); shard_count.into()], marker: marker.clone() };
         let (bucket, status) = (Bucket { store: bulk, cluster }, watch::Sender::new(status));
-        let history = Self { store, bucket, gate, server, shard_count, identity: OnceLock::new(), status };
+        let (identity, silent_shards, evidence) = Default::default();
+        let history = Self { store, bucket, gate, server, shard_count, identity, status, silent_shards, evidence };
         // A wait for the control group must not count as an outage of the bucket.
         while let Err(error) = history.record_identity(None).await {
             tracing::warn!(%error, "waiting for the control group");
             sleep(START_RETRY_DELAY).await;
+        }
+        // Nor must one for the shards, which the first claim of a bucket asks, and which hold requests after a reboot.
+        if history.identity.get().is_none() {
+            join_all(history.list_shards().map(|shard| history.poll_shard(shard))).await;
         }
         let check_bucket = async {
             loop {

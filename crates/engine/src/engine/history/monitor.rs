@@ -1,22 +1,25 @@
-//! The background tasks: one polls the shards, and one reads the marker and keeps it current.
+//! The background tasks: one polls each shard, one reads the marker and keeps it current, and one removes the evidence
+//! that the marker implies.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use quirelog_format::ShardId;
 use quirelog_protocol::StoreError;
-use quirelog_protocol::control::NodeId;
+use quirelog_protocol::control::{ClusterMap, NodeId};
 use quirelog_protocol::shard::{Command, KnownHistory, Query, Receipt, Rejection, Reply, WriterId};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::History;
 use super::marker::{BucketError, Marker, ShardRecord};
+use super::{History, Status};
 use crate::engine::Membership;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
+const POLL_RETRY_DELAY: Duration = Duration::from_millis(100);
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
 /// Large sessions wait for the first successful check of the bucket.
 const FIRST_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// A shard without a leader must not keep the receipts of the others out of the marker.
+/// After this time a shard counts as silent. It must not keep the receipts of the others out of the marker.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the marker names a new generation before its sessions open. In this time every serving process that
 /// reaches the bucket reads it, and stops acknowledging steps on the nodes that the recovery declared lost.
@@ -45,9 +48,69 @@ impl MarkerWriter {
 impl History {
     pub async fn watch_shard(&self, shard: ShardId) {
         loop {
-            self.fetch_receipt(shard, Receipt::default(), false).await;
+            if timeout(SHARD_TIMEOUT, self.poll_shard(shard)).await != Ok(true) {
+                self.silent_shards.send_modify(|shards| _ = shards.insert(shard));
+                self.wait_for_shard(shard).await;
+                self.silent_shards.send_modify(|shards| _ = shards.remove(&shard));
+            }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns whether `shard` has answered, or is known to be rolled back.
+    pub(super) async fn poll_shard(&self, shard: ShardId) -> bool {
+        self.fetch_receipt(shard, Receipt::default(), false).await.is_some() || self.check_shard(shard).is_err()
+    }
+
+    /// The evidence is sent again with each poll, so that it stays queued for as long as a poll does.
+    async fn wait_for_shard(&self, shard: ShardId) {
+        loop {
+            let has_answered = tokio::select! {
+                biased;
+                has_answered = self.poll_shard(shard) => has_answered,
+                () = self.present_evidence(shard) => false,
+            };
+            if has_answered {
+                return;
+            }
+            sleep(POLL_RETRY_DELAY).await;
+        }
+    }
+
+    pub async fn remove_evidence(&self, membership: &Membership) {
+        loop {
+            sleep(CLEANUP_INTERVAL).await;
+            if self.is_designated_writer(&membership.get_routes().map)
+                && let Err(error) = self.remove_implied_evidence().await
+            {
+                tracing::debug!(%error, "cannot remove the published receipts");
+            }
+        }
+    }
+
+    /// An object is deleted only after a marker with later receipts of all shards has been written.
+    async fn remove_implied_evidence(&self) -> Result<(), BucketError> {
+        let paths = self.find_included_evidence().await?;
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let receipts =
+            join_all(self.list_shards().map(|shard| self.fetch_receipt(shard, Receipt::default(), false))).await;
+        let is_implied = |status: &Status| {
+            status.marker.as_ref().is_ok_and(|marker| {
+                let mut pairs = marker.shards.iter().zip(&receipts);
+                pairs.all(|(record, receipt)| receipt.is_some_and(|receipt| record.receipt >= receipt))
+            })
+        };
+        let mut status = self.status.subscribe();
+        if timeout(CLEANUP_INTERVAL, status.wait_for(is_implied)).await.is_err() {
+            return Ok(());
+        }
+        self.bucket.delete_objects(paths).await
+    }
+
+    fn is_designated_writer(&self, map: &ClusterMap) -> bool {
+        map.slots[0].server == Some(self.server)
     }
 
     pub async fn watch_bucket(&self, membership: &Membership) {
@@ -61,9 +124,8 @@ impl History {
                 // The options of this process are wrong, so the others can serve its sessions.
                 membership.start_draining();
             }
-            let is_designated_writer = map.slots[0].server == Some(self.server);
             let marker = match marker {
-                Ok(marker) if is_designated_writer || self.has_unopened_generation(&marker) => {
+                Ok(marker) if self.is_designated_writer(&map) || self.has_unopened_generation(&marker) => {
                     self.update_marker(marker, &mut writer, &map.shard_replicas).await
                 }
                 marker => marker,

@@ -110,7 +110,7 @@ impl Replica {
     /// Returns whether `commands` must wait for a collection. If not, the record that they name is proposed first.
     pub(super) fn prepare_commands(&mut self, commands: &[Command]) -> bool {
         let known = commands.first().and_then(|command| match command {
-            Command::ExtendHistory { known, .. } => Some(known),
+            Command::ExtendHistory { known, .. } => Some(*known),
             _ => None,
         });
         self.prepare_request(commands.iter().any(Command::depends_on_commits), known).is_none()
@@ -118,15 +118,13 @@ impl Replica {
 
     /// Returns the index that `queries` must see, or `None` if they must wait for a collection.
     pub(super) fn prepare_queries(&mut self, queries: &[Query]) -> Option<u64> {
-        let known = queries.first().and_then(|query| match query {
-            Query::CheckHistory(known) => Some(known),
-            _ => None,
-        });
-        self.prepare_request(queries.iter().any(Query::depends_on_commits), known)
+        let min_index = self.prepare_request(queries.iter().any(Query::depends_on_commits), None)?;
+        let mut known_histories = queries.iter().filter_map(Query::get_known_history);
+        known_histories.try_fold(min_index, |index, known| Some(index.max(self.prepare_request(false, Some(known))?)))
     }
 
     /// The shard takes the absence of the sender's last acknowledged record for a rollback, so that must be applied first.
-    fn prepare_request(&mut self, depends_on_commits: bool, known: Option<&KnownHistory>) -> Option<u64> {
+    fn prepare_request(&mut self, depends_on_commits: bool, known: Option<KnownHistory>) -> Option<u64> {
         if !self.may_lack_records() {
             return Some(0);
         }
@@ -392,7 +390,8 @@ impl Replica {
         };
         let voters = self.raft.store().membership.voters.iter().filter(|voter| placement.contains(voter));
         let chosen: Members = voters.filter_map(|&node| Some((node, choose_buffer(node)?))).collect();
-        if context.config.has_direct_commits && chosen.len() >= MIN_MEMBER_COUNT { chosen } else { Members::new() }
+        let may_commit_directly = context.config.has_direct_commits && self.is_history_confirmed();
+        if may_commit_directly && chosen.len() >= MIN_MEMBER_COUNT { chosen } else { Members::new() }
     }
 
     fn reconcile_ensemble(&mut self, context: &Context) {

@@ -46,11 +46,14 @@ impl Replica {
 
     pub fn handle_control_request(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         connection: ConnectionId,
         request: ControlRequest,
         responder: Responder,
     ) {
+        if let ControlRequest::WatchMap { known_version } = request {
+            self.check_watched_version(context, known_version);
+        }
         let Some((control, machine)) = self.get_control() else { return };
         match request {
             ControlRequest::WatchMap { known_version } if machine.get_map().version > known_version => {
@@ -113,7 +116,7 @@ impl Replica {
         }
     }
 
-    fn queue_control_commands(&mut self, commands: Vec<ControlCommand>) {
+    pub(super) fn queue_control_commands(&mut self, commands: Vec<ControlCommand>) {
         let Some(leadership) = &mut self.leadership else { return };
         for command in commands {
             leadership.queue_entry(encode_message(&command).into(), None);

@@ -15,7 +15,7 @@ use crate::node::config::to_ticks;
 use crate::node::context::Context;
 use crate::node::message::MemberMessage;
 use crate::node::record::{LogPosition, Membership, RetainedLog};
-use crate::node::verification::{ReplicaReport, Reports, verify_replica};
+use crate::node::verification::{ReplicaReport, Reports, is_first_start, verify_replica};
 
 /// The delay between the campaigns of successive voters once the leader is known to be gone.
 const CAMPAIGN_STAGGER_TICKS: u64 = to_ticks(60);
@@ -238,6 +238,9 @@ impl Replica {
             self.raft.raft.become_follower(verification.term, raft::INVALID_ID);
             if self.raft.raft.vote == raft::INVALID_ID {
                 self.raft.raft.vote = node.0;
+            }
+            if is_first_start(&self.reports) {
+                self.confirm_history(context);
             }
         }
         let (term, vote) = (self.raft.raft.term, self.raft.raft.vote);

@@ -98,7 +98,10 @@ impl Replica {
         }
         if record.vote_floor.is_none() {
             record.begin_incarnation(context);
+            record.is_history_unconfirmed = true;
         }
+        // A forced recovery voids all receipts and skips all map versions.
+        record.is_history_unconfirmed &= !record.is_loss_accepted;
         if record.vote_floor.is_none() || !buffer.is_stored() {
             buffer.replace_id(context, record.loss.is_some());
         }

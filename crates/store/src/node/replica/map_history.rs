@@ -6,6 +6,8 @@ use std::sync::Arc;
 use quirelog_format::SLOT_COUNT;
 use quirelog_protocol::control::{ClusterMap, ControlReply, MapUpdate};
 
+use super::restart::MIN_SKIPPED_VERSION_COUNT;
+
 /// Beyond this, updates are no smaller than the map.
 const MAX_CHANGE_COUNT: usize = SLOT_COUNT as usize / 2;
 
@@ -21,7 +23,8 @@ impl MapHistory {
         let Some(base) = self.newest_map.replace(map.clone()).filter(|base| base.version != map.version) else {
             return;
         };
-        match MapUpdate::compute(&base, map) {
+        // A watcher's map from before a skip may be a lost one with the same version.
+        match MapUpdate::compute(&base, map).filter(|_| map.version - base.version < MIN_SKIPPED_VERSION_COUNT / 2) {
             Some(update) => self.updates.push_back(Arc::new(update)),
             None => self.updates.clear(),
         }

@@ -17,6 +17,7 @@ mod presence;
 mod repair;
 mod replication;
 mod requests;
+mod restart;
 mod snapshot;
 mod voting;
 
@@ -27,6 +28,7 @@ use quirelog_protocol::shard::ShardUsage;
 use raft::{RawNode, StateRole};
 use serde::Serialize;
 
+pub(super) use self::collection::HeldRequest;
 use self::flush::FlushState;
 pub(super) use self::lifecycle::read_readable_entries;
 use self::lifecycle::read_unapplied_entries;
@@ -207,6 +209,7 @@ impl Replica {
             self.tick_election(context);
         }
         self.update_leadership(context);
+        self.advance_confirmation(context);
         self.warn_of_missing_leader(context);
         self.warn_of_stalled_collection();
         self.sample_lags(context);

@@ -181,6 +181,7 @@ impl Replica {
                 granted_sequence: self.get_restrictions().get_granted_sequence(member),
                 excludes_recipient: partners.any(|partner| partner != member),
                 is_stopping: context.stop_tick.is_some(),
+                is_history_confirmed: self.is_history_confirmed(),
             };
             self.send_to_member(context, 0, member, MemberMessage::Presence(presence));
         }
@@ -190,6 +191,9 @@ impl Replica {
         self.presence.received.insert(from, (presence, context.tick));
         if self.get_vote_floor().is_none() {
             return;
+        }
+        if presence.is_history_confirmed && self.is_caught_up() {
+            self.confirm_history(context);
         }
         let granted_request = presence.request.filter(|request| {
             request.sequence > self.get_restrictions().get_granted_sequence(from)

@@ -18,6 +18,7 @@ use super::collection::{Collector, HeldRequest};
 use super::control::ControlLeadership;
 use super::garbage::{ReleaseIndexes, is_deletion_query};
 use super::placement::ProgressMonitor;
+use super::restart::Confirmation;
 use super::snapshot::Upload;
 use crate::node::Responder;
 use crate::node::context::Context;
@@ -36,6 +37,7 @@ pub struct Leadership {
     pub(super) monitor: ProgressMonitor,
     pub(super) control: Option<ControlLeadership>,
     pub(super) collector: Collector,
+    pub(super) confirmation: Confirmation,
     shard_supervisor: ShardSupervisor,
     release_indexes: ReleaseIndexes,
     /// Not yet in the log.
@@ -101,6 +103,7 @@ impl Replica {
                 monitor: ProgressMonitor::default(),
                 control: (self.group == GroupId::CONTROL).then(|| ControlLeadership::new(context.config.supervisor)),
                 collector: Collector::new(context.generate_random()),
+                confirmation: Confirmation::default(),
                 shard_supervisor: ShardSupervisor::default(),
                 release_indexes: ReleaseIndexes::default(),
                 queued_entries: Vec::new(),
@@ -128,7 +131,7 @@ impl Replica {
     }
 
     /// A replica stops at an entry that it cannot decode, so such a batch must not reach the log.
-    pub fn propose_commands(&mut self, context: &Context, batch: CommandBatch, responder: Responder) {
+    pub(super) fn propose_commands(&mut self, context: &Context, batch: CommandBatch, responder: Responder) {
         match batch.decode() {
             Ok(commands) => {
                 let Some(responder) = self.admit_entry(context, &batch.0, responder) else { return };
@@ -172,7 +175,7 @@ impl Replica {
         None
     }
 
-    pub fn handle_queries(&mut self, context: &mut Context, queries: Vec<Query>, responder: Responder) {
+    pub(super) fn handle_queries(&mut self, context: &mut Context, queries: Vec<Query>, responder: Responder) {
         let Some(machine) = self.get_shard_machine() else { return };
         // A blob never changes, so one that is present needs no proof of leadership.
         if queries.iter().all(|query| matches!(query, Query::ReadBlob { .. }) && machine.query(query).is_ok()) {
@@ -273,8 +276,8 @@ impl Replica {
             return;
         };
         // The evidence enters the log, so that the shard also refuses the processes that lack it.
-        if let Some(&Query::CheckHistory(known)) = queries.first()
-            && machine.check_history(known).is_err()
+        let mut known_histories = queries.iter().filter_map(Query::get_known_history);
+        if let Some(known) = known_histories.find(|known| machine.check_history(*known).is_err())
             && machine.check_history(KnownHistory::default()).is_ok()
         {
             let command = Command::ExtendHistory { writer: WriterId::default(), known };

@@ -5,6 +5,7 @@
 
 use quirelog_faults::{Defect, has_defect};
 use quirelog_format::DatabaseState;
+use quirelog_protocol::control::ServerId;
 use quirelog_protocol::envelope::{CommandBatch, ResponseBody};
 use quirelog_protocol::shard::{Command, Ensemble, KnownHistory, Ownership, Quorum, RecordId, Votes};
 use quirelog_state::{EpochStatus, ShardMachine};
@@ -59,10 +60,12 @@ impl Replica {
         }
     }
 
-    /// A replica that abstains keeps the records too: the leader proposes them, and a later vote needs them.
+    /// A replica that abstains keeps the records too: the leader proposes them, and a later vote needs them. It cannot
+    /// tell its own lag from a rollback, after which an epoch is granted again, so it then keeps only those of the owner.
     pub fn vote_on_commits(
         &mut self,
         context: &mut Context,
+        server: Option<ServerId>,
         known: KnownHistory,
         batch: CommandBatch,
         responder: Responder,
@@ -76,7 +79,12 @@ impl Replica {
         for command in commands {
             let Command::Commit(record) = command else { return responder(ResponseBody::Votes(Votes::Abstained)) };
             let RecordId { ownership, lsn } = RecordId::from(&record);
-            let is_admitted = has_room && quorum != Err(Votes::NoEnsemble) && machine.has_credit_for(&record);
+            let is_from_owner = match quorum {
+                Ok(_) => true,
+                Err(Votes::NoEnsemble) => false,
+                Err(_) => machine.find_owner(ownership) == server,
+            };
+            let is_admitted = has_room && is_from_owner && machine.has_credit_for(&record);
             let applied_state = find_unsealed_state(machine, ownership).filter(|_| is_admitted);
             records.extend(applied_state.filter(|state| lsn > state.lsn).map(|_| record));
             candidates.push(applied_state.map(|state| (ownership, state, lsn)));

@@ -41,7 +41,7 @@ fn closed_connection_removes_a_server_and_wakes_watchers_without_a_timeout() {
     assert!(map.servers.is_empty() && map == *cluster.get_map(leader));
 }
 
-fn read_watched_map(known_map: &ClusterMap, response: ResponseBody) -> ClusterMap {
+pub fn read_watched_map(known_map: &ClusterMap, response: ResponseBody) -> ClusterMap {
     match response {
         ResponseBody::Control(Ok(ControlReply::Map(map))) => ClusterMap::clone(&map),
         ResponseBody::Control(Ok(ControlReply::MapUpdates(updates))) => {

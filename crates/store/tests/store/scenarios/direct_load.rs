@@ -31,7 +31,7 @@ pub fn create_credit_command() -> Command {
 
 pub fn create_vote_request(ledger: &Ledger) -> RequestBody {
     let batch = CommandBatch::encode([&ledger.create_next_commit()]);
-    RequestBody::VoteOnCommits { shard: ShardId(0), known: KnownHistory::default(), batch }
+    RequestBody::VoteOnCommits { shard: ShardId(0), server: Some(SERVER), known: KnownHistory::default(), batch }
 }
 
 pub fn create_status_request() -> RequestBody {

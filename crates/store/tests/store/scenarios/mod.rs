@@ -15,3 +15,4 @@ mod old_disks;
 mod random_faults;
 mod replication;
 mod restarts_beside_absent_voter;
+mod restored_cluster;

@@ -1,0 +1,138 @@
+//! Carries a process's receipts through the bucket when it cannot present them to a shard itself.
+//!
+//! A shard that may have been restored holds all requests for a few seconds, so to every process it is *silent*, as is one
+//! that the process cannot reach. While a shard is silent, a process publishes what it knows of that shard, and presents
+//! to it what the others have published. A process that stops publishes what it knows of every shard.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use object_store::path::Path;
+use quirelog_format::{ClusterIdentity, ShardId};
+use quirelog_protocol::shard::{KnownHistory, Query, Receipt};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::History;
+use super::marker::BucketError;
+
+const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
+/// A stop must not wait long for a bucket that is down.
+const STOP_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The contents of an object that is written once. See docs/formats.md.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    identity: ClusterIdentity,
+    shards: Vec<(ShardId, KnownHistory)>,
+}
+
+pub type EvidenceObjects = BTreeMap<Path, Evidence>;
+
+impl History {
+    /// Uses the bucket only while a shard is silent.
+    pub async fn exchange_evidence(&self) {
+        let publish_evidence = async {
+            let mut published_shards = Vec::new();
+            loop {
+                let mut shards = self.collect_evidence(self.wait_for_silent_shards().await);
+                shards.retain(|entry| !published_shards.contains(entry));
+                if self.publish_evidence(shards.clone()).await.is_ok() {
+                    published_shards.retain(|(published, _)| shards.iter().all(|(shard, _)| shard != published));
+                    published_shards.extend(shards);
+                }
+                sleep(EXCHANGE_INTERVAL).await;
+            }
+        };
+        let read_evidence = async {
+            loop {
+                self.wait_for_silent_shards().await;
+                if let Err(error) = self.refresh_evidence().await {
+                    tracing::debug!(%error, "cannot read the receipts of the other processes");
+                }
+                sleep(EXCHANGE_INTERVAL).await;
+            }
+        };
+        futures::join!(publish_evidence, read_evidence);
+    }
+
+    /// Call it after the process's last acknowledgement.
+    pub async fn publish_final_evidence(&self) {
+        let publication = self.publish_evidence(self.collect_evidence(self.list_shards()));
+        if !matches!(timeout(STOP_TIMEOUT, publication).await, Ok(Ok(()))) {
+            tracing::warn!("cannot write this process's receipts to the bucket within {STOP_TIMEOUT:?}");
+        }
+    }
+
+    /// Sends each published receipt of `shard` to it once. It never returns.
+    pub(super) async fn present_evidence(&self, shard: ShardId) {
+        let (mut receiver, mut presented_histories) = (self.evidence.subscribe(), Vec::new());
+        loop {
+            for &(named_shard, known) in receiver.borrow_and_update().values().flat_map(|evidence| &evidence.shards) {
+                if named_shard == shard && !presented_histories.contains(&known) {
+                    presented_histories.push(known);
+                    // The shard acts on the query, and the next poll reports the result.
+                    drop(self.store.query(shard, Query::CheckHistory(known)));
+                }
+            }
+            receiver.changed().await.expect("self holds the sender");
+        }
+    }
+
+    /// Returns the objects whose receipts the shards include. The shards' next receipts imply those.
+    pub(super) async fn find_included_evidence(&self) -> Result<Vec<Path>, BucketError> {
+        self.refresh_evidence().await?;
+        let objects = self.evidence.borrow().clone();
+        let checks = objects.into_iter().map(async |(path, evidence)| {
+            let check_shard = |(shard, known)| self.store.query(shard, Query::CheckHistory(known));
+            try_join_all(evidence.shards.into_iter().map(check_shard)).await.ok().map(|_| path)
+        });
+        Ok(join_all(checks).await.into_iter().flatten().collect())
+    }
+
+    async fn wait_for_silent_shards(&self) -> Vec<ShardId> {
+        let mut receiver = self.silent_shards.subscribe();
+        let shards = receiver.wait_for(|shards| !shards.is_empty()).await.expect("self holds the sender");
+        shards.iter().copied().collect()
+    }
+
+    /// Leaves out the receipts from the marker.
+    fn collect_evidence(&self, shards: impl IntoIterator<Item = ShardId>) -> Vec<(ShardId, KnownHistory)> {
+        let get_own_history =
+            |shard| KnownHistory { recorded: Receipt::default(), ..self.store.get_known_history(shard) };
+        let histories = shards.into_iter().map(|shard| (shard, get_own_history(shard)));
+        histories.filter(|(_, known)| *known != KnownHistory::default()).collect()
+    }
+
+    async fn publish_evidence(&self, shards: Vec<(ShardId, KnownHistory)>) -> Result<(), BucketError> {
+        if shards.is_empty() {
+            return Ok(());
+        }
+        let evidence = Evidence { identity: self.get_verified_identity()?, shards };
+        self.bucket.write_evidence(&evidence).await
+    }
+
+    /// Reads the objects that are new since the last call. One that cannot be read is tried again in the next.
+    async fn refresh_evidence(&self) -> Result<(), BucketError> {
+        let identity = self.get_verified_identity()?;
+        let paths = self.bucket.list_evidence().await?;
+        self.evidence.send_modify(|objects| objects.retain(|path, _| paths.contains(path)));
+        let new_paths: Vec<_> = paths.into_iter().filter(|path| !self.evidence.borrow().contains_key(path)).collect();
+        let reads = new_paths.into_iter().map(async |path| match self.bucket.read_object::<Evidence>(&path).await {
+            Ok(Some(evidence)) if evidence.identity == identity => {
+                self.evidence.send_modify(|objects| drop(objects.insert(path, evidence)));
+            }
+            Ok(_) => {}
+            Err(error) => tracing::debug!(%error, "cannot read the receipts of another process"),
+        });
+        join_all(reads).await;
+        Ok(())
+    }
+
+    /// Fails unless the bucket is known to be the cluster's.
+    fn get_verified_identity(&self) -> Result<ClusterIdentity, BucketError> {
+        let identity = self.identity.get().copied().filter(|_| self.gate.check().is_ok());
+        identity.ok_or_else(|| BucketError::Unavailable("the marker has not been verified".to_owned()))
+    }
+}

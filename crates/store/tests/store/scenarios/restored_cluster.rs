@@ -1,0 +1,184 @@
+//! Every disk returns to a backup, and no witness shows it.
+
+use quirelog_format::{Checksum, ShardId, SlotId};
+use quirelog_protocol::control::{ClusterMap, ControlCommand, ControlRequest, ServerId, ServerInfo};
+use quirelog_protocol::envelope::{CommandBatch, RequestBody, ResponseBody};
+use quirelog_protocol::shard::{Command, KnownHistory, Query, Rejection, Reply, Votes, WriterId};
+use quirelog_store::memory::DiskImage;
+use quirelog_store::storage::GroupId;
+
+use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD, unwrap_reply, wrap_command};
+use super::control::read_watched_map;
+use super::direct_commits::{commit_directly, create_cluster, request_vote, wait_for_ensemble};
+use super::direct_load::*;
+
+const NODES: [u64; 3] = [1, 2, 3];
+/// Much longer than a request takes, and shorter than the hold.
+const REQUEST_TICKS: u64 = 50;
+
+fn back_up_disks(cluster: &mut Cluster) -> [DiskImage; 3] {
+    cluster.run_ticks(1);
+    NODES.map(|node| cluster.copy_disk(node))
+}
+
+fn restore_disks(cluster: &mut Cluster, backups: &[DiskImage; 3]) {
+    NODES.into_iter().for_each(|node| cluster.cut_power(node));
+    NODES.into_iter().zip(backups).for_each(|(node, backup)| cluster.restore_node(node, backup.clone()));
+    cluster.wait_until_settled();
+}
+
+/// Returns the evidence of a batch that no earlier backup has.
+fn extend_history(cluster: &mut Cluster) -> KnownHistory {
+    let command = Command::ExtendHistory { writer: WriterId::from_random(7), known: KnownHistory::default() };
+    let reply = unwrap_reply(cluster.call_leader(wrap_command(&command)));
+    let Reply::Receipt(acknowledged) = reply else { panic!("expected Receipt, got {reply:?}") };
+    KnownHistory { acknowledged, ..KnownHistory::default() }
+}
+
+fn is_answered_at_once(cluster: &mut Cluster, request: RequestBody) -> bool {
+    let leader = cluster.find_leader(SHARD).unwrap();
+    let response = cluster.send_request(leader, request);
+    cluster.run_ticks(REQUEST_TICKS);
+    matches!(response.poll_response(), Some(ResponseBody::Replies(_)))
+}
+
+#[test]
+fn process_without_evidence_gets_nothing_before_a_later_one_with_evidence() {
+    let (mut cluster, ledger, _) = create_cluster();
+    let backups = back_up_disks(&mut cluster);
+    let known = extend_history(&mut cluster);
+    restore_disks(&mut cluster, &backups);
+    // The hold starts with the first request.
+    cluster.run_ticks(2 * LONG_WAIT_TICKS);
+
+    let leader = cluster.find_leader(SHARD).unwrap();
+    let requests = [create_status_request(), cluster.create_commit_request()];
+    let responses = requests.map(|request| cluster.send_request(leader, request));
+    cluster.run_ticks(REQUEST_TICKS);
+    for node in NODES {
+        assert_eq!(request_vote(&mut cluster, node, create_vote_request(&ledger)), Some(false));
+        let (known, ownerships) = (KnownHistory::default(), vec![ledger.ownership]);
+        let votes = cluster.send_request(node, RequestBody::VoteOnEpochs { shard: ShardId(0), known, ownerships });
+        assert_eq!(votes.poll_response(), Some(ResponseBody::Votes(Votes::NoEnsemble)));
+    }
+    // Evidence from the bucket follows the sender's own.
+    let queries = vec![Query::CheckHistory(KnownHistory::default()), Query::CheckHistory(known)];
+    cluster.call_leader(RequestBody::Queries { shard: ShardId(0), queries });
+    cluster.run_ticks(1);
+    for response in responses {
+        assert_eq!(response.poll_response(), Some(ResponseBody::Replies(vec![Err(Rejection::RolledBack)])));
+    }
+}
+
+#[test]
+fn hold_outlasts_a_restart_of_the_processes_and_then_ends() {
+    let (mut cluster, mut ledger, _) = create_cluster();
+    let backups = back_up_disks(&mut cluster);
+    restore_disks(&mut cluster, &backups);
+    NODES.into_iter().for_each(|node| cluster.kill_node(node));
+    NODES.into_iter().for_each(|node| cluster.start_node(node));
+    cluster.wait_until_settled();
+    assert!(!is_answered_at_once(&mut cluster, create_status_request()));
+    cluster.assert_nothing_lost();
+    wait_for_ensemble(&mut cluster, &NODES);
+    unwrap_reply(cluster.call_leader(wrap_command(&create_credit_command())));
+    commit_directly(&mut cluster, &mut ledger, [1, 2]);
+}
+
+#[test]
+fn shard_does_not_hold_requests_while_one_replica_keeps_its_witness() {
+    for rebooted_count in 0..3 {
+        let mut cluster = Cluster::create(3);
+        let nodes = cluster.get_roles();
+        nodes.into_iter().for_each(|node| cluster.kill_node(node));
+        nodes[..rebooted_count].iter().for_each(|&node| cluster.cut_power(node));
+        nodes.into_iter().for_each(|node| cluster.start_node(node));
+        cluster.wait_until_settled();
+        assert!(is_answered_at_once(&mut cluster, create_status_request()), "{rebooted_count} nodes rebooted");
+    }
+}
+
+#[test]
+fn new_cluster_does_not_hold_requests() {
+    for node_count in [1, 3] {
+        assert!(Cluster::create(node_count).tick < LONG_WAIT_TICKS);
+    }
+}
+
+/// The former owner was unreachable during the hold.
+#[test]
+fn record_of_a_lost_epoch_does_not_displace_that_of_a_successor_with_the_same_epoch() {
+    let (mut cluster, ..) = create_cluster();
+    let backups = back_up_disks(&mut cluster);
+    restore_disks(&mut cluster, &backups);
+    cluster.assert_nothing_lost();
+    wait_for_ensemble(&mut cluster, &NODES);
+    unwrap_reply(cluster.call_leader(wrap_command(&create_credit_command())));
+    let mut ledger = continue_ledger(unwrap_reply(cluster.call_leader(wrap_command(&create_open_command()))));
+    cluster.run_ticks(1);
+
+    let Command::Commit(mut lost_record) = ledger.create_next_commit() else { unreachable!() };
+    lost_record.state.checksum = Checksum(999);
+    let mut known = extend_history(&mut cluster);
+    known.acknowledged.sequence += 1;
+    let (server, batch) = (Some(ServerId(SERVER.0 + 1)), CommandBatch::encode([&Command::Commit(lost_record)]));
+    for node in NODES {
+        let request = RequestBody::VoteOnCommits { shard: ShardId(0), server, known, batch: batch.clone() };
+        assert_eq!(request_vote(&mut cluster, node, request), Some(false));
+    }
+    let acknowledged_commit = ledger.create_next_commit();
+    commit_directly(&mut cluster, &mut ledger, [1, 2]);
+    let queries = vec![ledger.create_load_query()];
+    let reply = unwrap_reply(cluster.call_leader(RequestBody::Queries { shard: ShardId(0), queries }));
+    let Reply::Image(image) = reply else { panic!("expected Image, got {reply:?}") };
+    assert_eq!(image.tail.last().map(|record| Command::Commit(record.clone())), Some(acknowledged_commit));
+}
+
+fn add_server(cluster: &mut Cluster, server: u64) {
+    let info = ServerInfo { name: format!("server-{server}"), url: String::new(), is_draining: false };
+    cluster.change_cluster(ControlCommand::AddServer { server: ServerId(server), info });
+}
+
+fn get_current_map(cluster: &mut Cluster) -> ClusterMap {
+    let leader = cluster.find_leader(GroupId::CONTROL).unwrap();
+    ClusterMap::clone(&cluster.get_map(leader))
+}
+
+/// A shard refuses an assignment whose version is below one that it has seen.
+#[track_caller]
+fn assert_watcher_replaces_map(cluster: &mut Cluster, lost_map: &ClusterMap) {
+    let watch = RequestBody::Control(ControlRequest::WatchMap { known_version: lost_map.version });
+    let map = read_watched_map(lost_map, cluster.call_leader(watch));
+    assert!(map == get_current_map(cluster), "the watcher of version {} has another map", lost_map.version);
+    assert!(map.slots.iter().all(|slot| slot.server.is_none() || slot.version > lost_map.version));
+}
+
+#[test]
+fn watcher_of_a_lost_map_gets_the_current_one_however_many_changes_followed_the_restore() {
+    for change_count in 0..4 {
+        let mut cluster = Cluster::create(3);
+        add_server(&mut cluster, 1);
+        let backups = back_up_disks(&mut cluster);
+        (2..4).for_each(|server| add_server(&mut cluster, server));
+        let lost_map = get_current_map(&mut cluster);
+        restore_disks(&mut cluster, &backups);
+        for slot in (0..change_count).map(SlotId) {
+            cluster.change_cluster(ControlCommand::MoveSlot { slot, server_name: "server-1".to_owned() });
+        }
+        cluster.run_ticks(REQUEST_TICKS);
+        assert_watcher_replaces_map(&mut cluster, &lost_map);
+    }
+}
+
+#[test]
+fn watcher_of_a_lost_map_gets_the_current_one_after_each_restore_of_the_same_backup() {
+    let mut cluster = Cluster::create(3);
+    let backups = back_up_disks(&mut cluster);
+    for server in 1..6 {
+        add_server(&mut cluster, server);
+        let lost_map = get_current_map(&mut cluster);
+        restore_disks(&mut cluster, &backups);
+        cluster.run_ticks(REQUEST_TICKS);
+        assert_watcher_replaces_map(&mut cluster, &lost_map);
+    }
+}
