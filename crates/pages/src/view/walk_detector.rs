@@ -64,8 +64,11 @@ impl WalkPlan {
 }
 
 impl WalkDetector {
+    /// A page that was read before starts no walk, and random lookups read their interior pages again and again.
     pub fn observe_page(&mut self, page: &Page) {
-        self.read_pages.insert(page.number().0);
+        if !self.read_pages.insert(page.number().0) {
+            return;
+        }
         let children: Vec<_> = list_children(page).collect();
         if !children.is_empty() {
             let position = self.find_position(page.number()).filter(|found| found.iterate_path().count() < MAX_DEPTH);
