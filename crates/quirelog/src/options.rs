@@ -72,7 +72,7 @@ pub struct ServeOptions {
     #[arg(long, env = "QUIRELOG_MAX_IDLE_CONNECTIONS", value_name = "COUNT", default_value = "256")]
     pub max_idle_connections: usize,
     /// Memory for the parsed schemas and prepared statements of sessions that cannot share them
-    #[arg(long, env = "QUIRELOG_SCHEMA_CACHE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "192MiB")]
+    #[arg(long, env = "QUIRELOG_SCHEMA_CACHE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "768MiB")]
     pub schema_cache: u64,
 
     /// Largest request body, other than an import

@@ -15,7 +15,7 @@ use crate::ffi::{Handle, mark_non_utf8_schema};
 use crate::memory_budget::{MemoryBudget, get_exceeded_memory_limit};
 use crate::sandbox::count_reserved_objects;
 use crate::schema::SchemaFingerprint;
-use crate::transaction::{execute_cached, roll_back_if_open};
+use crate::transaction::{execute_cached, reset_changes, roll_back_if_open};
 use crate::{Error, Limits, PoolOptions, Transaction};
 
 /// With these two, an idle connection holds little memory whatever it last ran.
@@ -59,22 +59,9 @@ pub(crate) struct Request<'a> {
     pub schema: SchemaFingerprint,
 }
 
-impl Request<'_> {
-    pub fn get_connection_key(&self) -> ConnectionKey {
-        ConnectionKey { schema: self.schema, is_read_only: self.access == Access::Read }
-    }
-}
-
-/// What a connection and a transaction must have in common.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct ConnectionKey {
-    schema: SchemaFingerprint,
-    is_read_only: bool,
-}
-
 pub(crate) struct PooledConnection {
     handle: Handle,
-    pub key: ConnectionKey,
+    pub schema: SchemaFingerprint,
     reserved_object_count: i64,
     /// Virtual tables cache table contents in the connection, which the fingerprint does not cover. Such a connection
     /// serves only `state`.
@@ -94,12 +81,11 @@ impl PooledConnection {
         let context = Context::new(options);
         context.attach_source(request.source.clone(), request.limits);
         let mut handle = Handle::open(context)?;
-        let key = request.get_connection_key();
-        let result = configure_connection(&mut handle, key.is_read_only);
+        let result = configure_connection(&mut handle);
         let (reserved_object_count, is_bound_to_state) = handle.context().resolve_result(result)?;
         Ok(Self {
             handle,
-            key,
+            schema: request.schema,
             reserved_object_count,
             is_bound_to_state,
             state: request.state,
@@ -110,7 +96,7 @@ impl PooledConnection {
     }
 
     pub fn can_serve(&self, request: &Request) -> bool {
-        self.key == request.get_connection_key() && (!self.is_bound_to_state || self.state == request.state)
+        self.schema == request.schema && (!self.is_bound_to_state || self.state == request.state)
     }
 
     /// The id of the only database that the connection can serve, if it is bound to a state.
@@ -183,6 +169,12 @@ impl PooledConnection {
         if context.limits.get().allows_long_patterns {
             context.resolve_result(handle.replace_pattern_functions()).map_err(Failure::widen)?;
         }
+        context.is_read_only.set(false);
+        if access == Access::Read {
+            context.may_commit.set(true);
+            context.resolve_result(reset_changes(handle)).map_err(Failure::widen)?;
+            context.is_read_only.set(true);
+        }
         if access != Access::Autocommit {
             context.resolve_result(execute_cached(handle, "BEGIN")).map_err(Failure::widen)?;
         }
@@ -219,14 +211,13 @@ impl PooledConnection {
 }
 
 /// Returns the number of objects with a reserved name, and whether the connection is bound to its state.
-fn configure_connection(handle: &mut Handle, is_read_only: bool) -> rusqlite::Result<(i64, bool)> {
+fn configure_connection(handle: &mut Handle) -> rusqlite::Result<(i64, bool)> {
     let page_size = handle.context().borrow_overlay().page_size;
     let cache_page_count = handle.context().options.cache_size_bytes / u64::from(page_size);
     // Clones and exports copy free pages, so `secure_delete` keeps deleted rows and dropped tables out of them.
     handle.engine().execute_batch(&format!(
         "PRAGMA page_size = {page_size}; PRAGMA cache_size = {cache_page_count}; PRAGMA synchronous = OFF;
-         PRAGMA temp_store = FILE; PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON;
-         PRAGMA query_only = {is_read_only};"
+         PRAGMA temp_store = FILE; PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON;"
     ))?;
     let sql = "SELECT count(*) FILTER (WHERE lower(type) = 'table' AND rootpage < 2), \
         coalesce(group_concat(sql), '') FROM sqlite_schema";

@@ -24,6 +24,8 @@ pub(crate) struct Context {
     pub options: Arc<PoolOptions>,
     pub sandbox: Sandbox,
     pub limits: Cell<Limits>,
+    /// Set while a query runs. `PRAGMA query_only` would expire every statement, so the VFS refuses the write lock instead.
+    pub is_read_only: Cell<bool>,
     /// Set only while the engine commits. The commit hook turns any other commit into a rollback.
     pub may_commit: Cell<bool>,
     /// The whole transaction was rolled back, as the rollback hook reports, or must be.
@@ -35,6 +37,8 @@ pub(crate) struct Context {
     pub fixed_time_ms: Cell<Option<u64>>,
     /// A panic of the page source, which must not unwind through SQLite.
     pub source_panic: Cell<Option<Box<dyn Any + Send>>>,
+    /// The file that `VACUUM INTO` writes, while it runs.
+    pub vacuum_output: RefCell<Option<Overlay>>,
     source: RefCell<Option<Arc<dyn PageSource>>>,
     overlay: RefCell<Overlay>,
     failure: RefCell<Option<Failure>>,
@@ -47,12 +51,14 @@ impl Context {
             options,
             sandbox: Sandbox::default(),
             limits: Cell::default(),
+            is_read_only: Cell::new(false),
             may_commit: Cell::new(false),
             is_rolled_back: Cell::new(false),
             is_interruptible: Cell::new(false),
             total_changes_at_start: Cell::new(0),
             fixed_time_ms: Cell::new(None),
             source_panic: Cell::new(None),
+            vacuum_output: RefCell::new(None),
             source: RefCell::new(None),
             overlay: RefCell::default(),
             failure: RefCell::new(None),

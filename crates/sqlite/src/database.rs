@@ -56,11 +56,9 @@ impl Database {
 
     /// Rebuilds the database without free pages. Needs a blocking source.
     pub fn vacuum(&self, source: Arc<dyn PageSource>, limits: &Limits) -> Result<Option<WriteSet>, Error<Infallible>> {
-        self.run_transaction(source, limits, Access::Autocommit, |transaction| {
-            transaction.engine().execute_batch("VACUUM")
-        })
-        .map(|((), write_set)| write_set)
-        .map_err(|error| error.replace_body(Error::Sqlite))
+        self.run_transaction(source, limits, Access::Autocommit, |transaction| transaction.vacuum())
+            .map(|((), write_set)| write_set)
+            .map_err(|error| error.replace_body(Error::Sqlite))
     }
 
     fn run_transaction<T, E>(

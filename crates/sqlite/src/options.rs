@@ -26,7 +26,7 @@ impl Default for PoolOptions {
     fn default() -> Self {
         Self {
             max_idle_connections: 256,
-            schema_cache_bytes: 192 * MIB,
+            schema_cache_bytes: 768 * MIB,
             page_size: 4096,
             cache_size_bytes: 4 * MIB,
             spill_threshold_bytes: MIB,

@@ -62,6 +62,16 @@ impl Overlay {
         self.discard_writes();
     }
 
+    /// An empty file with the same page size.
+    pub fn create_empty(&self) -> Self {
+        Self { page_size: self.page_size, ..Self::default() }
+    }
+
+    /// Replaces the whole file by `other`, which came from `create_empty`.
+    pub fn replace_contents(&mut self, other: Self) {
+        *self = Self { base: self.base, ..other };
+    }
+
     pub fn discard_writes(&mut self) {
         self.page_count = self.base.page_count;
         self.surviving_page_count = self.base.page_count;

@@ -9,9 +9,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 
-use crate::connection::{ConnectionKey, PooledConnection, Request};
+use crate::connection::{PooledConnection, Request};
 use crate::error::Failure;
 use crate::sandbox::initialize_sandbox;
+use crate::schema::SchemaFingerprint;
 use crate::schema_cache::SchemaCache;
 use crate::{Database, PoolOptions, initialize_sqlite};
 
@@ -34,20 +35,21 @@ struct Shared {
 /// Least recently used first. Aligned so that no two shards share a cache line.
 #[derive(Default)]
 #[repr(align(128))]
-struct Shard(Mutex<Vec<(ConnectionKey, Box<PooledConnection>)>>);
+struct Shard(Mutex<Vec<(SchemaFingerprint, Box<PooledConnection>)>>);
 
 impl Shard {
     fn take_connection(&self, request: &Request) -> Option<Box<PooledConnection>> {
-        let (mut connections, requested_key) = (self.0.lock(), request.get_connection_key());
-        let index =
-            connections.iter().rposition(|(key, connection)| *key == requested_key && connection.can_serve(request))?;
+        let mut connections = self.0.lock();
+        let index = connections
+            .iter()
+            .rposition(|(schema, connection)| *schema == request.schema && connection.can_serve(request))?;
         Some(connections.remove(index).1)
     }
 
     /// Returns the connection that no longer fits.
     fn push_connection(&self, connection: Box<PooledConnection>, capacity: usize) -> Option<Box<PooledConnection>> {
         let mut connections = self.0.lock();
-        connections.push((connection.key, connection));
+        connections.push((connection.schema, connection));
         (connections.len() > capacity).then(|| connections.remove(0).1)
     }
 }

@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::connection::{ConnectionKey, PooledConnection, Request};
+use crate::connection::{PooledConnection, Request};
+use crate::schema::SchemaFingerprint;
 
-/// Tells apart the connections that have one key.
+/// Tells apart the connections that have one schema.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Slot {
     Shared {
@@ -27,15 +28,15 @@ struct Entry {
 
 #[derive(Default)]
 pub(crate) struct SchemaCache {
-    entries: BTreeMap<(ConnectionKey, Slot), Entry>,
-    keys_by_sequence: BTreeMap<u64, (ConnectionKey, Slot)>,
+    entries: BTreeMap<(SchemaFingerprint, Slot), Entry>,
+    keys_by_sequence: BTreeMap<u64, (SchemaFingerprint, Slot)>,
     next_sequence: u64,
     pub size_bytes: u64,
 }
 
 impl SchemaCache {
     pub fn take_connection(&mut self, request: &Request) -> Option<Box<PooledConnection>> {
-        let key = request.get_connection_key();
+        let key = request.schema;
         let shared_range = (key, Slot::Shared { sequence: 0 })..=(key, Slot::Shared { sequence: u64::MAX });
         let find_bound = || self.entries.get_key_value(&(key, Slot::Bound { database_id: request.state.database_id }));
         let (&entry_key, entry) = self.entries.range(shared_range).next_back().or_else(find_bound)?;
@@ -54,7 +55,7 @@ impl SchemaCache {
         let slot = connection
             .get_bound_database()
             .map_or(Slot::Shared { sequence }, |database_id| Slot::Bound { database_id });
-        let key = (connection.key, slot);
+        let key = (connection.schema, slot);
         let mut evicted = Vec::from_iter(self.remove_entry(key).map(|connection| *connection));
         self.entries.insert(key, Entry { connection, size_bytes, sequence });
         self.keys_by_sequence.insert(sequence, key);
@@ -67,7 +68,7 @@ impl SchemaCache {
         evicted
     }
 
-    fn remove_entry(&mut self, key: (ConnectionKey, Slot)) -> Option<Box<PooledConnection>> {
+    fn remove_entry(&mut self, key: (SchemaFingerprint, Slot)) -> Option<Box<PooledConnection>> {
         let entry = self.entries.remove(&key)?;
         self.keys_by_sequence.remove(&entry.sequence);
         self.size_bytes -= entry.size_bytes;

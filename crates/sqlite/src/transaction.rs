@@ -18,6 +18,15 @@ impl<'a> Transaction<'a> {
         Self { handle, reserved_object_count }
     }
 
+    /// Must run in autocommit mode. A plain `VACUUM` would copy its output back page by page, through a rollback journal.
+    pub(crate) fn vacuum(&self) -> rusqlite::Result<()> {
+        let context = self.handle.context();
+        context.vacuum_output.replace(Some(context.borrow_overlay().create_empty()));
+        let result = self.engine().execute_batch("VACUUM INTO 'vacuum-output'");
+        let output = context.vacuum_output.take().expect("only this function takes the output");
+        result.map(|()| context.borrow_overlay().replace_contents(output))
+    }
+
     /// The same transaction with a shorter lifetime, for a wrapper that holds one by value.
     pub fn reborrow(&mut self) -> Transaction<'_> {
         Transaction { ..*self }
@@ -105,9 +114,7 @@ impl<'a> Transaction<'a> {
             true => count_reserved_objects(handle.engine(), "main")?,
             false => self.reserved_object_count,
         };
-        if handle.engine().changes() != 0 {
-            execute_cached(handle, RESET_CHANGES_SQL)?;
-        }
+        reset_changes(handle)?;
         handle.reset_last_insert_rowid();
         context.total_changes_at_start.set(handle.engine().total_changes());
         handle.set_max_value_size(context.limits.get().max_value_size_bytes);
@@ -133,6 +140,10 @@ impl<'a> Transaction<'a> {
         unchecked_changes: Option<UncheckedChanges>,
     ) -> rusqlite::Result<()> {
         self.check_alive()?;
+        // SQLite takes no lock on the TEMP database, so the VFS cannot refuse that write.
+        if self.handle.context().is_read_only.get() && self.handle.has_written() {
+            return Err(create_sql_error(ffi::SQLITE_READONLY, "attempt to write a readonly database"));
+        }
         if let Some(changes) = unchecked_changes.filter(|_| self.handle.has_written()) {
             self.check_unchecked_changes(changes)?;
         }
@@ -189,6 +200,11 @@ impl<'a> Transaction<'a> {
             copy
         })
     }
+}
+
+/// Makes `changes()` 0. That takes the write lock.
+pub(crate) fn reset_changes(handle: &Handle) -> rusqlite::Result<()> {
+    if handle.engine().changes() == 0 { Ok(()) } else { execute_cached(handle, RESET_CHANGES_SQL) }
 }
 
 pub(crate) fn execute_cached(handle: &Handle, sql: &str) -> rusqlite::Result<()> {

@@ -1,7 +1,8 @@
-//! The VFS of one connection. The main database is the context's overlay; every other file (rollback journal,
-//! statement journal, sorter, TEMP database) is an anonymous `TemporaryFile`. No path is ever opened.
+//! The VFS of one connection. The main database and the output of a vacuum are overlays of the context; every other file
+//! (rollback journal, statement journal, sorter, TEMP database) is an anonymous `TemporaryFile`. No path is ever opened.
 //!
-//! A transaction has its state to itself and nothing outlives it, so locks and syncs are no-ops.
+//! A transaction has its state to itself and nothing outlives it, so syncs are no-ops, and locks only keep queries from
+//! writing.
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::time::SystemTime;
@@ -12,6 +13,7 @@ use rusqlite::ffi::{self, sqlite3_file, sqlite3_vfs};
 use super::check_result_code;
 use crate::context::Context;
 use crate::error::Failure;
+use crate::overlay::Overlay;
 use crate::temporary_file::TemporaryFile;
 
 /// The Unix epoch on SQLite's time scale: Julian day 2440587.5, in milliseconds.
@@ -72,8 +74,18 @@ impl Drop for Vfs {
 struct OpenFile {
     base: sqlite3_file,
     context: *const Context,
-    /// `None` for the main database.
-    temporary: Option<TemporaryFile>,
+    kind: FileKind,
+}
+
+enum FileKind {
+    Main,
+    VacuumOutput,
+    Temporary(TemporaryFile),
+}
+
+enum FileContents<'a> {
+    Database(&'a mut Overlay),
+    Temporary(&'a mut TemporaryFile),
 }
 
 static IO_METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
@@ -84,7 +96,7 @@ static IO_METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
     xTruncate: Some(truncate_file),
     xSync: Some(ignore_request),
     xFileSize: Some(get_file_size),
-    xLock: Some(ignore_request),
+    xLock: Some(lock_file),
     xUnlock: Some(ignore_request),
     xCheckReservedLock: Some(check_reserved_lock),
     xFileControl: Some(control_file),
@@ -105,11 +117,17 @@ unsafe extern "C" fn open_file(
     flags: c_int,
     output_flags: *mut c_int,
 ) -> c_int {
-    let temporary = (flags & ffi::SQLITE_OPEN_MAIN_DB == 0).then(TemporaryFile::default);
+    // SAFETY: `pAppData` is the context, which outlives the connection.
+    let context = unsafe { &*(*vfs).pAppData.cast::<Context>() };
+    let kind = match flags & ffi::SQLITE_OPEN_MAIN_DB {
+        0 => FileKind::Temporary(TemporaryFile::default()),
+        _ if context.vacuum_output.borrow().is_some() => FileKind::VacuumOutput,
+        _ => FileKind::Main,
+    };
     // SAFETY: `file` points to `szOsFile` writable bytes with 8-byte alignment, and `output_flags` is null or valid.
     unsafe {
         let base = sqlite3_file { pMethods: &raw const IO_METHODS };
-        file.cast::<OpenFile>().write(OpenFile { base, context: (*vfs).pAppData.cast(), temporary });
+        file.cast::<OpenFile>().write(OpenFile { base, context, kind });
         if !output_flags.is_null() {
             *output_flags = flags;
         }
@@ -146,7 +164,7 @@ unsafe extern "C" fn get_current_time(vfs: *mut sqlite3_vfs, julian_ms: *mut i64
 
 unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
     // SAFETY: `open_file` initialized `file`, and SQLite closes it once.
-    drop(unsafe { (*file.cast::<OpenFile>()).temporary.take() });
+    unsafe { (*file.cast::<OpenFile>()).kind = FileKind::Main };
     ffi::SQLITE_OK
 }
 
@@ -156,14 +174,22 @@ unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
 /// `file` must be open, and used by no other thread.
 unsafe fn run_file_operation(
     file: *mut sqlite3_file,
-    operation: impl FnOnce(&Context, Option<&mut TemporaryFile>) -> Result<c_int, Failure>,
+    operation: impl FnOnce(&Context, FileContents<'_>) -> Result<c_int, Failure>,
 ) -> c_int {
     // SAFETY: `open_file` initialized `file`, and the context outlives the connection.
-    let (context, temporary) = unsafe {
+    let (context, kind) = unsafe {
         let file = &mut *file.cast::<OpenFile>();
-        (&*file.context, file.temporary.as_mut())
+        (&*file.context, &mut file.kind)
     };
-    operation(context, temporary).unwrap_or_else(|failure| {
+    let result = match kind {
+        FileKind::Main => operation(context, FileContents::Database(&mut context.borrow_overlay())),
+        FileKind::Temporary(file) => operation(context, FileContents::Temporary(file)),
+        FileKind::VacuumOutput => match context.vacuum_output.borrow_mut().as_mut() {
+            Some(output) => operation(context, FileContents::Database(output)),
+            None => Err(Failure::Io(std::io::Error::other("the output of a vacuum was used after its end"))),
+        },
+    };
+    result.unwrap_or_else(|failure| {
         context.record_failure(failure);
         ffi::SQLITE_IOERR
     })
@@ -173,10 +199,10 @@ unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, siz
     // SAFETY: `file` is open. `buffer` has room for `size` bytes, and is written before it is read.
     unsafe {
         let buffer = slice::from_raw_parts_mut(buffer.cast::<u8>(), size as usize);
-        run_file_operation(file, |context, temporary| {
-            let read_size = match temporary {
-                Some(temporary) => temporary.read(buffer, offset as u64)?,
-                None => context.borrow_overlay().read(context, buffer, offset as u64)?,
+        run_file_operation(file, |context, contents| {
+            let read_size = match contents {
+                FileContents::Temporary(temporary) => temporary.read(buffer, offset as u64)?,
+                FileContents::Database(overlay) => overlay.read(context, buffer, offset as u64)?,
             };
             buffer[read_size..].fill(0);
             Ok(if read_size == buffer.len() { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ })
@@ -188,10 +214,10 @@ unsafe extern "C" fn write_file(file: *mut sqlite3_file, buffer: *const c_void, 
     // SAFETY: `file` is open, and `buffer` holds `size` bytes.
     unsafe {
         let bytes = slice::from_raw_parts(buffer.cast::<u8>(), size as usize);
-        run_file_operation(file, |context, temporary| {
-            match temporary {
-                Some(temporary) => temporary.write(context, bytes, offset as u64)?,
-                None => context.borrow_overlay().write(context, bytes, offset as u64)?,
+        run_file_operation(file, |context, contents| {
+            match contents {
+                FileContents::Temporary(temporary) => temporary.write(context, bytes, offset as u64)?,
+                FileContents::Database(overlay) => overlay.write(context, bytes, offset as u64)?,
             }
             Ok(ffi::SQLITE_OK)
         })
@@ -201,10 +227,10 @@ unsafe extern "C" fn write_file(file: *mut sqlite3_file, buffer: *const c_void, 
 unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, size_bytes: i64) -> c_int {
     // SAFETY: `file` is open.
     unsafe {
-        run_file_operation(file, |context, temporary| {
-            match temporary {
-                Some(temporary) => temporary.truncate(size_bytes as u64)?,
-                None => context.borrow_overlay().truncate(size_bytes as u64)?,
+        run_file_operation(file, |_, contents| {
+            match contents {
+                FileContents::Temporary(temporary) => temporary.truncate(size_bytes as u64)?,
+                FileContents::Database(overlay) => overlay.truncate(size_bytes as u64)?,
             }
             Ok(ffi::SQLITE_OK)
         })
@@ -214,14 +240,20 @@ unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, size_bytes: i64) -> 
 unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size_bytes: *mut i64) -> c_int {
     // SAFETY: `file` is open, and SQLite passes a valid output pointer.
     unsafe {
-        run_file_operation(file, |context, temporary| {
-            *size_bytes = match temporary {
-                Some(temporary) => temporary.size_bytes(),
-                None => context.borrow_overlay().size_bytes(),
+        run_file_operation(file, |_, contents| {
+            *size_bytes = match contents {
+                FileContents::Temporary(temporary) => temporary.size_bytes(),
+                FileContents::Database(overlay) => overlay.size_bytes(),
             } as i64;
             Ok(ffi::SQLITE_OK)
         })
     }
+}
+
+unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
+    // SAFETY: `open_file` initialized `file`, and the context outlives the connection.
+    let is_read_only = unsafe { &*(*file.cast::<OpenFile>()).context }.is_read_only.get();
+    if is_read_only && level > ffi::SQLITE_LOCK_SHARED { ffi::SQLITE_READONLY } else { ffi::SQLITE_OK }
 }
 
 extern "C" fn ignore_request(_: *mut sqlite3_file, _: c_int) -> c_int {

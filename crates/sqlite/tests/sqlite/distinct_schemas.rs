@@ -24,7 +24,7 @@ fn create_small_pool(schema_cache_bytes: u64) -> ConnectionPool {
 }
 
 #[test]
-fn analyzed_databases_keep_their_connections_across_writes_and_queries() {
+fn analyzed_databases_keep_one_connection_across_writes_and_queries() {
     let pool = create_small_pool(PoolOptions::default().schema_cache_bytes);
     let mut databases: Vec<_> = (0..300).map(|index| create_migrated_database(&pool, index)).collect();
     databases.iter_mut().for_each(|database| database.execute("ANALYZE").unwrap());
@@ -35,7 +35,7 @@ fn analyzed_databases_keep_their_connections_across_writes_and_queries() {
             assert_eq!(database.query::<i64>("SELECT sum(a) FROM t"), round * value);
         }
     }
-    assert_eq!(pool.opened_connection_count(), initial_count + 2 * databases.len());
+    assert_eq!(pool.opened_connection_count(), initial_count + databases.len());
 }
 
 #[test]
@@ -74,7 +74,10 @@ fn database_with_a_virtual_table_leaves_no_stale_connections_in_the_schema_cache
     let mut database = TestDatabase::create(&pool, "CREATE VIRTUAL TABLE note USING fts5 (body)");
     let sizes_bytes: Vec<_> = (1..=40)
         .map(|row_count| {
-            database.execute("INSERT INTO note VALUES ('paid')").unwrap();
+            // The write goes through another pool, so the connection of the previous query stays at its state.
+            let mut writer = TestDatabase::open(&create_pool(), database.snapshot.clone());
+            writer.execute("INSERT INTO note VALUES ('paid')").unwrap();
+            database.snapshot = writer.snapshot;
             assert_eq!(database.query::<i64>("SELECT count(*) FROM note ('paid')"), row_count);
             pool.get_schema_cache_bytes()
         })

@@ -113,6 +113,22 @@ fn read_transaction_refuses_writes() {
     {
         expect_sql_error(database.read(|db| db.execute_batch(sql)), "readonly");
     }
+    expect_sql_error(database.read(|db| db.execute_batch("PRAGMA temp.user_version = 3")), "readonly");
+}
+
+#[test]
+fn read_transaction_on_the_connection_of_a_write_refuses_its_cached_statement() {
+    let pool = create_pool();
+    let mut database = TestDatabase::create(&pool, "CREATE TABLE t (a)");
+    let insert_row = |db: &rusqlite::Connection| db.prepare_cached("INSERT INTO t VALUES (1)")?.execute([]);
+    let initial_count = pool.opened_connection_count();
+    for row_count in 1..=3 {
+        database.write(|transaction| transaction.user(insert_row)).unwrap();
+        assert_eq!(database.query::<i64>("SELECT changes() + total_changes() + last_insert_rowid()"), 0);
+        expect_sql_error(database.read(insert_row), "readonly");
+        assert_eq!(database.query::<i64>("SELECT count(*) FROM t"), row_count);
+    }
+    assert_eq!(pool.opened_connection_count(), initial_count + 1);
 }
 
 #[test]
