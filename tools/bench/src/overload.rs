@@ -150,15 +150,19 @@ pub async fn run_overload(options: OverloadOptions) -> anyhow::Result<()> {
 
     run.measure_capacity(run.options.warm_up).await?;
     let mut lines = Vec::new();
+    let mut record_line = |line: String| {
+        eprintln!("{line}");
+        lines.push(line);
+    };
     for &load in &run.options.loads {
-        lines.push(run.measure_load(load).await?);
+        record_line(run.measure_load(load).await?);
     }
     let abuse_runtime = AbuseRuntime::start()?;
     for &abuse in &run.options.abuses {
         if matches!(abuse, Abuse::ColdReports | Abuse::Scans) {
             run.long_work.create_cold_ledgers(&cluster).await.context("cannot create the cold ledgers")?;
         }
-        lines.push(run.measure_abuse(abuse, &abuse_runtime).await?);
+        record_line(run.measure_abuse(abuse, &abuse_runtime).await?);
     }
     lines.extend(run.error_counts.lock().iter().map(|(message, count)| format!("{count} x {message}")));
     run.check_ledgers().await.context("the figures are void")?;

@@ -1,5 +1,6 @@
 //! The abuses that hold a serving process's threads: long SQL functions, stuck workflow code and cold reports. And snapshots.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -36,12 +37,18 @@ pub struct LongWork {
     client: Client,
     /// Random, so that runs on the same cluster use different sessions.
     run_id: Uuid,
+    /// Each abuse has its own cold ledgers, because reading them makes them warm.
+    cold_ledger_set_index: AtomicUsize,
 }
 
 impl LongWork {
     pub fn new(cluster: &BenchCluster) -> anyhow::Result<Self> {
         let options = ClientOptions { retry_timeout: Duration::ZERO, ..cluster.client_options.clone() };
-        Ok(Self { client: Client::with_options(&cluster.urls, options)?, run_id: Uuid::new_v4() })
+        Ok(Self {
+            client: Client::with_options(&cluster.urls, options)?,
+            run_id: Uuid::new_v4(),
+            cold_ledger_set_index: 0.into(),
+        })
     }
 
     /// Returns whether the answer was right.
@@ -56,9 +63,10 @@ impl LongWork {
         Ok(session.wait_for_workflow("stuck", WORKFLOW_TIMEOUT).await?.status == "completed")
     }
 
-    /// Creates the ledgers of `run_cold_report`, and gives bulk storage its usual latency.
+    /// Creates the ledgers of `run_cold_report` and `run_scan`, and gives bulk storage its usual latency.
     pub async fn create_cold_ledgers(&self, cluster: &BenchCluster) -> anyhow::Result<()> {
         let (nodes, _) = cluster.local.as_ref().context("cold-reports and scans cannot be used with --urls")?;
+        self.cold_ledger_set_index.fetch_add(1, Relaxed);
         let source = self.create_session();
         source.transact(&COLD_LEDGER_STATEMENTS.map(Statement::new)).await?;
         source.run_maintenance("promote").await?;
@@ -96,6 +104,6 @@ impl LongWork {
     }
 
     fn get_cold_ledger(&self, index: i64) -> Session {
-        self.client.session(format!("cold-{}-{index}", self.run_id))
+        self.client.session(format!("cold-{}-{}-{index}", self.run_id, self.cold_ledger_set_index.load(Relaxed)))
     }
 }
