@@ -1,5 +1,5 @@
-//! Draws the faults of one seed. They overlap freely, and all but long pauses end with the fault phase. Two lost disks
-//! can hold the only copies of a commit, so only one store node loses synced data, unless the suite allows a refusal.
+//! Draws the faults of one seed. They overlap freely, and all but long pauses and absences end with the fault phase. Two
+//! lost disks can hold the only copies of a commit, so only one store node loses synced data, unless the suite allows a refusal.
 
 use std::collections::VecDeque;
 
@@ -84,7 +84,13 @@ pub fn generate_faults(scenario: &Scenario) -> VecDeque<PlannedFault> {
             faults.retain(|planned| {
                 !planned.fault.changes_disk_or_witness() && !matches!(planned.fault, Fault::Crash(Host::Server(_)))
             });
-            faults.extend(generate_restore(scenario));
+            let (restore_ms, restore_faults) = generate_restore(scenario);
+            faults.extend(restore_faults);
+            if scenario.world.draw_chance(50) {
+                // Evidence is lost if its only holder can reach neither a store node nor the bucket in time.
+                faults.retain(|planned| !matches!(planned.fault, Fault::Bulk(_) | Fault::Pause(Host::Server(_))));
+                faults.extend(generate_server_absences(scenario, restore_ms));
+            }
         }
     }
     faults.retain(|planned| planned.start_ms < FAULT_PHASE_MS);
@@ -138,7 +144,8 @@ fn generate_disk_losses(scenario: &Scenario) -> Vec<PlannedFault> {
     faults
 }
 
-fn generate_restore(scenario: &Scenario) -> Vec<PlannedFault> {
+/// Also returns the time of the restore.
+fn generate_restore(scenario: &Scenario) -> (u64, Vec<PlannedFault>) {
     let world = &scenario.world;
     let backup_ms = world.draw_number(500..2_500);
     let restore_ms = backup_ms + world.draw_number(500..2_000);
@@ -146,7 +153,22 @@ fn generate_restore(scenario: &Scenario) -> Vec<PlannedFault> {
         let restore = plan_fault(Fault::MachineRestore(store), restore_ms, world.draw_number(1..400));
         [plan_fault(Fault::DiskBackup(store), backup_ms, 0), restore]
     };
-    scenario.list_stores().into_iter().flat_map(plan_store).collect()
+    (restore_ms, scenario.list_stores().into_iter().flat_map(plan_store).collect())
+}
+
+/// Some servers stop before the restore or are cut off for longer than a shard's hold, so their receipts reach the shard
+/// only through the bucket.
+fn generate_server_absences(scenario: &Scenario, restore_ms: u64) -> Vec<PlannedFault> {
+    let world = &scenario.world;
+    let plan_absence = |server| {
+        let start_ms = restore_ms - world.draw_number(0..400);
+        match world.draw_number(0..3) {
+            0 => Some(plan_fault(Fault::GracefulStop(server), start_ms, 0)),
+            1 => Some(PlannedFault { fault: Fault::Isolation(server), start_ms, end_ms: start_ms + 12_000 }),
+            _ => None,
+        }
+    };
+    scenario.list_servers().into_iter().filter_map(plan_absence).collect()
 }
 
 /// The faults after which the cluster must recover by itself.
