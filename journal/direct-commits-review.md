@@ -15,6 +15,9 @@ queues, and what the operator sees.
 | A leader that waited for a dead member beside a rebooted one was ready and logged nothing | | `stalled_collection_cause`, `/readyz`, a metric, an alert and a log line. Starting the member empty ends the wait, also after its replica has moved | `member_that_is_gone_beside_a_rebooted_one_is_named_and_can_be_started_empty` |
 | After a restore of all disks, one process read an old state although another had been refused with `RolledBack` (`restored-cluster`, 1 seed of 1,000) | Only a command stopped the shard. The process with the evidence sent only queries, and was paused before its next periodic check. The leader path has the same gap | The leader proposes the evidence of a refused query | `query_that_names_a_missing_record_stops_the_shard_for_every_process` |
 
+One more was found by reading and fixed later: after a restore of all disks, a former owner's record could
+[displace its successor's](history-and-identity.md#an-epoch-that-is-granted-twice).
+
 An ensemble could also be chosen while the removal of one of its members was in the log, and only voters are asked for
 reports. No schedule reached that. The leader now waits for the change, and the random schedules assert that members are voters.
 
@@ -42,9 +45,6 @@ had known of the first loss, but waited for its next heartbeat to close the ense
 
 ## Left as it is
 
-- A replica that abstains keeps the record, because it cannot tell lag from a rollback. After a restore of all disks, an
-  epoch number may be used again, and the former owner's record can then displace its successor's until its fallback to the
-  leader stops the shard. Found by reading only.
 - A record that was acknowledged just before its credit expired is applied without credit. It can pass the limit for steps
   by at most that credit. No run exceeded the budget.
 - A collection waits while the leader cannot reach a member that it needs, even if another replica can.

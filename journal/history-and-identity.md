@@ -59,21 +59,71 @@ Receipts in memory die with their process, so the owner of slot 0 copies each sh
 the founder's case, so a change of replicas makes the writer append an empty batch to each shard.
 
 Writing the marker before each acknowledgement would be exact, but puts S3 on the commit path and stops small sessions in
-an outage. What remains undetected is a restore to within the marker's last 2 s while no process with a receipt survives.
-
-Detection is also a race, which is still open. In 2 of 2,300 seeds of `restored-cluster` (237 and 1693 at `9a4c386`), a process without
-evidence committed on the restored shard 307 and 98 ms after its election, before the one process with evidence had reached the new
-leader. That process was partitioned from the leader in the first seed, and was still looking for it in the second. Both fail
-`SingleOwner`. A shard whose replicas have all restarted could wait for its recent writers before it serves. That would delay every
-restart of a whole cluster and needs a timeout for writers that are gone, so it narrows the race without closing it. It was not built.
+an outage. [The hold](#the-hold) covers most of the gap.
 
 After a forced recovery, sessions open only 4 s after the marker names the new generation, so that running processes of
 the other side have read it. That is a clock, and so a second line of defence; the first is still to erase the lost disks.
 
-## A rollback of the control group is not detected
+## The hold
 
-This is open. Seed 1365 of `restored-cluster` fails `Progress` at `8a5a412`: after the restore, one session gets no reply for 120 s from a healthy
-store, and no process reports that it is not ready. A temporary log line for every map that a process receives showed the cause.
+Detection was a race. In 2 of 2,300 seeds of `restored-cluster` (237 and 1693 at `9a4c386`), a process without evidence committed on
+the restored shard 307 and 98 ms after its election, before the one with evidence had reached the new leader. And a process that stopped
+took with it all that was newer than the marker.
+
+A wait for the writers was first rejected because it would delay every restart of a whole cluster. That was wrong: a replica whose witness
+survives has proof that its disk is current. Only a group in which *no* replica has that proof needs to wait, which means a reboot of all its
+machines. Restarts of processes, `quirelog dev` included, and a new cluster pay nothing.
+
+Such a shard's leader holds all requests for 5 s and checks the receipts in them. It has no ensemble meanwhile, so direct commits and
+epoch checks fall back to it. A process needs no new signal: a poll that takes over a second, whatever the cause, makes it publish its
+receipts for that shard and present those of the others. The 5 s are the poll interval (2 s), that second, and two rounds of the exchange
+(0.5 s each), with a second to spare.
+
+These alternatives were worked through on paper.
+
+| Option | Why not |
+| --- | --- |
+| End the hold once all writers that the shard knows have checked in | The backup does not know a process that started after it. After a power loss the known ones never come |
+| No hold for a shard without writers | Its backup can predate the first write. A first start is recognized by the incarnations instead |
+| Count from the election | A process that is paused or starts late would be served before it had read the bucket. The hold counts from the first request |
+| Keep the flag in memory | The store processes may restart during the hold, and then have witnesses |
+| Refuse requests instead of holding them | Commits would end with an unknown outcome after every power loss |
+| Keep the ensemble, and let replicas abstain | The ensemble of before the reboot makes store nodes unready until it is replaced, which would then need a serving process |
+| Poll every shard more often | Costs processes times shards queries all the time, to shorten a wait that follows only a reboot of everything |
+| One rewritten object per process | A cleanup could delete newer receipts than it had read. Objects are named by their contents, and deleted once the marker implies them |
+
+History checks got their own lane in the client, or the held reads would fill the window in front of the evidence. One existing test found a
+side effect: the first claim of a bucket asks the shards, so the hold looked like an outage of the bucket, and a process with the wrong
+prefix started and drained instead of exiting. It now waits for the shards first.
+
+### What cannot be detected
+
+Take two runs. In the first, the disks are backed up at time B, a process P commits a step, and the disks are restored. In the second, the
+machines lose power at B, and the step never reaches them. If P writes nothing to the bucket after the step, and nothing reaches the
+store from P again, then every disk, object and other process is in the same state in both runs. The second run must serve, so the first
+does. If P is only cut off, it may be so for longer than any hold, and waiting for it for ever would stop the shard after each crash.
+
+So the only way to close this case is to write to a third place before each acknowledgement. It needs a marker that names no lost write, and
+every informed process crashed, paused or cut off from both the shard and the bucket. A bucket that is down during the hold has the same
+effect by choice, because small sessions must not depend on it. Evidence that arrives later still stops the shard.
+
+If two disks are restored without witnesses beside a third that kept running but lagged, there is no hold. That is
+[two lost disks](old-disks.md), and is detected only when a receipt arrives.
+
+### An epoch that is granted twice
+
+A restored shard grants the lost epoch numbers again. A replica that abstains keeps the records, because it cannot tell its own lag
+from a rollback. So a former owner that missed the hold could leave its record in the buffers under its successor's epoch and LSN. The replicas then voted for
+the successor's record while they held the other one, and the log got the wrong record. A script reproduced that.
+
+A vote request now names its serving process, and a replica that abstains keeps only the records of the epoch's owner. Dropping all of
+them would make a follower that is one entry behind abstain until the leader's next proposal. Comparing the record before a vote is not
+enough, since the leader may hold the other one.
+
+## A rollback of the control group
+
+Seed 1365 of `restored-cluster` failed `Progress` at `8a5a412`: after the restore, one session got no reply for 120 s from a healthy
+store, and no process reported that it was not ready. A temporary log line for every map that a process received showed the cause.
 
 | Time (ms) | Event |
 | --- | --- |
@@ -89,12 +139,18 @@ refusal, which hides the state of the map. The map only routes requests, so this
 Two remedies were tried in that seed, by a temporary change just before the last reads. After a forced recovery, which raises every
 version above the lost ones, all three sessions answer without a restart of the servers. They also do after a restart of the servers alone.
 
-Neither of these fixes was built:
-
-| Option | Drawback |
+| Option | Result |
 | --- | --- |
-| The leader logs a command that raises the version above a watcher's `known_version` | Misses a restored group that reaches that version before the watcher returns. The watcher then applies updates to a different map with the same version |
-| A watch names a hash of its map, and a mismatch raises every version as a forced recovery does | Covers that case, but needs a new logged command and the hashes of earlier versions |
+| The leader raises the version above a watcher's `known_version` | Alone, it misses a restored group that reaches that version before the watcher returns |
+| A watch names a hash of its map | Needs the hashes of earlier versions. It also misses a lost slot version that only a shard still knows, which then refuses the owner as stale. Not built |
+| **A control group whose replicas all lack a witness skips 2^24 to 2^25 versions** | Needs no watcher. Every map and assignment of the lost history is then older than the current one |
+
+The last is built, on the flag of [the hold](#the-hold), with the first as its complement: the distance is random, so a second restore of
+the same backup may skip less far than the first did, and a watcher then shows that. A watcher from before a skip gets the whole map, never
+an update. The cost is that all sessions are opened again after a reboot of the whole control group.
+
+Two mistakes. Raising the unassigned slots too made shards expire placeholders in the random schedules, and is needless. And with no slot
+assigned the command then changed nothing but the version, so it was discarded as a command without effect.
 
 ## The identity
 
@@ -117,6 +173,10 @@ The gate and the claim concern only the cluster's own prefix, so a cluster with 
 With the defect `no_history_check`, the three tests of `durability/history.rs` fail, and the simulator's suite
 `restored-cluster` reports lost steps. Without it, 100 seeds of that suite pass. The cost on the commit path is one more
 command per batch, not per step, and was not timed.
+
+With the hold, 3,000 seeds of `restored-cluster` and 500 of `lost-disks` passed. But the hold outlasts the suite's other faults, so no seed needed
+the bucket. Half of the seeds now stop servers or cut them off for 12 s. 3,000 seeds of that suite pass too, and 1 of the first 300 fails if published receipts
+are not presented. The other suites shorten the hold to 0.3 s, or it would fill their fault phase.
 
 Two surprises. The check turned the defects `vote_from_old_disk` and `acknowledge_before_fsync` from lost steps into
 refusals, so the tests that prove the checkers can see such a loss would pass for the wrong reason or fail; those defects

@@ -17,6 +17,9 @@ interfaces, and was only read in this review.
 | A call recreates a ledger | `new_message_does_not_recreate_a_deleted_target` | Old |
 | **History** ([history-and-identity.md](history-and-identity.md), [old-disks.md](old-disks.md)) | | |
 | Rows of another session after a restore | `reused_pack_id_gets_no_cached_page_...`, `restored_stores_are_refused_until_a_forced_recovery` | `no_history_check`, for the second |
+| A process without evidence commits on a restored shard first | `process_without_evidence_gets_nothing_before_a_later_one_with_evidence` | Fails without the hold |
+| The process with the evidence has stopped | `process_that_stopped_in_order_leaves_evidence_...`, `process_that_lost_contact_with_the_store_...` | Fail if published receipts are not presented |
+| A process keeps a lost cluster map | `watcher_of_a_lost_map_gets_the_current_one_...` | Fail without `SkipVersions` |
 | Two lost disks and a lagging one | `two_lost_disks_of_any_kind_elect_no_leader_...` | `ignore_evidence_of_loss` |
 | One store with a zeroed sector | `single_store_with_a_zeroed_log_sector_...` | Old: `/readyz` is 200 |
 | A restored founder; both sides of a forced recovery | `founder_restored_from_before_the_growth_...`, `nodes_that_a_forced_recovery_declared_lost_...` | `no_history_check` |
