@@ -160,7 +160,7 @@ fn find_denial_reason(action: c_int, first: &str, second: Option<&str>) -> Optio
     }
 }
 
-fn is_reserved_name(name: &str) -> bool {
+pub(crate) fn is_reserved_name(name: &str) -> bool {
     name.get(..RESERVED_PREFIX.len()).is_some_and(|prefix| prefix.eq_ignore_ascii_case(RESERVED_PREFIX))
 }
 

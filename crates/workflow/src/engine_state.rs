@@ -51,13 +51,17 @@ fn find_live_state(db: &Connection) -> Option<&'static str> {
 fn restore_engine_state(session: &Session, step: &mut Step<'_>) -> Result<Lsn> {
     let objects = list_engine_objects(step.engine())?;
     let has_table = |table: &str| objects.iter().any(|(name, ..)| name == table);
-    let (has_journal, workflow_schemas) = (has_table("_quirelog_journal"), restore::list_schemas(has_table));
-    check_schema(step.engine(), &objects, has_journal.then_some(journal::SCHEMA).iter().chain(&workflow_schemas))?;
+    let (journal_schemas, workflow_schemas) = (journal::list_schemas(has_table), restore::list_schemas(has_table));
+    check_schema(step.engine(), &objects, journal_schemas.iter().chain(&workflow_schemas))?;
     if !workflow_schemas.is_empty() {
         restore::restore_workflows(session, step)?;
     }
+    if journal_schemas.is_empty() {
+        return Ok(Lsn(1));
+    }
+    journal::check_key_filters(step.engine())?;
     // LSNs continue after the journal's, so a retried key still gets its first reply.
-    Ok(if has_journal { find_last_lsn(step.engine())?.next() } else { Lsn(1) })
+    Ok(find_last_lsn(step.engine())?.next())
 }
 
 /// The name, the type in lower case, and the SQL of a schema row.

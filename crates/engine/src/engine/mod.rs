@@ -129,7 +129,7 @@ impl Engine {
                 error => error.into(),
             })?;
             self.history.wait_for_generation(shard, owned.epoch()).await?;
-            Ok(Arc::new(Session::new(owned, &self.runner, version)))
+            Ok(Session::new(owned, &self.runner, version))
         };
         // Opens are rare, and their future would enlarge that of every step.
         let session = Box::pin(self.sessions.find_or_open(id, version, open)).await?;

@@ -6,6 +6,7 @@
 
 mod blocking_pages;
 mod gate;
+mod journal_tasks;
 mod lifecycle;
 mod prefetch;
 mod runner;
@@ -19,6 +20,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 pub use gate::Gated;
+use journal_tasks::JournalTaskQueue;
 pub use lifecycle::SMALL_IMPORT_BYTES;
 pub use prefetch::StartPrefetch;
 use quirelog_admission::{Admission, SessionKey};
@@ -53,20 +55,21 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(owned: OwnedSession, runner: &Arc<Runner>, assignment_version: u64) -> Self {
+    pub fn new(owned: OwnedSession, runner: &Arc<Runner>, assignment_version: u64) -> Arc<Self> {
         let closed = CancellationToken::new();
         let closed_on_loss = closed.clone();
         owned.set_loss_listener(move |_| closed_on_loss.cancel());
-        Self {
+        let executor = Executor::new(runner, owned.id().into(), owned.epoch());
+        Arc::new_cyclic(|session| Self {
             assignment_version,
             last_used_tick: AtomicU64::new(0),
-            executor: Executor::new(runner, owned.id().into(), owned.epoch()),
+            executor: Executor { journal_tasks: JournalTaskQueue::new(session.clone()), ..executor },
             owned,
             write_lock: Arc::default(),
             throttled_us: AtomicU64::new(0),
             closed,
             extension: OnceLock::new(),
-        }
+        })
     }
 
     pub fn id(&self) -> &SessionId {

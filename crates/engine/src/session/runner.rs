@@ -18,6 +18,7 @@ use quirelog_watchdog::{run_blocking, run_watched};
 use tokio_util::sync::CancellationToken;
 
 use super::blocking_pages::BlockingPages;
+use super::journal_tasks::JournalTaskQueue;
 use super::step_error::{Attempt, BodyError, Rerun, classify_result};
 use super::write_lock::ReleasableLock;
 use super::{StartPrefetch, Step};
@@ -80,6 +81,7 @@ pub struct Executor {
     pub(super) runner: Arc<Runner>,
     pub(super) database: Database,
     pub(super) journal: Journal,
+    pub(super) journal_tasks: JournalTaskQueue,
     /// The default for a snapshot, which never writes.
     pub(super) epoch: Epoch,
     pub(super) key: SessionKey,
@@ -91,6 +93,7 @@ impl Executor {
             runner: runner.clone(),
             database: runner.pool.create_database(),
             journal: Journal::default(),
+            journal_tasks: JournalTaskQueue::default(),
             epoch,
             key,
         }

@@ -118,6 +118,8 @@ impl<'a> Step<'a> {
         let (time, retention) = (self.read_time(), self.executor.runner.limits.retention);
         let entry = NewEntry { lsn: self.lsn, committed_at_ms: time.latest_ms(), kind, name, record };
         let cutoff_ms = time.earliest_ms().saturating_sub(retention.as_millis() as u64);
-        self.executor.journal.append(self.engine(), &entry, cutoff_ms)
+        self.executor
+            .journal
+            .append(self.engine(), &entry, cutoff_ms, |task| self.executor.journal_tasks.defer_task(task))
     }
 }

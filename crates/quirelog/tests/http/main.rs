@@ -9,6 +9,7 @@ mod failover;
 mod harness;
 mod incarnations;
 mod isolation;
+mod key_filters;
 mod openapi;
 mod overload;
 mod request_forms;

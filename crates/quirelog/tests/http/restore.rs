@@ -13,17 +13,17 @@ use crate::harness::{Api, Cluster, HttpReply, wait_until};
 const INSERT: &str = "INSERT INTO items VALUES ('posted') RETURNING rowid";
 const HOUR_MS: u64 = 3_600_000;
 
-async fn export_session(api: &Api, session: &str) -> Bytes {
+pub async fn export_session(api: &Api, session: &str) -> Bytes {
     let export = api.get(&format!("/v1/sessions/{session}/database")).await;
     assert_eq!(export.status, 200);
     export.body
 }
 
-async fn import_session(api: &Api, session: &str, query: &str, file: Bytes) -> HttpReply {
+pub async fn import_session(api: &Api, session: &str, query: &str, file: Bytes) -> HttpReply {
     api.send("PUT", &format!("/v1/sessions/{session}/database{query}"), None, file).await
 }
 
-fn edit_file(file: &Bytes, sql: &str) -> Bytes {
+pub fn edit_file(file: &Bytes, sql: &str) -> Bytes {
     let copy = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&copy, file).unwrap();
     Connection::open(&copy).unwrap().execute_batch(&format!("PRAGMA synchronous = OFF; {sql}")).unwrap();

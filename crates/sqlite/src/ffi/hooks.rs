@@ -8,6 +8,7 @@ use rusqlite::ffi;
 use super::check_result_code;
 use super::handle::{get_status, set_foreign_key_enforcement};
 use crate::context::Context;
+use crate::sandbox::is_reserved_name;
 
 /// Virtual machine instructions between two reads of the clock: roughly 20 us.
 const PROGRESS_INTERVAL: c_int = 1000;
@@ -75,6 +76,10 @@ unsafe extern "C" fn authorize_action(
     let (sandbox, first, second) = (&context.sandbox, first.as_deref().unwrap_or_default(), second.as_deref());
     if (starts_statement && context.should_interrupt()) || !sandbox.authorize(action, first, second) {
         return ffi::SQLITE_DENY;
+    }
+    // Statistics from the time when an engine table was small would make SQLite scan it ever after.
+    if action == ffi::SQLITE_ANALYZE && is_reserved_name(first) {
+        return ffi::SQLITE_IGNORE;
     }
     if sandbox.is_active.get() {
         // SAFETY: the connection is open, and this only reads two counters.

@@ -132,6 +132,15 @@ fn read_transaction_on_the_connection_of_a_write_refuses_its_cached_statement() 
 }
 
 #[test]
+fn analyze_skips_engine_tables() {
+    let mut database = TestDatabase::create(&create_pool(), "CREATE TABLE t (a); INSERT INTO t VALUES (1)");
+    let sql = "CREATE TABLE _quirelog_rows (a UNIQUE); INSERT INTO _quirelog_rows VALUES (1)";
+    database.write(|transaction| transaction.engine().execute_batch(sql)).unwrap();
+    database.execute("ANALYZE; ANALYZE _quirelog_rows; PRAGMA optimize = 0x10002").unwrap();
+    assert_eq!(database.query::<String>("SELECT group_concat(tbl) FROM sqlite_stat1"), "t");
+}
+
+#[test]
 fn ordinary_sqlite_features_work() {
     let mut database = TestDatabase::create(&create_pool(), SCHEMA);
     for sql in [
