@@ -332,4 +332,9 @@ A full local run with seed 3, after the new commit path, admission and local cop
 `restore_and_damage`. The other ten disk losses and the load had no violation. No step was missing. The cluster had kept serving with all
 its steps, probably because the zeroed sector now held a commit buffer's entry that nothing reads again. Until then this scenario had
 always ended in a refusal, so the rule had never seen a repeated step's reply, which is the first reply and predates later steps.
-The rule now dates such a reply by the first attempt that may have committed it, and requires all replies under one key to be equal. The scenario should also be made to damage the Raft entry.
+The rule now dates such a reply by the first attempt that may have committed it, and requires all replies under one key to be equal.
+
+The scenario had zeroed only the first sector that held the step's key, which since direct commits is the buffer's copy. It now waits until the
+store's buffers are empty, so that the Raft entry is on that disk, zeroes every sector of the directory that holds the key, and fails if one remains
+or none was in the log. It searches for the key's halves, because a sector's CRC splits about one copy in 20. With seeds 1 to 3, and in the three
+other scenarios that damage a disk, every request after the loss was then refused.

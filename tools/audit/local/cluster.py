@@ -12,7 +12,7 @@ import threading
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -78,6 +78,11 @@ class Node:
         except OSError:
             return NO_REPLY
 
+    def fetch_replicas(self) -> list[dict[str, Json]]:
+        """Returns the replicas in a store's `/status`."""
+        with URL_OPENER.open(f"{self.url}/status", timeout=TIMEOUT_S) as response:
+            return list(json.load(response)["replicas"])
+
     def get_runtime_directory(self) -> Path:
         option = next(argument for argument in self.command if argument.startswith("--runtime-dir="))
         return Path(option.partition("=")[2])
@@ -90,15 +95,20 @@ class LocalCluster:
         self.bulk_url = next(node.url for node in nodes if node.role == "s3")
 
     def wait_until_ready(self) -> None:
-        deadline = time.monotonic() + TIMEOUT_S
-        while names := [node.name for node in self.stores + self.servers if node.fetch_readiness() != 200]:
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"{names} did not become ready within {TIMEOUT_S} s")
-            time.sleep(0.1)
+        nodes = self.stores + self.servers
+        wait_until("every node is ready", lambda: all(node.fetch_readiness() == 200 for node in nodes))
 
     def set_bulk_faults(self, **faults: Json) -> None:
         request = urllib.request.Request(f"{self.bulk_url}/_faults", json.dumps(faults).encode(), method="PUT")
         URL_OPENER.open(request, timeout=TIMEOUT_S).close()
+
+
+def wait_until(description: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_S
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timed out after {TIMEOUT_S} s waiting until {description}")
+        time.sleep(0.1)
 
 
 @contextlib.contextmanager

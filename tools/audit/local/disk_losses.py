@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from audit.local import disks
-from audit.local.cluster import Node
+from audit.local.cluster import Node, wait_until
 from audit.local.scenario import Scenario, run_tasks
 from audit.record import Attempt
 from audit.workloads import history
@@ -66,6 +66,11 @@ def restart_nodes(nodes: list[Node], change_disks: Callable[[], None]) -> None:
         node.start_process()
 
 
+def has_empty_commit_buffers(store: Node) -> bool:
+    """A record leaves the buffer once the replica has applied its Raft entry. Version 0.1.0 has no buffers."""
+    return all(replica.get("buffered_bytes", 0) == 0 for replica in store.fetch_replicas())
+
+
 def run_disk_loss(scenario: Scenario, loss: DiskLoss) -> None:
     cluster, generator = scenario.cluster, scenario.generator
     stores = list(zip(generator.sample(cluster.stores, len(cluster.stores)), loss.store_faults, strict=True))
@@ -80,7 +85,7 @@ def run_disk_loss(scenario: Scenario, loss: DiskLoss) -> None:
     def lose_steps() -> None:
         for store, fault in stores:
             if fault == "damage":
-                disks.damage_log(store, keys[generator.randrange(SMALL_STEP_COUNT // 2) :])
+                disks.damage_step(store.disk_directory, keys[generator.randrange(SMALL_STEP_COUNT // 2)])
             elif fault == "restore":
                 disks.restore_disk(store)
             elif fault == "wipe":
@@ -99,6 +104,9 @@ def run_disk_loss(scenario: Scenario, loss: DiskLoss) -> None:
     for server in cluster.servers:
         history.read_session(scenario.create_client(server), newer)
     keys = [write_step(scenario, older, 1) for _ in range(SMALL_STEP_COUNT)]
+    for store, fault in stores:
+        if fault == "damage":
+            wait_until(f"{store.name} has the Raft entry of every step", partial(has_empty_commit_buffers, store))
     with scenario.record_fault("disk_loss"):
         restart_nodes(cluster.stores + (cluster.servers if loss.restarts_servers else []), lose_steps)
     observe_cluster(scenario, [older, newer], later)

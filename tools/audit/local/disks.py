@@ -1,5 +1,6 @@
 """Faults of a stopped store node's data directory."""
 
+import re
 import shutil
 from pathlib import Path
 
@@ -30,14 +31,23 @@ def remove_witness(store: Node) -> None:
     shutil.rmtree(store.get_runtime_directory())
 
 
-def damage_log(store: Node, keys: list[str]) -> None:
-    """Zeroes the first sector of the log that holds the first of `keys` which it contains."""
-    contents = {path: path.read_bytes() for path in sorted((store.disk_directory / "log").glob("*.raftlog"))}
-    for key in keys:
-        for path, content in contents.items():
-            if (offset := content.find(key.encode())) >= 0:
-                with path.open("r+b") as file:
-                    file.seek(offset - offset % SECTOR_SIZE_BYTES)
-                    file.write(bytes(SECTOR_SIZE_BYTES))
-                return
-    raise RuntimeError(f"the log of {store.name} contains none of the keys {keys}")
+def find_sector_offsets(content: bytes, key: str) -> set[int]:
+    """Searches for each half of `key`, because the checksum at the start of a sector can split a copy."""
+    halves = (key[: len(key) // 2], key[len(key) // 2 :])
+    matches = re.finditer(b"|".join(re.escape(half.encode()) for half in halves), content)
+    return {match.start() - match.start() % SECTOR_SIZE_BYTES for match in matches}
+
+
+def damage_step(disk_directory: Path, key: str) -> None:
+    """Zeroes each sector that holds the step's `key`: in the commit buffer, the Raft log and the value files."""
+    damaged_paths = []
+    for path in filter(Path.is_file, disk_directory.rglob("*")):
+        for offset in find_sector_offsets(path.read_bytes(), key):
+            with path.open("r+b") as file:
+                file.seek(offset)
+                file.write(bytes(SECTOR_SIZE_BYTES))
+            damaged_paths.append(path)
+        if find_sector_offsets(path.read_bytes(), key):
+            raise RuntimeError(f"{path} still contains the key {key}")
+    if not any(path.suffix == ".raftlog" for path in damaged_paths):
+        raise RuntimeError(f"the log in {disk_directory} does not contain the key {key}")
