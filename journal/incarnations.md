@@ -96,6 +96,12 @@ The argument held for the engine. Checking its premise for every request that th
 
 Both tests failed before. The earlier tests had used only the typed methods, and no test had delayed a DELETE.
 
+A third fault came from looping `steps_sent_to_a_paused_owner_...`, which failed once in 165 runs: a query got `session_deleted` after the
+session had been created again and had acknowledged a step. The resumed process had bound the query to an old sequence, its first attempt was fenced,
+and its second was refused. For a write that is a failure without effect. For a read it is an answer that no order of the requests explains, and a search
+across sessions left out that session's workflows. A read has no effect to repeat, so it is no longer bound
+(`read_through_a_former_owner_finds_the_session_that_was_created_again`, which failed before). The simulator's `deletes` suite had accepted the code on every route.
+
 What remains cannot be decided by the engine. A client that sends no `Quirelog-Bound-Sequence` repeats a write, the repeat commits, the
 session is deleted, and then the first copy arrives. It has the same bytes as a new write, which must create the session. Keeping the keys
 across a delete would tell them apart, but would keep a deleted ledger's replies for the whole retention, and would swallow the writes of a
@@ -125,7 +131,8 @@ in the example it would destroy money that was already withdrawn.
 
 | Place | Finding |
 | --- | --- |
-| Signals, cancel, resume, queries, long polls, maintenance, DELETE | Bound like a transaction |
+| Signals, cancel, resume, maintenance, DELETE | Bound like a transaction |
+| Queries and other reads | Bound at first, which was [wrong](#a-first-attempt-that-is-ordered-after-a-delete) |
 | Import and clone | Bound to their target. An import reads the tombstone first, because a refusal would consume its upload |
 | Delete of an unreadable session | It read the current uid and could have deleted a successor. It now checks the tombstone too |
 | Replies to calls | Accepted only if the call's row exists, which a recreated caller lacks |

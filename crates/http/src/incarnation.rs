@@ -1,4 +1,4 @@
-//! Keeps a request from taking effect on a later incarnation of its session than the one that it was meant for.
+//! Keeps a write from taking effect on a later incarnation of its session than the one that it was meant for.
 //!
 //! The process that receives a request binds it to the highest sequence of the shard that it has seen, which costs no
 //! round trip. The owner refuses every attempt if the session has a tombstone above that sequence. So all attempts
@@ -38,8 +38,10 @@ impl BoundSequence {
 }
 
 impl SessionRequest {
+    /// A read takes any incarnation. Refusing it would report a session as deleted that may have existed throughout.
     pub(super) fn get_target(&self) -> BoundSession<'_> {
-        BoundSession { id: &self.session, sequence: self.bound_sequence.get() }
+        let sequence = if self.route.is_write() { self.bound_sequence.get() } else { ShardSequence(u64::MAX) };
+        BoundSession { id: &self.session, sequence }
     }
 }
 

@@ -133,7 +133,7 @@ async fn fetch_listing(
     let response = match router.call_session(&request).await {
         Ok(response) => response,
         // The session was deleted after the shard listed it.
-        Err(Error { code: ErrorCode::NotFound | ErrorCode::SessionDeleted, .. }) => {
+        Err(Error { code: ErrorCode::NotFound, .. }) => {
             return Ok((WorkflowPage { workflows: Vec::new(), next_cursor: None }, 0));
         }
         Err(error) => {

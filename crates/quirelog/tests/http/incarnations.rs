@@ -107,6 +107,27 @@ async fn new_write_recreates_a_session_through_a_server_that_missed_the_delete()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn read_through_a_former_owner_finds_the_session_that_was_created_again() {
+    let cluster = start_cluster().await;
+    let (former_owner, owner, link) = (cluster.api(1), cluster.api(2), &cluster.nodes[1].link);
+    link.is_control_cut.send_replace(true);
+    owner.post("/v1/sessions/a/move", json!({"server": "server-2"})).await.expect_ok();
+    delete_session(&owner).await;
+    owner.transact("a", &[CREATE, INSERT]).await.expect_ok();
+
+    // The first attempts of the reads are fenced while these requests run.
+    let reconnect = async {
+        for _ in 0..20 {
+            former_owner.get_status("a").await;
+        }
+        link.is_control_cut.send_replace(false);
+    };
+    let (row_count, journal, ()) =
+        tokio::join!(former_owner.query_value("a", COUNT), former_owner.get("/v1/sessions/a/journal"), reconnect);
+    assert_eq!((row_count, &journal.expect_ok()["entries"][0]["lsn"]), (1.into(), &1.into()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn client_retry_does_not_reach_a_later_incarnation() {
     let cluster = start_cluster().await;
     let api = cluster.api(0);
