@@ -45,13 +45,13 @@ impl ShardMachine {
     }
 
     pub fn get_epoch_status(&self, ownership: Ownership) -> EpochStatus {
-        match self.sessions.get(&ownership.uid) {
-            Some(session) if session.epoch == ownership.epoch && session.owner.is_some() => EpochStatus::Current {
+        match self.find_owned_session(ownership) {
+            Ok(session) => EpochStatus::Current {
                 state: session.state,
                 is_sealed: self.direct_commits.seals.contains_key(&ownership),
             },
-            _ if ownership.epoch.0 > self.header.last_sequence => EpochStatus::Unknown,
-            _ => EpochStatus::Ended,
+            Err(_) if ownership.epoch.0 > self.header.last_sequence => EpochStatus::Unknown,
+            Err(_) => EpochStatus::Ended,
         }
     }
 

@@ -1,10 +1,9 @@
-//! The leader's side of direct commits: it moves buffered records into the log, and chooses the ensemble.
+//! The leader's side of direct commits: it moves buffered records into the log.
 //!
 //! A *collection* asks the replicas for the records that the leader lacks. Once their reports cover the ensemble, the
 //! leader holds every record that was acknowledged before the collection began, and all that ever will be for an epoch
 //! that was sealed, or an ensemble that was closed, by then. It proposes them, and then what was waiting for them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quirelog_faults::{Defect, has_defect};
@@ -12,12 +11,12 @@ use quirelog_format::CommitRecord;
 use quirelog_protocol::control::{ClusterMap, NodeId};
 use quirelog_protocol::envelope::CommandBatch;
 use quirelog_protocol::shard::{
-    BufferId, Command, EnsembleCommand, KnownHistory, MIN_MEMBER_COUNT, Members, Query, RecordId, WriterId,
-    get_record_charge,
+    Command, EnsembleCommand, KnownHistory, Members, Query, RecordId, WriterId, get_record_charge,
 };
 use quirelog_state::DirectCommits;
 
 use super::Replica;
+use super::ensemble::ReportedBuffers;
 use crate::node::Responder;
 use crate::node::context::Context;
 use crate::node::coverage::{Coverage, ReportProgress};
@@ -58,9 +57,8 @@ pub struct Collector {
     is_due: bool,
     /// The last index of the entries that change the ensemble or the seals. No collection starts before it is applied.
     decision_index: u64,
-    /// The buffer that each replica reported last, and the tick of that report.
-    buffers: BTreeMap<NodeId, (BufferId, u64)>,
-    tick_count: u64,
+    pub(super) buffers: ReportedBuffers,
+    pub(super) tick_count: u64,
     /// The commit index that the followers were last sent on purpose.
     announced_index: u64,
     /// The cluster map at the last tick.
@@ -98,13 +96,17 @@ impl Collector {
 }
 
 impl Replica {
-    /// Whether the log may lack an acknowledged record. A leader that has not applied its predecessors' entries, or its
-    /// own decisions, cannot tell.
+    /// Whether this replica leads, and has yet to apply its predecessors' entries or its own decisions.
+    pub(super) fn has_unapplied_decisions(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| {
+            !self.raft.raft.apply_to_current_term() || self.applied.index < leadership.collector.decision_index
+        })
+    }
+
+    /// Whether the leader's log may lack an acknowledged record.
     fn may_lack_records(&self) -> bool {
-        let (Some(leadership), Some(machine)) = (&self.leadership, self.get_shard_machine()) else { return false };
-        machine.get_direct_commits().ensemble.is_some()
-            || !self.raft.raft.apply_to_current_term()
-            || self.applied.index < leadership.collector.decision_index
+        let (Some(_), Some(machine)) = (&self.leadership, self.get_shard_machine()) else { return false };
+        machine.get_direct_commits().ensemble.is_some() || self.has_unapplied_decisions()
     }
 
     /// Returns whether `commands` must wait for a collection. If not, the record that they name is proposed first.
@@ -218,7 +220,7 @@ impl Replica {
     }
 
     fn start_collection_if_due(&mut self, context: &mut Context) {
-        let node = self.get_node();
+        let (node, has_unapplied_decisions) = (self.get_node(), self.has_unapplied_decisions());
         let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else {
             return;
         };
@@ -227,8 +229,7 @@ impl Replica {
             || !collector.waiting_requests.is_empty()
             || !direct_commits.seals.is_empty()
             || direct_commits.is_closing;
-        let is_state_current = self.raft.raft.apply_to_current_term() && self.applied.index >= collector.decision_index;
-        if !is_due || !is_state_current || collector.running.is_some() {
+        if !is_due || has_unapplied_decisions || collector.running.is_some() {
             return;
         }
         collector.is_due = false;
@@ -313,11 +314,7 @@ impl Replica {
             return;
         };
         let (collector, buffer) = (&mut leadership.collector, report.progress.buffer);
-        if report.is_current {
-            collector.buffers.insert(from, (buffer, context.tick));
-        } else if collector.buffers.get(&from).is_none_or(|(known_buffer, _)| *known_buffer != buffer) {
-            collector.buffers.insert(from, (buffer, 0));
-        }
+        collector.buffers.record_buffer(from, buffer, report.is_current, context.tick);
         let collection = collector.running.as_mut().filter(|running| running.sequence == report.id.sequence);
         let has_more = collection.is_some_and(|collection| collection.coverage.record_progress(from, report.progress));
         self.buffer.insert_records(context, report.records);
@@ -346,7 +343,7 @@ impl Replica {
             let members = if self.raft.raft.has_pending_conf() { Members::new() } else { self.choose_members(context) };
             decisions.push(EnsembleCommand::Replace(members));
         }
-        self.propose_decisions(decisions);
+        self.propose_decisions(decisions.into_iter().map(Command::Ensemble).collect());
         let min_index = self.predict_last_index();
         let Some(leadership) = &mut self.leadership else { return };
         for request in requests {
@@ -360,73 +357,10 @@ impl Replica {
         }
     }
 
-    fn propose_decisions(&mut self, decisions: Vec<EnsembleCommand>) {
+    pub(super) fn propose_decisions(&mut self, decisions: Vec<Command>) {
         let index = self.predict_last_index() + 1;
         let Some(leadership) = self.leadership.as_mut().filter(|_| !decisions.is_empty()) else { return };
-        let commands: Vec<_> = decisions.into_iter().map(Command::Ensemble).collect();
-        leadership.queue_entry(CommandBatch::encode(&commands).0, None);
+        leadership.queue_entry(CommandBatch::encode(&decisions).0, None);
         leadership.collector.decision_index = index;
-    }
-
-    /// The voters that the placement keeps and that are alive. A member stays while its buffer is the same, and any
-    /// other replica joins once it keeps up with the log.
-    fn choose_members(&self, context: &Context) -> Members {
-        let (Some(leadership), Some(machine)) = (&self.leadership, self.get_shard_machine()) else {
-            return Members::new();
-        };
-        let (collector, placement) = (&leadership.collector, context.get_placement(self.group));
-        let members = machine.get_direct_commits().ensemble.as_ref().map(|ensemble| &ensemble.members);
-        let choose_buffer = |node: NodeId| {
-            if node == self.get_node() {
-                return Some(self.buffer.get_id());
-            }
-            let is_live =
-                self.is_follower_live(context, node.0) || collector.tick_count < context.config.election_ticks;
-            let member_buffer = members.and_then(|members| members.get(&node).copied()).filter(|_| is_live);
-            let Some(&(buffer, current_tick)) = collector.buffers.get(&node) else { return member_buffer };
-            let keeps_up =
-                is_live && current_tick > 0 && context.tick - current_tick <= 2 * context.config.heartbeat_ticks;
-            (keeps_up || member_buffer == Some(buffer)).then_some(buffer)
-        };
-        let voters = self.raft.store().membership.voters.iter().filter(|voter| placement.contains(voter));
-        let chosen: Members = voters.filter_map(|&node| Some((node, choose_buffer(node)?))).collect();
-        let may_commit_directly = context.config.has_direct_commits && self.is_history_confirmed();
-        if may_commit_directly && chosen.len() >= MIN_MEMBER_COUNT { chosen } else { Members::new() }
-    }
-
-    fn reconcile_ensemble(&mut self, context: &Context) {
-        let (Some(leadership), Some(machine)) = (&self.leadership, self.get_shard_machine()) else { return };
-        let direct_commits = machine.get_direct_commits();
-        let is_state_current =
-            self.raft.raft.apply_to_current_term() && self.applied.index >= leadership.collector.decision_index;
-        if !is_state_current || direct_commits.is_closing || context.map.is_none() {
-            return;
-        }
-        let members = self.choose_members(context);
-        let decision = match &direct_commits.ensemble {
-            Some(ensemble) if ensemble.members != members => EnsembleCommand::Close,
-            None if !members.is_empty() && !self.raft.raft.has_pending_conf() => {
-                EnsembleCommand::Replace(members.clone())
-            }
-            _ => return,
-        };
-        tracing::info!(group = %self.group, members = ?members.keys(), "changing the ensemble");
-        metrics::counter!("quirelog_store_ensemble_changes_total").increment(1);
-        self.propose_decisions(vec![decision]);
-    }
-
-    /// Whether a collection could do without `node`'s peers, other than this replica.
-    pub(super) fn is_ensemble_within(&self, node: NodeId) -> bool {
-        let ensemble = self.get_ensemble();
-        ensemble.is_none_or(|ensemble| ensemble.members.keys().all(|member| [node, self.get_node()].contains(member)))
-    }
-
-    /// A replica is removed, which deletes its buffer, only once no collection can need it.
-    pub(super) fn is_ensemble_member(&self, node: NodeId) -> bool {
-        let is_deciding = self.leadership.as_ref().is_some_and(|leadership| {
-            !self.raft.raft.apply_to_current_term() || self.applied.index < leadership.collector.decision_index
-        });
-        let ensemble = self.get_ensemble();
-        is_deciding || ensemble.is_some_and(|ensemble| ensemble.members.contains_key(&node))
     }
 }

@@ -7,6 +7,7 @@ mod collection;
 mod control;
 mod diagnosis;
 mod election;
+mod ensemble;
 mod fencing;
 mod flush;
 mod garbage;
