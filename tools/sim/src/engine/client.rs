@@ -80,7 +80,8 @@ impl Client {
     fn is_expected_failure(&self, failure: &Failure) -> bool {
         match failure.code.as_str() {
             "unavailable" | "overloaded" | "hot_tier_full" | "bulk_unavailable" | "not_found" => true,
-            "session_deleted" => self.scenario.suite == crate::Suite::Deletes,
+            // Only a write has an outcome.
+            "session_deleted" => self.scenario.suite == crate::Suite::Deletes && failure.outcome.is_some(),
             // The target of a move was draining.
             "invalid_request" => failure.detail.ends_with("accepts slots"),
             // Snapshots whose release failed are still alive.
