@@ -43,11 +43,33 @@ had known of the first loss, but waited for its next heartbeat to close the ense
 - The four tests that moved to the leader path are as strict as before. Two plant a defect of Raft, and their counterparts
   without it assert that no leader is elected, which holds on either path. The other two are unchanged scripts about the Raft log.
 
+## Two items that were first left, and were faults
+
+Both had been judged by reading. A scripted test then failed for each.
+
+**The budget could be exceeded.** A buffered record is applied even without credit. The review assumed that this passes only the limit for
+steps, because whatever takes room waits for a collection. `Stage` did not, and neither did the expiry of credit. So credit expired under
+acknowledged records, a blob took their room, and a shard of 65,536 bytes held 66,112. The random runs had missed it because it needs a record
+that stays uncollected until 10 s after its owner's last request for credit.
+
+| Option | Result |
+| --- | --- |
+| Expire only after a collection | Covers a stalled collection (`credit_does_not_expire_while_its_records_cannot_be_collected`). Followers still vote until they apply the expiry |
+| Every `Stage` waits for a collection | Not built. It would delay all maintenance, and the ordered commands behind it |
+| Close the ensemble for an expiry | Not built. Idle accounts expire all the time |
+| The first, and the expiry counts as a decision, and a `Stage` waits only until a collection has followed it | Chosen (`room_of_expired_credit_is_not_used_before_its_late_records_are_collected`) |
+
+**A shard could stall for as long as one link was down.** If one member has rebooted, a collection needs both others. With the link between the
+leader and the third member down, Raft kept its leader, and the test timed out after 60 simulated seconds. Relaying the request would not do: a member
+answers only once it has applied the leader's log, which it cannot receive. So members now say in their presence whether they and every other voter hear each
+other. A leader that does not, and whose collection has waited for an election timeout, hands over to a voter that does. That one keeps the role while its own
+collection waits, or the placement would take it back before a lagging member has caught up. If the member is dead, no voter qualifies and nothing moves
+(`leader_that_is_cut_off_from_a_needed_member_hands_over_to_a_replica_that_reaches_it`).
+
 ## Left as it is
 
-- A record that was acknowledged just before its credit expired is applied without credit. It can pass the limit for steps
-  by at most that credit. No run exceeded the budget.
-- A collection waits while the leader cannot reach a member that it needs, even if another replica can.
+- While a lowered budget drains, an expiry of credit also lowers the enforced limit. A record that reaches the followers in the
+  one round before they apply that expiry, at least 5 s after its debit, then uses the 8% that the limit leaves free.
 
 ## Long runs
 

@@ -124,6 +124,10 @@ pub struct Presence {
     /// Whether the sender has, or has registered, a restriction that leaves the recipient out.
     pub excludes_recipient: bool,
     pub is_stopping: bool,
+    /// Whether a recent presence of the recipient has reached the sender.
+    pub hears_recipient: bool,
+    /// Whether the sender and each other voter hear each other.
+    pub reaches_all_voters: bool,
     /// See `replica::restart`.
     pub is_history_confirmed: bool,
 }

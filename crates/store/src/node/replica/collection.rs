@@ -4,6 +4,7 @@
 //! leader holds every record that was acknowledged before the collection began, and all that ever will be for an epoch
 //! that was sealed, or an ensemble that was closed, by then. It proposes them, and then what was waiting for them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use quirelog_faults::{Defect, has_defect};
@@ -11,7 +12,7 @@ use quirelog_format::CommitRecord;
 use quirelog_protocol::control::{ClusterMap, NodeId};
 use quirelog_protocol::envelope::CommandBatch;
 use quirelog_protocol::shard::{
-    Command, EnsembleCommand, KnownHistory, Members, Query, RecordId, WriterId, get_record_charge,
+    Command, EnsembleCommand, KnownHistory, LeaderCommand, Members, Query, RecordId, WriterId, get_record_charge,
 };
 use quirelog_state::DirectCommits;
 
@@ -55,8 +56,13 @@ pub struct Collector {
     held_command_bytes: usize,
     last_sequence: u64,
     is_due: bool,
-    /// The last index of the entries that change the ensemble or the seals. No collection starts before it is applied.
+    /// The last index of the entries after which replicas vote for less: those that change the ensemble or the seals, or
+    /// expire credit. No collection starts before it is applied.
     decision_index: u64,
+    /// Proposed at the end of a collection, because an acknowledged record is applied even without its credit.
+    due_credit_expiries: BTreeSet<LeaderCommand>,
+    /// Whether a collection has followed the last expiry, so that no buffered record needs the room that it freed.
+    is_credit_settled: bool,
     pub(super) buffers: ReportedBuffers,
     pub(super) tick_count: u64,
     /// The commit index that the followers were last sent on purpose.
@@ -115,7 +121,24 @@ impl Replica {
             Command::ExtendHistory { known, .. } => Some(*known),
             _ => None,
         });
-        self.prepare_request(commands.iter().any(Command::depends_on_commits), known).is_none()
+        let is_credit_settled =
+            self.leadership.as_ref().is_some_and(|leadership| leadership.collector.is_credit_settled);
+        // Every other command that takes room in the budget always waits.
+        let must_wait = |command: &Command| {
+            command.depends_on_commits() || (!is_credit_settled && matches!(command, Command::Stage { .. }))
+        };
+        self.prepare_request(commands.iter().any(must_wait), known).is_none()
+    }
+
+    /// Removes the expiries of credit from `commands` if they must wait for a collection.
+    pub(super) fn defer_credit_expiries(&mut self, commands: &mut Vec<Command>) {
+        let may_lack_records = self.may_lack_records();
+        let Some(leadership) = self.leadership.as_mut().filter(|_| may_lack_records) else { return };
+        commands.retain(|command| {
+            let Command::Leader(expiry @ LeaderCommand::ExpireCredit { .. }) = command else { return true };
+            leadership.collector.due_credit_expiries.insert(*expiry);
+            false
+        });
     }
 
     /// Returns the index that `queries` must see, or `None` if they must wait for a collection.
@@ -355,6 +378,9 @@ impl Replica {
                 HeldRequest::Queries(queries, responder) => leadership.queue_read(queries, responder, min_index),
             }
         }
+        let expiries = std::mem::take(&mut leadership.collector.due_credit_expiries);
+        leadership.collector.is_credit_settled = expiries.is_empty();
+        self.propose_decisions(expiries.into_iter().map(Command::Leader).collect());
     }
 
     pub(super) fn propose_decisions(&mut self, decisions: Vec<Command>) {

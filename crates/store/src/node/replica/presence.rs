@@ -54,6 +54,21 @@ impl Replica {
         self.get_restrictions().list_restricted_voters(self.get_newest_membership().index)
     }
 
+    fn find_recent_presence(&self, context: &Context, member: NodeId) -> Option<&Presence> {
+        let (presence, tick) = self.presence.received.get(&member)?;
+        (context.tick - tick <= context.config.get_liveness_ticks()).then_some(presence)
+    }
+
+    /// Whether `node`, which may be this one, and each other voter hear each other.
+    pub(super) fn reaches_all_voters(&self, context: &Context, node: NodeId) -> bool {
+        let find_presence = |member| self.find_recent_presence(context, member);
+        if node != self.get_node() {
+            return find_presence(node).is_some_and(|presence| presence.reaches_all_voters);
+        }
+        let mut others = self.get_newest_membership().voters.iter().filter(|&&voter| voter != node);
+        others.all(|&voter| find_presence(voter).is_some_and(|presence| presence.hears_recipient))
+    }
+
     /// Whether Raft messages from `node` are ignored. No quorum counts a learner.
     pub(super) fn is_excluded(&self, node: NodeId) -> bool {
         let Some(restriction) = self.get_restrictions().get_own() else { return false };
@@ -105,11 +120,8 @@ impl Replica {
             let last_tick = self.last_message_ticks.get(&voter).copied().unwrap_or(self.presence.start_tick);
             context.tick - last_tick > timeout_ticks.max(config.get_liveness_ticks())
         };
-        let is_available = |voter: NodeId| {
-            self.presence.received.get(&voter).is_some_and(|(presence, tick)| {
-                !presence.is_stopping && context.tick - tick <= config.get_liveness_ticks()
-            })
-        };
+        let is_available =
+            |voter| self.find_recent_presence(context, voter).is_some_and(|presence| !presence.is_stopping);
         let [first, second] = self.list_other_voters()?;
         let mut pairs = [(first, second), (second, first)].into_iter();
         pairs.find(|&(partner, absent)| is_available(partner) && is_silent(absent)).map(|(partner, _)| partner)
@@ -173,7 +185,7 @@ impl Replica {
     }
 
     fn send_presence(&mut self, context: &mut Context) {
-        let request = self.create_request();
+        let (request, reaches_all_voters) = (self.create_request(), self.reaches_all_voters(context, self.get_node()));
         for member in self.get_reported_membership().list_nodes().filter(|&member| member != self.get_node()) {
             let mut partners = request.map(|(partner, _)| partner).into_iter().chain(self.list_restricted_voters());
             let presence = Presence {
@@ -181,6 +193,8 @@ impl Replica {
                 granted_sequence: self.get_restrictions().get_granted_sequence(member),
                 excludes_recipient: partners.any(|partner| partner != member),
                 is_stopping: context.stop_tick.is_some(),
+                hears_recipient: self.find_recent_presence(context, member).is_some(),
+                reaches_all_voters,
                 is_history_confirmed: self.is_history_confirmed(),
             };
             self.send_to_member(context, 0, member, MemberMessage::Presence(presence));

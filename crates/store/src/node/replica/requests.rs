@@ -332,8 +332,9 @@ impl Replica {
         if !self.raft.raft.apply_to_current_term() {
             return;
         }
-        let commands = leadership.shard_supervisor.tick(context.get_now_ms(), machine, context.map.as_deref());
-        if !commands.is_empty() {
+        let mut commands = leadership.shard_supervisor.tick(context.get_now_ms(), machine, context.map.as_deref());
+        self.defer_credit_expiries(&mut commands);
+        if let Some(leadership) = self.leadership.as_mut().filter(|_| !commands.is_empty()) {
             leadership.queue_entry(CommandBatch::encode(&commands).0, None);
         }
     }

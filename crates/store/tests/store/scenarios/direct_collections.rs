@@ -14,7 +14,7 @@ const MAX_RECORD_COUNT_PER_REPORT: usize = 4;
 
 type ImageEdit = fn(&mut DiskImage);
 
-fn erase_disk(image: &mut DiskImage) {
+pub fn erase_disk(image: &mut DiskImage) {
     *image = DiskImage::default();
 }
 
@@ -23,7 +23,7 @@ fn damage_buffer(image: &mut DiskImage) {
 }
 
 /// Restarts `node` without its witness, and waits until Raft no longer counts it as lost.
-fn reboot_node(cluster: &mut Cluster, node: u64, edit_image: ImageEdit) {
+pub fn reboot_node(cluster: &mut Cluster, node: u64, edit_image: ImageEdit) {
     cluster.cut_power(node);
     edit_image(&mut cluster.get_disk(node).image.lock());
     cluster.start_node(node);
@@ -153,6 +153,26 @@ fn member_that_is_gone_beside_a_rebooted_one_is_named_and_can_be_started_empty()
     cluster.restore_node(gone, DiskImage::default());
     assert_successor_opens_everything(&mut cluster, &ledger);
     cluster.wait_until_settled();
+}
+
+/// The link stays down, so only the rebooted replica can finish the collection.
+#[test]
+fn leader_that_is_cut_off_from_a_needed_member_hands_over_to_a_replica_that_reaches_it() {
+    let (mut cluster, mut ledger, [leader, rebooted, unreachable]) = create_cluster();
+    commit_directly(&mut cluster, &mut ledger, [rebooted, unreachable]);
+    cluster.partitioned_pairs = [[leader, unreachable]].into();
+    reboot_node(&mut cluster, rebooted, |_| {});
+    // The new leader must keep its role for as long as the member takes to answer.
+    cluster.stalled_logs.insert(unreachable);
+    cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(rebooted));
+    let term = cluster.get_replica(rebooted, SHARD).unwrap().term;
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    assert_eq!(cluster.get_replica(rebooted, SHARD).unwrap().term, term);
+    cluster.stalled_logs.clear();
+    assert_successor_opens_everything(&mut cluster, &ledger);
+
+    cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(leader));
+    assert_successor_opens_everything(&mut cluster, &ledger);
 }
 
 /// A full buffer is larger than a frame.

@@ -3,6 +3,7 @@
 mod cluster;
 mod control;
 mod damage;
+mod direct_budget;
 mod direct_collections;
 mod direct_commits;
 mod direct_load;
