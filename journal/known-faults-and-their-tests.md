@@ -5,8 +5,7 @@ looked for the test of each finding. Many tests had never run against the old co
 with only the changes that it needed to compile them.
 
 In the last column, "old" means that the test was seen to fail in that checkout. A name such as `no_history_check` is a deliberate
-defect that restores the old behaviour and that a test or the simulator detects. "Not run" means that the test needs the new
-interfaces, and was only read in this review.
+defect that restores the old behaviour and that a test or the simulator detects.
 
 | Finding | Test | Evidence |
 | --- | --- | --- |
@@ -34,8 +33,8 @@ interfaces, and was only read in this review.
 | The same for an import, suspected | `shutdown_during_an_export_a_clone_and_an_import_...`, new | Passes on the old code too, where these transfers end with the runtime |
 | A malformed import is reported as damage | `table_that_was_imported_malformed_is_not_reported_as_damage` | Old |
 | An error of the engine's own SQL fails a step | `error_in_the_sql_of_the_engine_is_not_the_result_of_a_step`, new | Fails when the executor records errors that are not retryable |
-| The 1,025th snapshot; a missing bucket | `snapshot_beyond_the_limit_is_refused_...`, `packs_round_trip_through_the_s3_api` | Not run |
-| A snapshot expires in use | `short_snapshot_lasts_while_another_process_reads_it` | Not run |
+| The 1,025th snapshot; a missing bucket | `snapshot_beyond_the_limit_is_refused_...`, `packs_round_trip_through_the_s3_api` | Old, both. It accepts the 1,001st snapshot, and with the count raised to 1,024 answers `corrupt_data` |
+| A snapshot expires in use | `short_snapshot_lasts_while_another_process_reads_it` | Old, with `create_pin` for `create_snapshot`: `PinExpired` |
 | A call repeats at the size limit | `result_of_an_external_call_is_journaled_at_the_size_limit` | Old |
 | **SQL** ([table-rebuilds.md](table-rebuilds.md)) | | |
 | A rebuild empties the child table | `rebuild_with_foreign_keys_off_keeps_child_rows`, `rebuild_without_the_pragma_...` | Old |
@@ -54,18 +53,18 @@ interfaces, and was only read in this review.
 | **Keys and values** ([keys-and-values.md](keys-and-values.md), [wrong-clocks.md](wrong-clocks.md)) | | |
 | Spellings of a key | `every_spelling_of_a_key_commits_once_on_every_path` | Old |
 | A wrong clock prunes keys | `wrong_clock_prunes_no_key_early`, `wrong_clock_prunes_no_finished_workflow_early` | Old: the key commits again at LSN 262 |
-| Rounded numbers, infinity, `blåbær`, a BOM | `commands/values.rs`, `tokens_and_certificates_are_read_as_windows_saves_them` | Not run |
+| Rounded numbers, infinity, `blåbær`, a BOM | `commands/values.rs`, `tokens_and_certificates_are_read_as_windows_saves_them` | Old, all five, less the assertion on `output_json`. The test of numbers fails at its UTF-16 file, and with a plain one at `123456789012345.67` |
 | Ignored query parameters | `unknown_query_parameter_is_refused_on_every_route` | Old |
 | **Workflows** | | |
 | Replies fill the inbox | `replies_to_lost_races_do_not_displace_signals`, `continue_as_new_keeps_no_reply_...` | Old |
 | A cancellation reaches the next run | `repeated_cancel_request_spares_the_next_run` | Old |
 | Cron lists and daylight saving | `listed_times_occur_once_...` | Old |
 | **Outside services** | | |
-| A 403 fires no alert; `SlowDown` | `each_denied_request_counts_for_the_alert`, `retries_outlast_a_request_to_slow_down` | Not run |
-| The last part is the largest | `parts_have_one_size_except_for_a_smaller_last_one` | Not run |
-| A dead nameserver; no CA store | `neither_a_slow_lookup_nor_a_silent_first_address_...`, `serving_process_with_an_http_bulk_endpoint_...` | Not run |
+| A 403 fires no alert; `SlowDown` | `each_denied_request_counts_for_the_alert`, `retries_outlast_a_request_to_slow_down` | Old, both: the alert's numerator is 0 after three denials, and the uploads fail |
+| The last part is the largest | `parts_have_one_size_except_for_a_smaller_last_one` | Old: a last part of 2,517 bytes after parts of 2,500 |
+| A dead nameserver; no CA store | `neither_a_slow_lookup_nor_a_silent_first_address_...`, `serving_process_with_an_http_bulk_endpoint_...` | Old, both. The old transport has no `resolve`, so the mock's 5 s lookup moved into its `connect`, as in `TcpStream::connect` |
 | `HEAD` | `head_returns_the_headers_of_get_without_a_body` | Old |
-| RUSTSEC-2024-0437 | `deeply_nested_groups_are_an_error_and_no_stack_overflow` | Not run |
+| RUSTSEC-2024-0437 | `deeply_nested_groups_are_an_error_and_no_stack_overflow` | Not a fault: it passes on the old code, whose protobuf 2.28 does not recurse. With `skip_group` patched to recurse, it overflows the stack |
 
 The checks' own 19 reproductions on real processes, in all 25 of their variants, pass at 790ffa9, and again with direct commits and the
 fixes below.
