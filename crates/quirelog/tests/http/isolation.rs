@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use crate::harness::{Cluster, build_bulk_insert, build_statements, wait_until};
+use crate::harness::{Api, Cluster, build_bulk_insert, build_statements, wait_until};
 
 const INSERT: &str = "INSERT INTO items VALUES (1)";
 const COUNT: &str = "SELECT count(*) FROM items";
@@ -71,55 +71,69 @@ async fn flooded_session_is_overloaded_while_another_is_served() {
     assert_eq!(api.query_value("a", COUNT).await, committed_count);
 }
 
+/// A negative `row_count` makes it endless.
+fn build_counting_query(row_count: i64) -> String {
+    format!("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {row_count}) SELECT count(*) FROM n")
+}
+
+/// Returns the query routes of the session `a` and of a new snapshot of it.
+async fn create_query_paths(api: &Api) -> [String; 2] {
+    let snapshot = api.send("POST", "/v1/sessions/a/snapshots", None, "").await.expect_ok();
+    let snapshot_id = snapshot["snapshot_id"].as_str().unwrap();
+    ["/v1/sessions/a/query".into(), format!("/v1/sessions/a/snapshots/{snapshot_id}/query")]
+}
+
+/// Asserts that `work` ends before any of the endless queries, which go to `paths` in turn. It then cancels them: their
+/// timeout counts CPU time, so a wait for it has no bound on a busy machine.
+async fn run_beside_endless_queries(api: &Api, paths: &[String], query_count: usize, work: impl Future<Output = ()>) {
+    let send_query = |path| api.post(path, build_statements(&[&build_counting_query(-1)]));
+    let mut endless_queries: FuturesUnordered<_> =
+        paths.iter().map(String::as_str).cycle().take(query_count).map(send_query).collect();
+    tokio::select! {
+        biased;
+        reply = endless_queries.next() => panic!("an endless query ended before the other requests: {reply:?}"),
+        () = work => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn endless_query_reaches_its_timeout_on_a_session_and_on_a_snapshot() {
+    let timeout = Duration::from_millis(200);
+    let cluster = Cluster::start_with(1, |config| config.limits.sqlite.execution_timeout = timeout).await;
+    cluster.create_ledger("a", 0).await;
+    let api = cluster.api(0);
+    for path in create_query_paths(&api).await {
+        api.post(&path, build_statements(&[&build_counting_query(-1)])).await.expect_error(422, "step_timeout");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn endless_queries_of_one_ledger_leave_blocking_threads_for_another() {
-    let cluster = Cluster::start_with(1, |config| {
-        config.limits.max_blocking_steps = 9;
-        config.limits.sqlite.execution_timeout = std::time::Duration::from_secs(4);
-    })
-    .await;
+    let cluster = Cluster::start_with(1, |config| config.limits.max_blocking_steps = 9).await;
     cluster.create_ledger("a", 0).await;
     cluster.create_ledger("b", 0).await;
     let api = cluster.api(0);
-    let snapshot = api.send("POST", "/v1/sessions/a/snapshots", None, "").await.expect_ok();
-    let snapshot_path = format!("/v1/sessions/a/snapshots/{}/query", snapshot["snapshot_id"].as_str().unwrap());
-    let build_query = |limit: i64| {
-        format!("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {limit}) SELECT count(*) FROM n")
-    };
-    let paths = ["/v1/sessions/a/query", &snapshot_path];
-    let mut endless_queries: FuturesUnordered<_> =
-        (0..64).map(|index| api.post(paths[index % 2], build_statements(&[&build_query(-1)]))).collect();
-    // These queries exceed the inline budget, and continue until the first endless one has reached its timeout.
-    let mut query_count = 0;
+    // These queries exceed the inline budget.
     let run_slow_queries = async {
-        loop {
-            assert_eq!(api.query_value("b", &build_query(100_000)).await, 100_000);
-            query_count += 1;
+        for _ in 0..20 {
+            assert_eq!(api.query_value("b", &build_counting_query(100_000)).await, 100_000);
         }
     };
-    tokio::select! {
-        reply = endless_queries.next() => reply.unwrap().expect_error(422, "step_timeout"),
-        never = run_slow_queries => never,
-    };
-    assert!(query_count > 2, "only {query_count} queries ran beside the endless ones");
+    run_beside_endless_queries(&api, &create_query_paths(&api).await, 64, run_slow_queries).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn endless_queries_block_neither_their_own_ledger_nor_the_only_worker() {
-    let timeout = std::time::Duration::from_secs(4);
-    let cluster = Cluster::start_with(1, |config| config.limits.sqlite.execution_timeout = timeout).await;
+    let cluster = Cluster::start(1).await;
     cluster.create_ledger("a", 0).await;
-    let endless = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n";
-    let reports =
-        [cluster.api(0), cluster.api(0)].map(|api| tokio::spawn(async move { api.query("a", endless).await }));
-    for expected_count in 1..=20 {
-        cluster.api(0).transact("a", &[INSERT]).await.expect_ok();
-        assert_eq!(cluster.api(0).query_value("a", COUNT).await, expected_count);
-    }
-    assert!(reports.iter().all(|report| !report.is_finished()));
-    for report in reports {
-        report.await.unwrap().expect_error(422, "step_timeout");
-    }
+    let api = cluster.api(0);
+    let run_steps = async {
+        for expected_count in 1..=20 {
+            api.transact("a", &[INSERT]).await.expect_ok();
+            assert_eq!(api.query_value("a", COUNT).await, expected_count);
+        }
+    };
+    run_beside_endless_queries(&api, &["/v1/sessions/a/query".into()], 2, run_steps).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
