@@ -22,7 +22,7 @@ pub use manifest::{Manifest, PackInfo, Tier};
 pub use object_key::ObjectKey;
 pub use pack::{
     Block, ChunkedBlock, Compression, EncodedBlock, FinishedPack, PackIndex, PackOptions, PackWriter, PagePosition,
-    verify_pack,
+    StoredPage, verify_pack,
 };
 pub use page::{Checksum, Page, PageReadError, PageSource};
 pub use write_set::{PageWrite, SpilledPages, WriteSet, WrittenPages};

@@ -29,13 +29,17 @@ impl Block {
 
     /// Decompresses the page at `index_in_block`, which `PackIndex::locate_page` returned for `number`.
     pub fn read_page(&self, number: PageNumber, index_in_block: u32) -> Result<Page, FormatError> {
+        let mut page = vec![0; self.page_size as usize];
+        self.compression.decompress_page(self.find_stored_page(index_in_block)?, &mut page)?;
+        Ok(Page::new(number, page.into()))
+    }
+
+    fn find_stored_page(&self, index_in_block: u32) -> Result<&[u8], FormatError> {
         let mut decoder = Decoder(&self.bytes);
         for _ in 0..index_in_block {
             read_stored_page(&mut decoder)?;
         }
-        let mut page = vec![0; self.page_size as usize];
-        self.compression.decompress_page(read_stored_page(&mut decoder)?, &mut page)?;
-        Ok(Page::new(number, page.into()))
+        read_stored_page(&mut decoder)
     }
 
     /// Checks that the block decodes to exactly `expected`.
@@ -48,6 +52,20 @@ impl Block {
         }
         ensure_well_formed!(decoder.is_empty(), "block holds more than {} pages", expected.len());
         Ok(())
+    }
+}
+
+/// A page that has been read and verified, but not decompressed.
+#[derive(Clone)]
+pub struct StoredPage {
+    pub number: PageNumber,
+    pub block: Block,
+    pub index_in_block: u32,
+}
+
+impl StoredPage {
+    pub fn decode(&self) -> Result<Page, FormatError> {
+        self.block.read_page(self.number, self.index_in_block)
     }
 }
 
@@ -72,6 +90,11 @@ impl ChunkedBlock {
 fn read_stored_page<'a>(decoder: &mut Decoder<'a>) -> Result<&'a [u8], FormatError> {
     let size_bytes = decoder.read_varint()?;
     decoder.read_bytes(size_bytes as usize)
+}
+
+fn write_stored_page(bytes: &mut Vec<u8>, stored: &[u8]) {
+    write_varint(bytes, stored.len() as u32);
+    bytes.extend_from_slice(stored);
 }
 
 /// A block ready for `PackWriter::add_block`. Blocks are independent, so they can be encoded in parallel.
@@ -101,13 +124,41 @@ impl EncodedBlock {
                 let message = format!("page {number} has {size_bytes} bytes, but page_size is {page_size}");
                 return Err(FormatError::InvalidArgument(message));
             }
-            let stored = compression.compress_page(page.get_bytes(&mut page_buffer), &mut buffer);
-            write_varint(&mut bytes, stored.len() as u32);
-            bytes.extend_from_slice(stored);
+            write_stored_page(&mut bytes, compression.compress_page(page.get_bytes(&mut page_buffer), &mut buffer));
         }
-        let hash = xxhash_rust::xxh3::xxh3_64(&bytes);
+        let encoded = Self::new(Block { bytes: bytes.into(), page_size, compression }, pages.iter().map(Page::number));
+        encoded.block.compare_pages(pages)?;
+        Ok(encoded)
+    }
+
+    /// As `encode`, but copies the pages as they are stored, unless one has another page size or compression.
+    pub fn copy_pages(pages: &[StoredPage], page_size: u32, compression: Compression) -> Result<Self, FormatError> {
+        if pages.iter().any(|page| (page.block.page_size, page.block.compression) != (page_size, compression)) {
+            let pages: Vec<_> = pages.iter().map(StoredPage::decode).collect::<Result<_, _>>()?;
+            return Self::encode(&pages, page_size, compression);
+        }
+        let inputs = pages.iter().map(|page| page.block.find_stored_page(page.index_in_block));
+        let inputs: Vec<_> = inputs.collect::<Result<_, _>>()?;
+        let mut bytes = Vec::with_capacity(pages.len() * page_size as usize);
+        inputs.iter().for_each(|stored| write_stored_page(&mut bytes, stored));
         let block = Block { bytes: bytes.into(), page_size, compression };
-        block.compare_pages(pages)?;
-        Ok(Self { block, hash, numbers: pages.iter().map(|page| page.number().0).collect() })
+        let encoded = Self::new(block, pages.iter().map(|page| page.number));
+        let mut decoder = Decoder(&encoded.block.bytes);
+        for (page, input) in pages.iter().zip(inputs) {
+            ensure_well_formed!(
+                read_stored_page(&mut decoder)? == input,
+                "page {} differs from its source",
+                page.number
+            );
+        }
+        Ok(encoded)
+    }
+
+    fn new(block: Block, numbers: impl Iterator<Item = PageNumber>) -> Self {
+        Self {
+            hash: xxhash_rust::xxh3::xxh3_64(&block.bytes),
+            block,
+            numbers: numbers.map(|number| number.0).collect(),
+        }
     }
 }

@@ -8,7 +8,7 @@ mod compression;
 mod index;
 mod writer;
 
-pub use block::{Block, ChunkedBlock, EncodedBlock};
+pub use block::{Block, ChunkedBlock, EncodedBlock, StoredPage};
 pub use compression::Compression;
 pub use index::{PackIndex, PagePosition};
 pub use writer::{FinishedPack, PackWriter};

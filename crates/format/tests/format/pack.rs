@@ -1,7 +1,7 @@
 use proptest::prelude::*;
 use quirelog_format::{
-    Compression, FinishedPack, FormatError, PackId, PackIndex, PackOptions, PackWriter, Page, PageNumber, Tier,
-    verify_pack,
+    Compression, EncodedBlock, FinishedPack, FormatError, PackId, PackIndex, PackOptions, PackWriter, Page, PageNumber,
+    StoredPage, Tier, verify_pack,
 };
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -58,6 +58,21 @@ proptest! {
             prop_assert_eq!(read_page(&index, &pack.bytes, page.number()), Some(page.clone()));
         }
         prop_assert_eq!(index.locate_page(PageNumber(pack.info.last_page.0 + 1)), None);
+    }
+
+    #[test]
+    fn copied_pages_decode_to_their_sources_under_any_compression(seed: u64, source in generate_options(), target in generate_options()) {
+        let pages = build_pages(seed, 512);
+        let block = EncodedBlock::encode(&pages, 512, source.compression).unwrap().block().clone();
+        let store_page = |(index_in_block, page): (u32, &Page)| StoredPage { number: page.number(), block: block.clone(), index_in_block };
+        let stored_pages: Vec<_> = (0..).zip(&pages).map(store_page).step_by(2).collect();
+        let expected_pages: Vec<_> = pages.into_iter().step_by(2).collect();
+        let copy = EncodedBlock::copy_pages(&stored_pages, 512, target.compression).unwrap();
+        let mut writer = PackWriter::new(512, PackOptions { block_size_bytes: 64 << 10, ..target });
+        writer.add_block(copy).unwrap();
+        let pack = writer.finish(PackId(1), Tier::Bulk).unwrap();
+        verify_pack(&pack.info, &pack.bytes, &expected_pages).unwrap();
+        prop_assert!(EncodedBlock::copy_pages(&stored_pages, 1024, target.compression).is_err());
     }
 
     #[test]

@@ -15,7 +15,7 @@ use quirelog_protocol::shard::EditKind;
 use roaring::RoaringBitmap;
 
 use super::checkpoint::CapturedTail;
-use super::plan::{BULK_COST_DIVISOR, Job, Urgency};
+use super::plan::{BULK_COST_DIVISOR, Urgency};
 use super::policy::{MergeGoal, MergeLimits, PackSize, select_packs};
 use super::runner::JobGuard;
 use super::{BuiltPack, PackBuilder, load_tail_pages, publish_edit};
@@ -70,14 +70,7 @@ pub(super) struct MergeInput<'a> {
 
 impl<'a> MergeInput<'a> {
     pub fn new(view: &'a View, packs: &[LivePack], bypass_caches: bool) -> Self {
-        let numbers = packs.iter().fold(RoaringBitmap::new(), |numbers, pack| numbers | &pack.live_pages);
-        let selection = PageSelection {
-            packs: Some(list_pack_ids(packs)),
-            pages: 1..=view.0.packs.manifest().state.page_count,
-            priority: Priority::Maintenance,
-            bypass_caches,
-            fill_caches: false,
-        };
+        let (selection, numbers) = select_live_pages(view, packs, bypass_caches);
         let pages = view.0.packs.stream_filtered_pages(selection, numbers.clone());
         Self {
             view,
@@ -104,10 +97,8 @@ impl<'a> MergeInput<'a> {
         }
         let Some(number) = self.expected_numbers.next() else { return Ok(None) };
         let page = self.pages.next().await.transpose();
-        match self.view.check_read(page).await? {
-            Some(page) if page.number().0 == number => Ok(Some(page)),
-            _ => Err(Error::Internal(format!("input packs of a merge lack page {number}"))),
-        }
+        let page = self.view.check_read(page).await?.filter(|page| page.number().0 == number);
+        page.map(Some).ok_or_else(|| describe_absent_input(number))
     }
 
     /// The cache is keyed by pack, so the pages in use must move with a merge.
@@ -115,21 +106,49 @@ impl<'a> MergeInput<'a> {
         self.view.0.tail.get_version(number).is_some() || self.view.0.packs.get_page_from_memory(number).is_some()
     }
 
-    async fn write_packs(mut self, guard: &JobGuard, mut builder: PackBuilder<'_>) -> Result<Vec<BuiltPack>> {
-        let mut unpaid_bytes = 0;
+    async fn write_packs(mut self, mut builder: PackBuilder<'_>) -> Result<Vec<BuiltPack>> {
         while let Some(page) = self.read_next_page().await? {
-            unpaid_bytes += page.size_bytes() as u64;
-            if guard.plan.job == Job::Compaction && unpaid_bytes >= PACED_SLICE_BYTES {
-                let cost_bytes = std::mem::take(&mut unpaid_bytes) / BULK_COST_DIVISOR;
-                if guard.session.state.lock().get_bulk_page_percent() < MAX_PACED_STORED_PERCENT {
-                    guard.wait_for_turn(cost_bytes).await;
-                }
-            }
             let should_cache = self.is_page_in_memory(page.number());
             builder.add_page(page, should_cache).await?;
         }
         builder.finish().await
     }
+}
+
+fn select_live_pages(view: &View, packs: &[LivePack], bypass_caches: bool) -> (PageSelection, RoaringBitmap) {
+    let selection = PageSelection {
+        packs: Some(list_pack_ids(packs)),
+        pages: 1..=view.0.packs.manifest().state.page_count,
+        priority: Priority::Maintenance,
+        bypass_caches,
+        fill_caches: false,
+    };
+    (selection, packs.iter().fold(RoaringBitmap::new(), |numbers, pack| numbers | &pack.live_pages))
+}
+
+fn describe_absent_input(number: u32) -> Error {
+    Error::Internal(format!("input packs of a merge lack page {number}"))
+}
+
+/// Copies the live pages of the bulk packs `inputs` without decompressing them, at the shard's pace.
+async fn compact_packs(guard: &JobGuard, view: &View, inputs: &[LivePack]) -> Result<Vec<BuiltPack>> {
+    let (selection, numbers) = select_live_pages(view, inputs, false);
+    let mut pages = view.0.packs.stream_stored_pages(selection, numbers.clone());
+    let mut builder = PackBuilder::new(&guard.session, Tier::Bulk, view.0.state.page_size);
+    let mut unpaid_bytes = 0;
+    for number in numbers {
+        let page = view.check_read(pages.next().await.transpose()).await?.filter(|page| page.number.0 == number);
+        let page = page.ok_or_else(|| describe_absent_input(number))?;
+        unpaid_bytes += u64::from(view.0.state.page_size);
+        if unpaid_bytes >= PACED_SLICE_BYTES {
+            let cost_bytes = std::mem::take(&mut unpaid_bytes) / BULK_COST_DIVISOR;
+            if guard.session.state.lock().get_bulk_page_percent() < MAX_PACED_STORED_PERCENT {
+                guard.wait_for_turn(cost_bytes).await;
+            }
+        }
+        builder.add_stored_page(page, view.0.packs.get_page_from_memory(PageNumber(number))).await?;
+    }
+    builder.finish().await
 }
 
 pub(super) fn list_pack_ids(packs: &[LivePack]) -> Vec<PackId> {
@@ -185,8 +204,12 @@ async fn run_merge(guard: &JobGuard, tier: Tier, goal: MergeGoal) -> Result<bool
         .map(|(_, pack)| pack)
         .collect();
 
-    let input = MergeInput::new(&view, &inputs, false);
-    let mut packs = input.write_packs(guard, PackBuilder::new(session, tier, page_size)).await?;
+    let mut packs = match tier {
+        Tier::Hot => {
+            MergeInput::new(&view, &inputs, false).write_packs(PackBuilder::new(session, tier, page_size)).await?
+        }
+        Tier::Bulk => compact_packs(guard, &view, &inputs).await?,
+    };
     quirelog_faults::reach(if tier == Tier::Hot { "merge.packed" } else { "compaction.uploaded" });
     publish_merge(session, &view, &list_pack_ids(&inputs), &mut packs).await?;
     quirelog_faults::reach(if tier == Tier::Hot { "merge.published" } else { "compaction.published" });
@@ -211,7 +234,7 @@ pub(super) async fn rewrite_session(guard: &JobGuard) -> Result<()> {
     let input = MergeInput::with_tail(&view, &mut inputs).await?;
     let _permit = session.services.job_limits.hot_permits.acquire().await;
     let builder = PackBuilder::new(session, Tier::Hot, view.0.state.page_size).with_hot_options(PackOptions::DENSE);
-    let mut packs = input.write_packs(guard, builder).await?;
+    let mut packs = input.write_packs(builder).await?;
     quirelog_faults::reach("merge.packed");
     publish_merge(session, &view, &list_pack_ids(&inputs), &mut packs).await?;
     quirelog_faults::reach("merge.published");

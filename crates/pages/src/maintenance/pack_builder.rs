@@ -1,13 +1,13 @@
 //! Writes ascending pages as packs of one tier, starting a new pack at that tier's size limit.
 //!
 //! The writers decode every block and index that they encode and compare it with the input, so a finished pack has
-//! been checked against the pages that went in.
+//! been checked against the pages that went in. A page that is copied as stored is compared in that form.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quirelog_format::{PackId, PackInfo, PackOptions, PackWriter, Page, Tier};
+use quirelog_format::{PackId, PackInfo, PackOptions, PackWriter, Page, StoredPage, Tier};
 
 use super::reserve_pack;
 use crate::holds::PackHold;
@@ -79,28 +79,51 @@ impl<'a> PackBuilder<'a> {
     }
 
     pub async fn add_page(&mut self, page: Page, should_cache: bool) -> Result<()> {
-        let services = &self.session.services;
-        let page_size = u64::from(self.page_size);
-        let writer = match &mut self.writer {
-            Some(writer) => writer,
-            empty => empty.insert(create_writer(self.session, self.tier, self.page_size, self.hot_options).await?),
-        };
-        let is_full = match writer {
+        match self.open_writer().await? {
             Writer::Hot { writer, cached_pages } => {
                 writer.add_page(&page)?;
                 cached_pages.extend(should_cache.then_some(page));
-                let overhead_bytes = PACK_OVERHEAD_BYTES + u64::from(writer.page_count() + 1) * PAGE_OVERHEAD_BYTES;
-                writer.size_bytes() + page_size + page_size / 8 + overhead_bytes
-                    > services.config.get_max_hot_pack_bytes() as u64
             }
             Writer::Bulk { writer, .. } => {
                 if should_cache {
                     writer.cache_page(page.clone());
                 }
                 writer.add_page(page).await?;
+            }
+        }
+        self.finish_page().await
+    }
+
+    /// As `add_page`, but a bulk pack copies the compressed bytes. `cached_page` is the same page, if it is in use.
+    pub async fn add_stored_page(&mut self, page: StoredPage, cached_page: Option<Page>) -> Result<()> {
+        let Writer::Bulk { writer, .. } = self.open_writer().await? else {
+            return self.add_page(page.decode()?, cached_page.is_some()).await;
+        };
+        cached_page.into_iter().for_each(|page| writer.cache_page(page));
+        writer.add_stored_page(page).await?;
+        self.finish_page().await
+    }
+
+    async fn open_writer(&mut self) -> Result<&mut Writer> {
+        Ok(match &mut self.writer {
+            Some(writer) => writer,
+            empty => empty.insert(create_writer(self.session, self.tier, self.page_size, self.hot_options).await?),
+        })
+    }
+
+    async fn finish_page(&mut self) -> Result<()> {
+        let services = &self.session.services;
+        let page_size = u64::from(self.page_size);
+        let is_full = self.writer.as_ref().is_some_and(|writer| match writer {
+            Writer::Hot { writer, .. } => {
+                let overhead_bytes = PACK_OVERHEAD_BYTES + u64::from(writer.page_count() + 1) * PAGE_OVERHEAD_BYTES;
+                writer.size_bytes() + page_size + page_size / 8 + overhead_bytes
+                    > services.config.get_max_hot_pack_bytes() as u64
+            }
+            Writer::Bulk { writer, .. } => {
                 u64::from(writer.page_count() + 1) * page_size > services.config.max_bulk_pack_bytes
             }
-        };
+        });
         if is_full {
             self.finish_pack().await?;
         }

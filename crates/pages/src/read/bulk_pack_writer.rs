@@ -5,18 +5,20 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use quirelog_format::{EncodedBlock, FormatError, PackId, PackInfo, PackOptions, PackWriter, Page, SessionUid, Tier};
+use quirelog_format::{
+    EncodedBlock, FormatError, PackId, PackInfo, PackOptions, PackWriter, Page, SessionUid, StoredPage, Tier,
+};
 
 use super::{PackError, PackSet, PackStore};
 use crate::bulk::Upload;
 use crate::cache::DraftPack;
 
-const BLOCKS_PER_BATCH: usize = 16;
+const BLOCKS_PER_BATCH: u32 = 16;
 const MAX_CONCURRENT_BATCHES: usize = 8;
 /// Bounds the pages that wait for the cache, outside its budget.
 const MAX_CACHED_BYTES: usize = 16 << 20;
 
-/// Takes pages in strictly ascending order. After an error or a cancelled call, drop it, which aborts the upload.
+/// Takes pages in strictly ascending order, either all decompressed or all as stored. After an error or a cancelled call, drop it, which aborts the upload.
 pub struct BulkPackWriter {
     store: PackStore,
     id: PackId,
@@ -24,6 +26,7 @@ pub struct BulkPackWriter {
     options: PackOptions,
     page_count: u32,
     batch: Vec<Page>,
+    stored_batch: Vec<StoredPage>,
     encoding_batches: VecDeque<BoxFuture<'static, Result<Vec<EncodedBlock>, FormatError>>>,
     writer: PackWriter,
     upload: Upload,
@@ -43,6 +46,7 @@ impl PackStore {
             options,
             page_count: 0,
             batch: Vec::new(),
+            stored_batch: Vec::new(),
             encoding_batches: VecDeque::new(),
             writer: PackWriter::new(page_size, options),
             upload: Upload::new(self.0.bulk.clone(), self.get_object_key(uid, pack)),
@@ -61,9 +65,19 @@ impl BulkPackWriter {
     }
 
     pub async fn add_page(&mut self, page: Page) -> Result<(), PackError> {
-        self.page_count += 1;
         self.batch.push(page);
-        if self.batch.len() == BLOCKS_PER_BATCH * self.options.count_block_pages(self.page_size) as usize {
+        self.count_page().await
+    }
+
+    /// Copies `page` without compressing it again.
+    pub async fn add_stored_page(&mut self, page: StoredPage) -> Result<(), PackError> {
+        self.stored_batch.push(page);
+        self.count_page().await
+    }
+
+    async fn count_page(&mut self) -> Result<(), PackError> {
+        self.page_count += 1;
+        if self.page_count.is_multiple_of(BLOCKS_PER_BATCH * self.options.count_block_pages(self.page_size)) {
             self.start_batch();
             self.write_batches(MAX_CONCURRENT_BATCHES - 1).await?;
         }
@@ -101,10 +115,14 @@ impl BulkPackWriter {
     }
 
     fn start_batch(&mut self) {
-        let (pages, page_size, options) = (std::mem::take(&mut self.batch), self.page_size, self.options);
+        let (pages, stored_pages) = (std::mem::take(&mut self.batch), std::mem::take(&mut self.stored_batch));
+        let (page_size, compression) = (self.page_size, self.options.compression);
+        let block_page_count = self.options.count_block_pages(page_size) as usize;
         self.encoding_batches.push_back(self.store.start_computation(move || {
-            let blocks = pages.chunks(options.count_block_pages(page_size) as usize);
-            blocks.map(|pages| EncodedBlock::encode(pages, page_size, options.compression)).collect()
+            let encode_block = |pages| EncodedBlock::encode(pages, page_size, compression);
+            let copy_block = |pages| EncodedBlock::copy_pages(pages, page_size, compression);
+            let blocks = pages.chunks(block_page_count).map(encode_block);
+            blocks.chain(stored_pages.chunks(block_page_count).map(copy_block)).collect()
         }));
     }
 

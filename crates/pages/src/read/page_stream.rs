@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
-use quirelog_format::{PackId, Page, PageNumber};
+use quirelog_format::{PackId, Page, PageNumber, StoredPage};
 use roaring::RoaringBitmap;
 
 use super::read_ahead::{PageBatch, ReadAhead, WindowPolicy};
@@ -73,18 +73,37 @@ impl PackSet {
         self.build_stream(selection, Some(filter))
     }
 
+    /// As `stream_filtered_pages`, but the pages stay compressed.
+    pub(crate) fn stream_stored_pages(
+        &self,
+        selection: PageSelection,
+        filter: RoaringBitmap,
+    ) -> BoxStream<'static, Result<StoredPage, PackError>> {
+        flatten_batches(self.stream_stored_batches(selection, Some(filter), WindowPolicy::SlowStart))
+    }
+
     fn build_stream(
         &self,
         selection: PageSelection,
         filter: Option<RoaringBitmap>,
     ) -> BoxStream<'static, Result<Page, PackError>> {
-        let flatten_batch = |PageBatch { pages, budget }| {
-            stream::iter(pages).map(move |page| {
-                let _budget = &budget;
-                Ok(page)
-            })
+        flatten_batches(self.stream_batches(selection, filter, WindowPolicy::SlowStart))
+    }
+
+    fn stream_stored_batches(
+        &self,
+        selection: PageSelection,
+        filter: Option<RoaringBitmap>,
+        window_policy: WindowPolicy,
+    ) -> BoxStream<'static, Result<PageBatch<StoredPage>, PackError>> {
+        let set = self.clone();
+        let batches = async move {
+            let read_ahead = ReadAhead::start(&set, &selection, filter, window_policy).await?;
+            Ok::<_, PackError>(stream::try_unfold(read_ahead, |mut read_ahead| async move {
+                Ok(read_ahead.read_next_batch().await?.map(|batch| (batch, read_ahead)))
+            }))
         };
-        self.stream_batches(selection, filter, WindowPolicy::SlowStart).map_ok(flatten_batch).try_flatten().boxed()
+        batches.try_flatten_stream().boxed()
     }
 
     /// Yields the same pages in batches, which are decompressed in parallel ahead of the consumer.
@@ -94,15 +113,9 @@ impl PackSet {
         filter: Option<RoaringBitmap>,
         window_policy: WindowPolicy,
     ) -> BoxStream<'static, Result<PageBatch, PackError>> {
-        let (set, store) = (self.clone(), self.0.store.clone());
-        let batches = async move {
-            let read_ahead = ReadAhead::start(&set, &selection, filter, window_policy).await?;
-            Ok::<_, PackError>(stream::try_unfold(read_ahead, |mut read_ahead| async move {
-                Ok(read_ahead.read_next_batch().await?.map(|batch| (batch, read_ahead)))
-            }))
-        };
+        let (batches, store) = (self.stream_stored_batches(selection, filter, window_policy), self.0.store.clone());
         // `buffered` keeps an error behind the pages before it, which `try_buffered` would not.
-        let decoded = batches.try_flatten_stream().map(move |batch| match batch {
+        let decoded = batches.map(move |batch| match batch {
             Ok(batch) if batch.pages.len() > MAX_INLINE_DECODE_PAGE_COUNT => store.start_computation(|| batch.decode()),
             _ => ready(batch.and_then(PageBatch::decode)).boxed(),
         });
@@ -112,4 +125,16 @@ impl PackSet {
             });
         until_error.fuse().boxed()
     }
+}
+
+fn flatten_batches<P: Send + 'static>(
+    batches: BoxStream<'static, Result<PageBatch<P>, PackError>>,
+) -> BoxStream<'static, Result<P, PackError>> {
+    let flatten_batch = |PageBatch { pages, budget }| {
+        stream::iter(pages).map(move |page| {
+            let _budget = &budget;
+            Ok(page)
+        })
+    };
+    batches.map_ok(flatten_batch).try_flatten().boxed()
 }

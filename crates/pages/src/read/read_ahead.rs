@@ -13,7 +13,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{Shared, try_join_all};
 use quirelog_admission::Permit;
-use quirelog_format::{Block, PackIndex, Page, PageNumber, PagePosition};
+use quirelog_format::{Block, PackIndex, Page, PageNumber, PagePosition, StoredPage};
 use roaring::RoaringBitmap;
 
 use super::pack::Pack;
@@ -47,16 +47,9 @@ pub(crate) struct PageBatch<P = Page> {
     pub budget: Option<Permit>,
 }
 
-/// A page that has been read and verified, but not yet decompressed.
-pub(super) struct StoredPage {
-    number: PageNumber,
-    block: Block,
-    index_in_block: u32,
-}
-
 impl PageBatch<StoredPage> {
     pub(super) fn decode(self) -> Result<PageBatch, PackError> {
-        let pages = self.pages.iter().map(|page| page.block.read_page(page.number, page.index_in_block));
+        let pages = self.pages.iter().map(StoredPage::decode);
         Ok(PageBatch { pages: pages.collect::<Result<_, _>>()?, budget: self.budget })
     }
 }
