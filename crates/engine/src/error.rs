@@ -18,6 +18,7 @@ pub enum ErrorCode {
     MethodNotAllowed,
     AlreadyExists,
     IdempotencyConflict,
+    MigrationFailed,
     SnapshotExpired,
     LimitExceeded,
     StepTimeout,

@@ -14,3 +14,8 @@ pub async fn run_to_completion<T: Send + 'static>(future: impl Future<Output = T
     let result = tokio::spawn(future).await;
     result.map_err(|error| Error::unavailable(format!("operation aborted: {error}")).with_outcome(Outcome::Unknown))
 }
+
+pub fn describe_panic(payload: Box<dyn std::any::Any + Send>) -> String {
+    let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
+    format!("panicked: {}", message.unwrap_or("the payload is not a string"))
+}

@@ -1,5 +1,7 @@
 //! A running transaction, as the engine's closure sees it.
 
+use std::time::Duration;
+
 use rusqlite::{Connection, ffi};
 
 use crate::error::{Failure, create_sql_error};
@@ -84,6 +86,11 @@ impl<'a> Transaction<'a> {
     /// Lets this transaction grow the database past `Limits::max_database_size_bytes`.
     pub fn remove_size_limit(&mut self) {
         self.handle.context().limits.update(|limits| crate::Limits { max_database_size_bytes: u64::MAX, ..limits });
+    }
+
+    /// Replaces `Limits::execution_timeout` for this transaction.
+    pub fn set_execution_timeout(&mut self, execution_timeout: Duration) {
+        self.handle.context().limits.update(|limits| crate::Limits { execution_timeout, ..limits });
     }
 
     /// The rule behind the last "not authorized" error of `user`, to append to that error's message.

@@ -93,8 +93,7 @@ pub struct Defect(pub String);
 
 impl Defect {
     pub fn from_panic(payload: Box<dyn std::any::Any + Send>) -> Self {
-        let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
-        Self(format!("panicked: {}", message.unwrap_or("the payload is not a string")))
+        Self(quirelog_engine::task::describe_panic(payload))
     }
 }
 

@@ -17,8 +17,8 @@ use super::{Session, Step};
 use crate::error::{Error, ErrorCode, Outcome, Result};
 use crate::journal::drop_engine_tables;
 
-/// Execution timeout of an import, a clone and a vacuum, whose work is bounded by the size of the database.
-const REBUILD_TIMEOUT: Duration = Duration::from_secs(3_600);
+/// Execution timeout of an import, a clone, a vacuum and a migration, whose work grows with the database.
+pub(super) const REBUILD_TIMEOUT: Duration = Duration::from_secs(3_600);
 /// The permit of an import's request covers this much of its file.
 pub const SMALL_IMPORT_BYTES: usize = 2 << 20;
 /// The most that an import buffers, whatever the size of its file.

@@ -8,6 +8,7 @@ mod blocking_pages;
 mod gate;
 mod journal_tasks;
 mod lifecycle;
+mod migration;
 mod prefetch;
 mod runner;
 mod step;
@@ -22,6 +23,8 @@ use std::time::Duration;
 pub use gate::Gated;
 use journal_tasks::JournalTaskQueue;
 pub use lifecycle::SMALL_IMPORT_BYTES;
+use migration::MigrationState;
+pub use migration::{Migration, Migrations};
 pub use prefetch::StartPrefetch;
 use quirelog_admission::{Admission, SessionKey};
 use quirelog_format::{Lsn, PageSource, SessionId, WorkflowSummary, WriteSet, WrittenPages};
@@ -51,6 +54,7 @@ pub struct Session {
     /// The total time for which holders of the write lock have waited for the page layer to admit them.
     throttled_us: AtomicU64,
     closed: CancellationToken,
+    migration: MigrationState,
     extension: OnceLock<Box<dyn Any + Send + Sync>>,
 }
 
@@ -68,6 +72,7 @@ impl Session {
             write_lock: Arc::default(),
             throttled_us: AtomicU64::new(0),
             closed,
+            migration: MigrationState::default(),
             extension: OnceLock::new(),
         })
     }

@@ -1,5 +1,7 @@
 //! One run of a transaction, as a step's body sees it.
 
+use std::time::Duration;
+
 use quirelog_format::{Epoch, Lsn, WorkflowSummary};
 use quirelog_sqlite::Transaction;
 use rusqlite::Connection;
@@ -86,6 +88,10 @@ impl<'a> Step<'a> {
     /// which would otherwise be repeated without end, and never for a step that runs application SQL.
     pub fn remove_size_limit(&mut self) {
         self.transaction.remove_size_limit();
+    }
+
+    pub(super) fn set_execution_timeout(&mut self, timeout: Duration) {
+        self.transaction.set_execution_timeout(timeout);
     }
 
     /// Returns the step recorded under `key`, or `idempotency_conflict` if its request had another hash.

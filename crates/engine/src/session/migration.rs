@@ -1,0 +1,172 @@
+//! An application's numbered schema migrations. See journal/migrations.md.
+//!
+//! Each migration is one step, which also replaces the view that holds the session's schema version. So it commits once,
+//! and every copy of the database carries its version. Whoever runs application SQL calls `Session::migrate` first.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rusqlite::Connection;
+use tokio::sync::Mutex;
+
+use super::lifecycle::REBUILD_TIMEOUT;
+use super::{Session, Step, StepError};
+use crate::error::{Error, ErrorCode, Outcome, Result};
+use crate::task::{describe_panic, run_to_completion};
+
+/// A view has no page that could be cold. Its name is not reserved, so that clones and imports keep it.
+const VERSION_VIEW: &str = "quirelog_schema";
+
+pub type MigrationBody = dyn Fn(&Connection) -> Result<(), String> + Send + Sync;
+
+#[derive(Clone)]
+pub struct Migration {
+    pub body: Arc<MigrationBody>,
+    /// Whether a process that lacks this migration must not use a session that has it.
+    pub is_breaking: bool,
+}
+
+/// Migration `n` is at index `n - 1`.
+pub type Migrations = Arc<Vec<Migration>>;
+
+/// What an open session remembers, so that a step costs one atomic load.
+#[derive(Default)]
+pub struct MigrationState {
+    is_current: AtomicBool,
+    /// Locked while migrations run. A failure is kept, since each attempt may take as long as the database is large.
+    failure: Mutex<Option<Error>>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct SchemaVersion {
+    /// The last migration that has committed.
+    pub version: u32,
+    /// The last breaking one.
+    pub min_version: u32,
+}
+
+/// Why a migration's transaction was rolled back.
+enum Rollback {
+    Engine(Error),
+    Migration(String),
+}
+
+impl From<Error> for Rollback {
+    fn from(error: Error) -> Self {
+        Self::Engine(error)
+    }
+}
+
+impl From<StepError> for Rollback {
+    fn from(error: StepError) -> Self {
+        Self::Migration(Error::from(error).detail)
+    }
+}
+
+impl From<rusqlite::Error> for Rollback {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::Migration(Error::from(error).detail)
+    }
+}
+
+impl Session {
+    /// Commits the migrations that the session lacks, without waiting for durability, and creates it if it is absent.
+    ///
+    /// The inner error says why application SQL must not run. Return it from a transaction, whose gate then covers it.
+    pub async fn migrate(self: &Arc<Self>, migrations: &Migrations) -> Result<Result<()>> {
+        if migrations.is_empty() || self.migration.is_current.load(Ordering::Acquire) {
+            return Ok(Ok(()));
+        }
+        let (session, migrations) = (self.clone(), migrations.clone());
+        // A long migration must outlast the clients that time out on it.
+        let result = Box::pin(run_to_completion(async move { session.run_migrations(&migrations).await })).await;
+        result.flatten().map_err(|error| error.with_outcome(Outcome::NotCommitted))
+    }
+
+    /// Makes the next `migrate` read the version again, and repeat a migration that failed.
+    pub async fn reset_migration_state(&self) {
+        let mut failure = self.migration.failure.lock().await;
+        *failure = None;
+        self.migration.is_current.store(false, Ordering::Release);
+    }
+
+    async fn run_migrations(&self, migrations: &[Migration]) -> Result<Result<()>> {
+        let mut failure = self.migration.failure.lock().await;
+        while failure.is_none() && !self.migration.is_current.load(Ordering::Acquire) {
+            match self.run_next_migration(migrations).await? {
+                Ok(is_current) => self.migration.is_current.store(is_current, Ordering::Release),
+                Err(error) => *failure = Some(error),
+            }
+        }
+        Ok(failure.clone().map_or(Ok(()), Err))
+    }
+
+    /// Returns whether the session is now current. A session that needs no migration is only read.
+    async fn run_next_migration(&self, migrations: &[Migration]) -> Result<Result<bool>> {
+        let latest_version = migrations.len() as u32;
+        let read = self.read_ungated(|step| Ok(step.read_schema_version()));
+        let schema = match if self.exists() { read.await? } else { Ok(SchemaVersion::default()) } {
+            Ok(schema) => schema,
+            Err(error) => return Ok(Err(error)),
+        };
+        if schema.min_version > latest_version {
+            return Ok(Err(Error::unavailable(format!(
+                "the session has the breaking migration {}, but its owner has migrations only up to {latest_version}",
+                schema.min_version
+            ))));
+        }
+        let Some(migration) = migrations.get(schema.version as usize) else { return Ok(Ok(true)) };
+        let version = schema.version + 1;
+        match self.write(|step| apply_migration(step, version, migration)).await?.into_ungated() {
+            Ok(is_applied) => Ok(Ok(is_applied && version == latest_version)),
+            Err(Rollback::Engine(error)) => Err(error),
+            Err(Rollback::Migration(reason)) => {
+                tracing::warn!(session = %self.id(), version, reason, "migration failed");
+                Ok(Err(Error::new(ErrorCode::MigrationFailed, format!("migration {version} failed: {reason}"))))
+            }
+        }
+    }
+}
+
+/// Returns false if an import or a client has changed the version since it was read.
+fn apply_migration(step: &mut Step<'_>, version: u32, migration: &Migration) -> Result<bool, Rollback> {
+    let previous = step.read_schema_version()?;
+    if previous.version != version - 1 {
+        return Ok(false);
+    }
+    let min_version = if migration.is_breaking { version } else { previous.min_version };
+    step.set_execution_timeout(REBUILD_TIMEOUT);
+    let result = step.user(|connection| {
+        let result = catch_unwind(AssertUnwindSafe(|| (migration.body)(connection)));
+        result.unwrap_or_else(|payload| Err(describe_panic(payload))).map_err(Rollback::Migration)?;
+        Ok(connection.execute_batch(&format!(
+            "DROP VIEW IF EXISTS main.{VERSION_VIEW};
+             CREATE VIEW main.{VERSION_VIEW}(version, min_version) AS SELECT {version}, {min_version}"
+        ))?)
+    });
+    result.map_err(|rollback| match rollback {
+        Rollback::Migration(reason) => Rollback::Migration(step.add_denial_reason(reason)),
+        rollback => rollback,
+    })?;
+    step.append_journal("migration", &version.to_string())?;
+    Ok(true)
+}
+
+impl Step<'_> {
+    /// Reads in the sandbox, because a client can define the view.
+    pub fn read_schema_version(&mut self) -> Result<SchemaVersion> {
+        let result = self.user(|connection| {
+            let sql = "SELECT 1 FROM sqlite_schema WHERE name = ?1 COLLATE NOCASE";
+            if !connection.prepare_cached(sql)?.exists([VERSION_VIEW])? {
+                return Ok(SchemaVersion::default());
+            }
+            let mut statement =
+                connection.prepare_cached(&format!("SELECT version, min_version FROM {VERSION_VIEW}"))?;
+            statement.query_row([], |row| Ok(SchemaVersion { version: row.get(0)?, min_version: row.get(1)? }))
+        });
+        result.map_err(|error| {
+            Error::new(ErrorCode::MigrationFailed, format!("cannot read the version from {VERSION_VIEW}: {error}"))
+        })
+    }
+}
