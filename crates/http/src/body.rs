@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use http::Version;
 use http_body_util::BodyExt;
 use hyper::body::Body;
 use quirelog_admission::Permit;
@@ -13,9 +14,12 @@ use tokio::time::timeout;
 use super::transfer::TransferTimer;
 
 /// What a request costs besides its body: its connection, its future and a small reply.
-pub const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
+const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
+/// The most that an HTTP/2 client can send on a stream whose body nobody reads.
+pub const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_SKIPPED_BYTES: u64 = 8 << 10;
+/// Such a body usually arrives as one chunk, with its headers.
+const MAX_SMALL_BODY_BYTES: u64 = 8 << 10;
 /// A smaller body is not scanned, which keeps the scan off the path of a typical step.
 const MIN_SCANNED_BYTES: usize = 8 << 10;
 const PARSED_VALUE_BYTES: usize = 32;
@@ -27,7 +31,15 @@ pub trait RequestBody: Body<Data = Bytes, Error: Display> + Unpin {}
 
 impl<B: Body<Data = Bytes, Error: Display> + Unpin> RequestBody for B {}
 
-/// `permit` grows as the bytes arrive, so a declared length holds no memory.
+/// Sizes `permit` for a request whose `body` is not being read. An HTTP/1.1 body stays in the kernel meanwhile, but an
+/// HTTP/2 connection buffers each stream's window.
+pub fn reserve_unread_body(body: &impl RequestBody, version: Version, permit: &mut Permit) -> Result<()> {
+    let max_bytes = if version == Version::HTTP_2 { STREAM_WINDOW_BYTES.into() } else { MAX_SMALL_BODY_BYTES };
+    let size_bytes = body.size_hint().upper().map_or(max_bytes, |size_bytes| size_bytes.min(max_bytes));
+    Ok(permit.try_resize(REQUEST_OVERHEAD_BYTES + size_bytes as usize)?)
+}
+
+/// `permit` grows as the bytes arrive, so a large declared length holds no memory.
 pub async fn read_body(
     body: &mut impl RequestBody,
     max_bytes: usize,
@@ -35,7 +47,7 @@ pub async fn read_body(
     mut timer: TransferTimer<'_>,
 ) -> Result<Bytes> {
     check_body_size(body.size_hint().lower(), max_bytes as u64)?;
-    permit.try_resize(REQUEST_OVERHEAD_BYTES)?;
+    permit.try_resize(REQUEST_OVERHEAD_BYTES + body.size_hint().lower().min(MAX_SMALL_BODY_BYTES) as usize)?;
     let mut buffer = BytesMut::new();
     while let Some(chunk) = read_chunk(body, &mut timer).await? {
         let size_bytes = buffer.len() + chunk.len();
@@ -89,7 +101,7 @@ pub fn check_body_size(size_bytes: u64, max_bytes: u64) -> Result<()> {
 
 /// As `discard_body`, but without the cost of a task for a small body that arrives as one chunk.
 pub async fn skip_body(mut body: impl RequestBody + Send + 'static) {
-    if body.size_hint().upper().is_some_and(|size_bytes| size_bytes <= MAX_SKIPPED_BYTES) {
+    if body.size_hint().upper().is_some_and(|size_bytes| size_bytes <= MAX_SMALL_BODY_BYTES) {
         _ = timeout(DISCARD_TIMEOUT, body.frame()).await;
     }
     discard_body(body);

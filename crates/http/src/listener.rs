@@ -20,6 +20,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{unconstrained, yield_now};
 use tokio::time::{sleep, timeout};
 
+use super::body::STREAM_WINDOW_BYTES;
 use super::inline_wakes::run_with_inline_wakes;
 use super::service::{Connection, Service};
 
@@ -135,6 +136,7 @@ async fn serve_requests(
         .timer(TokioTimer::new())
         .keep_alive_interval(header_timeout)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
     let (abort_handle, abort_registration) = AbortHandle::new_pair();

@@ -22,7 +22,7 @@ use quirelog_process::{Stage, StageTimer};
 use quirelog_workflow::MAX_BATCH_BYTES;
 use serde_json::json;
 
-use super::body::{REQUEST_OVERHEAD_BYTES, discard_body, read_body, reserve_parsed_memory, skip_body};
+use super::body::{discard_body, read_body, reserve_parsed_memory, reserve_unread_body, skip_body};
 use super::forward::{ASSIGNMENT_VERSION, BOUND_SEQUENCE, IDEMPOTENCY_KEY};
 use super::incarnation::BoundSequence;
 use super::openapi::build_document;
@@ -115,12 +115,18 @@ impl Service {
         };
         let (cpu, key) = (&router.engine.runner.admission.cpu, SessionKey::from(&session));
         let mut timer = StageTimer::start_sampled();
-        let mut response = if let Err(refusal) = cpu.admit_request(key).await {
+        let mut permit = router.engine.runner.admission.request_memory.create_permit(key);
+        let mut response = if let Err(error) = reserve_unread_body(&body, parts.version, &mut permit) {
+            skip_body(body).await;
+            build_error_response(error)
+        } else if let Err(refusal) = cpu.admit_request(key).await {
+            drop(permit);
             skip_body(body).await;
             self.refusal_replies.build_response(refusal, is_write)
         } else {
             timer.end_stage(Stage::Admission);
-            let work = pin!(self.serve_session_request(route, session.clone(), parts, body, prefix, connection));
+            let work =
+                pin!(self.serve_session_request(route, session.clone(), parts, (body, permit), prefix, connection));
             cpu.measure_work(Class::Request, key, work).await.unwrap_or_else(build_error_response)
         };
         if response.status() == http::StatusCode::TOO_MANY_REQUESTS {
@@ -137,14 +143,13 @@ impl Service {
         route: Route,
         session: SessionId,
         parts: Parts,
-        body: Incoming,
+        (body, mut permit): (Incoming, Permit),
         prefix: SessionPrefix,
         connection: &Connection,
     ) -> Result<Response> {
         let started_at = Instant::now();
         let router = self.require_router()?;
         let key = SessionKey::from(&session);
-        let mut permit = router.engine.runner.admission.request_memory.create_permit(key);
         let mut request = SessionRequest {
             idempotency_key: read_or_generate_key(&parts.headers, &router.engine)?,
             session,
@@ -160,7 +165,6 @@ impl Service {
                 discard_body(body);
                 return Err(error);
             }
-            permit.try_resize(REQUEST_OVERHEAD_BYTES)?;
             *request.upload.get_mut() = Some(Body::new(body));
         } else {
             request.body = self.read_body(request.route, body, &mut permit).await?;

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::join_all;
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -175,4 +176,29 @@ async fn waiting_step_of_a_client_that_left_never_runs() {
     link.are_replies_held.send_replace(false);
     assert_eq!(read_status(&mut committed).await, 200);
     assert_eq!(api.transact("a", &[INSERT]).await.expect_ok()["lsn"], 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn http2_bodies_that_wait_unread_stay_in_the_budget() {
+    let cluster = Cluster::start_with(1, |config| {
+        (config.limits.request_memory_bytes, config.limits.transfer_timeout) = (16 << 20, Duration::from_secs(3_600));
+    });
+    let cluster = cluster.await;
+    cluster.create_ledger("a", 0).await;
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).http2_prior_knowledge().build().unwrap();
+    // An import reads its body only once its session is open.
+    cluster.nodes[0].link.are_replies_held.send_replace(true);
+    let start_import = |index| {
+        let url = format!("{}/v1/sessions/import-{index}/database", cluster.api(0).url);
+        let body = reqwest::Body::wrap_stream(stream::pending::<std::io::Result<Vec<u8>>>());
+        client.put(url).body(body).send()
+    };
+    let mut imports: FuturesUnordered<_> = (0..64).map(start_import).collect();
+    // Each stream's window is 1 MiB.
+    for _ in 0..64 - 16 {
+        let reply = tokio::time::timeout(Duration::from_secs(60), imports.next()).await.unwrap();
+        assert_eq!(reply.unwrap().unwrap().status(), 429);
+    }
+    cluster.nodes[0].link.are_replies_held.send_replace(false);
+    cluster.api(0).transact("a", &[INSERT]).await.expect_ok();
 }
