@@ -103,4 +103,7 @@ pub enum ResponseBody {
     Time {
         unix_ms: u64,
     },
+    /// The node leads the group, but its queue is full, and it dropped the request. The client resends it and all that
+    /// follow it, after a pause.
+    Busy,
 }

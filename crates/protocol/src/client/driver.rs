@@ -201,7 +201,7 @@ impl Driver {
                     self.change_leader(key.group, leader.filter(|_| may_redirect));
                 } else {
                     route.redirect_count = 0;
-                    if key.kind == LaneKind::Commit {
+                    if key.kind == LaneKind::Commit && body != ResponseBody::Busy {
                         self.commit_durations.record(now - sent_at);
                     }
                     lane.complete_batch(id, body);
@@ -311,7 +311,10 @@ impl Driver {
             self.last_request_id += 1;
             link.check_liveness(self.last_request_id, &self.config);
         }
-        self.lanes.values_mut().for_each(|lane| lane.expire_calls(now, &self.config));
+        for lane in self.lanes.values_mut() {
+            lane.expire_calls(now, &self.config);
+            lane.is_paused = false;
+        }
         self.ready_lanes.extend(self.quorum_lanes.iter().filter(|(_, lane)| !lane.is_idle()).map(|(key, _)| *key));
         self.probed_groups.clear();
         for (&key, lane) in self.lanes.iter().filter(|(_, lane)| !lane.is_idle()) {

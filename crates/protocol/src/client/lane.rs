@@ -96,11 +96,13 @@ pub(super) struct Lane {
     in_flight: VecDeque<Batch>,
     /// Of `queue` and `in_flight` together.
     size_bytes: usize,
+    /// Set from a `Busy` response until an earlier batch is answered, or the driver's next tick.
+    pub is_paused: bool,
 }
 
 impl Lane {
     pub fn new(key: LaneKey, histories: Histories) -> Self {
-        Self { key, histories, queue: VecDeque::new(), in_flight: VecDeque::new(), size_bytes: 0 }
+        Self { key, histories, queue: VecDeque::new(), in_flight: VecDeque::new(), size_bytes: 0, is_paused: false }
     }
 
     pub fn push_call(&mut self, call: Call, now: Instant, config: &StoreClientConfig) {
@@ -121,7 +123,9 @@ impl Lane {
             LaneKind::Commit => count_extra_batches(self.queue.len()),
             _ => 0,
         };
-        !self.queue.is_empty() && self.in_flight.len() < self.key.kind.get_window(config) + extra_batch_count
+        !self.is_paused
+            && !self.queue.is_empty()
+            && self.in_flight.len() < self.key.kind.get_window(config) + extra_batch_count
     }
 
     /// Whether a response is overdue. A map watch is a long poll, so its age says nothing.
@@ -152,6 +156,11 @@ impl Lane {
 
     pub fn complete_batch(&mut self, request_id: u64, response: ResponseBody) {
         let Some(index) = self.in_flight.iter().position(|batch| batch.request_id == request_id) else { return };
+        self.is_paused = response == ResponseBody::Busy;
+        if self.is_paused {
+            self.requeue_batches_from(index);
+            return;
+        }
         // A rejection may be due to an earlier batch that the node dropped. If so, both are about to be resent.
         let has_rejection = matches!(&response, ResponseBody::Replies(results) if results.iter().any(Result::is_err));
         if index > 0 && has_rejection && self.key.kind == LaneKind::Commit {
@@ -166,8 +175,12 @@ impl Lane {
 
     /// Returns the calls in flight to the queue, and returns their count.
     pub fn requeue_batches(&mut self) -> usize {
+        self.requeue_batches_from(0)
+    }
+
+    fn requeue_batches_from(&mut self, index: usize) -> usize {
         let previous_count = self.queue.len();
-        for queued in self.in_flight.drain(..).flat_map(|batch| batch.calls).rev() {
+        for queued in self.in_flight.drain(index..).flat_map(|batch| batch.calls).rev() {
             self.queue.push_front(queued);
         }
         self.queue.len() - previous_count

@@ -67,6 +67,22 @@ async fn a_rejection_caused_by_a_dropped_batch_is_not_reported() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_full_leader_gets_one_resend_for_each_tick_and_none_of_an_accepted_batch() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    cluster.lock().response_delay = Duration::from_secs(1);
+    let mut replies = submit_commands(&client, 1..2);
+    wait_until(|| cluster.lock().accepted_count == 2).await;
+    cluster.lock().response_delay = Duration::from_millis(1);
+    cluster.lock().busy_response_count = Some(0);
+    replies.extend(submit_commands(&client, 2..5));
+    sleep(10 * create_config().tick_interval).await;
+    let busy_response_count = cluster.lock().busy_response_count.take().unwrap();
+    assert!((2..=11).contains(&busy_response_count), "{busy_response_count} batches were sent");
+    expect_success(replies).await;
+    assert_eq!(cluster.lock().batch_sizes, [1, 1, 3]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_real_rejection_reaches_only_its_caller() {
     let (_cluster, client) = start_cluster(create_config()).await;
     let replies = join_all([1, 9, 2].map(|sequence| client.submit(SHARD, create_command(sequence)))).await;

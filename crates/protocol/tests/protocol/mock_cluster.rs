@@ -36,6 +36,8 @@ pub struct ClusterState {
     pub relay_count: usize,
     pub connect_delay: Duration,
     pub connect_count: usize,
+    /// While it is `Some`, the leader answers every batch of commands with `Busy`, and counts them here.
+    pub busy_response_count: Option<usize>,
     /// The leader answers this many batches with `NotLeader`, after the batches that follow them.
     pub dropped_batch_count: usize,
     /// The leader rejects this many batches of queries with `ValueMissing`.
@@ -163,6 +165,10 @@ impl ClusterState {
                 ResponseBody::Votes(Votes::NoEnsemble)
             }
             _ if self.leader != Some(node) => not_leader,
+            RequestBody::Commands { .. } if let Some(count) = &mut self.busy_response_count => {
+                *count += 1;
+                ResponseBody::Busy
+            }
             RequestBody::Commands { .. } if self.dropped_batch_count > 0 => {
                 self.dropped_batch_count -= 1;
                 return (not_leader, self.response_delay + Duration::from_millis(10));

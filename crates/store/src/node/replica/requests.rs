@@ -126,7 +126,10 @@ impl Replica {
         if has_room {
             return Some(responder);
         }
-        responder(ResponseBody::NotLeader { leader: self.get_leader() });
+        responder(match self.leadership {
+            Some(_) => ResponseBody::Busy,
+            None => ResponseBody::NotLeader { leader: self.get_leader() },
+        });
         None
     }
 
@@ -158,7 +161,7 @@ impl Replica {
 
     /// Returns `responder` unless it has been answered. An empty entry is never applied, so it is answered here.
     fn admit_entry(&self, context: &Context, data: &Bytes, responder: Responder) -> Option<Responder> {
-        let (leader, leadership) = (self.get_leader(), self.leadership.as_ref()?);
+        let leadership = self.leadership.as_ref()?;
         let proposal_bytes = leadership.proposal_bytes + leadership.collector.get_held_command_bytes();
         if data.is_empty() {
             responder(ResponseBody::Replies(Vec::new()));
@@ -168,7 +171,7 @@ impl Replica {
                 data.len()
             )));
         } else if proposal_bytes >= context.config.max_proposal_bytes {
-            responder(ResponseBody::NotLeader { leader });
+            responder(ResponseBody::Busy);
         } else {
             return Some(responder);
         }

@@ -346,7 +346,7 @@ impl Cluster {
         self.wait_until(|cluster| {
             match pending.as_ref().map(PendingResponse::poll_response) {
                 Some(None) => {}
-                None | Some(Some(ResponseBody::NotLeader { .. })) => {
+                None | Some(Some(ResponseBody::NotLeader { .. } | ResponseBody::Busy)) => {
                     let leader = cluster.find_leader(get_request_group(&body));
                     pending = leader.map(|leader| cluster.send_request(leader, body.clone()));
                 }

@@ -138,7 +138,7 @@ fn run_round_under_load(cluster: &mut Cluster, load: &mut Load) {
     cluster.run_round();
     match pending.as_ref().map(PendingResponse::poll_response) {
         Some(None) => return,
-        None | Some(Some(ResponseBody::NotLeader { .. })) => {}
+        None | Some(Some(ResponseBody::NotLeader { .. } | ResponseBody::Busy)) => {}
         Some(Some(response)) => cluster.record_acknowledgement(response),
     }
     *pending = cluster.find_leader(SHARD).map(|leader| cluster.send_request(leader, cluster.create_commit_request()));

@@ -109,7 +109,7 @@ fn proposals_beyond_the_limit_are_refused() {
     let [leader, ..] = cluster.get_roles();
     let requests: Vec<_> = (0..100).map(|_| cluster.send_request(leader, cluster.create_commit_request())).collect();
     assert_eq!(requests[0].poll_response(), None);
-    assert_eq!(requests[99].poll_response(), Some(ResponseBody::NotLeader { leader: Some(NodeId(leader)) }));
+    assert_eq!(requests[99].poll_response(), Some(ResponseBody::Busy));
     cluster.assert_nothing_lost();
 }
 
