@@ -61,3 +61,14 @@ Later runs started with an empty directory.
 With the engine of `718628b` and that last test change, 66 of 66 runs of the 22 tests passed against SeaweedFS: three copies at once on
 ten cores, beside the store's process tests. Those ran 203 times, and `single_store_survives_a_kill` passed in each, so its one failure
 remains unexplained.
+
+## Three tests that failed on a loaded machine
+
+Each ran in loops beside compilers, partly on two cores at the lowest priority.
+
+| Test | Failures | Cause |
+| --- | --- | --- |
+| `steps_sent_to_a_paused_owner_...` | 2 of about 610 | A fault of the engine: a query was [refused as deleted](incarnations.md#a-first-attempt-that-is-ordered-after-a-delete). Fixed |
+| The same | 2 more, in the same second | Unexplained. At a load average of 114, the resumed process logged nothing and did not rejoin within 120 s. About 500 later runs, set up to dump its threads, never hung |
+| `isolation::endless_queries_...`, both | 1 of 19 | The tests. They waited for a timeout that counts CPU time, 4 s for each of several threads on one CPU, with a client that waits 60 s. They now cancel the endless queries, and the timeout has its own test. With one pool key for all sessions, the new test of two ledgers fails |
+| `restarted_process_commits_during_a_bulk_outage` | 0 of about 7,000 | Not found. It also passed on tmpfs, and with random delays of up to 20 ms in the disk cache's writer and in its loading of files |
