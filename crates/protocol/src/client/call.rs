@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quirelog_format::{Lsn, ShardId};
 use quirelog_process::{Stage, StageTimer};
+use quirelog_random::Backoff;
 use tokio::sync::{mpsc, oneshot};
 
 use super::driver::Event;
@@ -23,7 +24,9 @@ const PIN_REPLY_BYTES: usize = 1 << 20;
 const CALL_OVERHEAD_BYTES: usize = 256;
 const MAX_COMMAND_BYTES: usize = MAX_FRAME_BYTES / 4;
 /// The waits of a call while the leader ends a sealed epoch, or fetches a copy of a damaged value.
-const RETRY_DELAYS_MS: [u64; 16] = [1, 2, 3, 5, 10, 15, 25, 50, 100, 200, 400, 800, 1_000, 1_000, 1_000, 1_000];
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), Duration::from_secs(1));
+/// No retry follows once the waits add up to this.
+const MAX_TOTAL_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 type ReplySender<T> = oneshot::Sender<Result<T, StoreError>>;
 
@@ -133,7 +136,8 @@ impl Caller {
         &self,
         send_call: impl Fn(&Self) -> StoreFuture<Reply> + Send + 'static,
     ) -> StoreFuture<Reply> {
-        let (caller, mut reply, mut delays_ms) = (self.clone(), send_call(self), RETRY_DELAYS_MS.into_iter());
+        let (caller, mut reply) = (self.clone(), send_call(self));
+        let (mut backoff, mut total_delay) = (RETRY_BACKOFF, Duration::ZERO);
         Box::pin(async move {
             loop {
                 let result = reply.await;
@@ -141,8 +145,12 @@ impl Caller {
                 else {
                     return result;
                 };
-                let delay_ms = delays_ms.next().ok_or_else(|| StoreError::Unavailable(rejection.to_string()))?;
-                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                if total_delay >= MAX_TOTAL_RETRY_DELAY {
+                    return Err(StoreError::Unavailable(rejection.to_string()));
+                }
+                let delay = backoff.draw_delay();
+                total_delay += delay;
+                tokio::time::sleep(delay).await;
                 reply = send_call(&caller);
             }
         })
