@@ -91,6 +91,7 @@ fn failure_scenarios_time_the_recovery_and_audit_every_ledger() {
     for (scenario, expected_text) in [
         ("f2", "failure to next commit, all moved ledgers: p50"),
         ("slow-server --delay 50ms", "first 10 s, small ledgers"),
+        ("restart-servers", "first 10 s, small ledgers"),
         ("store-kill --silent", "to 5 s after, small ledgers"),
     ] {
         let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
