@@ -9,6 +9,8 @@
 
 #![allow(unsafe_code)]
 
+#[cfg(target_os = "linux")]
+mod exit_helper;
 mod page_pool;
 mod release;
 
@@ -16,6 +18,8 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
 
+#[cfg(target_os = "linux")]
+pub use exit_helper::start_exit_helper;
 use mimalloc::MiMalloc;
 pub use page_pool::release_unused_blocks;
 pub use release::{defer_heap_collection, start_release_thread};

@@ -18,6 +18,9 @@ use tokio::runtime::{Builder, Handle};
 use crate::options::ServeOptions;
 use crate::server::Server;
 
+/// For Valgrind, which ends a program whose processes share memory.
+#[cfg(target_os = "linux")]
+const NO_EXIT_HELPER_VARIABLE: &str = "QUIRELOG_NO_EXIT_HELPER";
 const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// An idle thread keeps the allocator's pages that it owns. The pool hands out tasks in rotation, so with tokio's 10 s a
 /// trickle of tasks kept every thread of the largest burst alive. See journal/serving-memory.md.
@@ -69,6 +72,12 @@ impl App {
     pub fn serve_with(self, options: ServeOptions) -> ExitCode {
         quirelog_process::init_logging();
         quirelog_process::install_metrics();
+        #[cfg(target_os = "linux")]
+        if std::env::var_os(NO_EXIT_HELPER_VARIABLE).is_none()
+            && let Err(error) = quirelog_allocator::start_exit_helper()
+        {
+            tracing::info!(%error, "cannot start the exit helper, so a crash of this process is noticed later");
+        }
         quirelog_process::reserve_descriptors();
         quirelog_process::report_exit(self.run_runtimes(&options))
     }
