@@ -1,23 +1,30 @@
 //! Spreads out a burst of opens, so that a failover leaves CPU time for the sessions that are already open.
 //!
-//! A token bucket refills only as fast as is needed to empty the queue within `TARGET_WAIT`, between a minimum and the
-//! configured maximum. An open is charged in full before it is sent, and refunded as far as it turns out to load little,
-//! so new and tiny sessions are hardly slowed. journal/cold-open.md has the measurements.
+//! A token bucket refills at the configured maximum while the workers have time to spare, and slower the longer tasks
+//! wait for a worker. That wait includes the work that follows each open, whatever it costs on this machine. An open is
+//! charged in full before it is sent, and refunded as far as it turns out to load little, so new and tiny sessions are
+//! hardly slowed. journal/failover-timeline.md has the measurements.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use quirelog_protocol::shard::{SessionImage, get_record_charge};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// Opens that may start at once.
 const BURST_COUNT: f64 = 16.0;
 /// An open that loads this much is not refunded.
 const FULL_OPEN_BYTES: u64 = 256 << 10;
-const MIN_OPENS_PER_S: f64 = 150.0;
-/// Half of the time in which a failover should end. The rest is for its detection and for the first step.
-const TARGET_WAIT: Duration = Duration::from_millis(250);
+/// A saturated process still opens this many.
+const MIN_OPENS_PER_S: f64 = 40.0;
+/// The scheduling delay that halves the rate. Beyond it, the rate falls with the square of the delay.
+const HALF_RATE_DELAY: Duration = Duration::from_millis(1);
+/// The weight of one timer's lateness in the scheduling delay.
+const SAMPLE_WEIGHT: f64 = 0.25;
+/// A timer of an idle runtime fires up to this much late.
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A shorter wait is not worth a query for the session's priority.
 const PRIORITY_QUERY_DELAY: Duration = Duration::from_millis(10);
 
@@ -33,28 +40,31 @@ pub(crate) struct OpenPacer {
 struct TokenBucket {
     token_count: f64,
     refilled_at: Instant,
+    /// The mean lateness of the waiters' recent timers.
+    scheduling_delay: Duration,
 }
 
 /// Counts an open as waiting until it is dropped.
-struct Waiter<'a> {
-    pacer: &'a OpenPacer,
-    deadline: Instant,
-}
+struct Waiter<'a>(&'a OpenPacer);
 
 impl OpenPacer {
     pub fn new(max_opens_per_s: u32) -> Self {
         let (queue, priority_queue, waiter_count) = Default::default();
-        let bucket = Mutex::new(TokenBucket { token_count: BURST_COUNT, refilled_at: Instant::now() });
+        let bucket = Mutex::new(TokenBucket {
+            token_count: BURST_COUNT,
+            refilled_at: Instant::now(),
+            scheduling_delay: Duration::ZERO,
+        });
         Self { max_opens_per_s: max_opens_per_s.max(1).into(), queue, priority_queue, waiter_count, bucket }
     }
 
     /// `has_priority` is polled only if the open has to wait.
     pub async fn wait_for_turn(&self, has_priority: impl Future<Output = bool>) {
         self.waiter_count.fetch_add(1, Ordering::Relaxed);
-        let waiter = Waiter { pacer: self, deadline: Instant::now() + TARGET_WAIT };
+        let _waiter = Waiter(self);
         let wait_in_order = async {
             let _queue_guard = self.queue.lock().await;
-            waiter.take_token(|| self.priority_queue.try_lock().is_ok()).await;
+            self.take_token(|| self.priority_queue.try_lock().is_ok()).await;
         };
         let wait_with_priority = async {
             sleep(PRIORITY_QUERY_DELAY).await;
@@ -62,7 +72,7 @@ impl OpenPacer {
                 return std::future::pending().await;
             }
             let _queue_guard = self.priority_queue.lock().await;
-            waiter.take_token(|| true).await;
+            self.take_token(|| true).await;
         };
         tokio::select! {
             biased;
@@ -83,30 +93,35 @@ impl OpenPacer {
         });
         self.bucket.lock().token_count += FULL_OPEN_BYTES.saturating_sub(loaded_bytes) as f64 / FULL_OPEN_BYTES as f64;
     }
-}
 
-impl Waiter<'_> {
     async fn take_token(&self, may_start: impl Fn() -> bool) {
-        while !(may_start() && self.try_take_token()) {
-            sleep(Duration::from_secs_f64(1.0 / self.pacer.max_opens_per_s)).await;
+        while !(may_start() && self.bucket.lock().try_take_token(Instant::now(), self.max_opens_per_s)) {
+            let deadline = Instant::now() + POLL_INTERVAL;
+            sleep_until(deadline).await;
+            self.bucket.lock().record_lateness(deadline.elapsed());
         }
     }
+}
 
-    fn try_take_token(&self) -> bool {
-        let (mut bucket, now) = (self.pacer.bucket.lock(), Instant::now());
-        // This is infinite from the deadline on.
-        let required_per_s =
-            f64::from(self.pacer.waiter_count.load(Ordering::Relaxed)) / (self.deadline - now).as_secs_f64();
-        let opens_per_s = required_per_s.max(MIN_OPENS_PER_S).min(self.pacer.max_opens_per_s);
-        let token_count = BURST_COUNT.min(bucket.token_count + opens_per_s * (now - bucket.refilled_at).as_secs_f64());
-        let has_token = token_count >= 1.0;
-        *bucket = TokenBucket { token_count: token_count - f64::from(has_token), refilled_at: now };
+impl TokenBucket {
+    fn record_lateness(&mut self, lateness: Duration) {
+        let sample = lateness.saturating_sub(TIMER_RESOLUTION);
+        self.scheduling_delay = self.scheduling_delay.mul_f64(1.0 - SAMPLE_WEIGHT) + sample.mul_f64(SAMPLE_WEIGHT);
+    }
+
+    fn try_take_token(&mut self, now: Instant, max_opens_per_s: f64) -> bool {
+        let slowdown = 1.0 + self.scheduling_delay.div_duration_f64(HALF_RATE_DELAY).powi(2);
+        let opens_per_s = (max_opens_per_s / slowdown).max(MIN_OPENS_PER_S).min(max_opens_per_s);
+        let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
+        self.token_count = BURST_COUNT.min(self.token_count + opens_per_s * elapsed.as_secs_f64());
+        let has_token = self.token_count >= 1.0;
+        self.token_count -= f64::from(has_token);
         has_token
     }
 }
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        self.pacer.waiter_count.fetch_sub(1, Ordering::Relaxed);
+        self.0.waiter_count.fetch_sub(1, Ordering::Relaxed);
     }
 }

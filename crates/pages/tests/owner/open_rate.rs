@@ -40,20 +40,42 @@ async fn measure_open_times(cluster: &Cluster, names: &[String]) -> Vec<u128> {
     join_all(names.iter().map(open_session)).await
 }
 
-#[tokio::test(start_paused = true)]
-async fn queue_is_spread_over_a_quarter_second_and_a_session_with_bulk_packs_goes_first() {
-    let cluster = Cluster::new();
+async fn create_full_sessions(cluster: &Cluster, session_count: usize) -> (Server, Vec<String>) {
     let server = cluster.start_server(create_manual_config());
-    let names: Vec<_> = (0..500).map(|index| format!("full-{index}")).collect();
+    let names: Vec<_> = (0..session_count).map(|index| format!("full-{index}")).collect();
     for (seed, name) in (0..).zip(&names) {
         Model::new(seed).resize(&server.open_session(name).await, 520).await;
     }
-    // The minimum rate, the rate that the queue requires, and the maximum rate.
-    for (session_count, expected_ms) in [(46, 190..220), (120, 235..265), (500, 790..830)] {
+    (server, names)
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_process_opens_at_the_maximum_rate_and_a_session_with_bulk_packs_goes_first() {
+    let cluster = Cluster::new();
+    let (server, names) = create_full_sessions(&cluster, 136).await;
+    for (session_count, expected_ms) in [(46, 45..60), (136, 195..210)] {
         let last_ms = measure_open_times(&cluster, &names[..session_count]).await[session_count - 1];
         assert!(expected_ms.contains(&last_ms), "{session_count} sessions took {last_ms} ms");
     }
-    server.open_session(&names[119]).await.promote().await.unwrap();
-    let times_ms = measure_open_times(&cluster, &names[..120]).await;
-    assert!(times_ms[119] < 20 && times_ms[118] > 235, "{times_ms:?}");
+    server.open_session(&names[135]).await.promote().await.unwrap();
+    let times_ms = measure_open_times(&cluster, &names).await;
+    assert!(times_ms[135] < 20 && times_ms[134] > 195, "{times_ms:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn opens_slow_down_to_the_minimum_rate_while_timers_are_late_and_speed_up_afterwards() {
+    let cluster = Cluster::new();
+    let (_, names) = create_full_sessions(&cluster, 136).await;
+    // Stands for tasks that each hold the only worker for 20 ms, during one second.
+    let occupy_worker = async {
+        for _ in 0..50 {
+            tokio::time::advance(Duration::from_millis(20)).await;
+            for _ in 0..10 {
+                tokio::task::yield_now().await;
+            }
+        }
+    };
+    let (times_ms, ()) = tokio::join!(measure_open_times(&cluster, &names), occupy_worker);
+    let busy_open_count = times_ms.iter().filter(|&&time_ms| time_ms <= 1_000).count();
+    assert!((50..=60).contains(&busy_open_count) && times_ms[135] < 1_200, "{times_ms:?}");
 }
