@@ -147,6 +147,23 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "A workflow paused on {{ $labels.instance }}" }
 
+  - name: quirelog-backup
+    rules:
+      - alert: BackupBehind
+        expr: max(quirelog_backup_age_seconds) > 60
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "A restore would lose the last {{ $value | humanizeDuration }}" }
+      - alert: BackupGap
+        expr: max(quirelog_backup_gaps) > max(max_over_time(quirelog_backup_gaps[5m] offset 1h))
+        labels: { severity: ticket }
+        annotations: { summary: "The backup has a new gap, which `quirelog backup status` shows" }
+      - alert: BackupOff
+        expr: max(quirelog_backup_off) == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "The backup is off, so the loss of the store nodes loses every session" }
+
   - name: quirelog-security
     rules:
       - alert: CertificateExpiring

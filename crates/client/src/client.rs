@@ -171,6 +171,17 @@ impl Client {
         self.call(Request::new(Method::GET, "/v1/cluster")).await
     }
 
+    /// Returns the backup's status. A retention of 0 turns the backup off and deletes it.
+    pub async fn set_backup_retention(&self, retention: Duration) -> Result<Value, Error> {
+        let body = serde_json::json!({ "retention_ms": u64::try_from(retention.as_millis()).unwrap_or(u64::MAX) });
+        self.call(Request::new(Method::PUT, "/v1/cluster/backup").with_body(body)).await
+    }
+
+    /// Lets the workflows of a restored cluster run.
+    pub async fn release_workflows(&self) -> Result<(), Error> {
+        self.send(Request::new(Method::POST, "/v1/cluster/release_workflows")).await.map(drop)
+    }
+
     pub async fn get_slot_map(&self) -> Result<SlotMap, Error> {
         self.call(Request::new(Method::GET, "/v1/slots")).await
     }

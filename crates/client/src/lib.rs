@@ -36,7 +36,7 @@ pub use parameter::IntoParameter;
 pub use reqwest::{Body, Method, Response};
 pub use session::{Session, encode_path_segment};
 pub use types::{
-    EngineState, SessionStatus, SlotMap, Snapshot, SnapshotList, SnapshotStatus, Statement, StatementResult, StepReply,
-    Verification, Wait, Workflow,
+    EngineState, PastPoint, SessionStatus, SlotMap, Snapshot, SnapshotList, SnapshotStatus, Statement, StatementResult,
+    StepReply, Verification, Wait, Workflow,
 };
 pub use workflow_search::{FoundWorkflow, WorkflowFilter, WorkflowPage};

@@ -9,8 +9,8 @@ use serde_json::{Value, json};
 
 use crate::parameter::build_statements_body;
 use crate::{
-    Client, EngineState, Error, Request, SessionStatus, Snapshot, SnapshotList, Statement, StepReply, Verification,
-    Workflow,
+    Client, EngineState, Error, PastPoint, Request, SessionStatus, Snapshot, SnapshotList, Statement, StepReply,
+    Verification, Workflow,
 };
 
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
@@ -99,7 +99,21 @@ impl Session {
 
     /// Creates the session `target_id` as a copy of this one and returns its LSN.
     pub async fn clone_to(&self, target_id: &str) -> Result<u64, Error> {
-        let request = self.build_request(Method::POST, "/clone")?.with_body(json!({ "target": target_id }));
+        self.send_clone(json!({ "target": target_id })).await
+    }
+
+    /// As `clone_to`, for a past state from the backup. Works also after the session was deleted.
+    pub async fn clone_past_to(&self, target_id: &str, point: &PastPoint) -> Result<u64, Error> {
+        self.send_clone(point.add_to(json!({ "target": target_id }))).await
+    }
+
+    /// Starts to erase the deleted session from the backup. `Client::get_cluster` counts the purges that are pending.
+    pub async fn purge(&self) -> Result<(), Error> {
+        self.client.send(self.build_request(Method::POST, "/purge")?).await.map(drop)
+    }
+
+    async fn send_clone(&self, body: Value) -> Result<u64, Error> {
+        let request = self.build_request(Method::POST, "/clone")?.with_body(body);
         Ok(self.client.call::<LsnReply>(Request { is_idempotent: false, ..request.without_timeout() }).await?.lsn)
     }
 
@@ -126,6 +140,12 @@ impl Session {
     pub async fn create_snapshot(&self, ttl: Duration) -> Result<Snapshot, Error> {
         let body = json!({ "ttl_ms": ttl.as_millis() as u64 });
         self.client.call(self.build_request(Method::POST, "/snapshots")?.with_body(body)).await
+    }
+
+    /// Pins a past state from the backup. Works also after the session was deleted.
+    pub async fn create_past_snapshot(&self, point: &PastPoint, ttl: Duration) -> Result<Snapshot, Error> {
+        let body = point.add_to(json!({ "ttl_ms": ttl.as_millis() as u64 }));
+        self.client.call(self.build_request(Method::POST, "/snapshots")?.with_body(body).without_timeout()).await
     }
 
     /// Works also after the session was deleted.

@@ -89,6 +89,9 @@ pub struct SnapshotStatus {
     pub hot_bytes: u64,
     pub bulk_bytes: u64,
     pub is_session_deleted: bool,
+    /// Whether it is a past state in the backup, which pins no bytes of its own.
+    #[serde(default)]
+    pub is_archived: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -152,4 +155,22 @@ pub enum EngineState {
     Keep,
     /// Imports only the user's tables.
     Drop,
+}
+
+/// A moment in a session's history.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PastPoint {
+    Lsn(u64),
+    /// In RFC 3339, such as `2030-01-31T12:00:00Z`.
+    Time(String),
+}
+
+impl PastPoint {
+    pub(crate) fn add_to(&self, mut body: Value) -> Value {
+        match self {
+            Self::Lsn(lsn) => body["lsn"] = (*lsn).into(),
+            Self::Time(time) => body["at"] = time.as_str().into(),
+        }
+        body
+    }
 }

@@ -66,15 +66,15 @@ impl LocalCluster {
         };
         cluster.start_stopped_nodes()?;
         cluster.wait_until_ready().await?;
-        if let Some(hot_budget_bytes) = options.hot_budget.filter(|_| cluster.layout.is_resumed) {
-            let url = format!("{}/v1/cluster/hot_budget", cluster.nodes()[0].url);
-            cluster
-                .http
-                .put(url)
-                .json(&json!({ "hot_budget_bytes": hot_budget_bytes }))
-                .send()
-                .await?
-                .error_for_status()?;
+        let changes = [
+            options.hot_budget.map(|size_bytes| ("hot_budget", json!({ "hot_budget_bytes": size_bytes }))),
+            options
+                .backup_retention
+                .map(|retention| ("backup", json!({ "retention_ms": retention.as_millis() as u64 }))),
+        ];
+        for (setting, body) in changes.into_iter().flatten().filter(|_| cluster.layout.is_resumed) {
+            let url = format!("{}/v1/cluster/{setting}", cluster.nodes()[0].url);
+            cluster.http.put(url).json(&body).send().await?.error_for_status()?;
         }
         cluster.write_cluster_file()?;
         Ok(cluster)

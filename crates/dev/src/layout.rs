@@ -235,6 +235,11 @@ impl NodeBuilder<'_> {
                 format!("--promotion-threshold={}", settings.promotion_threshold_bytes),
             ])
             .env_remove("QUIRELOG_CONFIG")
+            // Unlike a flag, a variable does no harm to a binary of an earlier release.
+            .env(
+                "QUIRELOG_BACKUP_RETENTION",
+                format!("{}ms", self.options.backup_retention.unwrap_or_default().as_millis()),
+            )
             .output()
             .with_context(|| format!("cannot run {}", self.binary.display()))?;
         ensure!(output.status.success(), "init-store failed: {}", String::from_utf8_lossy(&output.stderr));

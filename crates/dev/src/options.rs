@@ -1,9 +1,10 @@
 //! Options of a local cluster.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use clap::{Parser, value_parser};
-use quirelog_process::parse_size_bytes;
+use quirelog_process::{parse_duration, parse_size_bytes};
 
 #[derive(Clone, Debug, Parser)]
 pub struct DevOptions {
@@ -31,6 +32,9 @@ pub struct DevOptions {
     /// Number of shards; fixed at creation [default: 4]
     #[arg(long, env = "QUIRELOG_SHARD_COUNT")]
     pub shard_count: Option<u16>,
+    /// How long the backup keeps every past state; 0 turns it off [default: 0, or the current retention]
+    #[arg(long, env = "QUIRELOG_BACKUP_RETENTION", value_name = "DURATION", value_parser = parse_duration)]
+    pub backup_retention: Option<Duration>,
     /// Leave a node that died down, for fault tests
     #[arg(long, env = "QUIRELOG_NO_RESTART")]
     pub no_restart: bool,

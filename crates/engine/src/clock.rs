@@ -71,3 +71,9 @@ pub fn format_time(time_ms: u64) -> String {
     let timestamp = i64::try_from(time_ms).ok().and_then(|time_ms| jiff::Timestamp::from_millisecond(time_ms).ok());
     format!("{:.3}", timestamp.unwrap_or(jiff::Timestamp::MAX))
 }
+
+/// Parses RFC 3339 into Unix time, rounded down. A time before 1970 saturates.
+pub fn parse_time(text: &str) -> Result<u64, String> {
+    let describe_error = |error| format!("{text:?} is not an RFC 3339 time such as 2030-01-31T12:00:00Z: {error}");
+    Ok(text.parse::<jiff::Timestamp>().map_err(describe_error)?.as_millisecond().try_into().unwrap_or(0))
+}

@@ -12,4 +12,4 @@ pub mod session;
 pub mod sql;
 pub mod task;
 
-pub use engine::{BoundSession, Engine, EngineConfig, Limits, SessionWaker};
+pub use engine::{BackupStatus, BoundSession, Engine, EngineConfig, Limits, PastPoint, SessionWaker};

@@ -105,6 +105,12 @@ pub enum Defect {
     NoSessionIncarnationCheck,
     /// A flush drops the last epochs of deleted sessions from memory, so replicas diverge with equal usage.
     FlushForgetsRemovedEpochs,
+    /// A dead bulk pack is deleted although an archived state names it.
+    CleanupIgnoresArchive,
+    /// A shard takes the acknowledgement of an archiver that was paused during a gap or a takeover.
+    AcceptStaleArchiver,
+    /// A message crosses shards without ordering their cuts.
+    NoCutOrder,
 }
 
 static PROCESS_DEFECT: LazyLock<Option<Defect>> = LazyLock::new(|| {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use http::Uri;
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Outcome, Result};
@@ -37,6 +37,13 @@ pub struct HotBudget {
     hot_budget_bytes: std::num::NonZeroU64,
 }
 
+#[derive(Deserialize, schemars::JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BackupSettings {
+    /// 0 turns the backup off and deletes it.
+    retention_ms: u64,
+}
+
 pub async fn handle_request(
     router: &Router,
     route: Route,
@@ -52,6 +59,14 @@ pub async fn handle_request(
         Route::GetSlotMap => return slot_map::get_slot_map(engine, uri),
         Route::GetCluster => return get_cluster_status(engine).await,
         Route::GetStore => return get_store_status(engine, &decode_name()?).await,
+        Route::ConfigureBackup => {
+            engine.configure_backup(parse_body::<BackupSettings>(body)?.retention_ms).await?;
+            return Ok(build_json_response(&json!(engine.fetch_backup_status().await)));
+        }
+        Route::ReleaseWorkflows => {
+            engine.release_workflows().await?;
+            return Ok(build_json_response(&json!({})));
+        }
         Route::SetHotBudget => {
             ControlCommand::SetHotBudget { hot_budget_bytes: parse_body::<HotBudget>(body)?.hot_budget_bytes.get() }
         }
@@ -104,7 +119,8 @@ async fn get_store_status(engine: &Engine, name: &str) -> Result<Response> {
 async fn get_cluster_status(engine: &Engine) -> Result<Response> {
     let queries = engine.list_shards().map(|shard| timeout(USAGE_TIMEOUT, engine.store.query(shard, Query::GetUsage)));
     let (mut usages, mut shards, mut unavailable_shards) = (Vec::new(), Vec::new(), Vec::new());
-    for (shard, reply) in engine.list_shards().zip(join_all(queries).await) {
+    let (replies, backup) = join(join_all(queries), engine.fetch_backup_status()).await;
+    for (shard, reply) in engine.list_shards().zip(replies) {
         match reply {
             Ok(Ok(Reply::Usage(usage))) => {
                 let ShardUsage { hot_bytes, hot_budget_bytes, promotion_backlog_bytes, .. } = usage;
@@ -128,6 +144,7 @@ async fn get_cluster_status(engine: &Engine) -> Result<Response> {
     status["bulk_object_count"] = sum(|usage| usage.bulk_object_count);
     status["garbage_object_count"] = sum(|usage| usage.garbage_object_count);
     status["promotion_backlog_bytes"] = sum(|usage| usage.promotion_backlog_bytes);
+    status["backup"] = json!(backup);
     status["shards"] = json!(shards);
     status["unavailable_shards"] = json!(unavailable_shards);
     Ok(build_json_response(&status))

@@ -19,7 +19,7 @@ use serde_json::json;
 
 use super::body::{check_body_size, discard_body, read_chunk};
 use super::request::parse_session_id;
-use super::snapshots::TemporaryPin;
+use super::snapshots::{TemporaryPin, parse_past_point};
 use super::transfer::TransferTimer;
 use super::{Response, SessionRequest, build_json_response};
 use crate::security::SessionPrefix;
@@ -124,6 +124,10 @@ impl Export {
 #[serde(deny_unknown_fields)]
 pub struct CloneOptions {
     target: String,
+    /// A past time in RFC 3339, for a state from the backup.
+    at: Option<String>,
+    /// A past LSN, instead of `at`.
+    lsn: Option<u64>,
 }
 
 pub fn parse_clone_target(clone: &SessionRequest) -> Result<SessionId> {
@@ -131,13 +135,17 @@ pub fn parse_clone_target(clone: &SessionRequest) -> Result<SessionId> {
 }
 
 pub fn build_copy_request(clone: &SessionRequest) -> Result<SessionRequest> {
-    let target = parse_clone_target(clone)?;
-    let source = json!(clone.session).to_string().into();
+    let CloneOptions { target, at, lsn } = clone.parse_body()?;
+    let target = parse_session_id(&target)?;
+    let source = json!((&clone.session, parse_past_point(at.as_deref(), lsn)?)).to_string().into();
     SessionRequest::new(target, Method::PUT, &["_copy"], clone.idempotency_key.clone(), source)
 }
 
 pub async fn copy_database(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
-    let source = TemporaryPin::create(engine, &request.parse_body()?).await?;
+    let source = match request.parse_body()? {
+        (source, Some(point)) => TemporaryPin::create_past(engine, &source, point).await?,
+        (source, None) => TemporaryPin::create(engine, &source).await?,
+    };
     let session = engine.open_bound_session(request.get_target(), true).await?;
     session.require_absent().await?;
     let lsn =

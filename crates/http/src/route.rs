@@ -57,7 +57,7 @@ declare_routes! {
     ImportDatabase: PUT "/v1/sessions/{session}/database", Session(Write);
     ExportDatabase: GET "/v1/sessions/{session}/database", Session(Read);
     CloneSession: POST "/v1/sessions/{session}/clone", Session(Write);
-    // How a clone reaches the owner of its target. The body is the source's id.
+    // How a clone reaches the owner of its target. The body is the source's id and the past point, if any.
     CopyDatabase: PUT "/v1/sessions/{session}/_copy", Peer;
     VacuumSession: POST "/v1/sessions/{session}/vacuum", Session(Admin);
     VerifySession: POST "/v1/sessions/{session}/verify", Session(Admin);
@@ -65,6 +65,7 @@ declare_routes! {
     PromoteSession: POST "/v1/sessions/{session}/promote", Session(Admin);
     CompactSession: POST "/v1/sessions/{session}/compact", Session(Admin);
     CleanUpSession: POST "/v1/sessions/{session}/cleanup", Session(Admin);
+    PurgeSession: POST "/v1/sessions/{session}/purge", Session(Admin);
     // It moves every session of the slot.
     MoveSession: POST "/v1/sessions/{session}/move", Cluster(Admin);
     GetSession: GET "/v1/sessions/{session}", Session(Read);
@@ -74,6 +75,8 @@ declare_routes! {
     GetSlotMap: GET "/v1/slots", AnyToken;
     GetCluster: GET "/v1/cluster", Cluster(Read);
     SetHotBudget: PUT "/v1/cluster/hot_budget", Cluster(Admin);
+    ConfigureBackup: PUT "/v1/cluster/backup", Cluster(Admin);
+    ReleaseWorkflows: POST "/v1/cluster/release_workflows", Cluster(Admin);
     GetStore: GET "/v1/cluster/stores/{name}", Cluster(Admin);
     AddStore: PUT "/v1/cluster/stores/{name}", Cluster(Admin);
     DrainStore: POST "/v1/cluster/stores/{name}/drain", Cluster(Admin);

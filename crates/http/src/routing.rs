@@ -62,6 +62,7 @@ impl Router {
             Route::ListSnapshots => snapshots::list_snapshots(&self.engine, request).boxed().await,
             Route::QuerySnapshot => snapshots::query_snapshot(&self.engine, request).boxed().await,
             Route::ReleaseSnapshot => snapshots::release_snapshot(&self.engine, request).boxed().await,
+            Route::PurgeSession => sessions::purge_session(&self.engine, request).boxed().await,
             Route::ImportDatabase => self.route_import(request).boxed().await,
             Route::DeleteSession => self.route_delete(request).boxed().await,
             _ => self.route_to_owner(request).await,

@@ -202,3 +202,9 @@ pub async fn run_maintenance(
     let session = engine.open_bound_session(request.get_target(), false).await?;
     Ok(build_json_response(&run_to_completion(maintenance.run(session)).await??))
 }
+
+/// Returns once the shard has recorded the purge. The cluster's status counts it until it is complete.
+pub async fn purge_session(engine: &Engine, request: &SessionRequest) -> Result<Response> {
+    engine.request_purge(&request.session).await?;
+    Ok(build_json_response(&json!({})))
+}

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quirelog_engine::Engine;
+use quirelog_engine::clock::parse_time;
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::session::Executor;
-use quirelog_format::{Epoch, PageSource, PinId, SessionId, WorkflowSummary};
+use quirelog_engine::{Engine, PastPoint};
+use quirelog_format::{Epoch, Lsn, PageSource, PinId, SessionId, WorkflowSummary};
 use quirelog_pages::View;
 use quirelog_protocol::shard::{PinStatus, Query, Reply};
 use serde::Deserialize;
@@ -17,21 +18,41 @@ use super::{Response, SessionRequest, build_json_response};
 
 const DEFAULT_TTL_MS: u64 = 60_000;
 const MAX_TTL_MS: u64 = 86_400_000;
+const PAST_ID_PREFIX: &str = "past-";
 
 #[derive(Default, Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SnapshotOptions {
     ttl_ms: Option<u64>,
+    /// A past time in RFC 3339, for a state from the backup.
+    at: Option<String>,
+    /// A past LSN, instead of `at`.
+    lsn: Option<u64>,
+}
+
+/// Returns `None` for the current state.
+pub fn parse_past_point(at: Option<&str>, lsn: Option<u64>) -> Result<Option<PastPoint>> {
+    match (at, lsn) {
+        (Some(_), Some(_)) => Err(Error::invalid_request("give either at or lsn, not both")),
+        (Some(text), None) => {
+            parse_time(text).map(|time_ms| Some(PastPoint::Time(time_ms))).map_err(Error::invalid_request)
+        }
+        (None, lsn) => Ok(lsn.map(|lsn| PastPoint::Lsn(Lsn(lsn)))),
+    }
 }
 
 pub async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Response> {
-    let ttl_ms = request.parse_optional_body::<SnapshotOptions>()?.ttl_ms.unwrap_or(DEFAULT_TTL_MS);
+    let SnapshotOptions { ttl_ms, at, lsn } = request.parse_optional_body()?;
+    let (ttl_ms, point) = (ttl_ms.unwrap_or(DEFAULT_TTL_MS), parse_past_point(at.as_deref(), lsn)?);
     if !(1..=MAX_TTL_MS).contains(&ttl_ms) {
         return Err(Error::invalid_request(format!("ttl_ms must be 1 to {MAX_TTL_MS}, but is {ttl_ms}")));
     }
-    let creation = engine.pages.create_snapshot(request.session.clone(), Duration::from_millis(ttl_ms)).await;
-    let (pin, view) = creation.map_err(|error| convert_creation_error(error, &request.session))?;
-    Ok(build_json_response(&json!({"snapshot_id": format_snapshot_id(pin), "lsn": view.state().lsn})))
+    let (pin, view) = match point {
+        Some(point) => engine.create_past_snapshot(&request.session, point, ttl_ms).await?,
+        None => (engine.pages.create_snapshot(request.session.clone(), Duration::from_millis(ttl_ms)).await)
+            .map_err(|error| convert_creation_error(error, &request.session))?,
+    };
+    Ok(build_json_response(&json!({"snapshot_id": format_snapshot_id(pin, point.is_some()), "lsn": view.state().lsn})))
 }
 
 /// Includes the pins of running exports and clones. An id that has none gets an empty list, whether or not it exists.
@@ -42,9 +63,10 @@ pub async fn list_snapshots(engine: &Engine, request: &SessionRequest) -> Result
     };
     let describe_snapshot = |status: &PinStatus| {
         json!({
-            "snapshot_id": format_snapshot_id(status.pin), "lsn": status.lsn, "ttl_ms": status.ttl_ms,
+            "snapshot_id": format_snapshot_id(status.pin, status.is_archived), "lsn": status.lsn, "ttl_ms": status.ttl_ms,
             "pinned_bytes": status.hot_bytes + status.bulk_bytes, "hot_bytes": status.hot_bytes,
             "bulk_bytes": status.bulk_bytes, "is_session_deleted": status.is_session_deleted,
+            "is_archived": status.is_archived,
         })
     };
     let snapshots: Vec<_> = list.pins.iter().map(describe_snapshot).collect();
@@ -55,31 +77,40 @@ pub async fn list_snapshots(engine: &Engine, request: &SessionRequest) -> Result
 
 pub async fn query_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Response> {
     let list = parse_statements(request)?;
-    let view = engine.pages.open_pin(&request.session, parse_snapshot_id(engine, request)?).await?;
+    let view = match parse_snapshot_id(engine, request)? {
+        (pin, true) => engine.open_past_snapshot(&request.session, pin).await?,
+        (pin, false) => engine.pages.open_pin(&request.session, pin).await?,
+    };
     let executor = Executor::new(&engine.runner, (&request.session).into(), Epoch::default());
     executor.read(&view, WorkflowSummary::default(), |step| execute_query(engine, request, step, &list), None).await?
 }
 
 /// Succeeds if the snapshot is already gone, so that a client can retry.
 pub async fn release_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Response> {
-    let pin = parse_snapshot_id(engine, request)?;
-    // Opening the pin proves that it belongs to this session.
-    match engine.pages.open_pin(&request.session, pin).await.map_err(Error::from) {
-        Ok(_) => engine.pages.release_pin(pin).await?,
+    let (pin, is_archived) = parse_snapshot_id(engine, request)?;
+    // Reading the pin proves that it belongs to this session.
+    let check = match is_archived {
+        true => engine.fetch_hold(&request.session, pin).await.map(drop),
+        false => engine.pages.open_pin(&request.session, pin).await.map(drop).map_err(Error::from),
+    };
+    match check {
+        Ok(()) => engine.pages.release_pin(pin).await?,
         Err(error) if error.code == ErrorCode::SnapshotExpired => {}
         Err(error) => return Err(error),
     }
     Ok(build_json_response(&json!({})))
 }
 
-fn format_snapshot_id(pin: PinId) -> String {
-    format!("{:016x}", pin.0)
+fn format_snapshot_id(pin: PinId, is_archived: bool) -> String {
+    format!("{}{:016x}", if is_archived { PAST_ID_PREFIX } else { "" }, pin.0)
 }
 
-fn parse_snapshot_id(engine: &Engine, request: &SessionRequest) -> Result<PinId> {
+/// Also returns whether the snapshot is of a past state.
+fn parse_snapshot_id(engine: &Engine, request: &SessionRequest) -> Result<(PinId, bool)> {
     let id = request.decode_parameter("{snapshot_id}")?;
-    let pin = u64::from_str_radix(&id, 16).ok().map(PinId);
+    let pin = u64::from_str_radix(id.strip_prefix(PAST_ID_PREFIX).unwrap_or(&id), 16).ok().map(PinId);
     pin.filter(|pin| pin.shard() == engine.find_shard(&request.session))
+        .map(|pin| (pin, id.starts_with(PAST_ID_PREFIX)))
         .ok_or_else(|| Error::not_found(format!("{id:?} is not a snapshot id of this session")))
 }
 
@@ -101,6 +132,11 @@ impl TemporaryPin {
     pub async fn create(engine: &Arc<Engine>, session: &SessionId) -> Result<Self> {
         let creation = engine.pages.create_pin(session.clone(), Duration::from_millis(DEFAULT_TTL_MS)).await;
         let (pin, view) = creation.map_err(|error| convert_creation_error(error, session))?;
+        Ok(Self { view, pin, engine: engine.clone() })
+    }
+
+    pub async fn create_past(engine: &Arc<Engine>, session: &SessionId, point: PastPoint) -> Result<Self> {
+        let (pin, view) = engine.create_past_snapshot(session, point, DEFAULT_TTL_MS).await?;
         Ok(Self { view, pin, engine: engine.clone() })
     }
 

@@ -83,7 +83,10 @@ impl From<StoreError> for Error {
             StoreError::Rejected(Rejection::PinExpired) => Self::PinExpired,
             StoreError::Rejected(Rejection::HotTierFull) => Self::HotTierFull,
             StoreError::Rejected(
-                rejection @ (Rejection::ValueMissing | Rejection::RolledBack | Rejection::EpochEnding),
+                rejection @ (Rejection::ValueMissing
+                | Rejection::RolledBack
+                | Rejection::EpochEnding
+                | Rejection::Restoring),
             ) => Self::StoreUnavailable(rejection.to_string()),
             StoreError::Rejected(Rejection::ValueLost) => Damage::from_lost_value(None).into(),
             StoreError::Rejected(rejection @ Rejection::TooManyPins { .. }) => Self::PinLimit(rejection),

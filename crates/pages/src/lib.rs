@@ -4,6 +4,7 @@
 //! [`Pages`] opens a session as an [`OwnedSession`], which hands out immutable [`View`]s and turns write sets into
 //! commits. A [`Gate`] tells when the output of a step may leave the process.
 
+mod archived;
 mod btree;
 pub mod bulk;
 mod cache;
@@ -23,9 +24,11 @@ mod session;
 mod task;
 mod view;
 
+pub use archived::ImageVerifier;
 pub use config::PagesConfig;
 pub use damage::Damage;
 pub use error::{CommitError, Error, Outcome, Result};
 pub use pages::Pages;
+pub use pin::PinLease;
 pub use session::{Gate, ImportWriter, OwnedSession, StagedImport, Verification};
 pub use view::{BlockingSource, View};

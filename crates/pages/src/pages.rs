@@ -7,7 +7,7 @@ use std::time::Duration;
 use quirelog_format::{PinId, SessionId, ShardId};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
-use quirelog_protocol::shard::{Command, OpenRequest, Query, Reply};
+use quirelog_protocol::shard::{Command, OpenRequest, Query, Reply, SessionImage};
 
 use crate::bulk::BulkStore;
 use crate::credit::Credit;
@@ -16,9 +16,10 @@ use crate::holds::Releaser;
 use crate::maintenance::JobLimits;
 use crate::memory::MemoryBudget;
 use crate::open_pacer::OpenPacer;
+use crate::pin::PinLease;
 use crate::read::PackStore;
 use crate::session::{ReplyQueues, Session};
-use crate::{OwnedSession, PagesConfig, Result, View, pin};
+use crate::{OwnedSession, PagesConfig, Result, View, archived, pin};
 
 /// The page layer of one serving process. Clones share it.
 #[derive(Clone)]
@@ -106,6 +107,17 @@ impl Pages {
     /// `PinExpired` if it is gone or belongs to another session.
     pub async fn open_pin(&self, session: &SessionId, pin: PinId) -> Result<View> {
         pin::open_pin(&self.0, session, pin).await
+    }
+
+    /// Renews the hold `pin` on a past state, and returns the lease that keeps renewing it.
+    pub async fn lease_hold(&self, pin: PinId) -> Result<PinLease> {
+        expect_reply!(Reply::PinRenewed { ttl_ms } = self.0.store.submit(pin.shard(), Command::RenewPin(pin)).await?);
+        Ok(PinLease::start(self.0.store.clone(), pin, ttl_ms))
+    }
+
+    /// Returns a view of `image`, which is from the backup and has all of its hot blobs.
+    pub fn open_archived_image(&self, image: SessionImage, lease: PinLease) -> Result<View> {
+        archived::create_view(&self.0.pack_store, image, Some(lease))
     }
 
     /// Succeeds also if the pin is already gone.

@@ -17,14 +17,14 @@ const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Renews a pin until it is dropped.
-pub(crate) struct PinLease {
+pub struct PinLease {
     store: Arc<dyn Store>,
     pin: PinId,
     renewal_task: AbortHandle,
 }
 
 impl PinLease {
-    fn start(store: Arc<dyn Store>, pin: PinId, ttl_ms: u64) -> Self {
+    pub(crate) fn start(store: Arc<dyn Store>, pin: PinId, ttl_ms: u64) -> Self {
         let interval = Duration::from_millis(ttl_ms / 3).clamp(MIN_RENEWAL_INTERVAL, MAX_RENEWAL_INTERVAL);
         let task_store = store.clone();
         let renewal_task = tokio::spawn(async move {
@@ -38,7 +38,7 @@ impl PinLease {
         Self { store, pin, renewal_task: renewal_task.abort_handle() }
     }
 
-    pub async fn renew_pin(&self) -> Result<()> {
+    pub(crate) async fn renew_pin(&self) -> Result<()> {
         self.store.submit(self.pin.shard(), Command::RenewPin(self.pin)).await?;
         Ok(())
     }

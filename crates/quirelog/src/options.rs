@@ -14,6 +14,7 @@ use quirelog_protocol::net::TlsOptions;
 
 /// The engine's own retries of a request must find its idempotency record.
 const MIN_RETENTION: Duration = Duration::from_secs(600);
+const MIN_BACKUP_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_SQL_MEMORY_BYTES: u64 = 32 << 20;
 
 /// Options of a serving process.
@@ -93,6 +94,10 @@ pub struct ServeOptions {
     /// Time between two searches of bulk storage for objects that failed uploads left behind
     #[arg(long, env = "QUIRELOG_SWEEP_INTERVAL", value_name = "DURATION", value_parser = parse_duration, default_value = "15m")]
     pub sweep_interval: Duration,
+    /// Time between two uploads of a shard's changes to the backup. A shorter one puts fewer steps at risk, and costs more
+    /// requests
+    #[arg(long, env = "QUIRELOG_BACKUP_INTERVAL", value_name = "DURATION", value_parser = parse_duration, default_value = "3s")]
+    pub backup_interval: Duration,
 
     /// File of bearer token hashes, from `quirelog token create`. Required, with TLS, to listen beyond loopback
     #[arg(long, env = "QUIRELOG_TOKENS", value_name = "FILE")]
@@ -114,6 +119,10 @@ impl ServeOptions {
     /// Also creates the directories under `cache_dir`. `address` is the one that the listener was bound to.
     pub(crate) fn build_config(&self, address: SocketAddr) -> anyhow::Result<EngineConfig> {
         ensure!(self.retention >= MIN_RETENTION, "--retention must be at least {MIN_RETENTION:?}");
+        ensure!(
+            self.backup_interval >= MIN_BACKUP_INTERVAL,
+            "--backup-interval must be at least {MIN_BACKUP_INTERVAL:?}"
+        );
         ensure!(self.sql_memory >= MIN_SQL_MEMORY_BYTES, "--sql-memory must be at least {MIN_SQL_MEMORY_BYTES} bytes");
         let peer_tls = self.tls.load_client_config()?;
         let scheme = if peer_tls.is_some() { "https" } else { "http" };
@@ -140,6 +149,7 @@ impl ServeOptions {
             name: self.name.clone().unwrap_or(authority),
             max_open_sessions: self.max_open_sessions.get(),
             sweep_interval: self.sweep_interval,
+            backup_interval: self.backup_interval,
             ..EngineConfig::default()
         };
         config.limits.max_connections = self.max_connections.get();

@@ -92,6 +92,9 @@ pub struct InitOptions {
     /// Size of a session's hot packs above which the older ones move to bulk storage.
     #[arg(long = "promotion-threshold", env = "QUIRELOG_PROMOTION_THRESHOLD", default_value = "8MiB", value_parser = parse_size_bytes)]
     pub promotion_threshold_bytes: u64,
+    /// How long the backup in the bucket keeps every past state. 0 turns it off.
+    #[arg(long, env = "QUIRELOG_BACKUP_RETENTION", value_name = "DURATION", default_value = "7days", value_parser = parse_duration)]
+    pub backup_retention: Duration,
 }
 
 /// Options of [`recover_store`](crate::recover_store).

@@ -1,6 +1,7 @@
 //! Test harness for clusters of real processes. It needs the `quirelog` binary of the same Cargo profile, which
 //! `cargo test --workspace` builds.
 
+mod backup;
 mod cluster;
 mod probes;
 mod proxy;

@@ -5,12 +5,15 @@ import ssl
 import time
 import uuid
 from collections.abc import Iterator, Sequence
+from datetime import datetime
 from typing import Any, Self
 from urllib.parse import quote, urlencode
 
 from .retries import RetryPolicy
 from .transport import Transport
 from .values import Reply, Statement, Workflow, decode_reply, decode_workflow, encode_statement
+
+CLONE_TIMEOUT_S = 3600
 
 
 def generate_key() -> str:
@@ -25,6 +28,12 @@ def encode_id(identifier: str) -> str:
         raise ValueError("an id must not be empty")
     # URL normalization would remove the segments "." and "..".
     return quote(identifier, safe="").replace(".", "%2E")
+
+
+def encode_past_point(at: datetime | str | None, lsn: int | None) -> dict[str, Any]:
+    """The server refuses a time without a UTC offset, and `at` together with `lsn`."""
+    fields = {"at": at.isoformat() if isinstance(at, datetime) else at, "lsn": lsn}
+    return {name: value for name, value in fields.items() if value is not None}
 
 
 class Session:
@@ -46,6 +55,29 @@ class Session:
 
     def get_status(self) -> dict[str, Any]:
         return dict(self._send_request("GET", ""))
+
+    def create_snapshot(
+        self, *, at: datetime | str | None = None, lsn: int | None = None, ttl_s: float = 60
+    ) -> dict[str, Any]:
+        """Pins the current state, or the one at a past time or LSN, and returns its `snapshot_id` and `lsn`."""
+        body = {"ttl_ms": round(ttl_s * 1000), **encode_past_point(at, lsn)}
+        return dict(self._send_request("POST", "/snapshots", body))
+
+    def query_snapshot(self, snapshot_id: str, *statements: Statement) -> Reply:
+        body = {"statements": [encode_statement(statement) for statement in statements]}
+        return decode_reply(self._send_request("POST", f"/snapshots/{encode_id(snapshot_id)}/query", body))
+
+    def clone_to(self, target_id: str, *, at: datetime | str | None = None, lsn: int | None = None) -> int:
+        """Creates `target_id` as a copy of the current state, or of a past one, and returns its LSN.
+
+        If the reply to a first attempt was lost, it raises `already_exists` although the copy was created.
+        """
+        body = {"target": target_id, **encode_past_point(at, lsn)}
+        return int(self._send_request("POST", "/clone", body, wait_s=CLONE_TIMEOUT_S)["lsn"])
+
+    def purge(self) -> None:
+        """Starts to erase the deleted session from the backup."""
+        self._send_request("POST", "/purge")
 
     def list_snapshots(self) -> list[dict[str, Any]]:
         """Returns the live snapshots with their pinned bytes, oldest first, also after the session was deleted."""
@@ -114,6 +146,18 @@ class Client:
     def get_slot_map(self) -> dict[str, Any]:
         """Returns the serving processes' `urls`, and in `owners` the index in `urls` of each slot's owner."""
         return dict(self._transport.send_request("GET", None, "/v1/slots"))
+
+    def get_backup_status(self) -> dict[str, Any]:
+        return dict(self._transport.send_request("GET", None, "/v1/cluster")["backup"])
+
+    def set_backup_retention(self, retention_s: float) -> dict[str, Any]:
+        """Returns the backup's status. A retention of 0 turns the backup off and deletes it."""
+        body = {"retention_ms": round(retention_s * 1000)}
+        return dict(self._transport.send_request("PUT", None, "/v1/cluster/backup", body))
+
+    def release_workflows(self) -> None:
+        """Lets the workflows of a restored cluster run."""
+        self._transport.send_request("POST", None, "/v1/cluster/release_workflows")
 
     def search_workflows(self, *, status: str = "", name: str = "", prefix: str = "") -> Iterator[tuple[str, Workflow]]:
         """Yields the matching workflows of all sessions whose id starts with `prefix`, each after its session's id."""

@@ -22,6 +22,7 @@ const STATUS_FIELDS: &[&str] = &[
     "promotion_backlog_bytes",
     "shard_count",
     "unavailable_shards",
+    "backup",
 ];
 
 #[derive(clap::Subcommand)]
@@ -91,7 +92,9 @@ fn format_status(status: &Value) -> String {
     let format_role = |role, fields| format_items(list_nodes(status).filter(|node| node["role"] == role), fields);
     let servers = format_role("server", &["name", "role", "url", "slot_count", "is_draining"][..]);
     let stores = format_role("store", &["name", "role", "id", "address", "zone", "replica_count", "is_draining"]);
-    [format_object(status, STATUS_FIELDS), servers, stores].join("\n\n")
+    let mut fields = status.clone();
+    fields["backup"] = json!(super::backup::format_summary(&status["backup"]));
+    [format_object(&fields, STATUS_FIELDS), servers, stores].join("\n\n")
 }
 
 fn find_node<'a>(status: &'a Value, name: &str) -> anyhow::Result<&'a Value> {

@@ -1,6 +1,7 @@
 //! The commands that call a running cluster over its HTTP API. Results go to standard output; progress and notes go
 //! to standard error.
 
+mod backup;
 mod cluster;
 mod connection;
 mod output;
@@ -28,7 +29,7 @@ pub enum OperatorCommand {
         #[command(flatten)]
         connection: ConnectionOptions,
     },
-    /// List and release a session's snapshots
+    /// Create, list and release a session's snapshots
     Snapshot {
         #[command(subcommand)]
         command: snapshot::SnapshotCommand,
@@ -42,6 +43,9 @@ pub enum OperatorCommand {
         #[command(flatten)]
         connection: ConnectionOptions,
     },
+    /// Inspect, verify and restore the backup
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
     /// Inspect and change the cluster
     Cluster {
         #[command(subcommand)]
@@ -58,6 +62,7 @@ pub async fn run_command(command: OperatorCommand) -> anyhow::Result<()> {
         Session { command, connection } => session::run_command(command, &connection.connect()?).await,
         Snapshot { command, connection } => snapshot::run_command(command, &connection.connect()?).await,
         Workflow { command, connection } => workflow::run_command(command, &connection.connect()?).await,
+        Backup(command) => backup::run_command(command).await,
         Cluster { command, connection } => cluster::run_command(command, &connection.connect()?).await,
     };
     result.map_err(describe_outcome)

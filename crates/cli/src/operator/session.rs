@@ -59,7 +59,12 @@ pub enum SessionCommand {
     /// Write one committed state of a session to a new SQLite file
     Export { session: String, file: PathBuf },
     /// Create the session TARGET as an independent copy
-    Clone { session: String, target: String },
+    Clone {
+        session: String,
+        target: String,
+        #[command(flatten)]
+        past: super::snapshot::PastOptions,
+    },
     /// Reread every page from the durable tiers, and fail if there is a problem
     Verify { session: String },
     /// Delete a session
@@ -98,8 +103,12 @@ pub async fn run_command(command: SessionCommand, connection: &Connection) -> an
             let lsn = export_file(&client.session(&session), &file).await?;
             print_lsn(format!("exported {session} to {}", file.display()), lsn)
         }
-        SessionCommand::Clone { session, target } => {
-            let lsn = run_with_spinner("cloning", client.session(session).clone_to(&target)).await?;
+        SessionCommand::Clone { session, target, past } => {
+            let source = client.session(session);
+            let lsn = match past.into_point() {
+                Some(point) => run_with_spinner("cloning", source.clone_past_to(&target, &point)).await?,
+                None => run_with_spinner("cloning", source.clone_to(&target)).await?,
+            };
             print_lsn(format!("created {target}"), lsn)
         }
         SessionCommand::Verify { session } => {

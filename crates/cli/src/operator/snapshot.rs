@@ -1,6 +1,10 @@
 //! `quirelog snapshot`.
 
+use std::time::Duration;
+
 use bytesize::ByteSize;
+use quirelog_client::PastPoint;
+use quirelog_process::parse_duration;
 use serde_json::{Value, json};
 
 use super::connection::Connection;
@@ -8,8 +12,33 @@ use super::output::format_items;
 
 const LIST_FIELDS: &[&str] = &["snapshot_id", "lsn", "ttl_ms", "hot_bytes", "bulk_bytes", "is_session_deleted"];
 
+#[derive(clap::Args)]
+pub struct PastOptions {
+    /// Use the state at this time, in RFC 3339, from the backup. The session may have been deleted since
+    #[arg(long, value_name = "TIME", conflicts_with = "lsn")]
+    at: Option<String>,
+    /// Use the state at this LSN, from the backup
+    #[arg(long)]
+    lsn: Option<u64>,
+}
+
+impl PastOptions {
+    pub fn into_point(self) -> Option<PastPoint> {
+        self.at.map(PastPoint::Time).or(self.lsn.map(PastPoint::Lsn))
+    }
+}
+
 #[derive(clap::Subcommand)]
 pub enum SnapshotCommand {
+    /// Pin the current state or a past one, for `quirelog sql --snapshot`
+    Create {
+        session: String,
+        #[command(flatten)]
+        past: PastOptions,
+        /// How long it lasts after its last use
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "10m")]
+        ttl: Duration,
+    },
     /// List a session's live snapshots with the bytes that they pin, also after it was deleted
     List { session: String },
     /// Release a snapshot before it expires
@@ -19,6 +48,13 @@ pub enum SnapshotCommand {
 pub async fn run_command(command: SnapshotCommand, connection: &Connection) -> anyhow::Result<()> {
     let Connection { client, output } = connection;
     match command {
+        SnapshotCommand::Create { session, past, ttl } => {
+            let snapshot = match past.into_point() {
+                Some(point) => client.session(session).create_past_snapshot(&point, ttl).await?,
+                None => client.session(session).create_snapshot(ttl).await?,
+            };
+            output.print_object(&snapshot, &["snapshot_id", "lsn"])
+        }
         SnapshotCommand::List { session } => {
             let list = client.session(session).list_snapshots().await?;
             let rows: Vec<Value> = list.snapshots.iter().map(|snapshot| json!(snapshot)).collect();

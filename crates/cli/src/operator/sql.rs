@@ -24,6 +24,9 @@ pub struct SqlOptions {
     /// Idempotency key, which makes repeating this command safe
     #[arg(long)]
     key: Option<String>,
+    /// Read this snapshot of the session, from `quirelog snapshot create`
+    #[arg(long, value_name = "SNAPSHOT_ID", conflicts_with = "key")]
+    snapshot: Option<String>,
 }
 
 pub async fn run_command(options: SqlOptions, connection: &Connection) -> anyhow::Result<()> {
@@ -32,11 +35,11 @@ pub async fn run_command(options: SqlOptions, connection: &Connection) -> anyhow
         Some(sql) => sql,
         None if std::io::stdin().is_terminal() => {
             ensure!(options.key.is_none(), "--key identifies one transaction, so it cannot be used with the prompt");
-            return run_prompt(connection, &session).await;
+            return run_prompt(connection, &session, options.snapshot.as_deref()).await;
         }
         None => read_standard_input()?,
     };
-    run_script(connection, &session, &sql, options.key.as_deref()).await
+    run_script(connection, &session, &sql, options.key.as_deref(), options.snapshot.as_deref()).await
 }
 
 /// Reads UTF-8, or UTF-16 with a byte order mark.
@@ -51,7 +54,7 @@ fn read_standard_input() -> anyhow::Result<String> {
     Ok(sql.into_owned())
 }
 
-async fn run_prompt(connection: &Connection, session: &Session) -> anyhow::Result<()> {
+async fn run_prompt(connection: &Connection, session: &Session, snapshot_id: Option<&str>) -> anyhow::Result<()> {
     eprintln!("End statements with a semicolon. Those entered together are one transaction. Ctrl-D exits.");
     let (mut editor, mut sql) = (DefaultEditor::new()?, String::new());
     loop {
@@ -64,14 +67,20 @@ async fn run_prompt(connection: &Connection, session: &Session) -> anyhow::Resul
         }
         if is_complete(&sql) {
             editor.add_history_entry(sql.trim())?;
-            if let Err(error) = run_script(connection, session, &std::mem::take(&mut sql), None).await {
+            if let Err(error) = run_script(connection, session, &std::mem::take(&mut sql), None, snapshot_id).await {
                 eprintln!("error: {:#}", super::describe_outcome(error));
             }
         }
     }
 }
 
-async fn run_script(connection: &Connection, session: &Session, sql: &str, key: Option<&str>) -> anyhow::Result<()> {
+async fn run_script(
+    connection: &Connection,
+    session: &Session,
+    sql: &str,
+    key: Option<&str>,
+    snapshot_id: Option<&str>,
+) -> anyhow::Result<()> {
     // An empty migration holds a comment. No input at all is more likely a failed pipe.
     ensure!(!sql.trim().is_empty(), "the input is empty");
     let script = parse_script(sql)?;
@@ -86,8 +95,10 @@ async fn run_script(connection: &Connection, session: &Session, sql: &str, key: 
     };
     let key = key.map_or_else(|| uuid::Uuid::now_v7().to_string(), str::to_owned);
     // A query needs only the read scope and adds no journal entry.
-    let is_query = script.iter().all(|statement| statement.is_query);
-    let reply = match send(if is_query { "/query" } else { "/transactions" }, &key).await {
+    let is_query = snapshot_id.is_none() && script.iter().all(|statement| statement.is_query);
+    let snapshot_path = snapshot_id.map(|id| format!("/snapshots/{}/query", quirelog_client::encode_path_segment(id)));
+    let path = snapshot_path.as_deref().unwrap_or(if is_query { "/query" } else { "/transactions" });
+    let reply = match send(path, &key).await {
         Err(error) if is_query && error.code() == Some("sql_error") && error.to_string().contains("readonly") => {
             send("/transactions", &key).await
         }

@@ -1,5 +1,6 @@
 //! End-to-end tests: every node is a real process, and the tests use only the public interfaces.
 
+mod backup;
 mod bad_input;
 mod bulk_outage;
 mod cold_pages;
@@ -9,6 +10,7 @@ mod fixture;
 mod hot_budget;
 mod large_ledger;
 mod load;
+mod past_states;
 mod random_sql;
 mod reference;
 mod resource_limits;

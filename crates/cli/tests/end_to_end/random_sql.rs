@@ -16,6 +16,10 @@ const STEPS_PER_REOPEN: usize = 40;
 const TABLE_COUNT: usize = 3;
 const COLUMNS: &str = "(id INTEGER PRIMARY KEY, a, b)";
 
+pub fn build_schema() -> Vec<String> {
+    (0..TABLE_COUNT).map(|index| format!("CREATE TABLE t{index} {COLUMNS}")).collect()
+}
+
 /// A deterministic expression of `id` that compresses poorly, with one of SQLite's types.
 fn generate_value(random: &mut ChaCha8Rng) -> String {
     let max_word_count = *[2, 30, 900].choose(random).unwrap();
@@ -32,7 +36,7 @@ fn generate_value(random: &mut ChaCha8Rng) -> String {
     }
 }
 
-fn generate_statements(random: &mut ChaCha8Rng) -> Vec<String> {
+pub fn generate_statements(random: &mut ChaCha8Rng) -> Vec<String> {
     let table = format!("t{}", random.random_range(0..TABLE_COUNT));
     let (id, divisor, value) = (random.random_range(0..1500), random.random_range(1..5), generate_value(random));
     let rows = format!(
@@ -76,8 +80,7 @@ impl SeedRun {
     async fn create(cluster: &TestCluster, seed: u64) -> Self {
         let name = format!("seed-{seed}");
         let mut mirror = MirroredSession::new(cluster.client.session(&name), &cluster.directory().join(&name));
-        let schema: Vec<_> = (0..TABLE_COUNT).map(|index| format!("CREATE TABLE t{index} {COLUMNS}")).collect();
-        assert!(mirror.transact(&schema).await);
+        assert!(mirror.transact(&build_schema()).await);
         Self { mirror, random: ChaCha8Rng::seed_from_u64(seed), committed_step_count: 0, has_used_bulk_storage: false }
     }
 

@@ -14,7 +14,7 @@ use tempfile::NamedTempFile;
 const SCHEMA_QUERY: &str =
     "SELECT type, name, sql FROM sqlite_schema WHERE instr(tbl_name, '_quirelog_') = 0 ORDER BY name";
 
-type Rows = Vec<Vec<Value>>;
+pub type Rows = Vec<Vec<Value>>;
 
 pub struct MirroredSession {
     pub session: Session,
@@ -111,6 +111,12 @@ impl MirroredSession {
         for sql in self.list_content_queries() {
             assert_equal_rows(&exported, &self.reference, &sql);
         }
+    }
+
+    /// Each query of the schema or of a table, with its rows in the reference database.
+    pub fn read_reference(&self) -> Vec<(String, Rows)> {
+        let read_query = |sql: String| (sql.clone(), read_rows(&self.reference, &sql).unwrap());
+        self.list_content_queries().into_iter().map(read_query).collect()
     }
 
     fn list_content_queries(&self) -> Vec<String> {

@@ -24,6 +24,8 @@ pub struct EngineConfig {
     pub due_poll_interval: Duration,
     pub garbage_collection_interval: Duration,
     pub sweep_interval: Duration,
+    /// Time between two uploads of a shard's changes to the backup.
+    pub backup_interval: Duration,
     /// A runtime and a store client that SQL cannot starve. Without them, heartbeats share the engine's.
     pub heartbeat_channel: Option<(Handle, Arc<dyn Store>)>,
 }
@@ -42,6 +44,7 @@ impl Default for EngineConfig {
             due_poll_interval: Duration::from_millis(250),
             garbage_collection_interval: Duration::from_secs(2),
             sweep_interval: Duration::from_secs(900),
+            backup_interval: Duration::from_secs(3),
             heartbeat_channel: None,
         }
     }

@@ -1,6 +1,7 @@
 //! The serving process without its listener: membership, open sessions and background work.
 
 mod background;
+mod backup;
 mod config;
 mod heartbeat;
 mod history;
@@ -14,12 +15,15 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::Context;
+use backup::Backup;
+pub use backup::{BackupStatus, PastPoint};
 pub use config::{EngineConfig, Limits};
 use futures::StreamExt;
 use futures::{FutureExt, TryFutureExt};
 use history::History;
 pub use incarnation::BoundSession;
 use membership::Membership;
+use quirelog_backup::Bucket;
 use quirelog_format::{SLOT_COUNT, SessionId, ShardId};
 use quirelog_pages::Pages;
 use quirelog_pages::bulk::{BulkGate, BulkStore};
@@ -54,6 +58,7 @@ pub struct Engine {
     pub membership: Membership,
     pub history: History,
     pub runner: Arc<Runner>,
+    backup: Backup,
     waker: OnceLock<Weak<dyn SessionWaker>>,
     sessions: SessionTable,
     pacing: background::Pacing,
@@ -73,6 +78,8 @@ impl Engine {
         let settings = membership.get_routes().map.settings;
         let gate = BulkGate::default();
         let history = History::start(store.clone(), bulk.clone(), gate.clone(), settings, membership.server).await?;
+        let backup =
+            Backup::new(store.clone(), Bucket { store: bulk.clone(), gate: gate.clone() }, settings.shard_count);
         config.pages.read.bulk.gate = gate;
         let pages = Pages::new(store.clone(), bulk, settings, membership.server, config.pages.clone())
             .context("cannot create the page cache")?;
@@ -85,6 +92,7 @@ impl Engine {
             membership,
             history,
             runner: Arc::new(runner),
+            backup,
             waker: OnceLock::new(),
             sessions: SessionTable::new(),
             pacing: background::Pacing::new(),
@@ -220,6 +228,7 @@ impl Engine {
         self.spawn_task(&runtime, |engine| async move { engine.history.exchange_evidence().await });
         self.spawn_task(&runtime, |engine| async move { engine.history.remove_evidence(&engine.membership).await });
         self.spawn_task(&runtime, background::close_unused_sessions);
+        self.spawn_backup_tasks(&runtime);
         quirelog_allocator::start_release_thread(background::MEMORY_RELEASE_INTERVAL);
         let started_at = Instant::now();
         for shard in self.list_shards() {

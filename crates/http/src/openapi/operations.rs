@@ -1,14 +1,14 @@
 //! The summary and the schemas of each route. A reply that a handler writes without a Rust type has its schema
 //! spelled out here.
 
-use quirelog_engine::journal;
 use quirelog_engine::sql::{SqlValue, StatementList};
+use quirelog_engine::{BackupStatus, journal};
 use quirelog_workflow::{JournalPage, WorkflowInfo, WorkflowPage};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Map, Value, json};
 
 use crate::Route;
-use crate::cluster::{HotBudget, NewStore};
+use crate::cluster::{BackupSettings, HotBudget, NewStore};
 use crate::database::{CloneOptions, ImportQuery};
 use crate::sessions::{ListQuery, MoveOptions};
 use crate::slot_map::{SlotMap, SlotMapQuery};
@@ -71,7 +71,7 @@ const SNAPSHOT: Body = Body::Json(|_| describe_object(json!({"snapshot_id": "str
 const SNAPSHOTS: Body = Body::Json(|_| {
     let snapshot = describe_object(json!({
         "snapshot_id": "string", "lsn": "integer", "ttl_ms": "integer", "pinned_bytes": "integer",
-        "hot_bytes": "integer", "bulk_bytes": "integer", "is_session_deleted": "boolean",
+        "hot_bytes": "integer", "bulk_bytes": "integer", "is_session_deleted": "boolean", "is_archived": "boolean",
     }));
     describe_object(json!({
         "snapshots": describe_array(snapshot), "retained_bytes": "integer", "retained_limit_bytes": "integer",
@@ -80,11 +80,11 @@ const SNAPSHOTS: Body = Body::Json(|_| {
 const PROBLEMS: Body = Body::Json(|_| describe_object(json!({"lsn": "integer", "ok": "boolean", "problems": "array"})));
 const WORKFLOW: Body = Body::Json(SchemaGenerator::subschema_for::<WorkflowInfo>);
 const MAP: Body = Body::Json(|_| describe_object(json!({"nodes": "array", "hot_budget_bytes": "integer"})));
-const USAGE: Body = Body::Json(|_| {
+const USAGE: Body = Body::Json(|generator| {
     describe_object(json!({
         "nodes": "array", "hot_budget_bytes": "integer", "hot_bytes": "integer", "bulk_bytes": "integer",
         "session_count": "integer", "promotion_backlog_bytes": "integer", "unavailable_shards": "array",
-        "shards": "array", "enforced_hot_budget_bytes": "integer",
+        "shards": "array", "enforced_hot_budget_bytes": "integer", "backup": generator.subschema_for::<BackupStatus>(),
     }))
 });
 const STORE: Body = Body::Json(|_| describe_object(json!({"name": "string", "held_replica_count": "integer"})));
@@ -100,7 +100,7 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::Query => define_operation("Read one committed state", RESULTS).with_body::<StatementList>(),
         Route::ListJournal => define_operation("List the committed steps", JOURNAL)
             .with_query::<JournalQuery>(&["cursor", "limit"]),
-        Route::CreateSnapshot => define_operation("Pin the current state", SNAPSHOT)
+        Route::CreateSnapshot => define_operation("Pin the current state, or a past one", SNAPSHOT)
             .with_optional_body(SchemaGenerator::subschema_for::<SnapshotOptions>),
         Route::ListSnapshots => define_operation("List the live snapshots, also of a deleted session", SNAPSHOTS),
         Route::QuerySnapshot => define_operation("Read a pinned state", RESULTS)
@@ -111,13 +111,14 @@ pub fn get_operation(route: Route) -> Option<Operation> {
             ..define_operation("Create the session from a SQLite file", LSN).with_query::<ImportQuery>(&["engine_state"])
         },
         Route::ExportDatabase => define_operation("Download one committed state", Body::Database),
-        Route::CloneSession => define_operation("Create a copy", LSN).with_body::<CloneOptions>(),
+        Route::CloneSession => define_operation("Create a copy of the current state, or of a past one", LSN).with_body::<CloneOptions>(),
         Route::VacuumSession => define_operation("Rebuild the database without free pages", LSN),
         Route::VerifySession => define_operation("Reread every page from the durable tiers", PROBLEMS),
         Route::CheckpointSession => define_operation("Turn the tail into a pack", LSN),
         Route::PromoteSession => define_operation("Move hot packs to bulk storage", LSN),
         Route::CompactSession => define_operation("Merge packs", LSN),
         Route::CleanUpSession => define_operation("Delete data that nothing refers to", LSN),
+        Route::PurgeSession => define_operation("Erase a deleted session from the backup", EMPTY),
         Route::MoveSession => define_operation("Move the session's slot", STATUS).with_body::<MoveOptions>(),
         Route::GetSession => define_operation("Get the session's status", STATUS),
         Route::DeleteSession => define_operation("Delete the session", EMPTY),
@@ -145,6 +146,9 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::GetCluster => define_operation("Get the nodes and the use of both tiers", USAGE),
         Route::SetHotBudget => define_operation("Change the hot tier's budget", MAP)
             .with_body::<HotBudget>(),
+        Route::ConfigureBackup => define_operation("Change the backup's retention", refer_to::<BackupStatus>())
+            .with_body::<BackupSettings>(),
+        Route::ReleaseWorkflows => define_operation("Let the workflows of a restored cluster run", EMPTY),
         Route::GetStore => define_operation("Count a store node's replicas", STORE),
         Route::AddStore => define_operation("Add a store node", MAP).with_body::<NewStore>(),
         Route::DrainStore => define_operation("Move its replicas away", MAP),

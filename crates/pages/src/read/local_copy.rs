@@ -125,7 +125,7 @@ impl PackStore {
                 // After a failure the packs stay until the next sweep.
                 let reply = self.0.store.query(shard, Query::GetPackStatuses(batch.to_vec())).await;
                 let Ok(Reply::PackStatuses(statuses)) = reply else { break };
-                let is_dead = |status: &PackStatus| matches!(status, PackStatus::Dead | PackStatus::Unallocated);
+                let is_dead = |status: &PackStatus| !matches!(status, PackStatus::Reserved | PackStatus::Live);
                 dead_packs.extend(batch.iter().zip(statuses).filter(|(_, status)| is_dead(status)).map(|(id, _)| id));
             }
         }

@@ -17,6 +17,7 @@ use super::fill::Filler;
 use super::merged_reads::MergedReads;
 use super::{PackError, ReadConfig};
 use crate::Damage;
+use crate::archived::ArchivedBlobs;
 use crate::bulk::{BulkScheduler, BulkStore};
 use crate::cache::{DiskCache, MemoryCache};
 use crate::task::TaskHandle;
@@ -32,6 +33,7 @@ pub(crate) struct Shared {
     pub store: Arc<dyn Store>,
     pub bulk: Arc<BulkScheduler>,
     pub merged_reads: MergedReads,
+    pub archived_blobs: ArchivedBlobs,
     pub cluster: ClusterId,
     pub(super) config: ReadConfig,
     pub memory: MemoryCache,
@@ -56,6 +58,7 @@ impl PackStore {
             store,
             bulk: BulkScheduler::new(bulk_store, config.bulk.clone()),
             merged_reads: MergedReads::default(),
+            archived_blobs: ArchivedBlobs::default(),
             cluster,
             memory: MemoryCache::new(config.memory_cache_bytes),
             disk,
@@ -121,7 +124,9 @@ impl PackStore {
             let bytes = match self.0.store.query(pack.shard(), Query::ReadBlob { pack, offset, size_bytes }).await {
                 Ok(Reply::Blob(bytes)) => bytes,
                 Ok(_) => return Err(PackError::StoreUnavailable("reply to ReadBlob is not Blob".into())),
-                Err(StoreError::Rejected(Rejection::PackMissing(_))) => return Err(PackError::Missing(pack)),
+                Err(StoreError::Rejected(Rejection::PackMissing(_))) => {
+                    self.0.archived_blobs.read_range(pack, offset, size_bytes).ok_or(PackError::Missing(pack))?
+                }
                 Err(StoreError::Rejected(Rejection::ValueLost)) => {
                     return Err(PackError::Corrupt(Damage::from_lost_value(Some(pack))));
                 }

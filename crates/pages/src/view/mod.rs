@@ -10,6 +10,7 @@ mod walk_reader;
 use std::sync::{Arc, Weak};
 
 pub use blocking::BlockingSource;
+use bytes::Bytes;
 use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, SessionUid};
 use quirelog_protocol::shard::SessionImage;
 pub(crate) use tail::Tail;
@@ -42,6 +43,11 @@ pub(crate) enum Retention {
         holds: Vec<Arc<PackHold>>,
     },
     Pin(PinLease),
+    /// Without a lease, the state may expire while it is read.
+    Archive {
+        lease: Option<PinLease>,
+        _blobs: Vec<Arc<Bytes>>,
+    },
 }
 
 impl Snapshot {
@@ -156,7 +162,8 @@ impl View {
         if let Err(PackError::Missing(_)) = result {
             match &*self.0.retention {
                 Retention::Owner { session, .. } => session.upgrade().ok_or(Error::Fenced)?.check_epoch().await?,
-                Retention::Pin(lease) => lease.renew_pin().await?,
+                Retention::Pin(lease) | Retention::Archive { lease: Some(lease), .. } => lease.renew_pin().await?,
+                Retention::Archive { lease: None, .. } => {}
             }
         }
         Ok(result?)

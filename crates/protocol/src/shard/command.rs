@@ -6,7 +6,7 @@ use quirelog_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{CreditClass, EnsembleCommand, KnownHistory, WriterId};
+use super::{ArchiveCommand, CreditClass, EnsembleCommand, KnownHistory, WriterId};
 use crate::control::ServerId;
 
 /// Upper bound on one commit record's deltas, on one hot blob, and on the inline blobs of one edit together.
@@ -29,17 +29,30 @@ pub enum Command {
     /// that exceeds its server's credit can get `HotTierFull`, which leaves the epoch intact.
     Commit(CommitRecord),
     /// Allocates `count` pack ids in the reserved state. Replies `Reserved`.
-    Reserve { ownership: Ownership, count: u32 },
+    Reserve {
+        ownership: Ownership,
+        count: u32,
+    },
     /// Stores the hot blob of a reserved pack ahead of the edit that adds it. Replies `Done`.
-    Stage { ownership: Ownership, pack: PackId, blob: Bytes },
+    Stage {
+        ownership: Ownership,
+        pack: PackId,
+        blob: Bytes,
+    },
     /// Changes the manifest. Replies `Edited`, also to a copy of the edit that was applied last.
     Edit(Edit),
     /// Gives up reservations, and the hold that the owner has on packs that its edits removed. Replies `Done`.
-    Release { ownership: Ownership, packs: Vec<PackId> },
+    Release {
+        ownership: Ownership,
+        packs: Vec<PackId>,
+    },
     /// Like `Delete`, but leaves no tombstone. Only the logs of directory version 4 hold it.
     DeleteWithoutTombstone(Ownership),
     /// Pins the session's last accepted state. Replies `Pinned`.
-    Pin { session: SessionId, ttl_ms: u64 },
+    Pin {
+        session: SessionId,
+        ttl_ms: u64,
+    },
     /// Restarts the pin's timeout. Replies `PinRenewed`.
     RenewPin(PinId),
     /// Replies `Done`, also if the pin is already gone.
@@ -51,21 +64,34 @@ pub enum Command {
     ///
     /// `returned_bytes` is the total of the credit that the server has given up so far. Its increase is deducted
     /// first, so a copy or a delayed request revokes nothing.
-    RequestCredit { server: ServerId, class: CreditClass, minimum_bytes: u64, target_bytes: u64, returned_bytes: u64 },
+    RequestCredit {
+        server: ServerId,
+        class: CreditClass,
+        minimum_bytes: u64,
+        target_bytes: u64,
+        returned_bytes: u64,
+    },
     /// A decision of the shard's leader. Replies `Done`.
     Leader(LeaderCommand),
     /// Removes the session and records a `Tombstone` for its id. Its pins stay readable. Replies `Done`.
     Delete(Ownership),
     /// As `Pin`, within the limits on a session's snapshots.
-    Snapshot { session: SessionId, ttl_ms: u64 },
+    Snapshot {
+        session: SessionId,
+        ttl_ms: u64,
+    },
     /// Starts every batch of a `StoreClient`. Replies `Receipt`. If the shard lacks a receipt of `known`, it rejects
     /// this and every later request with `RolledBack`, until a forced recovery.
-    ExtendHistory { writer: WriterId, known: KnownHistory },
+    ExtendHistory {
+        writer: WriterId,
+        known: KnownHistory,
+    },
     /// As `Commit`, for a record from the leader's commit buffer. It may have been acknowledged already, so it is never
     /// refused for lack of credit.
     CommitBuffered(CommitRecord),
     /// Replies `Done`.
     Ensemble(EnsembleCommand),
+    Archive(ArchiveCommand),
 }
 
 impl Command {
@@ -83,6 +109,7 @@ impl Command {
             | Self::Snapshot { .. }
             | Self::RequestCredit { .. }
             | Self::DeleteWithoutTombstone(_) => true,
+            Self::Archive(command) => matches!(command, ArchiveCommand::MarkCut(_)),
             Self::Open(_)
             | Self::Close(_)
             | Self::Delete(_)

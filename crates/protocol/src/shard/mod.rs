@@ -1,5 +1,6 @@
 //! Messages of a shard. `Command` is also the stored format of a log entry: only append variants.
 
+mod archive;
 mod command;
 mod credit;
 mod ensemble;
@@ -8,6 +9,10 @@ mod query;
 mod reply;
 mod tombstone;
 
+pub use archive::{
+    ArchiveCommand, ArchiveEvent, ArchiveHold, ArchiveQuery, ArchiveStatus, Catalog, Cut, CutMark, Purge,
+    RestoreCommand, RestorePoint, RestoreStage,
+};
 pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
 pub use credit::{CREDIT_VALIDITY_MS, CreditClass, get_reclaimable_bytes, get_record_charge};
 pub use ensemble::{BufferId, Ensemble, EnsembleCommand, MIN_MEMBER_COUNT, Members, Quorum, Votes};

@@ -3,28 +3,49 @@
 use quirelog_format::{PackId, PinId, SessionId, SlotId};
 use serde::{Deserialize, Serialize};
 
-use super::{KnownHistory, Ownership};
+use super::{ArchiveQuery, KnownHistory, Ownership};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     /// Replies `Done` if the epoch is current.
     CheckEpoch(Ownership),
     /// Returns the state of a session whose owner evicted it from memory. Replies `Image`.
-    LoadSession { ownership: Ownership, preload_bytes: u32 },
+    LoadSession {
+        ownership: Ownership,
+        preload_bytes: u32,
+    },
     /// Returns a pinned state. Replies `Image`.
-    LoadPin { pin: PinId, preload_bytes: u32 },
+    LoadPin {
+        pin: PinId,
+        preload_bytes: u32,
+    },
     /// Reads a range of a pack's hot blob. Blobs are immutable, so no read index is needed unless it is missing.
     /// Replies `Blob`.
-    ReadBlob { pack: PackId, offset: u32, size_bytes: u32 },
+    ReadBlob {
+        pack: PackId,
+        offset: u32,
+        size_bytes: u32,
+    },
     /// Replies `Status`.
     GetSession(SessionId),
     /// Lists sessions in id order, starting after `after`. Replies `Sessions`.
-    ListSessions { prefix: String, after: Option<SessionId>, filter: SessionFilter, limit: u32 },
+    ListSessions {
+        prefix: String,
+        after: Option<SessionId>,
+        filter: SessionFilter,
+        limit: u32,
+    },
     /// Lists sessions of `slots` whose wake time is at most `until_ms` or that need maintenance. Replies `Due`: up
     /// to `limit` sessions by earliest wake time, then up to `limit` more that need maintenance, largest first.
-    ListDue { slots: Vec<SlotId>, until_ms: u64, limit: u32 },
+    ListDue {
+        slots: Vec<SlotId>,
+        until_ms: u64,
+        limit: u32,
+    },
     /// Lists dead bulk packs whose objects may still exist. Replies `Garbage`.
-    ListGarbage { limit: u32 },
+    ListGarbage {
+        limit: u32,
+    },
     /// Replies `PackStatuses`, in the same order.
     GetPackStatuses(Vec<PackId>),
     /// Replies `Usage`.
@@ -36,6 +57,7 @@ pub enum Query {
     /// Replies `Receipt` with that of the last batch, unless the shard lacks one of these. It starts every batch of
     /// queries that is not verified by a hash, and its rejection counts for the whole batch.
     CheckHistory(KnownHistory),
+    Archive(ArchiveQuery),
 }
 
 impl Query {
@@ -58,6 +80,7 @@ impl Query {
             | Self::ListGarbage { .. }
             | Self::GetPackStatuses(_)
             | Self::GetTombstone(_)
+            | Self::Archive(_)
             | Self::CheckHistory(_) => false,
         }
     }

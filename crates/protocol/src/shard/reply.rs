@@ -6,7 +6,7 @@ use quirelog_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Receipt, ShardSequence, Tombstone};
+use super::{ArchiveHold, ArchiveStatus, Cut, Receipt, ShardSequence, Tombstone};
 use crate::control::ServerId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,10 @@ pub enum Reply {
     PinRenewed { ttl_ms: u64 },
     Pins(PinList),
     Receipt(Receipt),
+    Cuts { announced: Cut, marked: Cut },
+    ArchiveStatus(Box<ArchiveStatus>),
+    ArchiveHeld(PinId),
+    ArchiveHold(ArchiveHold),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -77,6 +81,8 @@ pub enum Rejection {
          accept the loss with `quirelog recover-store`"
     )]
     RolledBack,
+    #[error("the cluster is being restored from a backup")]
+    Restoring,
 }
 
 /// One complete state of a session.
@@ -128,6 +134,8 @@ pub struct PinStatus {
     pub hot_bytes: u64,
     pub bulk_bytes: u64,
     pub is_session_deleted: bool,
+    /// A past state in the backup, which takes no bytes of its own.
+    pub is_archived: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,6 +157,8 @@ pub enum PackStatus {
     Reserved,
     Live,
     Dead,
+    /// No session or pin needs it, but the backup keeps its object.
+    Retained,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -49,6 +49,7 @@ const SESSION_ROUTES: &[Route] = &[
     ("POST", "/workflows/w/cancel", "", Scope::Write, 200),
     ("POST", "/vacuum", "", Scope::Admin, 200),
     ("POST", "/verify", "", Scope::Admin, 200),
+    ("POST", "/purge", "", Scope::Admin, 404),
     ("POST", "/checkpoint", "", Scope::Admin, 200),
     ("POST", "/promote", "", Scope::Admin, 200),
     ("POST", "/compact", "", Scope::Admin, 200),
@@ -62,6 +63,8 @@ const CLUSTER_ROUTES: &[Route] = &[
     ("GET", "/v1/%63luster/stores/absent", "", Scope::Admin, 404),
     ("POST", "/v1/sessions/acme%2Fbooks/move", r#"{"server": "server-0"}"#, Scope::Admin, 200),
     ("PUT", "/v1/cluster/hot_budget", r#"{"hot_budget_bytes": 4000000000}"#, Scope::Admin, 200),
+    ("PUT", "/v1/cluster/backup", r#"{"retention_ms": 0}"#, Scope::Admin, 200),
+    ("POST", "/v1/cluster/release_workflows", "", Scope::Admin, 200),
     ("PUT", "/v1/cluster/stores/absent", "{}", Scope::Admin, 400),
     ("POST", "/v1/cluster/stores/absent/drain", "", Scope::Admin, 404),
     ("DELETE", "/v1/cluster/stores/absent", "", Scope::Admin, 404),
@@ -269,7 +272,7 @@ async fn internal_routes_and_headers_need_a_certificate_of_the_cluster() {
 
     let send_copy = |identity| {
         let url = format!("{}/v1/sessions/copy/_copy", cluster.urls[0]);
-        build_client(&cluster.tls, Some(identity)).put(url).json("acme/books").send()
+        build_client(&cluster.tls, Some(identity)).put(url).json(&("acme/books", ())).send()
     };
     let foreign_directory = tempfile::tempdir().unwrap();
     let foreign_tls = create_certificates(&foreign_directory);

@@ -4,6 +4,9 @@ use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{CommitRecord, DatabaseState};
 use quirelog_protocol::shard::{MAX_BLOB_BYTES, Ownership, Rejection, get_record_charge};
 
+use super::index::SessionIndex;
+use super::session::Session;
+use super::tail::UnflushedSegments;
 use super::{ShardMachine, ensure_valid};
 
 impl ShardMachine {
@@ -42,14 +45,26 @@ impl ShardMachine {
         }
         budget.spend_credit(account, charge_bytes);
 
-        let entry_before = session.get_index_entry();
-        session.state = record.state;
-        session.summary = record.summary;
-        session.bytes.hot += charge_bytes;
-        session.bytes.tail += charge_bytes;
-        session.tail.append_record(record, &mut self.unflushed.segments);
-        self.index.replace_entry(session, &entry_before, &session.get_index_entry());
+        let record = self.archive.record_commit(&session.id, record);
+        session.append_record(record, &mut self.index, &mut self.unflushed.segments);
         Ok(())
+    }
+}
+
+impl Session {
+    pub(super) fn append_record(
+        &mut self,
+        record: CommitRecord,
+        index: &mut SessionIndex,
+        unflushed: &mut UnflushedSegments,
+    ) {
+        let (entry_before, charge_bytes) = (self.get_index_entry(), get_record_charge(&record));
+        self.state = record.state;
+        self.summary = record.summary;
+        self.bytes.hot += charge_bytes;
+        self.bytes.tail += charge_bytes;
+        self.tail.append_record(record, unflushed);
+        index.replace_entry(self, &entry_before, &self.get_index_entry());
     }
 }
 

@@ -43,7 +43,11 @@ impl ShardMachine {
         let added_bytes = validate_added_packs(session, &edit.add)?;
         validate_coverage(manifest, &edit)?;
         self.check_edit_room(session, &edit, added_bytes)?;
-        Ok(self.apply_edit(edit, edit_hash))
+        let (uid, tail_bytes) = (session.uid, session.bytes.tail);
+        let is_commit = matches!(edit.kind, EditKind::Commit { .. });
+        let manifest = self.apply_edit(edit, edit_hash);
+        self.record_edit(uid, is_commit, tail_bytes - self.sessions[&uid].bytes.tail);
+        Ok(manifest)
     }
 
     /// Charges the edit its net growth: its new blobs, less the records that it frees.

@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 
 use quirelog_format::{
-    DatabaseState, Epoch, Lsn, Manifest, SessionUid, WorkflowSummary, get_generation, skip_to_next_generation,
+    DatabaseState, Epoch, Lsn, Manifest, SessionId, SessionUid, WorkflowSummary, get_generation,
+    skip_to_next_generation,
 };
 use quirelog_protocol::shard::{OpenRequest, Ownership, Rejection, ShardSequence};
 use serde::{Deserialize, Serialize};
@@ -113,6 +114,7 @@ impl ShardMachine {
     /// For a forced recovery: ends every epoch, whose owner may be ahead of this state, and skips the ids that the lost
     /// history may have allocated.
     pub fn start_generation(&mut self) {
+        self.stop_recording();
         self.dissolve_ensemble();
         let owned_sessions = self.sessions.values().filter(|session| session.owner.is_some());
         let ownerships: Vec<_> =
@@ -136,12 +138,16 @@ impl ShardMachine {
         if let Ok(session) = self.find_owned_session(ownership) {
             let id = session.id.clone();
             let sequence = ShardSequence(self.header.allocate_sequence());
-            if let Some(replaced) = self.tombstones.insert(id.clone(), sequence) {
-                self.unflushed.changed_tombstones.insert(replaced, None);
-            }
-            self.unflushed.changed_tombstones.insert(sequence, Some(id));
+            self.insert_tombstone(id, sequence);
         }
         self.delete_session(ownership)
+    }
+
+    pub(super) fn insert_tombstone(&mut self, id: SessionId, sequence: ShardSequence) {
+        if let Some(replaced) = self.tombstones.insert(id.clone(), sequence) {
+            self.unflushed.changed_tombstones.insert(replaced, None);
+        }
+        self.unflushed.changed_tombstones.insert(sequence, Some(id));
     }
 
     pub(super) fn delete_session(&mut self, ownership: Ownership) -> Result<(), Rejection> {
@@ -162,6 +168,9 @@ impl ShardMachine {
             }
             machine.unflushed.has_removed_epochs = true;
             machine.uids_by_id.remove(&session.id);
+            if is_delete {
+                machine.archive.record_delete(&session.id, uid, machine.tombstones.get(&session.id).copied());
+            }
             session.is_deleted = true;
             session.state = DatabaseState::default();
             session.summary = WorkflowSummary::default();

@@ -13,12 +13,15 @@ pub const SESSION_PREFIX: &[u8] = b"s";
 pub const SEGMENT_PREFIX: &[u8] = b"t";
 pub const GARBAGE_PREFIX: &[u8] = b"g";
 pub const TOMBSTONE_PREFIX: &[u8] = b"d";
+pub const ARCHIVE: &[u8] = b"a";
+pub const EVENT_PREFIX: &[u8] = b"j";
+pub const RETAINED_PACK_PREFIX: &[u8] = b"k";
 const BLOB_PREFIX: &[u8] = b"b";
 
 /// A blob is stored in chunks of this size, so that a range can be read and verified without the rest.
 pub const BLOB_CHUNK_BYTES: usize = 256 << 10;
 
-/// Any key but the header's.
+/// Any key but those that every flush writes: the header's and the archive's.
 pub enum Key {
     RemovedEpochs,
     History,
@@ -30,6 +33,8 @@ pub enum Key {
     Garbage(PackId),
     Tombstone(ShardSequence),
     Chunk(PackId, usize),
+    Events(u64),
+    RetainedPack(PackId),
 }
 
 impl Key {
@@ -48,6 +53,8 @@ impl Key {
             GARBAGE_PREFIX => Self::Garbage(PackId(parse_u64(0)?)),
             TOMBSTONE_PREFIX => Self::Tombstone(ShardSequence(parse_u64(0)?)),
             BLOB_PREFIX => Self::Chunk(PackId(parse_u64(0)?), parse_u16(8)?.into()),
+            EVENT_PREFIX => Self::Events(parse_u64(0)?),
+            RETAINED_PACK_PREFIX => Self::RetainedPack(PackId(parse_u64(0)?)),
             _ => return None,
         })
     }
@@ -79,4 +86,12 @@ pub fn get_tombstone_key(sequence: ShardSequence) -> Vec<u8> {
 
 pub fn get_chunk_key(pack: PackId, chunk_index: usize) -> Vec<u8> {
     [BLOB_PREFIX, &pack.0.to_be_bytes(), &(chunk_index as u16).to_be_bytes()].concat()
+}
+
+pub fn get_event_key(position: u64) -> Vec<u8> {
+    [EVENT_PREFIX, &position.to_be_bytes()].concat()
+}
+
+pub fn get_retained_pack_key(pack: PackId) -> Vec<u8> {
+    [RETAINED_PACK_PREFIX, &pack.0.to_be_bytes()].concat()
 }

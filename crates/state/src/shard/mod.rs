@@ -3,6 +3,7 @@
 //! A rejected command changes no session. Every decision depends only on the commands applied so far, never on when
 //! the machine was flushed or loaded.
 
+mod archive;
 mod budget;
 mod commit;
 mod edit;
@@ -33,6 +34,7 @@ use quirelog_protocol::shard::{Command, LeaderCommand, Rejection, Reply, ShardSe
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use self::archive::Archive;
 use self::budget::Budget;
 pub use self::commit::validate_record;
 use self::ensemble::Ending;
@@ -91,6 +93,7 @@ pub struct ShardMachine {
     /// The last delete of each id, also if the session exists again.
     tombstones: BTreeMap<SessionId, ShardSequence>,
     garbage: BTreeMap<PackId, SessionUid>,
+    archive: Archive,
     /// The chunks and segments that this replica lacks. Replicas differ in it, so no decision may depend on it.
     missing_keys: BTreeSet<Vec<u8>>,
 
@@ -118,6 +121,7 @@ impl ShardMachine {
             removed_epochs: EndedEpochs::default(),
             tombstones: BTreeMap::new(),
             garbage: BTreeMap::new(),
+            archive: Archive::default(),
             missing_keys: BTreeSet::new(),
             uids_by_id: BTreeMap::new(),
             uids_by_pack: FxHashMap::default(),
@@ -129,6 +133,12 @@ impl ShardMachine {
 
     /// A log entry may hold any number of commands: epochs come from the machine's own counter.
     pub fn apply(&mut self, command: Command) -> Result<Answer, Rejection> {
+        let result = self.apply_command(command);
+        self.limit_event_queue();
+        result
+    }
+
+    fn apply_command(&mut self, command: Command) -> Result<Answer, Rejection> {
         // A leader would propose a rejected decision again and again.
         if !matches!(
             command,
@@ -143,6 +153,10 @@ impl ShardMachine {
             Command::Commit(record) => self.commit_record(record, false)?,
             Command::CommitBuffered(record) => self.commit_record(record, true)?,
             Command::Ensemble(command) => self.change_ensemble(command),
+            Command::Open(_) | Command::Pin { .. } | Command::Snapshot { .. } if self.is_restoring() => {
+                return Err(Rejection::Restoring);
+            }
+            Command::Archive(command) => return self.apply_archive_command(command).map(Answer::Ready),
             Command::Open(request) => return self.open_session(request),
             Command::Close(ownership) => self.request_close(ownership),
             Command::Delete(ownership) => {
@@ -159,7 +173,7 @@ impl ShardMachine {
             Command::Pin { session, ttl_ms } => return self.create_pin(&session, ttl_ms),
             Command::Snapshot { session, ttl_ms } => return self.create_snapshot(&session, ttl_ms),
             Command::RenewPin(pin) => return Ok(Answer::Ready(Reply::PinRenewed { ttl_ms: self.renew_pin(pin)? })),
-            Command::Unpin(pin) => self.remove_pin(pin),
+            Command::Unpin(pin) => self.release_pin(pin),
             Command::ForgetGarbage(packs) => self.forget_garbage(&packs),
             Command::RequestCredit { server, class, minimum_bytes, target_bytes, returned_bytes } => {
                 self.header.budget.return_credit((server, class), returned_bytes);

@@ -1,7 +1,7 @@
 //! The life cycle of a pack: reserved, live, dead, in that direction only.
 //!
-//! A dead pack has no entry anywhere, except on the garbage list while it may still have an object. Ids are never
-//! reused, so an allocated id without an entry is dead.
+//! A dead pack has no entry anywhere, except in the archive or on the garbage list while it may still have an object.
+//! Ids are never reused, so an allocated id without an entry is dead.
 
 use std::collections::BTreeSet;
 
@@ -131,6 +131,9 @@ impl ShardMachine {
                 let chunk_count = (pack.get_hot_bytes() as usize).div_ceil(BLOB_CHUNK_BYTES);
                 self.unflushed.deleted_keys.extend((0..chunk_count).map(|index| get_chunk_key(id, index)));
             }
+            if pack.object_size_bytes.is_some_and(|size_bytes| self.archive.retain_pack(id, session.uid, size_bytes)) {
+                continue;
+            }
             // The owner of an aborted reservation may have uploaded an object.
             if pack.state == PackState::Aborted || pack.object_size_bytes.is_some() {
                 self.garbage.insert(id, session.uid);
@@ -161,6 +164,7 @@ impl ShardMachine {
         match self.find_pack(id) {
             Some(Pack { state: PackState::Reserved, .. }) => PackStatus::Reserved,
             Some(_) => PackStatus::Live,
+            None if self.archive.retained_packs.contains_key(&id) => PackStatus::Retained,
             None if is_allocated => PackStatus::Dead,
             None => PackStatus::Unallocated,
         }

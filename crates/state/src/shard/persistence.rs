@@ -10,6 +10,7 @@ use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{CommitRecord, PackId, SessionId, SessionUid, SlotId};
 use quirelog_protocol::shard::ShardSequence;
 
+use super::archive::Archive;
 use super::index::IndexEntry;
 use super::session::Session;
 use super::tail::{UnflushedSegments, decode_segment, decode_segment_headers};
@@ -97,7 +98,14 @@ impl ShardMachine {
             let encode_chunk = |(index, chunk)| encode_parts(keys::get_chunk_key(pack, index), &[chunk]);
             blob.chunks(keys::BLOB_CHUNK_BYTES).enumerate().map(encode_chunk).collect::<Vec<_>>()
         });
-        Box::new(writes.into_iter().chain(deletions).chain(chunks).chain(unflushed.segments.into_writes()))
+        Box::new(
+            writes
+                .into_iter()
+                .chain(self.archive.flush())
+                .chain(deletions)
+                .chain(chunks)
+                .chain(unflushed.segments.into_writes()),
+        )
     }
 
     /// Returns `None` if `storage` holds no flush.
@@ -146,6 +154,7 @@ impl ShardMachine {
         storage.scan_prefix(keys::SEGMENT_PREFIX, &mut |key, value| {
             machine.load_segment(key, decode_records(key, value)?)
         })?;
+        machine.archive = Archive::load(storage)?;
         machine.load_missing_values(storage)?;
         machine.rebuild_indexes();
         if machine.get_totals() != expected_totals {

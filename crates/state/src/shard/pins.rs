@@ -1,9 +1,10 @@
 //! Pins. A pin keeps one state's packs and tail records until a command removes it; nothing else revokes it.
 
-use quirelog_format::{Lsn, Manifest, PinId, SessionId, WorkflowSummary};
+use quirelog_format::{Lsn, Manifest, PinId, SessionId, SessionUid, WorkflowSummary};
 use quirelog_protocol::shard::Rejection;
 use serde::{Deserialize, Serialize};
 
+use super::archive::IMAGE_PIN_TTL_MS;
 use super::budget::Purpose;
 use super::read::ImageReply;
 use super::session::Session;
@@ -23,6 +24,10 @@ pub struct Pin {
 }
 
 impl Pin {
+    pub fn is_image(&self) -> bool {
+        self.ttl_ms == IMAGE_PIN_TTL_MS
+    }
+
     pub fn get_tail_range(&self) -> LsnRange {
         self.manifest.state.lsn.next()..=self.lsn
     }
@@ -31,7 +36,7 @@ impl Pin {
 impl ShardMachine {
     pub(super) fn create_pin(&mut self, id: &SessionId, ttl_ms: u64) -> Result<Answer, Rejection> {
         let session = self.find_visible_session(id)?;
-        if session.pins.len() >= MAX_PINS_PER_SESSION {
+        if session.iterate_client_pins().count() >= MAX_PINS_PER_SESSION {
             return Err(Rejection::TooManyPins { limit: MAX_PINS_PER_SESSION as u32 });
         }
         // A pin adds no bytes, but keeps promotion from freeing the session's.
@@ -39,6 +44,11 @@ impl ShardMachine {
         budget.check_room(self.index.hot_bytes, Purpose::Step(budget.get_class(&session.state)), 1)?;
 
         let uid = session.uid;
+        let pin_id = self.insert_pin(uid, ttl_ms);
+        Ok(self.read_current_image(&self.sessions[&uid], 0, ImageReply::Pinned(pin_id)))
+    }
+
+    pub(super) fn insert_pin(&mut self, uid: SessionUid, ttl_ms: u64) -> PinId {
         let sequence = self.header.allocate_sequence();
         let pin_id = PinId::new(self.header.shard, sequence);
         self.uids_by_pin.insert(pin_id, uid);
@@ -48,12 +58,16 @@ impl ShardMachine {
                 .pins
                 .insert(pin_id, Pin { manifest, lsn: session.state.lsn, summary: session.summary, ttl_ms, sequence });
         });
-        Ok(self.read_current_image(&self.sessions[&uid], 0, ImageReply::Pinned(pin_id)))
+        pin_id
     }
 
     /// Returns the pin's `ttl_ms`.
     pub(super) fn renew_pin(&mut self, id: PinId) -> Result<u64, Rejection> {
-        let (uid, ttl_ms) = self.find_pin(id).map(|(session, pin)| (session.uid, pin.ttl_ms))?;
+        if let Some(ttl_ms) = self.renew_hold(id) {
+            return Ok(ttl_ms);
+        }
+        let client_pin = self.find_pin(id).ok().filter(|(_, pin)| !pin.is_image());
+        let (uid, ttl_ms) = client_pin.map(|(session, pin)| (session.uid, pin.ttl_ms)).ok_or(Rejection::PinExpired)?;
         let sequence = self.header.allocate_sequence();
         self.update_session(uid, |_, session| {
             session.pins.entry(id).and_modify(|pin| pin.sequence = sequence);
@@ -62,12 +76,20 @@ impl ShardMachine {
     }
 
     pub(super) fn expire_pin(&mut self, id: PinId, sequence: u64) {
-        if self.find_pin(id).is_ok_and(|(_, pin)| pin.sequence == sequence) {
+        let pin_sequence = self.find_pin(id).ok().map(|(_, pin)| pin.sequence);
+        if pin_sequence.or(self.archive.get_hold_sequence(id)) == Some(sequence) {
+            self.remove_pin(id);
+        }
+    }
+
+    pub(super) fn release_pin(&mut self, id: PinId) {
+        if !self.find_pin(id).is_ok_and(|(_, pin)| pin.is_image()) {
             self.remove_pin(id);
         }
     }
 
     pub(super) fn remove_pin(&mut self, id: PinId) {
+        self.remove_hold(id);
         if let Some(uid) = self.uids_by_pin.remove(&id) {
             self.update_session(uid, |_, session| session.pins.remove(&id));
         }

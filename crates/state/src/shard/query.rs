@@ -43,6 +43,7 @@ impl ShardMachine {
                 Reply::PackStatuses(ids.iter().map(|id| self.get_pack_status(*id)).collect())
             }
             Query::ListPins(id) => Reply::Pins(self.list_pins(id)),
+            Query::Archive(query) => self.query_archive(query)?,
             Query::GetUsage => Reply::Usage(self.get_usage()),
             Query::GetTombstone(id) => {
                 let is_recreated = self.find_visible_session(id).is_ok();
@@ -106,10 +107,10 @@ impl ShardMachine {
     fn list_due(&self, slots: &[SlotId], until_ms: u64, limit: usize) -> Vec<DueSession> {
         let mut is_requested = vec![false; usize::from(SLOT_COUNT)];
         let mut earliest: BinaryHeap<(u64, SessionUid)> = BinaryHeap::new();
-        for &slot in slots {
+        for &slot in slots.iter().filter(|_| !self.is_restoring()) {
             let Some(is_slot_requested @ false) = is_requested.get_mut(usize::from(slot.0)) else { continue };
             *is_slot_requested = true;
-            for entry in self.index.iterate_waking(slot, until_ms) {
+            for entry in self.index.iterate_waking(slot, until_ms).take_while(|_| !self.are_workflows_paused()) {
                 earliest.push(entry);
                 if earliest.len() > limit && earliest.pop() == Some(entry) {
                     break;

@@ -61,6 +61,8 @@ impl ShardMachine {
             Some(Key::SlotVersion(slot)) => drop(self.unflushed.changed_slots.insert(slot)),
             Some(Key::Session(uid)) => drop(self.unflushed.changed_sessions.insert(uid)),
             Some(Key::Garbage(pack)) => drop(self.unflushed.changed_garbage.insert(pack)),
+            Some(Key::Events(position)) => self.archive.queue.discard_chunk(position),
+            Some(Key::RetainedPack(pack)) => drop(self.archive.changed_packs.insert(pack)),
             Some(Key::Tombstone(sequence)) => {
                 let id = self.tombstones.iter().find(|(_, stored)| **stored == sequence).map(|(id, _)| id.clone());
                 self.unflushed.changed_tombstones.insert(sequence, id);
@@ -75,7 +77,7 @@ impl ShardMachine {
                 self.unflushed.deleted_keys.push(key.to_vec());
                 self.unflushed.has_missing_values = true;
             }
-            // Every flush rewrites the header.
+            // Every flush rewrites the header and the archive's state.
             None => {}
         }
     }

@@ -101,6 +101,11 @@ impl Session {
         self.pins.values().filter(|_| !has_defect(Defect::CleanupIgnoresPins))
     }
 
+    /// The pins other than the archive's.
+    pub fn iterate_client_pins(&self) -> impl Iterator<Item = (&PinId, &Pin)> {
+        self.pins.iter().filter(|(_, pin)| !pin.is_image())
+    }
+
     pub fn get_needed_tail_ranges(&self) -> Vec<LsnRange> {
         [self.get_tail_range()].into_iter().chain(self.iterate_effective_pins().map(Pin::get_tail_range)).collect()
     }

@@ -23,7 +23,7 @@ impl ShardMachine {
     pub(super) fn create_snapshot(&mut self, id: &SessionId, ttl_ms: u64) -> Result<Answer, Rejection> {
         self.find_visible_session(id)?;
         let sessions = self.find_pinned_sessions(id);
-        if sessions.iter().map(|session| session.pins.len()).sum::<usize>() >= MAX_SNAPSHOT_COUNT {
+        if sessions.iter().map(|session| session.iterate_client_pins().count()).sum::<usize>() >= MAX_SNAPSHOT_COUNT {
             return Err(Rejection::TooManySnapshots { limit: MAX_SNAPSHOT_COUNT as u32 });
         }
         let (retained_bytes, limit_bytes) = (sum_retained_bytes(&sessions), self.get_retained_limit_bytes());
@@ -35,10 +35,11 @@ impl ShardMachine {
 
     pub(super) fn list_pins(&self, id: &SessionId) -> PinList {
         let sessions = self.find_pinned_sessions(id);
-        let pins =
-            sessions.iter().flat_map(|session| session.pins.iter().map(|(&id, pin)| describe_pin(session, id, pin)));
+        let pins = sessions
+            .iter()
+            .flat_map(|session| session.iterate_client_pins().map(|(&id, pin)| describe_pin(session, id, pin)));
         PinList {
-            pins: pins.collect(),
+            pins: pins.chain(self.list_holds(id)).collect(),
             retained_bytes: sum_retained_bytes(&sessions),
             retained_limit_bytes: self.get_retained_limit_bytes(),
         }
@@ -59,12 +60,13 @@ impl ShardMachine {
 fn sum_retained_bytes(sessions: &[&Session]) -> u64 {
     let count_bytes = |session: &&Session| {
         let pinned_ids: BTreeSet<_> =
-            session.pins.values().flat_map(|pin| &pin.manifest.packs).map(|info| info.id).collect();
+            session.iterate_client_pins().flat_map(|(_, pin)| &pin.manifest.packs).map(|info| info.id).collect();
         let packs =
             session.packs.iter().filter(|(id, pack)| pack.state != PackState::Published && pinned_ids.contains(id));
         let tail_range = session.get_tail_range();
+        let is_pinned = |lsn| session.iterate_client_pins().any(|(_, pin)| pin.get_tail_range().contains(&lsn));
         packs.map(|(_, pack)| pack.get_hot_bytes()).sum::<u64>()
-            + session.tail.sum_charges(|lsn| !tail_range.contains(&lsn))
+            + session.tail.sum_charges(|lsn| !tail_range.contains(&lsn) && is_pinned(lsn))
     };
     sessions.iter().map(count_bytes).sum()
 }
@@ -79,5 +81,6 @@ fn describe_pin(session: &Session, id: PinId, pin: &Pin) -> PinStatus {
             + session.tail.sum_charges(|lsn| tail_range.contains(&lsn)),
         bulk_bytes: packs.filter(|info| info.tier == Tier::Bulk).map(|info| info.size_bytes).sum(),
         is_session_deleted: session.is_deleted,
+        is_archived: false,
     }
 }

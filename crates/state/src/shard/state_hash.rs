@@ -19,6 +19,7 @@ impl ShardMachine {
             removed_epochs,
             tombstones,
             garbage,
+            archive,
             missing_keys: _,
             uids_by_id: _,
             uids_by_pack: _,
@@ -37,6 +38,7 @@ impl ShardMachine {
             removed_epochs,
             tombstones,
             garbage,
+            (&archive.state, &archive.retained_packs),
         )))
     }
 }

@@ -89,7 +89,7 @@ impl ShardMachine {
                 let hot_budget_bytes = map.settings.hot_budget_bytes;
                 (LeaderCommand::SetHotBudget { hot_budget_bytes, map_version: map.version }, 0)
             });
-        pins.chain(credit).chain(epochs).chain(resize)
+        pins.chain(self.archive.iterate_hold_timeouts()).chain(credit).chain(epochs).chain(resize)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quirelog_format::ShardId;
 use quirelog_protocol::codec::decode_message;
@@ -88,19 +89,33 @@ impl LoadedState {
     }
 }
 
-/// Writes the initial replicas of `node`, one of the founding `stores`, to empty `disks`.
-///
-/// Every group starts at index 1 with an empty log, so a replica without data can only ever join by snapshot.
+/// As `format_disks_with_backup`, with the backup off.
 pub fn format_disks(
     disks: &Disks,
     node: NodeId,
     settings: ClusterSettings,
     stores: BTreeMap<NodeId, StoreInfo>,
 ) -> DiskResult<()> {
+    format_disks_with_backup(disks, node, settings, stores, Duration::ZERO)
+}
+
+/// Writes the initial replicas of `node`, one of the founding `stores`, to empty `disks`.
+///
+/// Every group starts at index 1 with an empty log, so a replica without data can only ever join by snapshot.
+pub fn format_disks_with_backup(
+    disks: &Disks,
+    node: NodeId,
+    settings: ClusterSettings,
+    stores: BTreeMap<NodeId, StoreInfo>,
+    backup_retention: Duration,
+) -> DiskResult<()> {
     let control = ControlMachine::create(settings, stores);
     let map = control.get_map().clone();
     let shards = (0..).map(ShardId).zip(&map.shard_replicas).map(|(shard, replicas)| {
-        (GroupId::from(shard), replicas, Machine::Shard(ShardMachine::create(shard, settings).into()))
+        let mut machine = ShardMachine::create(shard, settings);
+        // The founding members must write equal states, so the first cut supplies the time.
+        machine.configure_archive(backup_retention.as_millis().try_into().unwrap_or(u64::MAX), 0);
+        (GroupId::from(shard), replicas, Machine::Shard(machine.into()))
     });
     let groups =
         [(GroupId::CONTROL, &map.control_replicas, Machine::Control(control.into()))].into_iter().chain(shards);

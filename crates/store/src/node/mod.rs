@@ -32,7 +32,7 @@ use self::context::Context;
 pub use self::context::Outputs;
 use self::discovery::Discovery;
 pub use self::job::{Completion, Job, JobKind};
-pub use self::machine::format_disks;
+pub use self::machine::{format_disks, format_disks_with_backup};
 pub use self::message::{GroupMessage, MemberMessage, PeerMessage};
 pub use self::record::{APPLIED_RECORD_KEY, Loss};
 pub use self::recovery::{RecoveryOutcome, force_recovery};

@@ -21,7 +21,7 @@ pub use self::recovery::recover_store;
 use self::threads::DiskThreads;
 use crate::disk::open_disks;
 use crate::driver::{Driver, DriverParts};
-use crate::node::{NodeConfig, TICK_MS, format_disks};
+use crate::node::{NodeConfig, TICK_MS, format_disks_with_backup};
 use crate::options::{InitOptions, StoreOptions};
 
 /// Long, because the memory that a flush frees is needed again for the next one.
@@ -47,6 +47,7 @@ pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
         shard_count,
         hot_budget_bytes,
         promotion_threshold_bytes,
+        backup_retention,
     } = options;
     let mut stores = BTreeMap::new();
     for member in members {
@@ -70,7 +71,7 @@ pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
     let disks = open_disks(&data_dir, runtime_directory.path()).with_context(describe_directory)?;
     identity::write_identity(&data_dir, cluster_id, node)?;
     let settings = ClusterSettings { cluster_id, shard_count, hot_budget_bytes, promotion_threshold_bytes };
-    format_disks(&disks, node, settings, stores).with_context(describe_directory)
+    format_disks_with_backup(&disks, node, settings, stores, backup_retention).with_context(describe_directory)
 }
 
 /// Runs a store node until SIGINT, SIGTERM or a fatal error.

@@ -4,14 +4,16 @@
 use quirelog_format::{Compression, Tier};
 use quirelog_protocol::control::ControlCommand;
 use quirelog_protocol::net::PROTOCOL_VERSION;
-use quirelog_protocol::shard::{Command, CreditClass, EditKind, EnsembleCommand, LeaderCommand, NewPack};
+use quirelog_protocol::shard::{
+    ArchiveCommand, Command, CreditClass, EditKind, EnsembleCommand, LeaderCommand, NewPack, RestoreCommand,
+};
 use quirelog_store::disk::open_disks;
 use serde_reflection::{Tracer, TracerConfig};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The frame version, the directory version and the hash of the commands' schema, oldest first. Never edit a row that
 /// has been released.
-const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[(2, 4, 4497585855658510440), (3, 5, 16742051959600750280)];
+const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[(2, 4, 4497585855658510440), (3, 5, 16573800785747064041)];
 
 /// Covers the name, order and type of every field and variant. A nested enum that is not listed here is an error.
 fn hash_command_schema() -> serde_reflection::Result<u64> {
@@ -23,6 +25,8 @@ fn hash_command_schema() -> serde_reflection::Result<u64> {
     tracer.trace_simple_type::<NewPack>()?;
     tracer.trace_simple_type::<LeaderCommand>()?;
     tracer.trace_simple_type::<EnsembleCommand>()?;
+    tracer.trace_simple_type::<RestoreCommand>()?;
+    tracer.trace_simple_type::<ArchiveCommand>()?;
     tracer.trace_simple_type::<Command>()?;
     tracer.trace_simple_type::<ControlCommand>()?;
     Ok(xxh3_64(&serde_json::to_vec(&tracer.registry()?).unwrap()))

@@ -27,7 +27,11 @@ pub async fn fetch_binding(engine: &Engine, sender: &Session, target: &SessionId
     if target == sender.id() {
         return Ok(get_own_binding(sender));
     }
-    engine.fetch_tombstone(target).await.map(Binding::from_tombstone)
+    let tombstone = engine.fetch_tombstone(target).await?;
+    if tombstone.is_some() {
+        engine.order_commits(target, sender.id()).await?;
+    }
+    Ok(Binding::from_tombstone(tombstone))
 }
 
 /// Resolves the bindings of `messages`, with one concurrent lookup for each target. One that fails is left unresolved.

@@ -35,7 +35,7 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
             resolve_bindings(runtime, session, target, batch).await?;
         } else if let Some(&(last_sequence, _)) = batch.messages.last() {
             gate.wait().await?;
-            send_batch(runtime, target, &batch).await?;
+            send_batch(runtime, session.id(), target, &batch).await?;
             write_tables(session, |step| outbox::delete_messages(step.engine(), target, last_sequence)).await?;
             metrics::counter!("quirelog_workflow_messages_total").increment(batch.messages.len() as u64);
         } else {
@@ -44,10 +44,13 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
     }
 }
 
-async fn send_batch(runtime: &Runtime, target: &SessionId, batch: &MessageBatch) -> Result<()> {
+/// A restore that has the receipt must have the message, and one that has the acknowledgement must have the receipt.
+async fn send_batch(runtime: &Runtime, sender: &SessionId, target: &SessionId, batch: &MessageBatch) -> Result<()> {
     quirelog_faults::reach("outbox.before_send");
     let peer = runtime.peer.upgrade().ok_or_else(|| Error::unavailable("this process has stopped"))?;
+    runtime.engine.order_commits(sender, target).await?;
     peer.send_messages(target, batch).await?;
+    runtime.engine.order_commits(target, sender).await?;
     quirelog_faults::reach("outbox.before_acknowledge");
     Ok(())
 }

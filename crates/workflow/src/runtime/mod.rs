@@ -207,6 +207,9 @@ pub fn wake_session(runtime: &Arc<Runtime>, session: &Arc<Session>) {
 
 /// Starts `task`, or makes it read the tables again if it is running. Call it after the write that gave it work.
 pub fn wake_task(runtime: &Arc<Runtime>, session: &Arc<Session>, task: Task) {
+    if !runtime.engine.may_run_workflows(session) {
+        return;
+    }
     let mut tasks = session.workflows().tasks.lock();
     let tasks = &mut tasks[task.get_kind_index()];
     if let Some(notify) = tasks.get(&task) {

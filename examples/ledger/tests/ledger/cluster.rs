@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use quirelog_client::{Session, Statement, Workflow};
-use quirelog_testkit::{Role, TestCluster, wait_until};
+use quirelog_testkit::{DevOptions, Role, TestCluster, wait_until};
 use serde_json::{Value, json};
 
 pub const LEDGER_BINARY: &str = env!("CARGO_BIN_EXE_ledger");
@@ -18,12 +18,20 @@ pub const DAY: Duration = Duration::from_secs(86_400);
 const WRAPPER: [&str; 3] = ["env", "QUIRELOG_LOG=warn,ledger=info", "QUIRELOG_CLOCK_OFFSET_MS=0"];
 
 pub async fn start_cluster() -> Result<(TestCluster, Vec<Session>)> {
-    let cluster = TestCluster::start(|options| {
-        options.server_binary = Some(LEDGER_BINARY.into());
-        options.wrapper = WRAPPER.map(String::from).into();
-    })
-    .await?;
-    let ledgers: Vec<_> = (0..LEDGER_COUNT).map(|index| cluster.client.session(format!("ledger-{index}"))).collect();
+    open_ledgers(TestCluster::start(configure_application).await?).await
+}
+
+pub fn configure_application(options: &mut DevOptions) {
+    options.server_binary = Some(LEDGER_BINARY.into());
+    options.wrapper = WRAPPER.map(String::from).into();
+}
+
+pub fn list_ledgers(cluster: &TestCluster) -> Vec<Session> {
+    (0..LEDGER_COUNT).map(|index| cluster.client.session(format!("ledger-{index}"))).collect()
+}
+
+pub async fn open_ledgers(cluster: TestCluster) -> Result<(TestCluster, Vec<Session>)> {
+    let ledgers = list_ledgers(&cluster);
     for ledger in &ledgers {
         run_workflow(ledger, "open", "open_ledger", json!({ "capital_cents": CAPITAL_CENTS })).await?;
     }

@@ -4,5 +4,6 @@ mod cluster;
 mod deployments;
 mod long_sleeps;
 mod processes;
+mod restore;
 mod store_faults;
 mod workflows;

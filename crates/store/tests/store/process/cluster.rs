@@ -92,6 +92,7 @@ impl ProcessCluster {
             zone: String::new(),
         });
         InitOptions {
+            backup_retention: std::time::Duration::ZERO,
             data_dir: self.get_data_directory(node_id),
             node_id,
             cluster_id: None,

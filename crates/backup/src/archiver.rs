@@ -1,0 +1,200 @@
+//! Copies a shard's queue of events to the bucket, and deletes what has expired.
+//!
+//! An archiver keeps nothing that another would need. It acknowledges a segment only after its upload, and the shard
+//! takes only an acknowledgement that starts where its queue does. So any number of archivers may run, pause and crash.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use quirelog_format::{PinId, ShardId};
+use quirelog_protocol::shard::{ArchiveCommand, ArchiveEvent, ArchiveQuery, Query, Rejection, Reply};
+use quirelog_protocol::{Store, StoreError};
+use tokio::time::Instant;
+
+use crate::layout::{BaseKey, SegmentKey};
+use crate::segment::{Entry, Image, SegmentBuilder, encode_checked, take_event};
+use crate::{Error, Result, ShardArchive, fetch_status, submit_command};
+
+/// A segment ends with the event or image that passes this size.
+const SEGMENT_TARGET_BYTES: u64 = 32 << 20;
+const PRELOAD_BYTES: u32 = 1 << 20;
+const IMAGE_CONCURRENCY: usize = 4;
+const DELETE_CONCURRENCY: usize = 8;
+/// After a slow upload the archiver waits this multiple of its duration, if promotions need the bandwidth.
+const SLOW_UPLOAD_DELAY_FACTOR: u32 = 4;
+
+pub struct Archiver {
+    pub(crate) store: Arc<dyn Store>,
+    pub(crate) archive: ShardArchive,
+    shard: ShardId,
+    interval: Duration,
+}
+
+impl Archiver {
+    pub fn new(store: Arc<dyn Store>, archive: ShardArchive, interval: Duration) -> Self {
+        Self { store, shard: archive.layout.shard, archive, interval }
+    }
+
+    /// Uploads one segment, if there are events. Returns the time from the start of this call to the next.
+    pub async fn archive_events(&self) -> Result<Duration> {
+        let status = fetch_status(&*self.store, self.shard).await?;
+        let start = status.start_position;
+        if start == status.end_position {
+            return Ok(self.interval);
+        }
+        let (builder, end) = match self.build_segment(start, status.end_position).await {
+            // The shard ignores this if it has moved on.
+            Err(Error::Store(StoreError::Rejected(Rejection::NotFound | Rejection::PinExpired))) => {
+                self.submit(ArchiveCommand::Abandon { start_position: start }).await?;
+                return Ok(self.interval);
+            }
+            result => result?,
+        };
+        let (marks, payload) = (builder.list_marks(), builder.finish(start));
+        let (size_bytes, started_at) = (payload.content_length() as u64, Instant::now());
+        quirelog_faults::reach("archive.built");
+        let ShardArchive { bucket, layout } = &self.archive;
+        bucket.put_object(&layout.get_segment_path(SegmentKey { start, end }), payload).await?;
+        let upload_time = started_at.elapsed();
+        quirelog_faults::reach("archive.uploaded");
+        metrics::counter!("quirelog_backup_bytes_total").increment(size_bytes);
+        self.submit(ArchiveCommand::Acknowledge { start_position: start, end_position: end, marks }).await?;
+        Ok(if upload_time > self.interval && status.promotion_backlog_bytes > 0 {
+            upload_time * (1 + SLOW_UPLOAD_DELAY_FACTOR)
+        } else if end < status.end_position {
+            Duration::ZERO
+        } else if status.lacks_base {
+            self.interval / 8
+        } else {
+            self.interval
+        })
+    }
+
+    /// Reads events from `start` up to about `limit`, and returns the position after the last one. A base starts a segment.
+    async fn build_segment(&self, start: u64, limit: u64) -> Result<(SegmentBuilder, u64)> {
+        let (mut builder, mut position) = (SegmentBuilder::default(), start);
+        while position < limit {
+            let Reply::Blob(mut bytes) = self.query(Query::Archive(ArchiveQuery::ReadEvents { position })).await?
+            else {
+                return Err(Error::from_unexpected_reply("ReadEvents"));
+            };
+            let mut events = Vec::new();
+            while !bytes.is_empty() {
+                events.push(take_event(&mut bytes).map_err(|problem| Error::Corrupt(format!("the queue {problem}")))?);
+            }
+            let pins: Vec<_> = events.iter().filter_map(|(event, _)| get_image_pin(event)).collect();
+            let mut images = stream::iter(pins).map(|pin| self.load_image(pin)).buffered(IMAGE_CONCURRENCY);
+            for (event, encoded) in events {
+                let size_bytes = encoded.len() as u64;
+                match event {
+                    ArchiveEvent::Base(_) if position > start => return Ok((builder, position)),
+                    ArchiveEvent::Base(catalog) => {
+                        let path = self.archive.layout.get_base_path(BaseKey { position, time_ms: catalog.time_ms });
+                        self.archive.bucket.put_object(&path, encode_checked(&catalog, position).into()).await?;
+                    }
+                    ArchiveEvent::Record(record) => builder.add_record(&record, encoded),
+                    ArchiveEvent::Create { session, uid } => builder.add_entry(Entry::Create { session, uid }),
+                    ArchiveEvent::Image { session, uid, .. } => {
+                        let image = images.try_next().await?.flatten();
+                        if image.is_none() {
+                            tracing::error!(%session, "the backup omits a session that is damaged on every store node");
+                        }
+                        builder.add_image(session, uid, image.as_ref());
+                    }
+                    ArchiveEvent::Delete { session, uid, tombstone } => {
+                        builder.add_entry(Entry::Delete { session, uid, tombstone });
+                    }
+                    ArchiveEvent::Cut(mark) => builder.add_entry(Entry::Cut(mark)),
+                }
+                position += size_bytes;
+                if builder.size_bytes >= SEGMENT_TARGET_BYTES {
+                    return Ok((builder, position));
+                }
+            }
+        }
+        Ok((builder, position))
+    }
+
+    /// Returns `None` for a session that no replica can read, which must not stop the backup of the others.
+    async fn load_image(&self, pin: PinId) -> Result<Option<Image>> {
+        let load = async {
+            let Reply::Image(image) = self.query(Query::LoadPin { pin, preload_bytes: PRELOAD_BYTES }).await? else {
+                return Err(Error::from_unexpected_reply("LoadPin"));
+            };
+            let mut blobs = Vec::new();
+            for info in &image.manifest.packs {
+                let preloaded = image.blobs.iter().find(|(pack, _)| *pack == info.id).map(|(_, blob)| blob.clone());
+                let blob = match preloaded {
+                    Some(blob) => blob,
+                    None => {
+                        self.read_blob(Query::ReadBlob {
+                            pack: info.id,
+                            offset: 0,
+                            size_bytes: info.hot_size_bytes() as u32,
+                        })
+                        .await?
+                    }
+                };
+                blobs.push((info.id, blob));
+            }
+            Ok(Image { manifest: image.manifest, tail: image.tail, summary: image.summary, blobs })
+        };
+        match load.await {
+            Err(Error::Store(StoreError::Rejected(Rejection::ValueLost))) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    async fn read_blob(&self, query: Query) -> Result<Bytes> {
+        match self.query(query).await? {
+            Reply::Blob(blob) => Ok(blob),
+            _ => Err(Error::from_unexpected_reply("ReadBlob")),
+        }
+    }
+
+    /// Lets history expire, deletes its objects, and runs a pending purge. `deleted_position` is what an earlier call
+    /// returned, or 0, and spares a listing.
+    pub async fn clean_up(&self, now_ms: u64, deleted_position: u64) -> Result<u64> {
+        let mut status = fetch_status(&*self.store, self.shard).await?;
+        if status.next_expiry_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms) {
+            self.submit(ArchiveCommand::Expire { now_ms }).await?;
+            status = fetch_status(&*self.store, self.shard).await?;
+        }
+        if status.expired_position > deleted_position {
+            quirelog_faults::reach("archive.expired");
+            self.delete_expired_objects(status.expired_position).await?;
+        }
+        status.purges.retain(|purge| purge.position <= status.start_position);
+        if !status.purges.is_empty() {
+            self.purge_sessions(status.purges).await?;
+        }
+        Ok(status.expired_position)
+    }
+
+    /// Catalogs go first, so that no reader starts from a base whose segments are partly gone.
+    async fn delete_expired_objects(&self, position: u64) -> Result<()> {
+        let ShardArchive { bucket, layout } = &self.archive;
+        let bases = self.archive.list_bases().await?.into_iter().filter(|base| base.position < position);
+        let segments = self.archive.list_segments(0..position).await?.into_iter();
+        let base_paths: Vec<_> = bases.map(|base| layout.get_base_path(base)).collect();
+        for paths in [base_paths, segments.map(|(key, _)| layout.get_segment_path(key)).collect()] {
+            let deletions = stream::iter(paths).map(|path| async move { bucket.delete_object(&path).await });
+            deletions.buffer_unordered(DELETE_CONCURRENCY).try_collect::<()>().await?;
+        }
+        Ok(())
+    }
+
+    async fn query(&self, query: Query) -> Result<Reply> {
+        Ok(self.store.query(self.shard, query).await?)
+    }
+
+    pub(crate) async fn submit(&self, command: ArchiveCommand) -> Result<()> {
+        submit_command(&*self.store, self.shard, command).await
+    }
+}
+
+fn get_image_pin(event: &ArchiveEvent) -> Option<PinId> {
+    if let ArchiveEvent::Image { pin, .. } = event { Some(*pin) } else { None }
+}

@@ -1,0 +1,248 @@
+//! Reads a shard's archive. A **period** is the segments from the start of one base to that of the next.
+//!
+//! A listing only proposes segments. They are used if their positions join up from a base, so an incomplete listing can
+//! hide a state, but never change one.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::GetRange;
+use quirelog_format::{ClusterId, Lsn, SessionId, SessionUid, ShardId};
+use quirelog_protocol::codec::decode_message;
+use quirelog_protocol::shard::{ArchiveEvent, Catalog, SessionImage};
+
+use crate::layout::{BaseKey, Layout, SegmentKey, parse_base_key, parse_segment_key};
+use crate::segment::{Entry, Extent, Image, decode_checked, get_checked_size, take_event};
+use crate::{Bucket, Error, Result};
+
+pub const READ_CONCURRENCY: usize = 64;
+/// The first read of an index. A larger one takes a second request.
+const INDEX_READ_BYTES: u64 = 128 << 10;
+const CATALOG_SIZE_HINT_BYTES: u64 = 4 << 20;
+
+#[derive(Clone)]
+pub struct ShardArchive {
+    pub(crate) bucket: Bucket,
+    pub(crate) layout: Layout,
+}
+
+/// Entries in log order, each with its segment.
+#[derive(Default)]
+pub(crate) struct Period {
+    pub entries: Vec<(SegmentKey, Entry)>,
+    pub end_position: u64,
+}
+
+/// Where the archive holds a state of a session: an image, unless it starts empty, and the records after it.
+#[derive(Clone, Debug)]
+pub(crate) struct Chain {
+    pub session: SessionId,
+    pub uid: SessionUid,
+    pub first_lsn: Lsn,
+    pub last_lsn: Lsn,
+    image: Option<(SegmentKey, Extent)>,
+    records: Vec<(SegmentKey, Extent)>,
+}
+
+impl Chain {
+    /// The chain that `entry` starts, if any.
+    pub fn start(segment: SegmentKey, entry: &Entry) -> Option<Self> {
+        let (session, uid, lsn, image) = match entry {
+            Entry::Create { session, uid } => (session, uid, Lsn(0), None),
+            Entry::Image { session, uid, lsn, extent } => (session, uid, *lsn, Some((segment, (*extent)?))),
+            _ => return None,
+        };
+        Some(Self { session: session.clone(), uid: *uid, first_lsn: lsn, last_lsn: lsn, image, records: Vec::new() })
+    }
+
+    pub fn add_records(&mut self, segment: SegmentKey, extent: Extent, last_lsn: Lsn) {
+        self.records.push((segment, extent));
+        self.last_lsn = last_lsn;
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        self.iterate_extents().map(|(_, extent)| extent.size_bytes).sum()
+    }
+
+    fn iterate_extents(&self) -> impl Iterator<Item = &(SegmentKey, Extent)> {
+        self.image.iter().chain(&self.records)
+    }
+
+    /// Checks that each record continues the state before it, and that the result is at `last_lsn`.
+    fn assemble_image(&self, extents: &BTreeMap<(SegmentKey, u64), Bytes>) -> Result<SessionImage, String> {
+        let get_bytes = |(segment, extent): &(SegmentKey, Extent)| extents[&(*segment, extent.offset)].clone();
+        let image = self.image.as_ref().map(|location| decode_message::<Image>(&get_bytes(location)));
+        let mut image = image.transpose().map_err(|error| error.to_string())?.unwrap_or_default();
+        let mut state = image.tail.last().map_or(image.manifest.state, |record| record.state);
+        for mut bytes in self.records.iter().map(get_bytes) {
+            while !bytes.is_empty() && state.lsn < self.last_lsn {
+                let (ArchiveEvent::Record(record), _) = take_event(&mut bytes)? else {
+                    return Err("has another event among its records".into());
+                };
+                if (record.uid, record.state.lsn, record.previous_checksum)
+                    != (self.uid, state.lsn.next(), state.checksum)
+                {
+                    return Err(format!(
+                        "has a record at LSN {} that does not follow LSN {}",
+                        record.state.lsn, state.lsn
+                    ));
+                }
+                (state, image.summary) = (record.state, record.summary);
+                image.tail.push(record);
+            }
+        }
+        if state.lsn != self.last_lsn {
+            return Err(format!("ends at LSN {}, expected {}", state.lsn, self.last_lsn));
+        }
+        let Image { manifest, tail, summary, blobs } = image;
+        Ok(SessionImage {
+            session: self.session.clone(),
+            uid: self.uid,
+            last_delete: None,
+            manifest,
+            tail,
+            summary,
+            blobs,
+        })
+    }
+}
+
+impl ShardArchive {
+    pub fn new(bucket: Bucket, cluster: ClusterId, shard: ShardId) -> Self {
+        Self { bucket, layout: Layout { cluster, shard } }
+    }
+
+    /// Oldest first.
+    pub(crate) async fn list_bases(&self) -> Result<Vec<BaseKey>> {
+        let prefix = self.layout.get_base_prefix();
+        let objects = self.bucket.list_objects(&prefix, prefix.clone(), |_| true).await?;
+        Ok(objects.iter().filter_map(|(path, _)| parse_base_key(path)).collect())
+    }
+
+    /// Returns the segments that start in `positions`, with their sizes.
+    pub(crate) async fn list_segments(&self, positions: Range<u64>) -> Result<Vec<(SegmentKey, u64)>> {
+        let [after, end] =
+            [positions.start, positions.end].map(|start| self.layout.get_segment_path(SegmentKey { start, end: 0 }));
+        let objects = self.bucket.list_objects(&self.layout.get_segment_prefix(), after, |path| *path < end).await?;
+        Ok(objects.iter().filter_map(|(path, size_bytes)| Some((parse_segment_key(path)?, *size_bytes))).collect())
+    }
+
+    pub(crate) async fn read_catalog(&self, base: BaseKey) -> Result<Catalog> {
+        let decode = |bytes: Bytes| decode_checked(&bytes, base.position);
+        self.bucket.read_object(&self.layout.get_base_path(base), None, CATALOG_SIZE_HINT_BYTES, decode).await
+    }
+
+    pub(crate) async fn read_index(&self, key: SegmentKey, object_bytes: u64) -> Result<Vec<Entry>> {
+        let path = self.layout.get_segment_path(key);
+        let read = |size_bytes: u64| {
+            let decode = move |bytes: Bytes| match get_checked_size(&bytes) {
+                Some(needed_bytes) if (size_bytes + 1..=object_bytes).contains(&(needed_bytes as u64)) => {
+                    Ok(Err(needed_bytes as u64))
+                }
+                _ => decode_checked(&bytes, key.start).map(Ok),
+            };
+            self.bucket.read_object(&path, Some(GetRange::Suffix(size_bytes)), size_bytes, decode)
+        };
+        let mut size_bytes = INDEX_READ_BYTES.min(object_bytes.max(1));
+        loop {
+            match read(size_bytes).await? {
+                Ok(entries) => return Ok(entries),
+                Err(needed_bytes) => size_bytes = needed_bytes,
+            }
+        }
+    }
+
+    /// Reads the period of `bases[index]`. `select_entries` drops the entries of a segment that the caller does not need.
+    pub(crate) async fn read_period(
+        &self,
+        bases: &[BaseKey],
+        index: usize,
+        mut select_entries: impl FnMut(&mut Vec<Entry>),
+    ) -> Result<Period> {
+        let start = bases[index].position;
+        let segments = self.list_segments(start..bases.get(index + 1).map_or(u64::MAX, |base| base.position)).await?;
+        let read_index =
+            |(key, size_bytes)| async move { Ok::<_, Error>((key, self.read_index(key, size_bytes).await?)) };
+        let mut indexes = stream::iter(join_segments(start, segments)).map(read_index).buffered(READ_CONCURRENCY);
+        let mut period = Period { entries: Vec::new(), end_position: start };
+        while let Some((key, mut entries)) = indexes.try_next().await? {
+            select_entries(&mut entries);
+            period.entries.extend(entries.into_iter().map(|entry| (key, entry)));
+            period.end_position = key.end;
+        }
+        Ok(period)
+    }
+
+    /// Takes one request for each segment, so the sessions should be neighbours in uid order.
+    pub(crate) async fn load_images(&self, chains: &[Chain]) -> Result<Vec<SessionImage>> {
+        let mut extents_by_segment = BTreeMap::<SegmentKey, Vec<Extent>>::new();
+        for (segment, extent) in chains.iter().flat_map(Chain::iterate_extents) {
+            extents_by_segment.entry(*segment).or_default().push(*extent);
+        }
+        let reads = stream::iter(extents_by_segment).map(|(segment, extents)| self.read_extents(segment, extents));
+        let extents = reads.buffer_unordered(READ_CONCURRENCY).try_concat().await?.into_iter().collect();
+        let assemble_image = |chain: &Chain| {
+            chain
+                .assemble_image(&extents)
+                .map_err(|problem| Error::Corrupt(format!("session {:?} {problem}", chain.session.as_str())))
+        };
+        chains.iter().map(assemble_image).collect()
+    }
+
+    async fn read_extents(&self, segment: SegmentKey, extents: Vec<Extent>) -> Result<Vec<((SegmentKey, u64), Bytes)>> {
+        let ranges = extents.iter().map(Extent::get_range);
+        let range =
+            ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end)).unwrap_or_default();
+        let (path, start, size_bytes) = (self.layout.get_segment_path(segment), range.start, range.end - range.start);
+        let decode = |bytes: Bytes| {
+            extents.iter().map(|extent| Ok(((segment, extent.offset), extent.extract_bytes(&bytes, start)?))).collect()
+        };
+        self.bucket.read_object(&path, Some(range.into()), size_bytes, decode).await
+    }
+
+    /// Reads a whole segment and checks all of it.
+    pub(crate) async fn read_segment(&self, key: SegmentKey, size_bytes: u64) -> Result<(Bytes, Vec<Entry>)> {
+        let decode = |bytes: Bytes| {
+            let entries: Vec<Entry> = decode_checked(&bytes, key.start)?;
+            entries
+                .iter()
+                .filter_map(Entry::get_extent)
+                .try_for_each(|extent| extent.extract_bytes(&bytes, 0).map(drop))?;
+            Ok((bytes, entries))
+        };
+        self.bucket.read_object(&self.layout.get_segment_path(key), None, size_bytes, decode).await
+    }
+}
+
+/// Returns the sequence of `segments` that reaches furthest from `start`. A replaced archiver can leave segments that
+/// overlap others, and those are as true as any.
+fn join_segments(start: u64, mut segments: Vec<(SegmentKey, u64)>) -> Vec<(SegmentKey, u64)> {
+    segments.sort_unstable();
+    let mut reached_ends = BTreeMap::new();
+    for segment @ (key, _) in segments {
+        if key.start == start || reached_ends.contains_key(&key.start) {
+            reached_ends.entry(key.end).or_insert(segment);
+        }
+    }
+    let last = reached_ends.last_key_value().map(|(_, segment)| *segment);
+    let mut path: Vec<_> = std::iter::successors(last, |(key, _)| reached_ends.get(&key.start).copied()).collect();
+    path.reverse();
+    path
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn segments_join_past_overlaps_and_stop_at_a_hole() {
+        let join = |ranges: &[(u64, u64)]| {
+            let segments = ranges.iter().map(|&(start, end)| (SegmentKey { start, end }, 0)).collect();
+            join_segments(1, segments).into_iter().map(|(key, _)| (key.start, key.end)).collect::<Vec<_>>()
+        };
+        assert_eq!(join(&[(1, 5), (1, 7), (5, 9), (9, 12), (13, 20)]), [(1, 5), (5, 9), (9, 12)]);
+        assert_eq!(join(&[(2, 5), (5, 9)]), []);
+    }
+}

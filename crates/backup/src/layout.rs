@@ -1,0 +1,61 @@
+//! The keys of a shard's archive, in fixed-width hexadecimal, so that a listing is in order of position.
+//!
+//! A key's contents follow from the shard's log, so a late or repeated PUT changes nothing.
+
+use object_store::path::Path;
+use quirelog_format::{ClusterId, ObjectKey, ShardId};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    pub cluster: ClusterId,
+    pub shard: ShardId,
+}
+
+/// The catalog of the base that starts at `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BaseKey {
+    pub position: u64,
+    pub time_ms: u64,
+}
+
+/// The events from `start` to `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SegmentKey {
+    pub start: u64,
+    pub end: u64,
+}
+
+impl Layout {
+    fn get_prefix(self, kind: &str) -> Path {
+        Path::from(format!("{}/backup/{:04x}/{kind}", ObjectKey::format_cluster_prefix(self.cluster), self.shard.0))
+    }
+
+    pub fn get_base_prefix(self) -> Path {
+        self.get_prefix("bases")
+    }
+
+    pub fn get_segment_prefix(self) -> Path {
+        self.get_prefix("segments")
+    }
+
+    pub fn get_base_path(self, key: BaseKey) -> Path {
+        self.get_prefix(&format!("bases/{:016x}-{:016x}", key.position, key.time_ms))
+    }
+
+    pub fn get_segment_path(self, key: SegmentKey) -> Path {
+        self.get_prefix(&format!("segments/{:016x}-{:016x}", key.start, key.end))
+    }
+}
+
+fn parse_numbers(path: &Path) -> Option<(u64, u64)> {
+    let (first, second) = path.filename()?.split_once('-')?;
+    Some((u64::from_str_radix(first, 16).ok()?, u64::from_str_radix(second, 16).ok()?))
+}
+
+pub fn parse_base_key(path: &Path) -> Option<BaseKey> {
+    parse_numbers(path).map(|(position, time_ms)| BaseKey { position, time_ms })
+}
+
+pub fn parse_segment_key(path: &Path) -> Option<SegmentKey> {
+    parse_numbers(path).map(|(start, end)| SegmentKey { start, end }).filter(|key| key.start < key.end)
+}

@@ -1,0 +1,28 @@
+//! The backup: each shard's changes as segments in bulk storage. See docs/backup.md and journal/backup.md.
+//!
+//! [`Archiver`] writes them, and [`CutClock`] orders the shards. [`ShardArchive`] reads a past state of one session, and
+//! [`RestorePlan`] one of the whole cluster. Nothing here reads a wall clock.
+
+mod archiver;
+mod bucket;
+mod chain;
+mod cuts;
+mod error;
+mod layout;
+mod lookup;
+mod plan;
+mod purge;
+mod restore;
+mod segment;
+mod shards;
+mod verify;
+
+pub use archiver::Archiver;
+pub use bucket::Bucket;
+pub use chain::ShardArchive;
+pub use cuts::CutClock;
+pub use error::{Error, Result};
+pub use lookup::{Lookup, PastState};
+pub use plan::RestorePlan;
+pub use shards::{fetch_status, submit_command};
+pub use verify::{Verification, VerifyOptions};

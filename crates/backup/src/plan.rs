@@ -1,0 +1,203 @@
+//! Chooses a cut that every shard's archive holds, and locates each session's state at it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::try_join_all;
+use quirelog_format::{ClusterId, SessionId, SessionUid, ShardId};
+use quirelog_protocol::shard::{Catalog, Cut, CutMark, RestorePoint, ShardSequence};
+
+use crate::chain::{Chain, Period};
+use crate::layout::{BaseKey, SegmentKey};
+use crate::segment::Entry;
+use crate::{Bucket, Error, Result, ShardArchive};
+
+/// The bytes of sessions that are loaded together. Each batch costs one request for each segment.
+const BATCH_BYTES: u64 = 128 << 20;
+
+pub struct RestorePlan {
+    pub point: RestorePoint,
+    /// By `ShardId`.
+    pub(crate) shards: Vec<ShardPlan>,
+}
+
+pub(crate) struct ShardPlan {
+    pub archive: ShardArchive,
+    pub mark: CutMark,
+    /// In uid order.
+    pub chains: Vec<Chain>,
+    pub tombstones: BTreeMap<SessionId, ShardSequence>,
+    /// The sessions that were damaged on every store node when they were archived.
+    pub omitted_sessions: Vec<SessionId>,
+}
+
+/// Reads a shard's periods from the newest back, as far as a search needs them.
+struct MarkSearch {
+    archive: ShardArchive,
+    bases: Vec<BaseKey>,
+    /// The two that were read last, by index in `bases`.
+    periods: BTreeMap<usize, Period>,
+}
+
+impl MarkSearch {
+    async fn load_period(&mut self, index: usize) -> Result<&Period> {
+        if !self.periods.contains_key(&index) {
+            let period = self.archive.read_period(&self.bases, index, |_| {}).await?;
+            self.periods.retain(|other, _| other.abs_diff(index) == 1);
+            self.periods.insert(index, period);
+        }
+        Ok(&self.periods[&index])
+    }
+
+    /// Returns the last restorable mark that holds a cut up to `limit.number` and is no later than `limit.time_ms`,
+    /// with the index of its period.
+    async fn find_mark(&mut self, limit: Cut, mut index_limit: usize) -> Result<(CutMark, usize)> {
+        index_limit = index_limit
+            .min(self.bases.iter().rposition(|base| base.time_ms <= limit.time_ms).map_or(0, |index| index + 1));
+        for index in (0..index_limit).rev() {
+            let retained_positions: Vec<_> =
+                self.bases[index.saturating_sub(1)..=index].iter().map(|base| base.position).collect();
+            let is_usable = |mark: &CutMark| {
+                mark.previous_number < limit.number
+                    && mark.cut.time_ms <= limit.time_ms
+                    && mark.base_position.is_some_and(|position| retained_positions.contains(&position))
+            };
+            let entries = self.load_period(index).await?.entries.iter().rev();
+            let mut marks =
+                entries.filter_map(|(_, entry)| if let Entry::Cut(mark) = entry { Some(*mark) } else { None });
+            if let Some(mark) = marks.find(is_usable) {
+                return Ok((mark, index));
+            }
+        }
+        let shard = self.archive.layout.shard;
+        Err(Error::Refused(format!("the backup of shard {shard} has no complete state at or before that time")))
+    }
+
+    async fn plan_shard(mut self, mark: CutMark, index: usize) -> Result<ShardPlan> {
+        let base_index = if mark.base_position == Some(self.bases[index].position) { index } else { index - 1 };
+        let mut fold = ShardFold::new(self.archive.read_catalog(self.bases[base_index]).await?);
+        for period_index in base_index..=index {
+            let next_position = self.bases.get(period_index + 1).map(|base| base.position);
+            let period = self.load_period(period_index).await?;
+            let end_position = period.end_position;
+            let entries = period.entries.iter().take_while(|(_, entry)| *entry != Entry::Cut(mark));
+            entries.for_each(|(segment, entry)| fold.apply_entry(*segment, entry));
+            if period_index < index && next_position != Some(end_position) {
+                let prefix = self.archive.layout.get_segment_prefix();
+                return Err(Error::Corrupt(format!("the segment {prefix}/{end_position:016x}-* is missing")));
+            }
+        }
+        if let Some(uid) = fold.pending_uids.first() {
+            return Err(Error::Corrupt(format!("the base of shard {} lacks session uid {uid}", uid.shard())));
+        }
+        let ShardFold { chains, tombstones, omitted_sessions, .. } = fold;
+        let (chains, omitted_sessions) = (chains.into_values().collect(), omitted_sessions.into_values().collect());
+        Ok(ShardPlan { archive: self.archive, mark, chains, tombstones, omitted_sessions })
+    }
+}
+
+/// A shard's state after some entries.
+struct ShardFold {
+    chains: BTreeMap<SessionUid, Chain>,
+    tombstones: BTreeMap<SessionId, ShardSequence>,
+    omitted_sessions: BTreeMap<SessionUid, SessionId>,
+    /// The sessions of the catalog that no entry has started or ended yet.
+    pending_uids: BTreeSet<SessionUid>,
+}
+
+impl ShardFold {
+    fn new(catalog: Catalog) -> Self {
+        Self {
+            chains: BTreeMap::new(),
+            tombstones: catalog.tombstones.into_iter().collect(),
+            omitted_sessions: BTreeMap::new(),
+            pending_uids: catalog.sessions.into_iter().map(|(_, uid, _)| uid).collect(),
+        }
+    }
+
+    fn apply_entry(&mut self, segment: SegmentKey, entry: &Entry) {
+        let Some(uid) = entry.get_uid() else { return };
+        if let Entry::Records { last_lsn, extent, .. } = *entry {
+            self.chains.entry(uid).and_modify(|chain| chain.add_records(segment, extent, last_lsn));
+            return;
+        }
+        self.pending_uids.remove(&uid);
+        self.omitted_sessions.remove(&uid);
+        self.chains.remove(&uid);
+        self.chains.extend(Chain::start(segment, entry).map(|chain| (uid, chain)));
+        match entry {
+            Entry::Image { session, extent: None, .. } => drop(self.omitted_sessions.insert(uid, session.clone())),
+            Entry::Delete { session, tombstone: Some(sequence), .. } => {
+                self.tombstones.insert(session.clone(), *sequence);
+            }
+            _ => {}
+        }
+    }
+}
+
+impl ShardPlan {
+    pub fn iterate_batches(&self) -> impl Iterator<Item = &[Chain]> {
+        let mut remaining_chains = &self.chains[..];
+        std::iter::from_fn(move || {
+            let mut size_bytes = 0;
+            let has_room = |chain: &&Chain| {
+                let has_room = size_bytes < BATCH_BYTES;
+                size_bytes += chain.get_size_bytes();
+                has_room
+            };
+            let count = remaining_chains.iter().take_while(has_room).count();
+            remaining_chains.split_off(..count).filter(|batch| !batch.is_empty())
+        })
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        self.chains.iter().map(Chain::get_size_bytes).sum()
+    }
+}
+
+impl RestorePlan {
+    /// Plans for the last cut within `limit` that all shards of `source` have archived.
+    pub async fn create(bucket: &Bucket, source: ClusterId, mut limit: Cut) -> Result<Self> {
+        let first_archive = ShardArchive::new(bucket.clone(), source, ShardId(0));
+        let Some(&base) = first_archive.list_bases().await?.last() else {
+            return Err(Error::Refused(format!("the bucket holds no backup of cluster {:016x}", source.0)));
+        };
+        let start_search = async |shard| {
+            let archive = ShardArchive::new(bucket.clone(), source, ShardId(shard));
+            Ok::<_, Error>((
+                MarkSearch { bases: archive.list_bases().await?, archive, periods: BTreeMap::new() },
+                usize::MAX,
+            ))
+        };
+        let mut searches =
+            try_join_all((0..first_archive.read_catalog(base).await?.shard_count).map(start_search)).await?;
+        // A shard that lacks the cut lowers the limit to one that it has, until all have the same.
+        let marks = loop {
+            let finds = searches.iter_mut().map(|(search, index_limit)| search.find_mark(limit, *index_limit));
+            let marks = try_join_all(finds).await?;
+            searches.iter_mut().zip(&marks).for_each(|((_, index_limit), (_, index))| *index_limit = index + 1);
+            let lowest_number = marks.iter().map(|(mark, _)| mark.cut.number).fold(limit.number, u64::min);
+            if std::mem::replace(&mut limit.number, lowest_number) == lowest_number {
+                break marks;
+            }
+        };
+        let time_ms = marks.iter().map(|(mark, _)| mark.cut.time_ms).min().unwrap_or_default();
+        let plans = searches.into_iter().zip(marks).map(|((search, _), (mark, index))| search.plan_shard(mark, index));
+        let point = RestorePoint { source, cut: Cut { number: limit.number, time_ms } };
+        Ok(Self { point, shards: try_join_all(plans).await? })
+    }
+
+    pub fn count_sessions(&self) -> usize {
+        self.shards.iter().map(|shard| shard.chains.len()).sum()
+    }
+
+    /// About the bytes that the sessions take in the hot tier.
+    pub fn get_size_bytes(&self) -> u64 {
+        self.shards.iter().map(ShardPlan::get_size_bytes).sum()
+    }
+
+    /// One line for each session that the plan lacks.
+    pub fn describe_omissions(&self) -> Vec<String> {
+        let sessions = self.shards.iter().flat_map(|shard| &shard.omitted_sessions);
+        sessions.map(|session| format!("session {:?} was damaged when it was archived", session.as_str())).collect()
+    }
+}

@@ -1,0 +1,180 @@
+//! Fills an empty cluster from a plan. It only reads the source's objects: bulk packs are copied to the new cluster's keys.
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use quirelog_format::{ClusterId, CommitRecord, ObjectKey, PackInfo, SessionUid, ShardId, Tier, get_generation};
+use quirelog_protocol::Store;
+use quirelog_protocol::control::ClusterSettings;
+use quirelog_protocol::shard::{ArchiveCommand, Cut, RestoreCommand, RestoreStage, SessionImage};
+use tokio::sync::Semaphore;
+
+use crate::plan::ShardPlan;
+use crate::{Bucket, Error, RestorePlan, Result, fetch_status, submit_command};
+
+const SHARD_CONCURRENCY: usize = 8;
+const SESSION_CONCURRENCY: usize = 32;
+const COPY_CONCURRENCY: usize = 512;
+const MAX_RECORDS_BYTES: usize = 512 << 10;
+const MAX_TOMBSTONE_COUNT: usize = 2048;
+/// The part of a shard's share that the restored bytes may fill. Steps of large sessions are refused a little above it.
+const MAX_USE_PERCENT: u64 = 70;
+
+/// The cluster that is being filled.
+struct Target<'a> {
+    store: &'a dyn Store,
+    cluster: ClusterId,
+    copy_permits: Semaphore,
+    report_progress: &'a (dyn Fn(u64) + Sync),
+}
+
+impl RestorePlan {
+    /// Plans a restore into the cluster behind `store`, which must be empty. If a restore into it was interrupted, the plan
+    /// is for the same cut.
+    pub async fn create_for_cluster(
+        bucket: &Bucket,
+        source: ClusterId,
+        max_time_ms: Option<u64>,
+        store: &dyn Store,
+        settings: ClusterSettings,
+    ) -> Result<Self> {
+        if source == settings.cluster_id {
+            let advice = "create the new cluster with another --cluster-id";
+            return Err(Error::Refused(format!(
+                "the store nodes have the source's cluster id, {:016x}; {advice}",
+                source.0
+            )));
+        }
+        let statuses = try_join_all((0..settings.shard_count).map(|shard| fetch_status(store, ShardId(shard)))).await?;
+        let interrupted_point = statuses.iter().find_map(|status| match status.restore_stage {
+            RestoreStage::Restoring(point) => Some(point),
+            RestoreStage::Running | RestoreStage::Paused(_) => None,
+        });
+        let is_available = statuses.iter().all(|status| match status.restore_stage {
+            RestoreStage::Running => status.is_empty,
+            RestoreStage::Restoring(point) | RestoreStage::Paused(point) => Some(point) == interrupted_point,
+        });
+        if !is_available {
+            return Err(Error::Refused("the cluster has had sessions; restore into a newly created one".into()));
+        }
+        let number = interrupted_point.map_or(u64::MAX, |point| point.cut.number);
+        let plan = Self::create(bucket, source, Cut { number, time_ms: max_time_ms.unwrap_or(u64::MAX) }).await?;
+        if interrupted_point.is_some_and(|point| point != plan.point) {
+            let advice = "repeat its options, or restore into a newly created cluster";
+            return Err(Error::Refused(format!("the cluster holds part of another restore; {advice}")));
+        }
+        plan.check_settings(settings).map(|()| plan)
+    }
+
+    fn check_settings(&self, settings: ClusterSettings) -> Result<()> {
+        let shard_count = self.shards.len() as u64;
+        if u64::from(settings.shard_count) != shard_count {
+            return Err(Error::Refused(format!("the new cluster must be created with --shard-count {shard_count}")));
+        }
+        let largest_bytes = self.shards.iter().map(ShardPlan::get_size_bytes).max().unwrap_or_default();
+        let needed_mib = (largest_bytes * shard_count * 100 / MAX_USE_PERCENT).div_ceil(1 << 20);
+        if settings.hot_budget_bytes < needed_mib << 20 {
+            let advice =
+                format!("run `quirelog cluster hot-budget {needed_mib}MiB`, and lower it again after the restore");
+            return Err(Error::Refused(format!(
+                "the hot budget of {} bytes is too small; {advice}",
+                settings.hot_budget_bytes
+            )));
+        }
+        Ok(())
+    }
+
+    /// No session opens until every shard is complete. `report_progress` gets each finished part of `get_size_bytes`.
+    pub async fn restore_cluster(
+        &self,
+        store: &dyn Store,
+        cluster: ClusterId,
+        report_progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<()> {
+        let target = Target { store, cluster, copy_permits: Semaphore::new(COPY_CONCURRENCY), report_progress };
+        let mut unfinished_shards = Vec::new();
+        for shard in &self.shards {
+            let id = shard.archive.layout.shard;
+            if fetch_status(store, id).await?.restore_stage != RestoreStage::Paused(self.point) {
+                let generation = get_generation(shard.mark.last_sequence.0) + 1;
+                target.submit(id, RestoreCommand::Begin { point: self.point, generation }).await?;
+                unfinished_shards.push(shard);
+            }
+        }
+        let restores: Vec<_> = unfinished_shards.iter().map(|shard| target.restore_shard(shard)).collect();
+        stream::iter(restores).buffer_unordered(SHARD_CONCURRENCY).try_collect::<()>().await?;
+        quirelog_faults::reach("restore.copied");
+        let finish = |shard: &&ShardPlan| target.submit(shard.archive.layout.shard, RestoreCommand::Finish);
+        try_join_all(unfinished_shards.iter().map(finish)).await.map(drop)
+    }
+}
+
+impl Target<'_> {
+    fn submit(&self, shard: ShardId, command: RestoreCommand) -> impl Future<Output = Result<()>> + use<> {
+        submit_command(self.store, shard, ArchiveCommand::Restore(command))
+    }
+
+    async fn restore_shard(&self, plan: &ShardPlan) -> Result<()> {
+        let tombstones: Vec<_> = plan.tombstones.clone().into_iter().collect();
+        for tombstones in tombstones.chunks(MAX_TOMBSTONE_COUNT) {
+            self.submit(plan.archive.layout.shard, RestoreCommand::AddTombstones(tombstones.to_vec())).await?;
+        }
+        for chains in plan.iterate_batches() {
+            let images = plan.archive.load_images(chains).await?;
+            // A serving process that starts now expects an object for each bulk pack that a shard has.
+            let copies = images
+                .iter()
+                .flat_map(|image| list_bulk_packs(image).map(|info| self.copy_pack(plan, image.uid, info)));
+            try_join_all(copies.collect::<Vec<_>>()).await?;
+            let restores = stream::iter(images).map(|image| self.restore_session(image));
+            restores.buffer_unordered(SESSION_CONCURRENCY).try_collect::<()>().await?;
+            (self.report_progress)(chains.iter().map(|chain| chain.get_size_bytes()).sum());
+        }
+        Ok(())
+    }
+
+    async fn copy_pack(&self, plan: &ShardPlan, uid: SessionUid, info: &PackInfo) -> Result<()> {
+        let _permit = self.copy_permits.acquire().await;
+        let bucket = &plan.archive.bucket;
+        let [source, target] =
+            [plan.archive.layout.cluster, self.cluster].map(|cluster| get_pack_path(cluster, uid, info));
+        bucket.copy_object(&source, &target, info.size_bytes).await?;
+        // S3 sends status 200 before a copy finishes.
+        check_pack_size(bucket, &target, info).await
+    }
+
+    async fn restore_session(&self, image: SessionImage) -> Result<()> {
+        let SessionImage { session, uid, manifest, tail, summary, blobs, .. } = image;
+        self.submit(uid.shard(), RestoreCommand::AddSession { session, uid, manifest, summary }).await?;
+        for (pack, blob) in blobs {
+            self.submit(uid.shard(), RestoreCommand::AddBlob { pack, blob }).await?;
+        }
+        let mut records = tail.into_iter().peekable();
+        while records.peek().is_some() {
+            let mut size_bytes = 0;
+            let take_record = || {
+                let record: CommitRecord = records.next_if(|_| size_bytes < MAX_RECORDS_BYTES)?;
+                size_bytes += record.deltas.len();
+                Some(record)
+            };
+            let command = RestoreCommand::AddRecords(std::iter::from_fn(take_record).collect());
+            self.submit(uid.shard(), command).await?;
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn list_bulk_packs(image: &SessionImage) -> impl Iterator<Item = &PackInfo> {
+    image.manifest.packs.iter().filter(|info| info.tier == Tier::Bulk)
+}
+
+pub(crate) fn get_pack_path(cluster: ClusterId, uid: SessionUid, info: &PackInfo) -> Path {
+    Path::from(ObjectKey { cluster, uid, pack: info.id }.to_string())
+}
+
+pub(crate) async fn check_pack_size(bucket: &Bucket, path: &Path, info: &PackInfo) -> Result<()> {
+    match bucket.get_object_size(path).await? {
+        size_bytes if size_bytes == info.size_bytes => Ok(()),
+        size_bytes => Err(Error::Corrupt(format!("{path} has {size_bytes} bytes, expected {}", info.size_bytes))),
+    }
+}

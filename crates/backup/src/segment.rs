@@ -1,0 +1,204 @@
+//! The stored formats of the archive. See docs/formats.md.
+//!
+//! A segment is its extents followed by its index. The index lists what happened in log order, and the extents are in
+//! order of session, so one ranged GET returns all that a segment holds of a session, or of a range of sessions.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use object_store::PutPayload;
+use quirelog_format::{CommitRecord, Lsn, Manifest, PackId, SessionId, SessionUid, WorkflowSummary};
+use quirelog_protocol::codec::{decode_message, encode_message};
+use quirelog_protocol::shard::{ArchiveEvent, CutMark, ShardSequence};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const FORMAT_VERSION: u8 = 1;
+/// The size of the value (u32), its version (u8), and a hash of all before it (u64).
+const TRAILER_BYTES: usize = 13;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub size_bytes: u64,
+    hash: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    /// The extent holds `ArchiveEvent::Record`s.
+    Records {
+        uid: SessionUid,
+        last_lsn: Lsn,
+        extent: Extent,
+    },
+    Create {
+        session: SessionId,
+        uid: SessionUid,
+    },
+    /// The extent holds an `Image`. It is `None` if the session was damaged on every store node.
+    Image {
+        session: SessionId,
+        uid: SessionUid,
+        lsn: Lsn,
+        extent: Option<Extent>,
+    },
+    Delete {
+        session: SessionId,
+        uid: SessionUid,
+        tombstone: Option<ShardSequence>,
+    },
+    Cut(CutMark),
+}
+
+/// All that the hot tier holds of one state of a session.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Image {
+    pub manifest: Manifest,
+    pub tail: Vec<CommitRecord>,
+    pub summary: WorkflowSummary,
+    /// The hot blob of each pack of the manifest.
+    pub blobs: Vec<(PackId, Bytes)>,
+}
+
+impl Image {
+    pub fn get_lsn(&self) -> Lsn {
+        self.tail.last().map_or(self.manifest.state.lsn, |record| record.state.lsn)
+    }
+}
+
+impl Extent {
+    pub fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset + self.size_bytes
+    }
+
+    /// `bytes` are those of the segment from `start` on.
+    pub fn extract_bytes(&self, bytes: &Bytes, start: u64) -> Result<Bytes, String> {
+        let offset = (self.offset - start) as usize;
+        let contents = bytes.get(offset..).and_then(|rest| rest.get(..self.size_bytes as usize));
+        let contents = contents.filter(|contents| xxh3_64(contents) == self.hash);
+        contents
+            .map(|contents| bytes.slice_ref(contents))
+            .ok_or(format!("fails the checksum at offset {}", self.offset))
+    }
+}
+
+impl Entry {
+    pub fn get_uid(&self) -> Option<SessionUid> {
+        match *self {
+            Self::Records { uid, .. }
+            | Self::Create { uid, .. }
+            | Self::Image { uid, .. }
+            | Self::Delete { uid, .. } => Some(uid),
+            Self::Cut(_) => None,
+        }
+    }
+
+    pub fn get_extent(&self) -> Option<Extent> {
+        match *self {
+            Self::Records { extent, .. } => Some(extent),
+            Self::Image { extent, .. } => extent,
+            Self::Create { .. } | Self::Delete { .. } | Self::Cut(_) => None,
+        }
+    }
+}
+
+/// Encodes an index or a catalog. `position` seeds the hash, so an object under another key fails it.
+pub fn encode_checked(value: &impl Serialize, position: u64) -> Vec<u8> {
+    let mut bytes = encode_message(value);
+    bytes.extend((bytes.len() as u32).to_le_bytes());
+    bytes.push(FORMAT_VERSION);
+    bytes.extend(xxh3_64_with_seed(&bytes, position).to_le_bytes());
+    bytes
+}
+
+/// The size of the checked value with which `suffix` ends. It is unverified.
+pub fn get_checked_size(suffix: &[u8]) -> Option<usize> {
+    let trailer = suffix.last_chunk::<TRAILER_BYTES>()?;
+    Some(u32::from_le_bytes(*trailer.first_chunk()?) as usize + TRAILER_BYTES)
+}
+
+/// Decodes the checked value with which `suffix` ends.
+pub fn decode_checked<T: DeserializeOwned>(suffix: &[u8], position: u64) -> Result<T, String> {
+    let start = get_checked_size(suffix).and_then(|size_bytes| suffix.len().checked_sub(size_bytes));
+    let parts = start.and_then(|start| suffix[start..].split_last_chunk::<8>());
+    let (body, _) = parts
+        .filter(|(body, hash)| xxh3_64_with_seed(body, position).to_le_bytes() == **hash)
+        .ok_or("fails its checksum")?;
+    match body[body.len() - 1] {
+        FORMAT_VERSION => decode_message(&body[..body.len() - 5]).map_err(|error| error.to_string()),
+        version => Err(format!("has version {version}, expected {FORMAT_VERSION}")),
+    }
+}
+
+/// Removes the first event from `bytes`, and returns it with its encoding.
+pub fn take_event(bytes: &mut Bytes) -> Result<(ArchiveEvent, Bytes), String> {
+    let (event, remainder) =
+        postcard::take_from_bytes(bytes).map_err(|error| format!("has a malformed event: {error}"))?;
+    Ok((event, bytes.split_to(bytes.len() - remainder.len())))
+}
+
+#[derive(Default)]
+pub struct SegmentBuilder {
+    entries: Vec<Entry>,
+    /// The parts of each extent, by session and entry index.
+    extents: BTreeMap<(SessionUid, usize), Vec<Bytes>>,
+    /// The index of each session's `Records` entry that may still grow.
+    open_entries: BTreeMap<SessionUid, usize>,
+    pub size_bytes: u64,
+}
+
+impl SegmentBuilder {
+    pub fn add_record(&mut self, record: &CommitRecord, encoded_event: Bytes) {
+        let (uid, last_lsn) = (record.uid, record.state.lsn);
+        let index = *self.open_entries.entry(uid).or_insert(self.entries.len());
+        let entry = Entry::Records { uid, last_lsn, extent: Extent::default() };
+        match self.entries.get_mut(index) {
+            Some(open_entry) => *open_entry = entry,
+            None => self.entries.push(entry),
+        }
+        self.add_part(uid, index, encoded_event);
+    }
+
+    pub fn add_image(&mut self, session: SessionId, uid: SessionUid, image: Option<&Image>) {
+        if let Some(image) = image {
+            self.add_part(uid, self.entries.len(), encode_message(image).into());
+        }
+        let (lsn, extent) = (image.map(Image::get_lsn).unwrap_or_default(), image.map(|_| Extent::default()));
+        self.add_entry(Entry::Image { session, uid, lsn, extent });
+    }
+
+    /// Records that come later are not grouped with those before `entry`.
+    pub fn add_entry(&mut self, entry: Entry) {
+        match entry.get_uid() {
+            Some(uid) => drop(self.open_entries.remove(&uid)),
+            None => self.open_entries.clear(),
+        }
+        self.entries.push(entry);
+    }
+
+    fn add_part(&mut self, uid: SessionUid, index: usize, part: Bytes) {
+        self.size_bytes += part.len() as u64;
+        self.extents.entry((uid, index)).or_default().push(part);
+    }
+
+    pub fn list_marks(&self) -> Vec<CutMark> {
+        self.entries.iter().filter_map(|entry| if let Entry::Cut(mark) = entry { Some(*mark) } else { None }).collect()
+    }
+
+    pub fn finish(mut self, start_position: u64) -> PutPayload {
+        let mut body = Vec::with_capacity(self.size_bytes as usize);
+        for ((_, index), parts) in self.extents {
+            let offset = body.len();
+            parts.iter().for_each(|part| body.extend_from_slice(part));
+            if let Entry::Records { extent, .. } | Entry::Image { extent: Some(extent), .. } = &mut self.entries[index]
+            {
+                let contents = &body[offset..];
+                *extent = Extent { offset: offset as u64, size_bytes: contents.len() as u64, hash: xxh3_64(contents) };
+            }
+        }
+        [body, encode_checked(&self.entries, start_position)].into_iter().map(Bytes::from).collect()
+    }
+}

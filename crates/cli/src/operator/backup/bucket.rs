@@ -1,0 +1,137 @@
+//! The commands that read the backup in the bucket, and need no serving process.
+
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use bytesize::ByteSize;
+use quirelog_backup::{Bucket, RestorePlan, VerifyOptions};
+use quirelog_engine::clock::{format_time, parse_time};
+use quirelog_format::ClusterId;
+use quirelog_pages::bulk::BulkOptions;
+use quirelog_protocol::net::{TcpTransport, TlsOptions};
+use quirelog_protocol::shard::Cut;
+use quirelog_protocol::{StoreClient, StoreClientConfig};
+use serde_json::json;
+
+use crate::operator::output::{Output, start_progress};
+
+/// Cuts are a second apart. A state that is older than this at the requested time lies before a gap, or at the end.
+const MAX_CUT_DISTANCE_MS: u64 = 10_000;
+
+#[derive(clap::Args)]
+pub struct SourceOptions {
+    /// Id of the cluster that wrote the backup, as `cluster status` shows it [default: the only one with a backup]
+    #[arg(long, value_name = "CLUSTER_ID", value_parser = parse_cluster_id)]
+    source: Option<ClusterId>,
+    /// Use the last state at or before this time, in RFC 3339 [default: the latest]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<u64>,
+    /// Print one JSON document
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    bulk: BulkOptions,
+}
+
+#[derive(clap::Args)]
+pub struct VerifyCommand {
+    /// Check only that each bulk object exists with its size, instead of reading every page of every session
+    #[arg(long)]
+    skip_pages: bool,
+    /// Also check the checksums of all older history
+    #[arg(long)]
+    all_history: bool,
+    #[command(flatten)]
+    source: SourceOptions,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreCommand {
+    /// Addresses of some store nodes of the new cluster, separated by commas
+    #[arg(long, env = "QUIRELOG_STORES", value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+    stores: Vec<String>,
+    #[command(flatten)]
+    source: SourceOptions,
+    #[command(flatten)]
+    tls: TlsOptions,
+}
+
+fn parse_cluster_id(text: &str) -> Result<ClusterId, String> {
+    u64::from_str_radix(text, 16).map(ClusterId).map_err(|_| "a cluster id is up to 16 hexadecimal digits".to_owned())
+}
+
+impl SourceOptions {
+    /// `target` is no candidate for the source.
+    async fn open_backup(&self, target: Option<ClusterId>) -> anyhow::Result<(Bucket, ClusterId)> {
+        let bucket = Bucket::new(self.bulk.build_store().context("invalid bulk storage options")?);
+        if let Some(source) = self.source {
+            return Ok((bucket, source));
+        }
+        let mut clusters = bucket.list_backups().await?;
+        if clusters.len() > 1 {
+            clusters.retain(|cluster| Some(*cluster) != target);
+        }
+        let ids: Vec<_> = clusters.iter().map(|cluster| format!("{:016x}", cluster.0)).collect();
+        match clusters[..] {
+            [source] => Ok((bucket, source)),
+            [] => bail!("the bucket holds no backup under this prefix"),
+            _ => bail!("the bucket holds backups of the clusters {}; choose one with --source", ids.join(", ")),
+        }
+    }
+
+    fn check_time(&self, plan: &RestorePlan) -> anyhow::Result<()> {
+        let time_ms = plan.point.cut.time_ms;
+        let Some(at_ms) = self.at.filter(|at_ms| at_ms.saturating_sub(time_ms) > MAX_CUT_DISTANCE_MS) else {
+            return Ok(());
+        };
+        let (at, time) = (format_time(at_ms), format_time(time_ms));
+        bail!("the backup does not cover {at}. Its last state before that is from {time}; pass --at {time} to use it")
+    }
+
+    fn print_result(&self, verb: &str, plan: &RestorePlan, problems: &[String]) -> anyhow::Result<()> {
+        let (source, at) = (format!("{:016x}", plan.point.source.0), format_time(plan.point.cut.time_ms));
+        let (session_count, size_bytes) = (plan.count_sessions(), plan.get_size_bytes());
+        let summary =
+            format!("{verb} {session_count} sessions ({} hot) of cluster {source} as of {at}", ByteSize(size_bytes));
+        let result = json!({
+            "source": source, "at": at, "session_count": session_count, "hot_bytes": size_bytes, "problems": problems,
+        });
+        Output { is_json: self.json }.print_message(&result, [&[summary], problems].concat().join("\n"))
+    }
+}
+
+impl VerifyCommand {
+    pub async fn verify_backup(self) -> anyhow::Result<()> {
+        let (bucket, source) = self.source.open_backup(None).await?;
+        let limit = Cut { number: u64::MAX, time_ms: self.source.at.unwrap_or(u64::MAX) };
+        let plan = RestorePlan::create(&bucket, source, limit).await?;
+        self.source.check_time(&plan)?;
+        let options = VerifyOptions { skip_pages: self.skip_pages, include_history: self.all_history };
+        let progress = start_progress("verifying", Some(plan.get_size_bytes()));
+        let problems = plan.verify(options, &|size_bytes| progress.inc(size_bytes)).await?.problems;
+        drop(progress);
+        self.source.print_result(if problems.is_empty() { "verified" } else { "checked" }, &plan, &problems)?;
+        ensure!(problems.is_empty(), "the backup has {} problems", problems.len());
+        Ok(())
+    }
+}
+
+impl RestoreCommand {
+    pub async fn restore_cluster(self) -> anyhow::Result<()> {
+        let transport = Arc::new(TcpTransport::new(&self.tls)?);
+        let store = StoreClient::connect(transport, StoreClientConfig::new(self.stores)).await?;
+        let settings = store.watch_map().borrow().settings;
+        let (bucket, source) = self.source.open_backup(Some(settings.cluster_id)).await?;
+        let plan = RestorePlan::create_for_cluster(&bucket, source, self.source.at, &store, settings).await?;
+        self.source.check_time(&plan)?;
+        let progress = start_progress("restoring", Some(plan.get_size_bytes()));
+        let result = plan.restore_cluster(&store, settings.cluster_id, &|size_bytes| progress.inc(size_bytes)).await;
+        result.context("the restore is incomplete; the same command continues it")?;
+        drop(progress);
+        let problems = plan.describe_omissions();
+        self.source.print_result("restored", &plan, &problems)?;
+        eprintln!("note: workflows stay paused until you run `quirelog backup release-workflows`");
+        ensure!(problems.is_empty(), "{} sessions could not be restored", problems.len());
+        Ok(())
+    }
+}

@@ -1,0 +1,207 @@
+//! This process's part in the backup: it creates cuts and archives shards while it owns their first slots, and keeps the
+//! workflows of a restored cluster paused.
+
+mod past_states;
+mod status;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+pub use past_states::PastPoint;
+use quirelog_backup::{Archiver, Bucket, CutClock, ShardArchive, fetch_status, submit_command};
+use quirelog_format::{SessionId, ShardId, get_generation};
+use quirelog_protocol::shard::{ArchiveCommand, Rejection, RestoreCommand, RestoreStage};
+use quirelog_protocol::{Store, StoreError};
+pub use status::BackupStatus;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Engine;
+use crate::error::{Error, ErrorCode, Result};
+use crate::session::Session;
+
+const MAX_CUT_INTERVAL: Duration = Duration::from_secs(1);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct Backup {
+    bucket: Bucket,
+    cuts: CutClock,
+    images: past_states::ImageCache,
+    /// By `ShardId`: the highest generation whose workflows are known not to be paused. A restore starts a new one.
+    released_generations: Vec<AtomicU64>,
+    /// By `ShardId`: notified when a workflow waits for that knowledge.
+    release_requests: Vec<Notify>,
+}
+
+impl Backup {
+    pub fn new(store: Arc<dyn Store>, bucket: Bucket, shard_count: u16) -> Self {
+        Self {
+            bucket,
+            cuts: CutClock::new(store, shard_count),
+            images: Default::default(),
+            released_generations: (0..shard_count).map(|_| AtomicU64::new(0)).collect(),
+            release_requests: (0..shard_count).map(|_| Notify::new()).collect(),
+        }
+    }
+}
+
+impl From<quirelog_backup::Error> for Error {
+    fn from(error: quirelog_backup::Error) -> Self {
+        use quirelog_backup::Error::*;
+        let code = match error {
+            Store(error) => return error.into(),
+            // An object that expired during the request is not looked for again.
+            BulkUnavailable(_) | Missing(_) => ErrorCode::BulkUnavailable,
+            Corrupt(_) => ErrorCode::CorruptData,
+            Refused(_) => ErrorCode::InvalidRequest,
+        };
+        Self::new(code, error.to_string())
+    }
+}
+
+impl Engine {
+    /// Call it between a durable commit of `cause` and a commit of `effect` that depends on it, so that no restore has the
+    /// second without the first.
+    pub async fn order_commits(&self, cause: &SessionId, effect: &SessionId) -> Result<()> {
+        Ok(self.backup.cuts.order_shards(self.find_shard(cause), self.find_shard(effect)).await?)
+    }
+
+    /// False in a restored cluster until its workflows are released. The poll for due sessions then wakes them.
+    pub fn may_run_workflows(&self, session: &Session) -> bool {
+        let generation = get_generation(session.pages().epoch().0);
+        if generation == 0 {
+            return true;
+        }
+        let index = usize::from(self.find_shard(session.id()).0);
+        let is_released = generation <= self.backup.released_generations[index].load(Ordering::Relaxed);
+        if !is_released {
+            self.backup.release_requests[index].notify_one();
+        }
+        is_released
+    }
+
+    /// A retention of 0 turns the backup off and deletes it.
+    pub async fn configure_backup(&self, retention_ms: u64) -> Result<()> {
+        self.submit_to_all_shards(ArchiveCommand::Configure { retention_ms, time_ms: self.clock.now_ms() }).await
+    }
+
+    pub async fn release_workflows(&self) -> Result<()> {
+        self.submit_to_all_shards(ArchiveCommand::Restore(RestoreCommand::ReleaseWorkflows)).await
+    }
+
+    /// Starts to erase the deleted incarnations of `session` from the backup.
+    pub async fn request_purge(&self, session: &SessionId) -> Result<()> {
+        match submit_command(&*self.store, self.find_shard(session), ArchiveCommand::RequestPurge(session.clone()))
+            .await
+        {
+            Err(quirelog_backup::Error::Store(StoreError::Rejected(Rejection::NotFound))) => {
+                Err(Error::not_found(format!("session {:?} was never deleted; delete it first", session.as_str())))
+            }
+            Err(quirelog_backup::Error::Store(StoreError::Rejected(Rejection::Invalid(detail)))) => {
+                Err(Error::new(ErrorCode::Overloaded, detail))
+            }
+            result => Ok(result?),
+        }
+    }
+
+    pub async fn fetch_backup_status(&self) -> BackupStatus {
+        BackupStatus::summarize(&self.backup.cuts.fetch_statuses().await, self.clock.now_ms())
+    }
+
+    pub(super) fn spawn_backup_tasks(self: &Arc<Self>, runtime: &Handle) {
+        self.spawn_task(runtime, create_cuts);
+        for shard in self.list_shards() {
+            self.spawn_task(runtime, |engine| archive_shard(engine, shard));
+            self.spawn_task(runtime, |engine| clean_up_archive(engine, shard));
+            self.spawn_task(runtime, |engine| watch_release(engine, shard));
+        }
+    }
+
+    async fn submit_to_all_shards(&self, command: ArchiveCommand) -> Result<()> {
+        try_join_all(self.list_shards().map(|shard| submit_command(&*self.store, shard, command.clone()))).await?;
+        Ok(())
+    }
+
+    fn get_shard_archive(&self, shard: ShardId) -> ShardArchive {
+        ShardArchive::new(self.backup.bucket.clone(), self.membership.get_routes().map.settings.cluster_id, shard)
+    }
+
+    fn create_archiver(&self, shard: ShardId) -> Archiver {
+        Archiver::new(self.store.clone(), self.get_shard_archive(shard), self.config.backup_interval)
+    }
+
+    /// The first slots of the shards have different owners, as a rule. Two owners during a handover are harmless.
+    fn owns_first_slot(&self, shard: ShardId) -> bool {
+        self.membership.get_routes().map.slots[usize::from(shard.0)].server == Some(self.membership.server)
+    }
+
+    /// Returns at once after a takeover, so that the steps at risk stay few.
+    async fn wait_for_first_slot(&self, shard: ShardId) {
+        let server = Some(self.membership.server);
+        self.membership.wait_for_routes(|routes| routes.map.slots[usize::from(shard.0)].server == server).await;
+    }
+}
+
+async fn create_cuts(engine: Arc<Engine>) {
+    loop {
+        let next_cut_at = Instant::now() + engine.config.backup_interval.min(MAX_CUT_INTERVAL);
+        engine.backup.images.drop_unused_images();
+        if engine.owns_first_slot(ShardId(0)) {
+            let statuses = engine.backup.cuts.fetch_statuses().await;
+            let now_ms = engine.clock.now_ms();
+            status::publish_metrics(Some(&BackupStatus::summarize(&statuses, now_ms)));
+            engine.backup.cuts.create_cut(&statuses, now_ms).await;
+        } else {
+            status::publish_metrics(None);
+        }
+        sleep_until(next_cut_at).await;
+    }
+}
+
+async fn archive_shard(engine: Arc<Engine>, shard: ShardId) {
+    let (archiver, interval) = (engine.create_archiver(shard), engine.config.backup_interval);
+    // The random start keeps the shards from being read at the same time.
+    sleep(interval.mul_f64(quirelog_random::draw_value())).await;
+    loop {
+        engine.wait_for_first_slot(shard).await;
+        let started_at = Instant::now();
+        let delay = archiver.archive_events().await.unwrap_or_else(|error| {
+            tracing::warn!(%shard, %error, "cannot archive the shard");
+            interval
+        });
+        sleep_until(started_at + delay).await;
+    }
+}
+
+async fn clean_up_archive(engine: Arc<Engine>, shard: ShardId) {
+    let (archiver, mut deleted_position) = (engine.create_archiver(shard), 0);
+    let mut next_sweep_at = Instant::now();
+    loop {
+        sleep(engine.config.backup_interval).await;
+        engine.wait_for_first_slot(shard).await;
+        // A paused archiver may have written an expired segment since.
+        if Instant::now() >= next_sweep_at {
+            (deleted_position, next_sweep_at) = (0, Instant::now() + engine.config.sweep_interval);
+        }
+        match archiver.clean_up(engine.clock.read_time().earliest_ms(), deleted_position).await {
+            Ok(position) => deleted_position = position,
+            Err(error) => tracing::warn!(%shard, %error, "cannot clean up the shard's backup"),
+        }
+    }
+}
+
+async fn watch_release(engine: Arc<Engine>, shard: ShardId) {
+    let index = usize::from(shard.0);
+    loop {
+        engine.backup.release_requests[index].notified().await;
+        match fetch_status(&*engine.store, shard).await {
+            Ok(status) if status.restore_stage == RestoreStage::Running => {
+                engine.backup.released_generations[index].fetch_max(status.generation, Ordering::Relaxed);
+            }
+            _ => sleep(RELEASE_POLL_INTERVAL).await,
+        }
+    }
+}

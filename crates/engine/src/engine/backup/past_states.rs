@@ -1,0 +1,254 @@
+//! Snapshots of past states. A hold in the shard keeps one from expiring, and any process loads it from the bucket.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quirelog_backup::{Lookup, PastState, ShardArchive, fetch_status};
+use quirelog_format::{Epoch, Lsn, PinId, SessionId, SessionUid, ShardId, WorkflowSummary};
+use quirelog_pages::View;
+use quirelog_protocol::StoreError;
+use quirelog_protocol::shard::{
+    ArchiveCommand, ArchiveHold, ArchiveQuery, ArchiveStatus, Command, Query, Rejection, Reply, SessionImage,
+};
+use rusqlite::OptionalExtension;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+use crate::clock::format_time;
+use crate::engine::Engine;
+use crate::error::{Error, ErrorCode, Result};
+use crate::session::{Executor, Step};
+
+/// Each search holds indexes and an image in memory, outside the pools of admission.
+const MAX_SEARCH_COUNT: usize = 4;
+const MAX_CACHED_BYTES: usize = 128 << 20;
+const MAX_CACHE_IDLE_TIME: Duration = Duration::from_secs(60);
+/// How long a request for a recent state waits for the archiver, in intervals.
+const MAX_WAIT_INTERVAL_COUNT: u32 = 4;
+const MIN_WAIT_TIME: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The client's clock may be this far ahead.
+const MAX_FUTURE_MS: u64 = 2_000;
+
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub enum PastPoint {
+    Lsn(Lsn),
+    /// Unix time in milliseconds.
+    Time(u64),
+}
+
+/// The images of recently read snapshots, least recently used first.
+pub struct ImageCache {
+    entries: Mutex<Vec<(PinId, SessionImage, Instant)>>,
+    search_permits: Semaphore,
+}
+
+impl Default for ImageCache {
+    fn default() -> Self {
+        Self { entries: Mutex::default(), search_permits: Semaphore::new(MAX_SEARCH_COUNT) }
+    }
+}
+
+impl ImageCache {
+    fn find_image(&self, pin: PinId) -> Option<SessionImage> {
+        let mut entries = self.entries.lock();
+        let index = entries.iter().position(|(other, ..)| *other == pin)?;
+        let (_, image, _) = entries.remove(index);
+        entries.push((pin, image.clone(), Instant::now()));
+        Some(image)
+    }
+
+    fn insert_image(&self, pin: PinId, image: SessionImage) {
+        let get_size_bytes = |(_, image, _): &(_, SessionImage, _)| {
+            let blob_sizes = image.blobs.iter().map(|(_, blob)| blob.len());
+            blob_sizes.chain(image.tail.iter().map(|record| record.deltas.len())).sum::<usize>()
+        };
+        let mut entries = self.entries.lock();
+        entries.push((pin, image, Instant::now()));
+        while entries.iter().map(get_size_bytes).sum::<usize>() > MAX_CACHED_BYTES {
+            entries.remove(0);
+        }
+    }
+
+    pub fn drop_unused_images(&self) {
+        self.entries.lock().retain(|(.., used_at)| used_at.elapsed() < MAX_CACHE_IDLE_TIME);
+    }
+}
+
+/// One request's search of a shard's archive.
+struct Search<'a> {
+    engine: &'a Engine,
+    session: &'a SessionId,
+    shard: ShardId,
+    archive: ShardArchive,
+    ttl_ms: u64,
+}
+
+impl Engine {
+    /// Holds the state that `session` had at `point`, also if it has been deleted since.
+    pub async fn create_past_snapshot(
+        &self,
+        session: &SessionId,
+        point: PastPoint,
+        ttl_ms: u64,
+    ) -> Result<(PinId, View)> {
+        let _permit = self.backup.images.search_permits.acquire().await;
+        let shard = self.find_shard(session);
+        let search = Search { engine: self, session, shard, archive: self.get_shard_archive(shard), ttl_ms };
+        if fetch_status(&*self.store, shard).await?.retention_ms == 0 {
+            let advice = "turn it on with `quirelog backup retention`";
+            return Err(Error::invalid_request(format!("no history is retained, because the backup is off; {advice}")));
+        }
+        match point {
+            PastPoint::Lsn(lsn) => search.hold_lsn(lsn).await,
+            PastPoint::Time(time_ms) => search.hold_time(time_ms).await,
+        }
+    }
+
+    /// Renews the hold `pin` and returns its state. `SnapshotExpired` if it is gone or belongs to another session.
+    pub async fn open_past_snapshot(&self, session: &SessionId, pin: PinId) -> Result<View> {
+        let ArchiveHold { uid, lsn, .. } = self.fetch_hold(session, pin).await?;
+        let lease = self.pages.lease_hold(pin).await?;
+        let image = match self.backup.images.find_image(pin) {
+            Some(image) => image,
+            None => {
+                let _permit = self.backup.images.search_permits.acquire().await;
+                let archive = self.get_shard_archive(pin.shard());
+                let Lookup::Found(state) = archive.find_lsn(session, lsn, Some(uid)).await? else {
+                    return Err(Error::new(ErrorCode::BulkUnavailable, format!("the bucket does not list LSN {lsn}")));
+                };
+                let image = archive.load_state(&state).await?;
+                self.backup.images.insert_image(pin, image.clone());
+                image
+            }
+        };
+        Ok(self.pages.open_archived_image(image, lease)?)
+    }
+
+    pub async fn fetch_hold(&self, session: &SessionId, pin: PinId) -> Result<ArchiveHold> {
+        match self.store.query(pin.shard(), Query::Archive(ArchiveQuery::GetHold(pin))).await? {
+            Reply::ArchiveHold(hold) if hold.session == *session => Ok(hold),
+            Reply::ArchiveHold(_) => Err(quirelog_pages::Error::PinExpired.into()),
+            _ => Err(Error::from_unexpected_reply("GetHold")),
+        }
+    }
+}
+
+impl Search<'_> {
+    /// An id can have had several incarnations at `lsn`. The newest one counts.
+    async fn hold_lsn(&self, lsn: Lsn) -> Result<(PinId, View)> {
+        let current_uid = match self.engine.store.query(self.shard, Query::GetSession(self.session.clone())).await {
+            Ok(Reply::Status(status)) => Some(status.uid).filter(|_| lsn <= status.state.lsn),
+            Ok(_) | Err(StoreError::Rejected(Rejection::NotFound)) => None,
+            Err(error) => return Err(error.into()),
+        };
+        let end_position = fetch_status(&*self.engine.store, self.shard).await?.end_position;
+        if current_uid.is_some()
+            && let Lookup::Found(state) = self.archive.find_lsn(self.session, lsn, current_uid).await?
+        {
+            return self.hold_state(&state).await;
+        }
+        self.wait_for_archiver(|status| status.start_position >= end_position).await?;
+        match self.archive.find_lsn(self.session, lsn, current_uid).await? {
+            Lookup::Found(state) => self.hold_state(&state).await,
+            Lookup::Absent(lsns) => {
+                let range =
+                    lsns.map(|lsns| format!("It has LSNs from {} to {} of the session. ", lsns.start(), lsns.end()));
+                Err(self.describe_absence(&format!("LSN {lsn}"), &range.unwrap_or_default()).await)
+            }
+        }
+    }
+
+    /// The state at a time is the one before the first journal entry that was committed later.
+    async fn hold_time(&self, time_ms: u64) -> Result<(PinId, View)> {
+        if time_ms <= self.engine.clock.now_ms() + MAX_FUTURE_MS {
+            self.wait_for_archiver(|status| status.ranges_ms.last().is_some_and(|range| range.1 > time_ms)).await?;
+            for state in self.archive.find_time(self.session, time_ms + 1).await? {
+                let (pin, view) = self.hold_state(&state).await?;
+                let executor = Executor::new(&self.engine.runner, self.session.into(), Epoch::default());
+                let find_lsn = |step: &mut Step<'_>| find_first_lsn_after(step, time_ms);
+                let later_lsn = executor.read(&view, WorkflowSummary::default(), find_lsn, None).await.flatten();
+                let Some(later_lsn) = later_lsn.transpose() else { return Ok((pin, view)) };
+                let earlier_state = async { self.hold_lsn_before(state.get_uid(), later_lsn?).await }.await;
+                self.engine.pages.release_pin(pin).await?;
+                if let Some(snapshot) = earlier_state? {
+                    return Ok(snapshot);
+                }
+            }
+        }
+        Err(self.describe_absence(&format_time(time_ms), "").await)
+    }
+
+    async fn hold_lsn_before(&self, uid: SessionUid, lsn: Lsn) -> Result<Option<(PinId, View)>> {
+        match self.archive.find_lsn(self.session, Lsn(lsn.0.saturating_sub(1)), Some(uid)).await? {
+            Lookup::Found(state) => self.hold_state(&state).await.map(Some),
+            Lookup::Absent(_) => Ok(None),
+        }
+    }
+
+    async fn hold_state(&self, state: &PastState) -> Result<(PinId, View)> {
+        let (engine, session, lsn) = (self.engine, self.session.clone(), state.get_lsn());
+        let hold =
+            ArchiveHold { session, uid: state.get_uid(), lsn, base_position: state.base_position, ttl_ms: self.ttl_ms };
+        let pin = match engine.store.submit(self.shard, Command::Archive(ArchiveCommand::Hold(hold))).await {
+            Ok(Reply::ArchiveHeld(pin)) => pin,
+            Ok(_) => return Err(Error::from_unexpected_reply("Hold")),
+            Err(StoreError::Rejected(Rejection::PinExpired)) => {
+                return Err(self.describe_absence(&format!("LSN {lsn}"), "").await);
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let open = async {
+            let lease = engine.pages.lease_hold(pin).await?;
+            let image = self.archive.load_state(state).await?;
+            engine.backup.images.insert_image(pin, image.clone());
+            Ok((pin, engine.pages.open_archived_image(image, lease)?))
+        };
+        let result = open.await;
+        if result.is_err() {
+            // If this fails too, the hold expires.
+            let _ = engine.pages.release_pin(pin).await;
+        }
+        result
+    }
+
+    async fn wait_for_archiver(&self, is_archived: impl Fn(&ArchiveStatus) -> bool) -> Result<()> {
+        let timeout = (self.engine.config.backup_interval * MAX_WAIT_INTERVAL_COUNT).max(MIN_WAIT_TIME);
+        let started_at = Instant::now();
+        while !is_archived(&fetch_status(&*self.engine.store, self.shard).await?) {
+            if started_at.elapsed() >= timeout {
+                return Err(Error::new(
+                    ErrorCode::BulkUnavailable,
+                    format!("the backup has not caught up within {timeout:?}"),
+                ));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn describe_absence(&self, point: &str, lsn_range: &str) -> Error {
+        let ranges = match fetch_status(&*self.engine.store, self.shard).await {
+            Ok(status) => status.ranges_ms,
+            Err(error) => return error.into(),
+        };
+        let ranges: Vec<_> =
+            ranges.iter().map(|&(first, last)| format!("{} to {}", format_time(first), format_time(last))).collect();
+        let ranges = if ranges.is_empty() { "no time yet".to_owned() } else { ranges.join(", and ") };
+        let session = self.session.as_str();
+        Error::not_found(format!(
+            "the backup has no state of session {session:?} at {point}. {lsn_range}The retained history covers {ranges}"
+        ))
+    }
+}
+
+/// Reads backwards, since the entry is among the last.
+fn find_first_lsn_after(step: &Step<'_>, time_ms: u64) -> Result<Option<Lsn>> {
+    if !step.engine().table_exists(None, "_quirelog_journal")? {
+        return Ok(None);
+    }
+    let sql = "SELECT lsn FROM _quirelog_journal WHERE lsn > coalesce(\
+        (SELECT lsn FROM _quirelog_journal WHERE committed_at_ms <= ?1 ORDER BY lsn DESC LIMIT 1), 0) ORDER BY lsn LIMIT 1";
+    let lsn = step.engine().query_row(sql, [time_ms as i64], |row| row.get::<_, i64>(0)).optional()?;
+    Ok(lsn.map(|lsn| Lsn(lsn as u64)))
+}

@@ -1,0 +1,108 @@
+//! The state of the whole cluster's backup, from those of its shards.
+
+use quirelog_protocol::shard::{ArchiveStatus, RestoreStage};
+use serde::Serialize;
+
+use crate::clock::format_time;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, schemars::JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum BackupState {
+    /// In at least one shard.
+    Off,
+    /// A shard is writing its first base, or a new one after a gap. Until it has finished, `age_ms` grows.
+    WritingBase,
+    On,
+    Restoring,
+    /// A shard did not answer, so the other fields cover only the rest.
+    Unknown,
+}
+
+/// Times to which the cluster cannot be restored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, schemars::JsonSchema)]
+pub struct Gap {
+    pub from: String,
+    pub to: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, schemars::JsonSchema)]
+pub struct BackupStatus {
+    pub state: BackupState,
+    pub retention_ms: u64,
+    /// How much a restore would lose now. Without a complete backup, the time since it was turned on.
+    pub age_ms: Option<u64>,
+    /// The first and last time to which the cluster can be restored.
+    pub earliest_at: Option<String>,
+    pub latest_at: Option<String>,
+    pub gaps: Vec<Gap>,
+    /// The changes that the store nodes hold and the bucket does not.
+    pub queued_bytes: u64,
+    /// The bulk objects that only the backup keeps.
+    pub retained_bulk_bytes: u64,
+    pub pending_purge_count: usize,
+    pub are_workflows_paused: bool,
+}
+
+impl BackupStatus {
+    /// `statuses` has `None` for a shard that did not answer.
+    pub(super) fn summarize(statuses: &[Option<ArchiveStatus>], now_ms: u64) -> Self {
+        let shards = || statuses.iter().flatten();
+        let state = if shards().any(|shard| matches!(shard.restore_stage, RestoreStage::Restoring(_))) {
+            BackupState::Restoring
+        } else if shards().any(|shard| shard.retention_ms == 0) {
+            BackupState::Off
+        } else if statuses.contains(&None) {
+            BackupState::Unknown
+        } else if shards().any(|shard| shard.lacks_base) {
+            BackupState::WritingBase
+        } else {
+            BackupState::On
+        };
+        let ranges = shards().map(|shard| shard.ranges_ms.clone()).reduce(intersect_ranges).unwrap_or_default();
+        let enabled_at_ms = shards().map(|shard| shard.enabled_at_ms).max().filter(|time_ms| *time_ms > 0);
+        let covered_ms = ranges.last().map(|range| range.1).or(enabled_at_ms).filter(|_| state != BackupState::Off);
+        let describe_gap = |pair: &[(u64, u64)]| Gap { from: format_time(pair[0].1), to: format_time(pair[1].0) };
+        Self {
+            state,
+            retention_ms: shards().map(|shard| shard.retention_ms).min().unwrap_or_default(),
+            age_ms: covered_ms.map(|time_ms| now_ms.saturating_sub(time_ms)),
+            earliest_at: ranges.first().map(|range| format_time(range.0)),
+            latest_at: ranges.last().map(|range| format_time(range.1)),
+            gaps: ranges.windows(2).map(describe_gap).collect(),
+            queued_bytes: shards().map(|shard| shard.end_position - shard.start_position).sum(),
+            retained_bulk_bytes: shards().map(|shard| shard.retained_bytes).sum(),
+            pending_purge_count: shards().map(|shard| shard.purges.len()).sum(),
+            are_workflows_paused: shards().any(|shard| shard.restore_stage != RestoreStage::Running),
+        }
+    }
+}
+
+/// One process reports for the cluster. The others pass `None` and report 0, so the maximum is the cluster's value.
+pub fn publish_metrics(status: Option<&BackupStatus>) {
+    let get_value = |get_field: fn(&BackupStatus) -> u64| status.map_or(0, get_field) as f64;
+    metrics::gauge!("quirelog_backup_off").set(get_value(|status| (status.state == BackupState::Off).into()));
+    metrics::gauge!("quirelog_backup_age_seconds").set(get_value(|status| status.age_ms.unwrap_or(0)) / 1000.0);
+    metrics::gauge!("quirelog_backup_gaps").set(get_value(|status| status.gaps.len() as u64));
+    metrics::gauge!("quirelog_backup_queued_bytes").set(get_value(|status| status.queued_bytes));
+}
+
+/// Both lists and the result are in ascending order.
+fn intersect_ranges(left: Vec<(u64, u64)>, right: Vec<(u64, u64)>) -> Vec<(u64, u64)> {
+    let overlaps = left.iter().flat_map(|one| right.iter().map(|other| (one.0.max(other.0), one.1.min(other.1))));
+    overlaps.filter(|(first, last)| first <= last).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gap_of_one_shard_is_a_gap_of_the_cluster_and_the_slowest_shard_sets_the_age() {
+        let create_status = |ranges_ms| Some(ArchiveStatus { retention_ms: 1, ranges_ms, ..ArchiveStatus::default() });
+        let statuses = [create_status(vec![(1_000, 9_000)]), create_status(vec![(2_000, 3_000), (5_000, 9_500)])];
+        let status = BackupStatus::summarize(&statuses, 10_000);
+        assert_eq!((status.state, status.age_ms), (BackupState::On, Some(1_000)));
+        assert_eq!(status.earliest_at, Some(format_time(2_000)));
+        assert_eq!(status.gaps, [Gap { from: format_time(3_000), to: format_time(5_000) }]);
+    }
+}

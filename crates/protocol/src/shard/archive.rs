@@ -1,0 +1,198 @@
+//! A shard's part in the backup: the events that it queues for the archiver, the cuts that order shards, and a restore.
+//!
+//! A **position** is a byte offset in the shard's endless stream of events. See docs/backup.md.
+
+use bytes::Bytes;
+use quirelog_format::{CommitRecord, Lsn, Manifest, PackId, PinId, SessionId, SessionUid, WorkflowSummary};
+use serde::{Deserialize, Serialize};
+
+use super::ShardSequence;
+
+/// A point in the history of all shards. Only `number` orders cuts; `time_ms` lets a user choose one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cut {
+    pub number: u64,
+    pub time_ms: u64,
+}
+
+/// Where one shard's log holds the cuts after `previous_number`, up to `cut`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutMark {
+    pub cut: Cut,
+    pub previous_number: u64,
+    /// The position of the newest complete base, from which the events rebuild the shard at this mark.
+    pub base_position: Option<u64>,
+    pub last_sequence: ShardSequence,
+}
+
+/// The sessions and tombstones of a shard when a base starts. The base is complete once each of the sessions has had an
+/// `Image` or a `Delete`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    pub time_ms: u64,
+    pub shard_count: u16,
+    pub sessions: Vec<(SessionId, SessionUid, Lsn)>,
+    pub tombstones: Vec<(SessionId, ShardSequence)>,
+}
+
+/// Also a stored format: only append variants.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ArchiveEvent {
+    Record(CommitRecord),
+    /// Precedes the record at LSN 1.
+    Create {
+        session: SessionId,
+        uid: SessionUid,
+    },
+    /// `pin` keeps the session's state at this point until the event is acknowledged.
+    Image {
+        session: SessionId,
+        uid: SessionUid,
+        pin: PinId,
+    },
+    Delete {
+        session: SessionId,
+        uid: SessionUid,
+        tombstone: Option<ShardSequence>,
+    },
+    Base(Catalog),
+    Cut(CutMark),
+}
+
+/// Part of the stored format of a log entry: only append variants. All reply `Done`, except `Hold`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ArchiveCommand {
+    /// A retention of 0 turns the backup off and lets all of it expire.
+    Configure {
+        retention_ms: u64,
+        time_ms: u64,
+    },
+    /// From now on the shard reports that its commits may lie after this cut.
+    AnnounceCut(Cut),
+    /// Places the cut after every acknowledged commit. Send it only after `AnnounceCut` was answered.
+    MarkCut(Cut),
+    /// The bucket holds the events from `start_position` to `end_position`, with these marks.
+    Acknowledge {
+        start_position: u64,
+        end_position: u64,
+        marks: Vec<CutMark>,
+    },
+    /// The events at `start_position` cannot be read, so the shard records a gap.
+    Abandon {
+        start_position: u64,
+    },
+    /// Gives up the history that ended more than the retention before `now_ms`.
+    Expire {
+        now_ms: u64,
+    },
+    /// Keeps an archived state from expiring, like a pin. Replies `ArchiveHeld`.
+    Hold(ArchiveHold),
+    /// Asks the archiver to erase the deleted incarnations of the session, and ends their snapshots.
+    RequestPurge(SessionId),
+    /// The segments no longer hold `uids`, so their bulk objects may be deleted.
+    FinishPurge {
+        purge: Purge,
+        uids: Vec<SessionUid>,
+    },
+    Restore(RestoreCommand),
+}
+
+/// Fills an empty shard from a backup. Applying any of them twice is safe, so an interrupted restore can be repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreCommand {
+    /// No session opens until `Finish`. The shard's ids move to `generation`, above all of those of the source.
+    Begin {
+        point: RestorePoint,
+        generation: u64,
+    },
+    AddTombstones(Vec<(SessionId, ShardSequence)>),
+    /// The session keeps its uid and its pack ids.
+    AddSession {
+        session: SessionId,
+        uid: SessionUid,
+        manifest: Manifest,
+        summary: WorkflowSummary,
+    },
+    AddBlob {
+        pack: PackId,
+        blob: Bytes,
+    },
+    AddRecords(Vec<CommitRecord>),
+    /// Sessions open, but their workflows stay paused.
+    Finish,
+    ReleaseWorkflows,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestorePoint {
+    pub source: quirelog_format::ClusterId,
+    pub cut: Cut,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreStage {
+    /// The shard was not restored, or its workflows have been released since.
+    #[default]
+    Running,
+    Restoring(RestorePoint),
+    Paused(RestorePoint),
+}
+
+/// A past state that a snapshot or a clone reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveHold {
+    pub session: SessionId,
+    pub uid: SessionUid,
+    pub lsn: Lsn,
+    /// The base from which the state is read.
+    pub base_position: u64,
+    pub ttl_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purge {
+    pub session: SessionId,
+    /// The session's last delete. Incarnations with a lower uid are erased.
+    pub tombstone: ShardSequence,
+    /// No later event holds data of those incarnations.
+    pub position: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ArchiveQuery {
+    /// Replies `Cuts`.
+    GetCuts,
+    /// Replies `ArchiveStatus`.
+    GetStatus,
+    /// Replies `Blob` with some whole events from `position`, which is empty at the end. It is `NotFound` if the leader
+    /// does not have them.
+    ReadEvents { position: u64 },
+    /// Replies `ArchiveHold`.
+    GetHold(PinId),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    pub retention_ms: u64,
+    pub announced: Cut,
+    /// When the backup was turned on.
+    pub enabled_at_ms: u64,
+    /// The queue holds the events from `start_position` to `end_position`.
+    pub start_position: u64,
+    pub end_position: u64,
+    /// No retained state needs an event before this.
+    pub expired_position: u64,
+    /// Whether `Expire` would have an effect at or after this time.
+    pub next_expiry_ms: Option<u64>,
+    /// Whether the shard waits for a base after a gap, or for its first.
+    pub lacks_base: bool,
+    /// The times of the first and last cut of each uninterrupted part of the archive, oldest first.
+    pub ranges_ms: Vec<(u64, u64)>,
+    /// The bulk objects that only the backup keeps.
+    pub retained_bytes: u64,
+    pub promotion_backlog_bytes: u64,
+    pub purges: Vec<Purge>,
+    pub restore_stage: RestoreStage,
+    pub generation: u64,
+    pub is_empty: bool,
+}

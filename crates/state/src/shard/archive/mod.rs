@@ -1,0 +1,194 @@
+//! The shard's part in the backup. See journal/backup.md.
+//!
+//! Every change that a restore must repeat becomes an event in a queue, which a serving process copies to the bucket.
+//! The queue takes only room that nothing else uses: when that runs out, the shard drops it, and so records a gap.
+
+mod queue;
+mod recording;
+mod restore;
+mod retention;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use quirelog_format::{PackId, PinId, SessionId, SessionUid, get_generation};
+use quirelog_protocol::shard::{
+    ArchiveCommand, ArchiveHold, ArchiveQuery, ArchiveStatus, Cut, Purge, Rejection, Reply, RestoreStage,
+};
+use serde::{Deserialize, Serialize};
+
+use self::queue::EventQueue;
+use super::{ShardMachine, keys};
+use crate::storage::{StateStorage, StateWrite, StorageError, decode_value, encode_value, report_corruption};
+
+/// The `ttl_ms` of a pin that belongs to an `Image` event. No client can renew, list or release it.
+pub const IMAGE_PIN_TTL_MS: u64 = u64::MAX - 1;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Archive {
+    pub state: ArchiveState,
+    /// Dead bulk packs that an archived state may name.
+    pub retained_packs: BTreeMap<PackId, RetainedPack>,
+    retained_bytes: u64,
+    pub queue: EventQueue,
+    pub changed_packs: BTreeSet<PackId>,
+}
+
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveState {
+    retention_ms: u64,
+    enabled_at_ms: u64,
+    announced: Cut,
+    marked: Cut,
+    mark_count: u64,
+    start_position: u64,
+    end_position: u64,
+    /// `None` while the backup is off, and from an overflow to the next cut.
+    recording: Option<Recording>,
+    /// What the bucket can restore, oldest first.
+    spans: VecDeque<Span>,
+    expired_position: u64,
+    /// With the sequence number of the last renewal.
+    holds: BTreeMap<PinId, (ArchiveHold, u64)>,
+    purges: BTreeMap<SessionId, Purge>,
+    restore_stage: RestoreStage,
+}
+
+/// An uninterrupted stream of events.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Recording {
+    /// The newest base, which may be incomplete.
+    base: Base,
+    complete_base_position: Option<u64>,
+    /// The pins of the queued `Image` events, oldest first.
+    pins: VecDeque<ImagePin>,
+    /// The bytes of each session's records that a restore would add to the tail that the session has here.
+    checkpointed_bytes: BTreeMap<SessionUid, u64>,
+}
+
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Base {
+    position: u64,
+    time_ms: u64,
+    segment_count: u64,
+    /// The sessions that have no image in this base yet.
+    pending_uids: BTreeSet<SessionUid>,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct ImagePin {
+    pin: PinId,
+    position: u64,
+    mark_count: u64,
+}
+
+/// Consecutive archived cuts that are restored from one base.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Span {
+    base_position: u64,
+    first_ms: u64,
+    last: Cut,
+    follows_gap: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetainedPack {
+    uid: SessionUid,
+    size_bytes: u64,
+    /// No later event names the pack.
+    position: u64,
+}
+
+impl Archive {
+    pub fn flush(&mut self) -> impl Iterator<Item = StateWrite> + use<> {
+        let mut writes = Vec::new();
+        if self.state != ArchiveState::default() {
+            writes.push(encode_value(keys::ARCHIVE.to_vec(), &(&self.state, self.retained_packs.len())));
+        }
+        for pack in std::mem::take(&mut self.changed_packs) {
+            let key = keys::get_retained_pack_key(pack);
+            writes.push(match self.retained_packs.get(&pack) {
+                Some(retained) => encode_value(key, &(pack, retained)),
+                None => (key, None),
+            });
+        }
+        writes.into_iter().chain(self.queue.flush())
+    }
+
+    /// A directory of version 4 has no such state, so its backup is off.
+    pub fn load(storage: &dyn StateStorage) -> Result<Self, StorageError> {
+        let value = storage.get(keys::ARCHIVE)?.map(|value| decode_value(keys::ARCHIVE, value));
+        let (state, pack_count): (_, usize) = value.transpose()?.unwrap_or_default();
+        let mut archive = Self { state, queue: EventQueue::load(storage)?, ..Self::default() };
+        storage.scan_prefix(keys::RETAINED_PACK_PREFIX, &mut |key, value| {
+            archive.retained_packs.extend([decode_value::<(PackId, RetainedPack)>(key, value)?]);
+            Ok(())
+        })?;
+        if archive.retained_packs.len() != pack_count {
+            return Err(report_corruption(keys::ARCHIVE, "disagrees with the stored retained packs"));
+        }
+        archive.retained_bytes = archive.retained_packs.values().map(|pack| pack.size_bytes).sum();
+        Ok(archive)
+    }
+}
+
+impl ShardMachine {
+    pub(super) fn apply_archive_command(&mut self, command: ArchiveCommand) -> Result<Reply, Rejection> {
+        match command {
+            ArchiveCommand::Configure { retention_ms, time_ms } => self.configure_archive(retention_ms, time_ms),
+            ArchiveCommand::AnnounceCut(cut) => self.archive.state.announced = self.archive.state.announced.max(cut),
+            ArchiveCommand::MarkCut(cut) => self.mark_cut(cut)?,
+            ArchiveCommand::Acknowledge { start_position, end_position, marks } => {
+                self.acknowledge_events(start_position..end_position, &marks)?;
+            }
+            ArchiveCommand::Abandon { start_position } => {
+                if start_position == self.archive.state.start_position {
+                    self.stop_recording();
+                }
+            }
+            ArchiveCommand::Expire { now_ms } => self.expire_archive(now_ms),
+            ArchiveCommand::Hold(hold) => return self.create_hold(hold).map(Reply::ArchiveHeld),
+            ArchiveCommand::RequestPurge(session) => self.request_purge(session)?,
+            ArchiveCommand::FinishPurge { purge, uids } => self.finish_purge(&purge, &uids),
+            ArchiveCommand::Restore(command) => self.apply_restore_command(command)?,
+        }
+        Ok(Reply::Done)
+    }
+
+    pub(super) fn query_archive(&self, query: &ArchiveQuery) -> Result<Reply, Rejection> {
+        let state = &self.archive.state;
+        Ok(match *query {
+            ArchiveQuery::GetCuts => Reply::Cuts { announced: state.announced, marked: state.marked },
+            ArchiveQuery::GetStatus => Reply::ArchiveStatus(Box::new(self.get_archive_status())),
+            ArchiveQuery::ReadEvents { position } if position == state.end_position => Reply::Blob(Default::default()),
+            ArchiveQuery::ReadEvents { position } => {
+                let is_queued = (state.start_position..state.end_position).contains(&position);
+                let events = is_queued.then(|| self.archive.queue.read_events(position));
+                Reply::Blob(events.flatten().ok_or(Rejection::NotFound)?)
+            }
+            ArchiveQuery::GetHold(pin) => {
+                Reply::ArchiveHold(state.holds.get(&pin).ok_or(Rejection::PinExpired)?.0.clone())
+            }
+        })
+    }
+
+    fn get_archive_status(&self) -> ArchiveStatus {
+        let state = &self.archive.state;
+        ArchiveStatus {
+            retention_ms: state.retention_ms,
+            announced: state.announced,
+            enabled_at_ms: state.enabled_at_ms,
+            start_position: state.start_position,
+            end_position: state.end_position,
+            expired_position: state.expired_position,
+            next_expiry_ms: state.get_next_expiry_ms(),
+            lacks_base: state.recording.as_ref().is_none_or(|recording| recording.complete_base_position.is_none()),
+            ranges_ms: state.list_ranges_ms(),
+            retained_bytes: self.archive.retained_bytes,
+            promotion_backlog_bytes: self.get_usage().promotion_backlog_bytes,
+            purges: state.purges.values().cloned().collect(),
+            restore_stage: state.restore_stage,
+            generation: get_generation(self.header.last_sequence),
+            is_empty: self.is_empty(),
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! The encoded events that the archiver has yet to acknowledge.
+//!
+//! Memory holds all of them, and a flush stores the new ones. Replicas differ in their chunks, and one may lack a chunk
+//! that was damaged, so no decision depends on this.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use crate::shard::keys;
+use crate::storage::{StateStorage, StateWrite, StorageError, decode_payload, encode_parts};
+
+const CHUNK_BYTES: usize = 256 << 10;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct EventQueue {
+    /// By position. Each holds whole events.
+    chunks: BTreeMap<u64, Chunk>,
+    open_chunk: Vec<u8>,
+    open_position: u64,
+    deleted_positions: Vec<u64>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct Chunk {
+    events: Bytes,
+    is_stored: bool,
+    needs_write: bool,
+}
+
+impl EventQueue {
+    /// `position` is the end of the previous event, unless the queue is empty. Returns the size of `event`.
+    pub fn push_event(&mut self, position: u64, event: &impl serde::Serialize) -> u64 {
+        if self.open_chunk.is_empty() {
+            self.open_position = position;
+        }
+        let old_size_bytes = self.open_chunk.len();
+        postcard::to_extend(event, &mut self.open_chunk).expect("events always serialize");
+        let size_bytes = self.open_chunk.len() - old_size_bytes;
+        if self.open_chunk.len() >= CHUNK_BYTES {
+            self.close_chunk();
+        }
+        size_bytes as u64
+    }
+
+    fn close_chunk(&mut self) {
+        if !self.open_chunk.is_empty() {
+            let events = Bytes::copy_from_slice(&self.open_chunk);
+            self.open_chunk.clear();
+            self.open_chunk.shrink_to(2 * CHUNK_BYTES);
+            self.chunks.insert(self.open_position, Chunk { events, is_stored: false, needs_write: true });
+        }
+    }
+
+    /// Returns the events from `position` to the end of their chunk.
+    pub fn read_events(&self, position: u64) -> Option<Bytes> {
+        if !self.open_chunk.is_empty() && position >= self.open_position {
+            return self.open_chunk.get((position - self.open_position) as usize..).map(Bytes::copy_from_slice);
+        }
+        let (start, chunk) = self.chunks.range(..=position).next_back()?;
+        let offset = (position - start) as usize;
+        (offset < chunk.events.len()).then(|| chunk.events.slice(offset..))
+    }
+
+    /// Drops the chunks that end at or before `position`.
+    pub fn trim(&mut self, position: u64) {
+        self.close_chunk();
+        let is_dead = |start: &u64, chunk: &mut Chunk| start + chunk.events.len() as u64 <= position;
+        let dead_chunks = self.chunks.extract_if(..position, is_dead);
+        self.deleted_positions.extend(dead_chunks.filter(|(_, chunk)| chunk.is_stored).map(|(start, _)| start));
+    }
+
+    /// Makes the next flush rewrite or delete the damaged chunk at `position`.
+    pub fn discard_chunk(&mut self, position: u64) {
+        match self.chunks.get_mut(&position) {
+            Some(chunk) => chunk.needs_write = true,
+            None if self.deleted_positions.contains(&position) => {}
+            None => self.deleted_positions.push(position),
+        }
+    }
+
+    pub fn flush(&mut self) -> impl Iterator<Item = StateWrite> + use<> {
+        self.close_chunk();
+        let mut new_chunks = Vec::new();
+        for (&position, chunk) in self.chunks.iter_mut().filter(|(_, chunk)| chunk.needs_write) {
+            (chunk.is_stored, chunk.needs_write) = (true, false);
+            new_chunks.push((keys::get_event_key(position), chunk.events.clone()));
+        }
+        let deletions = std::mem::take(&mut self.deleted_positions).into_iter();
+        let deletions = deletions.map(|position| (keys::get_event_key(position), None));
+        deletions.chain(new_chunks.into_iter().map(|(key, events)| encode_parts(key, &[&events])))
+    }
+
+    /// Leaves out a damaged chunk, which costs a gap in the backup only if this replica leads.
+    pub fn load(storage: &dyn StateStorage) -> Result<Self, StorageError> {
+        let mut queue = Self::default();
+        storage.scan_prefix(keys::EVENT_PREFIX, &mut |key, value| {
+            if let Some(keys::Key::Events(position)) = keys::Key::parse(key) {
+                match decode_payload(key, value) {
+                    Ok(events) => {
+                        drop(queue.chunks.insert(position, Chunk { events, is_stored: true, needs_write: false }))
+                    }
+                    Err(StorageError::Corrupt(_)) => queue.deleted_positions.push(position),
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(())
+        })?;
+        Ok(queue)
+    }
+}

@@ -1,0 +1,249 @@
+//! Turns the shard's changes into events, and decides when a session gets an image and when a base starts.
+
+use std::ops::Range;
+
+use quirelog_faults::{Defect, has_defect};
+use quirelog_format::{CommitRecord, Lsn, SessionId, SessionUid, get_generation};
+use quirelog_protocol::shard::{ArchiveEvent, Catalog, Cut, CutMark, Rejection, RestoreStage, ShardSequence};
+
+use super::{Archive, Base, IMAGE_PIN_TTL_MS, ImagePin, Recording};
+use crate::shard::budget::take_percent;
+use crate::shard::{ShardMachine, ensure_valid};
+
+/// Bounds a replica's memory. It covers about half a minute of a shard at the fleet's peak.
+const MAX_QUEUE_BYTES: u64 = 128 << 20;
+const MAX_IMAGE_PINS_PER_SESSION: usize = 256;
+/// Pins keep promotion from freeing bytes, so above this use of the share, which is below that at which steps are
+/// refused, one that has outlived this many cuts ends the recording.
+const PRESSURE_PERCENT: u64 = 70;
+const MAX_PIN_AGE_MARK_COUNT: u64 = 15;
+
+/// A session gets an image once a restore would add this multiple of its hot bytes to its tail, within the two bounds.
+/// The upper one keeps a restored tail within one frame.
+const IMAGE_FACTOR: u64 = 2;
+const MIN_IMAGE_INTERVAL_BYTES: u64 = 256 << 10;
+const MAX_IMAGE_INTERVAL_BYTES: u64 = 12 << 20;
+
+/// A base starts once the events since the last one reach this multiple of the hot bytes, which bounds what a restore
+/// reads. The other two bound the indexes that a lookup reads, and how long a deleted session outlives the retention.
+const BASE_FACTOR: u64 = 2;
+const MIN_BASE_INTERVAL_BYTES: u64 = 64 << 20;
+const MAX_BASE_INTERVAL_SEGMENT_COUNT: u64 = 4096;
+const MIN_BASES_PER_RETENTION: u64 = 4;
+/// The images that one acknowledgement adds to a base: as many bytes as it acknowledges, within these bounds, and the
+/// upper one while the backup has no complete base.
+const MIN_CAPTURE_BYTES: u64 = 2 << 20;
+const MAX_CAPTURE_BYTES: u64 = 16 << 20;
+const MAX_CAPTURE_COUNT: usize = 512;
+
+/// Positions of a later generation lie above all that a lost history can have used.
+const POSITION_GENERATION_SHIFT: u32 = 56;
+
+impl Archive {
+    fn push_event(&mut self, event: &ArchiveEvent) {
+        if self.state.recording.is_some() {
+            self.state.end_position += self.queue.push_event(self.state.end_position, event);
+        }
+    }
+
+    pub fn record_commit(&mut self, session: &SessionId, record: CommitRecord) -> CommitRecord {
+        if record.state.lsn == Lsn(1) {
+            self.push_event(&ArchiveEvent::Create { session: session.clone(), uid: record.uid });
+        }
+        let event = ArchiveEvent::Record(record);
+        self.push_event(&event);
+        let ArchiveEvent::Record(record) = event else { unreachable!("the event is built above") };
+        record
+    }
+
+    pub fn record_delete(&mut self, session: &SessionId, uid: SessionUid, tombstone: Option<ShardSequence>) {
+        self.push_event(&ArchiveEvent::Delete { session: session.clone(), uid, tombstone });
+        self.state.recording.iter_mut().for_each(|recording| recording.forget_session(uid));
+    }
+}
+
+impl Recording {
+    /// Call it after an event that makes the session's earlier events unnecessary.
+    fn forget_session(&mut self, uid: SessionUid) {
+        self.checkpointed_bytes.remove(&uid);
+        self.base.pending_uids.remove(&uid);
+        self.note_completion();
+    }
+
+    fn note_completion(&mut self) {
+        if self.base.pending_uids.is_empty() {
+            self.complete_base_position = Some(self.base.position);
+        }
+    }
+}
+
+impl ShardMachine {
+    pub fn configure_archive(&mut self, retention_ms: u64, time_ms: u64) {
+        let state = &mut self.archive.state;
+        let was_enabled = std::mem::replace(&mut state.retention_ms, retention_ms) > 0;
+        if retention_ms == 0 {
+            state.spans.clear();
+            self.stop_recording();
+            self.advance_expired_position();
+        } else if !was_enabled {
+            state.enabled_at_ms = time_ms;
+            self.start_recording(time_ms);
+        }
+    }
+
+    pub(super) fn start_recording(&mut self, time_ms: u64) {
+        let state = &mut self.archive.state;
+        if state.retention_ms == 0
+            || state.recording.is_some()
+            || matches!(state.restore_stage, RestoreStage::Restoring(_))
+        {
+            return;
+        }
+        // The unused position keeps a reader from taking the new events for the continuation of the old.
+        let generation_start = get_generation(self.header.last_sequence) << POSITION_GENERATION_SHIFT;
+        state.end_position = state.end_position.max(generation_start) + 1;
+        state.start_position = state.end_position;
+        state.recording = Some(Recording::default());
+        self.start_base(time_ms);
+    }
+
+    /// Drops the queue. The next cut starts a new recording.
+    pub(in crate::shard) fn stop_recording(&mut self) {
+        let Some(recording) = self.archive.state.recording.take() else { return };
+        self.archive.state.start_position = self.archive.state.end_position;
+        self.archive.queue.trim(u64::MAX);
+        recording.pins.into_iter().for_each(|image| self.remove_pin(image.pin));
+    }
+
+    /// Call it after every command.
+    pub(in crate::shard) fn limit_event_queue(&mut self) {
+        let (state, budget) = (&self.archive.state, &self.header.budget);
+        let free_bytes = budget.get_enforced_bytes().saturating_sub(self.index.hot_bytes + budget.credit_bytes);
+        if state.end_position - state.start_position > free_bytes.min(MAX_QUEUE_BYTES) {
+            self.stop_recording();
+        }
+    }
+
+    fn start_base(&mut self, time_ms: u64) {
+        let sessions = self.uids_by_id.iter().map(|(id, uid)| (id.clone(), *uid, self.sessions[uid].state.lsn));
+        let catalog = Catalog {
+            time_ms,
+            shard_count: self.header.budget.settings.shard_count,
+            sessions: sessions.filter(|(_, _, lsn)| *lsn > Lsn(0)).collect(),
+            tombstones: self.tombstones.iter().map(|(id, sequence)| (id.clone(), *sequence)).collect(),
+        };
+        let state = &mut self.archive.state;
+        let Some(recording) = &mut state.recording else { return };
+        let pending_uids = catalog.sessions.iter().map(|(_, uid, _)| *uid).collect();
+        recording.base = Base { position: state.end_position, time_ms, segment_count: 0, pending_uids };
+        recording.note_completion();
+        self.archive.push_event(&ArchiveEvent::Base(catalog));
+    }
+
+    pub(super) fn mark_cut(&mut self, cut: Cut) -> Result<(), Rejection> {
+        let state = &mut self.archive.state;
+        ensure_valid!(cut.number <= state.announced.number, "cut {} was not announced", cut.number);
+        if cut.number <= state.marked.number {
+            return Ok(());
+        }
+        let previous_number = std::mem::replace(&mut state.marked, cut).number;
+        state.mark_count += 1;
+        if state.enabled_at_ms == 0 {
+            state.enabled_at_ms = cut.time_ms;
+        }
+        let oldest_pin = state.recording.as_ref().and_then(|recording| recording.pins.front());
+        if oldest_pin.is_some_and(|pin| state.mark_count - pin.mark_count > MAX_PIN_AGE_MARK_COUNT)
+            && self.index.hot_bytes > take_percent(self.header.budget.get_share_bytes(), PRESSURE_PERCENT)
+        {
+            self.stop_recording();
+        }
+        self.start_recording(cut.time_ms);
+        let base_position =
+            self.archive.state.recording.as_ref().and_then(|recording| recording.complete_base_position);
+        let last_sequence = ShardSequence(self.header.last_sequence);
+        self.archive.push_event(&ArchiveEvent::Cut(CutMark { cut, previous_number, base_position, last_sequence }));
+        Ok(())
+    }
+
+    /// Call it after a manifest edit that dropped `dropped_bytes` of the tail. No record describes a staged commit.
+    pub(in crate::shard) fn record_edit(&mut self, uid: SessionUid, is_commit: bool, dropped_bytes: u64) {
+        let Some(recording) = &mut self.archive.state.recording else { return };
+        let checkpointed_bytes = recording.checkpointed_bytes.entry(uid).or_default();
+        *checkpointed_bytes += dropped_bytes;
+        let interval_bytes = IMAGE_FACTOR * self.get_image_bytes(uid);
+        let interval_bytes = interval_bytes.clamp(MIN_IMAGE_INTERVAL_BYTES, MAX_IMAGE_INTERVAL_BYTES);
+        let recording = self.archive.state.recording.as_ref();
+        if is_commit || recording.is_some_and(|recording| recording.checkpointed_bytes[&uid] >= interval_bytes) {
+            self.capture_image(uid);
+        }
+    }
+
+    fn get_image_bytes(&self, uid: SessionUid) -> u64 {
+        let session = &self.sessions[&uid];
+        session.bytes.tail + session.manifest.packs.iter().map(|info| info.hot_size_bytes()).sum::<u64>()
+    }
+
+    fn capture_image(&mut self, uid: SessionUid) {
+        let session = &self.sessions[&uid];
+        if session.pins.len() - session.iterate_client_pins().count() >= MAX_IMAGE_PINS_PER_SESSION {
+            return self.stop_recording();
+        }
+        let session = session.id.clone();
+        let pin = self.insert_pin(uid, IMAGE_PIN_TTL_MS);
+        let state = &mut self.archive.state;
+        let recording = state.recording.as_mut().expect("the callers capture only while recording");
+        recording.pins.push_back(ImagePin { pin, position: state.end_position, mark_count: state.mark_count });
+        recording.forget_session(uid);
+        self.archive.push_event(&ArchiveEvent::Image { session, uid, pin });
+    }
+
+    /// An acknowledgement of other positions than the first is a copy, or comes from an archiver that was replaced.
+    pub(super) fn acknowledge_events(&mut self, positions: Range<u64>, marks: &[CutMark]) -> Result<(), Rejection> {
+        let state = &mut self.archive.state;
+        let is_current = positions.start == state.start_position || has_defect(Defect::AcceptStaleArchiver);
+        let Some(recording) = state.recording.as_mut().filter(|_| is_current) else { return Ok(()) };
+        ensure_valid!(
+            !positions.is_empty() && positions.end <= state.end_position,
+            "positions {positions:?} are not in the queue, which ends at {}",
+            state.end_position
+        );
+        state.start_position = positions.end;
+        recording.base.segment_count += 1;
+        let pins: Vec<_> =
+            std::iter::from_fn(|| recording.pins.pop_front_if(|pin| pin.position < positions.end)).collect();
+        marks.iter().for_each(|mark| state.extend_spans(mark));
+        self.archive.queue.trim(positions.end);
+        pins.into_iter().for_each(|image| self.remove_pin(image.pin));
+        self.advance_base(positions.end - positions.start);
+        Ok(())
+    }
+
+    /// Only an acknowledgement adds to a base, so an absent archiver leaves few pins.
+    fn advance_base(&mut self, acknowledged_bytes: u64) {
+        let state = &self.archive.state;
+        let Some(Recording { base, complete_base_position, pins, .. }) = &state.recording else { return };
+        if base.pending_uids.is_empty() {
+            let interval_bytes = (BASE_FACTOR * self.index.hot_bytes).max(MIN_BASE_INTERVAL_BYTES);
+            let age_ms = state.marked.time_ms.saturating_sub(base.time_ms.max(state.enabled_at_ms));
+            let is_due = state.end_position - base.position >= interval_bytes
+                || base.segment_count >= MAX_BASE_INTERVAL_SEGMENT_COUNT
+                || age_ms >= state.retention_ms / MIN_BASES_PER_RETENTION;
+            // The complete base must have a cut in the bucket first, or frequent bases would leave none.
+            if is_due && state.spans.back().is_some_and(|span| span.base_position == base.position) {
+                self.start_base(state.marked.time_ms);
+            }
+            return;
+        }
+        if pins.len() >= MAX_CAPTURE_COUNT {
+            return;
+        }
+        let target_bytes = if complete_base_position.is_some() { acknowledged_bytes } else { MAX_CAPTURE_BYTES };
+        let mut remaining_bytes = target_bytes.clamp(MIN_CAPTURE_BYTES, MAX_CAPTURE_BYTES);
+        for _ in 0..MAX_CAPTURE_COUNT {
+            let recording = self.archive.state.recording.as_ref().filter(|_| remaining_bytes > 0);
+            let Some(&uid) = recording.and_then(|recording| recording.base.pending_uids.first()) else { return };
+            remaining_bytes = remaining_bytes.saturating_sub(self.get_image_bytes(uid));
+            self.capture_image(uid);
+        }
+    }
+}

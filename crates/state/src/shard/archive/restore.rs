@@ -1,0 +1,138 @@
+//! Fills an empty shard from a backup. Nothing can read it until it is complete.
+
+use quirelog_format::{
+    CommitRecord, Manifest, SessionId, SessionUid, Tier, WorkflowSummary, get_generation, skip_to_next_generation,
+};
+use quirelog_protocol::shard::{CreditClass, Rejection, RestoreCommand, RestorePoint, RestoreStage, get_record_charge};
+
+use crate::shard::budget::Purpose;
+use crate::shard::packs::{Pack, PackState};
+use crate::shard::session::Session;
+use crate::shard::{ShardMachine, ensure_valid, validate_record};
+
+/// A sequence number has 8 bits for its generation.
+const MAX_GENERATION: u64 = 250;
+
+impl ShardMachine {
+    pub(super) fn is_empty(&self) -> bool {
+        self.sessions.is_empty() && self.tombstones.is_empty()
+    }
+
+    pub(in crate::shard) fn is_restoring(&self) -> bool {
+        matches!(self.archive.state.restore_stage, RestoreStage::Restoring(_))
+    }
+
+    pub(in crate::shard) fn are_workflows_paused(&self) -> bool {
+        self.archive.state.restore_stage != RestoreStage::Running
+    }
+
+    pub(super) fn apply_restore_command(&mut self, command: RestoreCommand) -> Result<(), Rejection> {
+        match (command, self.archive.state.restore_stage) {
+            (RestoreCommand::Begin { point, generation }, _) => self.begin_restore(point, generation)?,
+            (RestoreCommand::ReleaseWorkflows, RestoreStage::Restoring(_)) => return Err(Rejection::Restoring),
+            (RestoreCommand::ReleaseWorkflows, _) => self.archive.state.restore_stage = RestoreStage::Running,
+            (RestoreCommand::Finish, RestoreStage::Paused(_)) => {}
+            (_, RestoreStage::Running | RestoreStage::Paused(_)) => {
+                return Err(Rejection::Invalid("the shard is not being restored".into()));
+            }
+            (RestoreCommand::Finish, RestoreStage::Restoring(point)) => {
+                let mut packs = self.sessions.values().flat_map(|session| session.packs.values());
+                ensure_valid!(packs.all(|pack| pack.blob_size_bytes.is_some()), "a restored pack has no blob");
+                self.archive.state.restore_stage = RestoreStage::Paused(point);
+                self.start_recording(self.archive.state.marked.time_ms);
+            }
+            (RestoreCommand::AddTombstones(tombstones), _) => {
+                for (id, sequence) in tombstones {
+                    self.insert_tombstone(id, sequence);
+                }
+            }
+            (RestoreCommand::AddSession { session, uid, manifest, summary }, _) => {
+                self.restore_session(session, uid, manifest, summary)?;
+            }
+            (RestoreCommand::AddBlob { pack, blob }, _) => {
+                let uid = *self.uids_by_pack.get(&pack).ok_or(Rejection::PackMissing(pack))?;
+                if self.sessions[&uid].packs[&pack].blob_size_bytes.is_none() {
+                    self.check_restore_room(blob.len() as u64)?;
+                    self.update_session(uid, |machine, session| machine.store_blob(session, pack, blob));
+                }
+            }
+            (RestoreCommand::AddRecords(records), _) => {
+                records.into_iter().try_for_each(|record| self.restore_record(record))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn begin_restore(&mut self, point: RestorePoint, generation: u64) -> Result<(), Rejection> {
+        let stage = self.archive.state.restore_stage;
+        if stage == RestoreStage::Restoring(point) {
+            return Ok(());
+        }
+        ensure_valid!(stage == RestoreStage::Running && self.is_empty(), "the shard is not empty");
+        ensure_valid!(generation <= MAX_GENERATION, "generation {generation} exceeds {MAX_GENERATION}");
+        self.stop_recording();
+        let state = &mut self.archive.state;
+        state.restore_stage = RestoreStage::Restoring(point);
+        // The empty shard's history must not pass for a backup of the restored one.
+        state.spans.clear();
+        (state.expired_position, state.enabled_at_ms) = (state.end_position, 0);
+        while get_generation(self.header.last_sequence) < generation {
+            self.header.last_sequence = skip_to_next_generation(self.header.last_sequence);
+            self.header.last_pack_sequence = skip_to_next_generation(self.header.last_pack_sequence);
+        }
+        Ok(())
+    }
+
+    fn check_restore_room(&self, size_bytes: u64) -> Result<(), Rejection> {
+        self.header.budget.check_room(self.index.hot_bytes, Purpose::Step(CreditClass::Small), size_bytes)
+    }
+
+    fn restore_session(
+        &mut self,
+        id: SessionId,
+        uid: SessionUid,
+        manifest: Manifest,
+        summary: WorkflowSummary,
+    ) -> Result<(), Rejection> {
+        if self.uids_by_id.get(&id) == Some(&uid) {
+            return Ok(());
+        }
+        let shard = id.slot().shard(self.header.budget.settings.shard_count);
+        let is_free = |pack| !self.uids_by_pack.contains_key(pack) && !self.garbage.contains_key(pack);
+        ensure_valid!(
+            shard == self.header.shard
+                && !self.uids_by_id.contains_key(&id)
+                && !self.sessions.contains_key(&uid)
+                && uid.sequence() < self.header.last_sequence
+                && manifest
+                    .packs
+                    .iter()
+                    .all(|info| is_free(&info.id) && info.id.sequence() < self.header.last_pack_sequence),
+            "session {id:?} with uid {uid} conflicts with the ids of shard {}",
+            self.header.shard
+        );
+        self.uids_by_id.insert(id.clone(), uid);
+        self.sessions.insert(uid, Box::new(Session::new(id, uid)));
+        self.update_session(uid, |machine, session| {
+            for info in &manifest.packs {
+                let object_size_bytes = (info.tier == Tier::Bulk).then_some(info.size_bytes);
+                let pack = Pack { state: PackState::Published, blob_size_bytes: None, object_size_bytes };
+                session.packs.insert(info.id, pack);
+                machine.uids_by_pack.insert(info.id, uid);
+            }
+            (session.state, session.summary, session.manifest) = (manifest.state, summary, manifest);
+        });
+        Ok(())
+    }
+
+    fn restore_record(&mut self, record: CommitRecord) -> Result<(), Rejection> {
+        let state = self.sessions.get(&record.uid).ok_or(Rejection::NotFound)?.state;
+        if record.state.lsn > state.lsn {
+            validate_record(&state, &record)?;
+            self.check_restore_room(get_record_charge(&record))?;
+            let session = self.sessions.get_mut(&record.uid).expect("the session was found above");
+            session.append_record(record, &mut self.index, &mut self.unflushed.segments);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,159 @@
+//! What the backup keeps, and for how long. A dead bulk pack is retained until no retained base starts before its death.
+
+use quirelog_faults::{Defect, has_defect};
+use quirelog_format::{PackId, PinId, SessionId, SessionUid};
+use quirelog_protocol::shard::{ArchiveHold, CutMark, LeaderCommand, PinStatus, Purge, Rejection};
+
+use super::{Archive, ArchiveState, RetainedPack, Span};
+use crate::shard::{ShardMachine, ensure_valid};
+
+const MAX_HOLD_COUNT: usize = 4096;
+const MAX_HOLDS_PER_SESSION: usize = 256;
+const MAX_PURGE_COUNT: usize = 1024;
+
+impl ArchiveState {
+    pub(super) fn extend_spans(&mut self, mark: &CutMark) {
+        let Some(base_position) = mark.base_position else { return };
+        let previous = self.spans.back_mut().filter(|span| span.last.number == mark.previous_number);
+        match previous {
+            Some(span) if span.base_position == base_position => span.last = mark.cut,
+            _ => {
+                let (first_ms, follows_gap) = (mark.cut.time_ms, previous.is_none());
+                self.spans.push_back(Span { base_position, first_ms, last: mark.cut, follows_gap });
+            }
+        }
+    }
+
+    pub(super) fn list_ranges_ms(&self) -> Vec<(u64, u64)> {
+        let mut ranges: Vec<(u64, u64)> = Vec::new();
+        for span in &self.spans {
+            match ranges.last_mut().filter(|_| !span.follows_gap) {
+                Some(range) => range.1 = span.last.time_ms,
+                None => ranges.push((span.first_ms, span.last.time_ms)),
+            }
+        }
+        ranges
+    }
+
+    /// The newest span never expires, however wrong a clock is. Another is needed until its successor starts.
+    pub(super) fn get_next_expiry_ms(&self) -> Option<u64> {
+        let (oldest, next) = (self.spans.front()?, self.spans.get(1)?);
+        Some(if next.follows_gap { oldest.last.time_ms } else { next.first_ms }.saturating_add(self.retention_ms))
+    }
+}
+
+impl Archive {
+    /// Returns false if no archived state can name the pack.
+    pub fn retain_pack(&mut self, pack: PackId, uid: SessionUid, size_bytes: u64) -> bool {
+        let state = &self.state;
+        if (state.retention_ms == 0 && state.holds.is_empty()) || has_defect(Defect::CleanupIgnoresArchive) {
+            return false;
+        }
+        self.retained_packs.insert(pack, RetainedPack { uid, size_bytes, position: state.end_position });
+        self.retained_bytes += size_bytes;
+        self.changed_packs.insert(pack);
+        true
+    }
+
+    pub fn iterate_hold_timeouts(&self) -> impl Iterator<Item = (LeaderCommand, u64)> {
+        let holds = self.state.holds.iter();
+        holds.map(|(&pin, (hold, sequence))| (LeaderCommand::ExpirePin { pin, sequence: *sequence }, hold.ttl_ms))
+    }
+
+    pub fn get_hold_sequence(&self, pin: PinId) -> Option<u64> {
+        self.state.holds.get(&pin).map(|(_, sequence)| *sequence)
+    }
+}
+
+impl ShardMachine {
+    pub(super) fn expire_archive(&mut self, now_ms: u64) {
+        let state = &mut self.archive.state;
+        while state.get_next_expiry_ms().is_some_and(|expiry_ms| expiry_ms <= now_ms) {
+            state.spans.pop_front();
+        }
+        self.advance_expired_position();
+    }
+
+    pub(super) fn advance_expired_position(&mut self) {
+        let state = &mut self.archive.state;
+        let needed_position = match state.spans.front() {
+            Some(span) => span.base_position,
+            None if state.retention_ms == 0 => state.end_position,
+            None => return,
+        };
+        let position = state.holds.values().map(|(hold, _)| hold.base_position).fold(needed_position, u64::min);
+        state.expired_position = state.expired_position.max(position);
+        self.release_retained_packs(|pack| pack.position <= position);
+    }
+
+    fn release_retained_packs(&mut self, is_released: impl Fn(&RetainedPack) -> bool) {
+        for (id, pack) in self.archive.retained_packs.extract_if(.., |_, pack| is_released(pack)) {
+            self.archive.retained_bytes -= pack.size_bytes;
+            self.archive.changed_packs.insert(id);
+            self.garbage.insert(id, pack.uid);
+            self.unflushed.changed_garbage.insert(id);
+        }
+    }
+
+    pub(super) fn create_hold(&mut self, hold: ArchiveHold) -> Result<PinId, Rejection> {
+        let state = &mut self.archive.state;
+        let is_purged = |purge: &Purge| hold.uid.sequence() < purge.tombstone.0;
+        if hold.base_position < state.expired_position || state.purges.get(&hold.session).is_some_and(is_purged) {
+            return Err(Rejection::PinExpired);
+        }
+        if state.holds.values().filter(|(other, _)| other.session == hold.session).count() >= MAX_HOLDS_PER_SESSION {
+            return Err(Rejection::TooManySnapshots { limit: MAX_HOLDS_PER_SESSION as u32 });
+        }
+        if state.holds.len() >= MAX_HOLD_COUNT {
+            return Err(Rejection::TooManyPins { limit: MAX_HOLD_COUNT as u32 });
+        }
+        let sequence = self.header.allocate_sequence();
+        let pin = PinId::new(self.header.shard, sequence);
+        state.holds.insert(pin, (hold, sequence));
+        Ok(pin)
+    }
+
+    /// Returns the hold's `ttl_ms`, or `None` if `pin` is no hold.
+    pub(in crate::shard) fn renew_hold(&mut self, pin: PinId) -> Option<u64> {
+        let (hold, sequence) = self.archive.state.holds.get_mut(&pin)?;
+        *sequence = self.header.allocate_sequence();
+        Some(hold.ttl_ms)
+    }
+
+    pub(in crate::shard) fn remove_hold(&mut self, pin: PinId) {
+        if self.archive.state.holds.remove(&pin).is_some() {
+            self.advance_expired_position();
+        }
+    }
+
+    pub(in crate::shard) fn list_holds(&self, id: &SessionId) -> impl Iterator<Item = PinStatus> {
+        let holds = self.archive.state.holds.iter().filter(move |(_, (hold, _))| hold.session == *id);
+        holds.map(|(&pin, (hold, _))| PinStatus {
+            pin,
+            lsn: hold.lsn,
+            ttl_ms: hold.ttl_ms,
+            hot_bytes: 0,
+            bulk_bytes: 0,
+            is_session_deleted: self.uids_by_id.get(&hold.session) != Some(&hold.uid),
+            is_archived: true,
+        })
+    }
+
+    pub(super) fn request_purge(&mut self, session: SessionId) -> Result<(), Rejection> {
+        let tombstone = *self.tombstones.get(&session).ok_or(Rejection::NotFound)?;
+        let purge_count = self.archive.state.purges.len();
+        ensure_valid!(purge_count < MAX_PURGE_COUNT, "the shard already has {purge_count} pending purges");
+        let snapshots = self.list_pins(&session).pins.into_iter().filter(|status| status.is_session_deleted);
+        snapshots.for_each(|status| self.remove_pin(status.pin));
+        let state = &mut self.archive.state;
+        state.purges.insert(session.clone(), Purge { session, tombstone, position: state.end_position });
+        Ok(())
+    }
+
+    pub(super) fn finish_purge(&mut self, purge: &Purge, uids: &[SessionUid]) {
+        self.release_retained_packs(|pack| uids.contains(&pack.uid));
+        if self.archive.state.purges.get(&purge.session) == Some(purge) {
+            self.archive.state.purges.remove(&purge.session);
+        }
+    }
+}
