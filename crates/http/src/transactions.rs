@@ -24,6 +24,7 @@ pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> 
     let list = parse_statements(request)?;
     let (key, request_hash) = (&request.idempotency_key, list.compute_hash());
     let session = engine.open_bound_session(request.get_target(), true).await?;
+    session.warm_up_statements(&list.statements).await;
     let run_statements = |step: &mut Step<'_>| {
         if let Some(recorded) = step.find_keyed_step(key, request_hash)? {
             let mut reply = start_reply(recorded.lsn);

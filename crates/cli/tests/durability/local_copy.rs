@@ -83,6 +83,34 @@ async fn cold_ledger_in_use_becomes_warm_and_its_steps_stop_missing() {
 }
 
 #[tokio::test]
+async fn warm_ledger_commits_in_a_bulk_outage_until_the_hot_tier_is_full() {
+    const HOT_BUDGET_BYTES: u64 = 8 << 20;
+    let cluster = start_cluster(1, |options| {
+        (options.hot_budget, options.shard_count) = (Some(HOT_BUDGET_BYTES), Some(1));
+        options.server_arguments.push(SMALL_MEMORY_CACHE.into());
+    });
+    let cluster = cluster.await;
+    let client = create_single_attempt_client(&cluster, "server-0", Duration::from_secs(60));
+    let mut ledger = create_warm_ledger(&cluster, "acme").await.with_client(&client);
+    let bulk = cluster.get_bulk_probe().unwrap();
+    bulk.set_faults(FaultSettings { outage: true, ..Default::default() }).await.unwrap();
+    let error = loop {
+        let update = Statement::new("UPDATE entry SET payload = lower(payload) WHERE rowid = ?");
+        let result = ledger.session.transact(&[update.bind(1 + ledger.row_count * 7 % 2_000)]).await;
+        if let Err(error) = result.and(ledger.try_append_rows(1_201).await) {
+            break error;
+        }
+    };
+    assert_eq!(error.code(), Some("hot_tier_full"), "{error}");
+    let hot_bytes = cluster.client.get_cluster().await.unwrap()["hot_bytes"].as_u64().unwrap();
+    assert!((HOT_BUDGET_BYTES / 2..=HOT_BUDGET_BYTES).contains(&hot_bytes), "hot_bytes is {hot_bytes}");
+
+    bulk.set_faults(FaultSettings::default()).await.unwrap();
+    wait_until("the ledger commits again", async || ledger.try_append_rows(1).await.ok()).await;
+    ledger.assert_intact().await;
+}
+
+#[tokio::test]
 async fn cache_that_is_stale_torn_or_from_another_cluster_changes_no_answer() {
     let (mut cluster, mut other_cluster) = tokio::join!(start_small_memory_cluster(), start_small_memory_cluster());
     let mut ledger = create_warm_ledger(&cluster, "acme").await;

@@ -13,6 +13,7 @@ mod prefetch;
 mod runner;
 mod step;
 mod step_error;
+mod warm_up;
 mod write_lock;
 
 use std::any::Any;

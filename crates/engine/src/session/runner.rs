@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use super::blocking_pages::BlockingPages;
 use super::journal_tasks::JournalTaskQueue;
 use super::step_error::{Attempt, BodyError, Rerun, classify_result};
+use super::warm_up::DecompressionMeter;
 use super::write_lock::ReleasableLock;
 use super::{StartPrefetch, Step};
 use crate::cancellation::prepare_cancellation;
@@ -82,6 +83,7 @@ pub struct Executor {
     pub(super) database: Database,
     pub(super) journal: Journal,
     pub(super) journal_tasks: JournalTaskQueue,
+    pub(super) decompression_meter: DecompressionMeter,
     /// The default for a snapshot, which never writes.
     pub(super) epoch: Epoch,
     pub(super) key: SessionKey,
@@ -94,6 +96,7 @@ impl Executor {
             database: runner.pool.create_database(),
             journal: Journal::default(),
             journal_tasks: JournalTaskQueue::default(),
+            decompression_meter: DecompressionMeter::default(),
             epoch,
             key,
         }
@@ -182,7 +185,7 @@ impl<'a> Execution<'a> {
         self.run(view, lock, |source, limits| {
             let ((value, summary), write_set) = executor.database.write(source, limits, |transaction| {
                 let mut step = Step::new(transaction.reborrow(), executor, lsn, summary);
-                body(&mut step).map(|value| (value, step.summary()))
+                executor.decompression_meter.measure_run(|| body(&mut step)).map(|value| (value, step.summary()))
             })?;
             Ok((value, write_set, summary))
         })

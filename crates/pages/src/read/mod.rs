@@ -20,6 +20,7 @@ mod scan_reader;
 pub use bulk_pack_writer::BulkPackWriter;
 pub use config::ReadConfig;
 pub use fill::FillRequest;
+pub use pack::count_decompressed_bulk_pages;
 pub use pack_set::PackSet;
 pub use pack_store::PackStore;
 pub(crate) use page_stream::BatchRead;

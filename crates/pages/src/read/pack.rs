@@ -1,5 +1,6 @@
 //! One pack of a session, with its index once that is loaded. Successive manifests share it.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -13,6 +14,15 @@ use super::{PackError, PackStore};
 use crate::bulk::Priority;
 use crate::cache::{CachedPack, PackKey};
 use crate::task::spawn_cancellable;
+
+thread_local! {
+    static DECOMPRESSED_BULK_PAGE_COUNT: Cell<u64> = const { Cell::new(0) };
+}
+
+/// The pages of bulk packs that this thread has decompressed from cached blocks.
+pub fn count_decompressed_bulk_pages() -> u64 {
+    DECOMPRESSED_BULK_PAGE_COUNT.get()
+}
 
 pub(super) struct Pack {
     pub store: PackStore,
@@ -149,6 +159,7 @@ impl Pack {
             let block = block.or_else(|| read_block(position.block_index))?;
             // A block that does not decode counts as a miss here. The fetch that follows reports the cause.
             let page = block.read_page(number, position.index_in_block).ok()?;
+            DECOMPRESSED_BULK_PAGE_COUNT.set(count_decompressed_bulk_pages() + u64::from(self.info.tier == Tier::Bulk));
             memory.insert_page(self.get_cache_key(), page.clone());
             Some(page)
         })

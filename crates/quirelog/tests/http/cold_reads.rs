@@ -50,6 +50,31 @@ async fn statements_of_a_batch_fetch_their_pages_in_parallel() {
     }
 }
 
+/// The index has about 200 blocks, and the batch needs nearly all of them. Node 1 has never seen the session.
+#[tokio::test(flavor = "multi_thread")]
+async fn batch_of_inserts_with_random_keys_reads_a_cold_index_in_parallel() {
+    const LATENCY: Duration = Duration::from_millis(300);
+    let cluster = Cluster::start_with(2, |config| config.pages.warm_set_bytes = 0).await;
+    cluster.create_ledger("ledger", 0).await;
+    let insert_rows = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100000) \
+        INSERT INTO invoice SELECT randomblob(100) FROM n";
+    let statements = ["CREATE TABLE invoice(id PRIMARY KEY) WITHOUT ROWID", insert_rows];
+    cluster.api(0).transact("ledger", &statements).await.expect_ok();
+    cluster.api(0).run_maintenance("ledger", "promote").await;
+    cluster.move_session("ledger", 1).await;
+    assert!(cluster.api(1).get_status("ledger").await["uncached_bytes"].as_u64() > Some(8 << 20));
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = LATENCY);
+
+    let statements: Vec<_> = (0..1_000_u32)
+        .map(|index| format!("INSERT INTO invoice VALUES (x'{:08x}')", index.wrapping_mul(2_654_435_761)))
+        .collect();
+    let started_at = Instant::now();
+    cluster.api(1).transact("ledger", &Vec::from_iter(statements.iter().map(String::as_str))).await.expect_ok();
+    let max_round_trip_count = started_at.elapsed().div_duration_f64(LATENCY);
+    assert!(max_round_trip_count < 80.0, "up to {max_round_trip_count} round trips");
+    assert_eq!(cluster.api(1).query_value("ledger", "SELECT count(*) FROM invoice").await, 101_000);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn long_step_does_not_hold_the_session_while_it_waits_for_bulk_storage() {
     let cluster = start_cold_cluster(Duration::from_secs(600)).await;

@@ -57,6 +57,7 @@ pub async fn run_scenario(options: OneLedgerOptions) -> anyhow::Result<()> {
     for &rate in &options.rates {
         post_invoices(&cluster, &ledger, rate, options.warm_up).await?;
         let (bulk_before, retry_count_before) = (cluster.bulk.get_stats().await?, cluster.client.get_retry_count());
+        let stages_before = cluster.base.stages.take_sample().await;
         let (stats, floor) = tokio::try_join!(
             post_invoices(&cluster, &ledger, rate, options.duration),
             cluster.base.floor.measure_latency(options.duration)
@@ -66,8 +67,10 @@ pub async fn run_scenario(options: OneLedgerOptions) -> anyhow::Result<()> {
             cluster.client.get_retry_count() - retry_count_before
         ));
         lines.extend(floor.map(|floor| format!("  {}", format_floor_comparison(&floor, &stats))));
+        let stages = cluster.base.stages.take_sample().await.subtract(&stages_before);
         let step_count = stats.get_success_count() as f64;
-        lines.push(format!("  {}", format_bulk_traffic(&bulk_before, &cluster.bulk.get_stats().await?, step_count)));
+        let bulk_traffic = format_bulk_traffic(&bulk_before, &cluster.bulk.get_stats().await?, step_count);
+        lines.push(format!("  {bulk_traffic}{stages}"));
         if stats.get_quantile_ms(0.99) <= options.p99_limit.as_secs_f64() * 1e3 {
             highest_rate = rate;
         } else if stats.get_quantile_ms(0.5) > SATURATED_P50_MS {

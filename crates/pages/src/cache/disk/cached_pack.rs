@@ -112,7 +112,9 @@ impl CachedPack {
     async fn read_from_disk(&self, index: &Arc<PackIndex>, blocks: Range<u32>) -> Vec<Option<Block>> {
         self.cache.wait_until_loaded().await;
         let misses = vec![None; blocks.len()];
-        if !blocks.clone().any(|block_index| self.contains_block(block_index)) {
+        // A block that is written after this may be missing from the bytes that are read, which is no damage.
+        let were_present: Vec<_> = blocks.clone().map(|block_index| self.contains_block(block_index)).collect();
+        if !were_present.contains(&true) {
             return misses;
         }
         let Ok(permit) = self.cache.read_permits.clone().acquire_owned().await else { return misses };
@@ -123,11 +125,11 @@ impl CachedPack {
             // Without its bytes, each block fails its hash and is forgotten.
             let mut bytes = Bytes::from(bytes.unwrap_or_default());
             let table = entry.table.wait();
-            let verify_next = |block_index| {
+            let verify_next = |(block_index, was_present): (u32, bool)| {
                 let block = bytes.split_to(bytes.len().min(table.get_block_bytes(block_index) as usize));
-                table.contains_block(block_index).then(|| verify_block(&entry, &index, block_index, block))?
+                was_present.then(|| verify_block(&entry, &index, block_index, block))?
             };
-            let blocks = blocks.map(verify_next).collect();
+            let blocks = blocks.zip(were_present).map(verify_next).collect();
             cache.set_slow(started_at.elapsed() > SLOW_DISK_TIME);
             drop(permit);
             blocks
