@@ -15,6 +15,7 @@ mod pack_store;
 mod page_stream;
 mod read_ahead;
 mod read_ahead_budget;
+mod recent_blocks;
 mod scan_reader;
 
 pub use bulk_pack_writer::BulkPackWriter;
@@ -26,6 +27,7 @@ pub use pack_store::PackStore;
 pub(crate) use page_stream::BatchRead;
 pub use page_stream::PageSelection;
 pub(crate) use read_ahead::PageBatch;
+pub(crate) use recent_blocks::RecentBlocks;
 pub use scan_reader::ScanReader;
 
 pub use crate::bulk::PackError;

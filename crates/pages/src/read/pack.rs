@@ -10,7 +10,7 @@ use quirelog_format::{Block, FormatError, ObjectKey, PackIndex, PackInfo, Page, 
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use super::{PackError, PackStore};
+use super::{PackError, PackStore, RecentBlocks};
 use crate::bulk::Priority;
 use crate::cache::{CachedPack, PackKey};
 use crate::task::spawn_cancellable;
@@ -130,9 +130,18 @@ impl Pack {
 
     /// Returns page `number`, which the pack holds, from either cache if that needs no wait for I/O.
     pub fn get_cached_page(&self, index: &PackIndex, number: PageNumber) -> Option<Page> {
+        self.find_page(index, number, |block_index| self.try_read_block(index, block_index))
+    }
+
+    /// As `get_cached_page`, for a reader that may return to a block.
+    pub fn get_scanned_page(&self, index: &PackIndex, number: PageNumber, recent: &mut RecentBlocks) -> Option<Page> {
         self.find_page(index, number, |block_index| {
-            self.local_copy.as_ref()?.try_read_block(index, block_index).inspect(|_| self.record_use(block_index))
+            recent.find_or_read((self.get_cache_key(), block_index), || self.try_read_block(index, block_index))
         })
+    }
+
+    fn try_read_block(&self, index: &PackIndex, block_index: u32) -> Option<Block> {
+        self.local_copy.as_ref()?.try_read_block(index, block_index).inspect(|_| self.record_use(block_index))
     }
 
     /// A miss in the hot tier costs a fraction of one in bulk storage, so hot blocks take only free room on disk.

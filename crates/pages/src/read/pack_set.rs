@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{Manifest, PackId, PackIndex, Page, PageNumber, SessionUid, Tier};
 
 use super::pack::Pack;
-use super::{PackError, PackStore};
+use super::{PackError, PackStore, RecentBlocks};
 use crate::bulk::Priority;
 use crate::cache::CachedPack;
 
@@ -88,6 +88,12 @@ impl PackSet {
     pub fn try_read_page(&self, number: PageNumber) -> Option<Page> {
         let pack = self.find_candidates(number).next()?;
         pack.get_cached_page(pack.get_loaded_index()?, number)
+    }
+
+    /// As `try_read_page`, for a reader that may return to a block.
+    pub(crate) fn try_scan_page(&self, number: PageNumber, recent: &mut RecentBlocks) -> Option<Page> {
+        let pack = self.find_candidates(number).next()?;
+        pack.get_scanned_page(pack.get_loaded_index()?, number, recent)
     }
 
     /// The tier of the first pack that a fetch of the page reads.

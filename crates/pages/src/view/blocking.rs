@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::walk_detector::WalkDetector;
 use super::walk_reader::{MAX_BATCH_BYTES, WalkReader};
-use crate::read::{PackError, ScanReader};
+use crate::read::{PackError, RecentBlocks, ScanReader};
 use crate::task::{TaskHandle, spawn_cancellable};
 use crate::{Error, Result, View};
 
@@ -41,6 +41,7 @@ pub struct BlockingSource {
 
 struct Readers {
     scan: ScanReader,
+    recent_blocks: RecentBlocks,
     detector: WalkDetector,
     /// Most recently advanced first.
     walks: VecDeque<WalkReader>,
@@ -67,6 +68,7 @@ impl View {
             runtime: Handle::current(),
             readers: Mutex::new(Readers {
                 scan,
+                recent_blocks: RecentBlocks::default(),
                 detector: WalkDetector::default(),
                 walks: VecDeque::new(),
                 wait_time: Duration::ZERO,
@@ -114,7 +116,7 @@ impl BlockingSource {
         } else if let Some(index) = readers.walks.iter().position(|walk| walk.is_in_next_batch(number)) {
             let walk = readers.walks.remove(index);
             self.wait_for_page(readers, walk, number)?
-        } else if let Some(page) = self.view.0.try_read_page(number)? {
+        } else if let Some(page) = self.try_read_page(readers, number)? {
             page
         } else {
             let walk = readers.detector.detect_walk(number).map(|plan| WalkReader::new(self.view.clone(), plan));
@@ -122,6 +124,13 @@ impl BlockingSource {
         };
         readers.detector.observe_page(&page);
         Ok(page)
+    }
+
+    fn try_read_page(&self, readers: &mut Readers, number: PageNumber) -> Result<Option<Page>> {
+        match self.view.0.tail.get_version(number) {
+            Some(_) => self.view.0.try_read_page(number),
+            None => Ok(self.view.0.packs.try_scan_page(number, &mut readers.recent_blocks)),
+        }
     }
 
     fn wait_for_page(&self, readers: &mut Readers, walk: Option<WalkReader>, number: PageNumber) -> Result<Page> {
