@@ -49,12 +49,12 @@ const SESSION_ROUTES: &[Route] = &[
     ("POST", "/workflows/w/cancel", "", Scope::Write, 200),
     ("POST", "/vacuum", "", Scope::Admin, 200),
     ("POST", "/verify", "", Scope::Admin, 200),
-    ("POST", "/purge", "", Scope::Admin, 404),
     ("POST", "/checkpoint", "", Scope::Admin, 200),
     ("POST", "/promote", "", Scope::Admin, 200),
     ("POST", "/compact", "", Scope::Admin, 200),
     ("POST", "/cleanup", "", Scope::Admin, 200),
     ("DELETE", "", "", Scope::Admin, 200),
+    ("POST", "/purge", "", Scope::Admin, 200),
 ];
 
 const CLUSTER_ROUTES: &[Route] = &[
