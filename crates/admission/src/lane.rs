@@ -13,8 +13,9 @@ use tokio::time::Instant;
 use crate::{Refusal, SessionKey};
 
 const TURN_UNITS: usize = 16;
-/// When many sessions wait, a turn shrinks to this many starts, so that a flooded one gets little more than the others.
-const MIN_TURN_START_COUNT: usize = 4;
+/// While other sessions are active, a waiting one starts at most this much work in a turn. So a flood keeps the rounds
+/// short, and each round is a delay for every step in progress.
+const SHARED_TURN_START_COUNT: usize = 4;
 /// Bounds the delay that one slow transaction costs its own session.
 const MAX_DEBT_UNITS: usize = 16 * TURN_UNITS;
 /// A queue absorbs a stall or a burst up to this wait. A longer one starts congestion.
@@ -170,8 +171,13 @@ impl Lane {
         receiver
     }
 
+    /// Whether more than one session has had work lately.
+    pub fn is_shared(&self) -> bool {
+        self.accounts.len() > 1
+    }
+
     /// Gives each waiting session at most one turn. A waiter that was dropped costs nothing.
-    pub fn start_round(&mut self, now: Instant, can_refuse: bool) {
+    pub fn start_round(&mut self, now: Instant, can_refuse: bool, is_shared: bool) {
         (self.remaining_units, self.has_busy_session) = (self.round_units, false);
         self.accounts.retain(|_, account| {
             let was_active = account.used_units > 0 || !account.waiters.is_empty();
@@ -179,7 +185,7 @@ impl Lane {
             was_active
         });
         let can_refuse = can_refuse && self.waiter_count > self.round_units;
-        let turn_start_count = (self.round_units / self.turns.len().max(1)).max(MIN_TURN_START_COUNT);
+        let turn_start_count = if is_shared { SHARED_TURN_START_COUNT } else { TURN_UNITS };
         for _ in 0..self.turns.len() {
             let Some((session, _)) = self.turns.pop_front_if(|_| self.remaining_units > 0) else { return };
             let account = self.accounts.get_mut(&session).expect("a session with a turn has an account");

@@ -177,8 +177,9 @@ impl State {
 
     fn start_round(&mut self, now: Instant) {
         self.round_started_at = Some(now);
+        let is_shared = self.lanes.iter().any(Lane::is_shared);
         for (class, lane) in Class::ALL.into_iter().zip(&mut self.lanes) {
-            lane.start_round(now, class == Class::Request);
+            lane.start_round(now, class == Class::Request, is_shared);
         }
     }
 }

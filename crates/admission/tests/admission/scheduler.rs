@@ -43,6 +43,18 @@ async fn session_with_slow_work_gets_fewer_starts() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn flood_gets_short_turns_only_while_another_session_is_active() {
+    for (other_session, expected_count) in [(0, 16), (1, 4)] {
+        let scheduler = Scheduler::new(&Handle::current());
+        assert_eq!(scheduler.admit_request(get_key(other_session)).await, Ok(()));
+        let mut flood = start_all((0..100).map(|_| scheduler.admit_request(get_key(0))));
+        tokio::task::yield_now().await;
+        tokio::task::yield_now().await;
+        assert_eq!(remove_finished(&mut flood), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn lasting_queue_refuses_requests_but_never_workflows() {
     let scheduler = Scheduler::new(&Handle::current());
     let mut requests: Vec<_> = (0..8_000).map(|session| Box::pin(scheduler.admit_request(get_key(session)))).collect();
