@@ -7,6 +7,7 @@ use bytes::{Bytes, BytesMut};
 use http::Version;
 use http_body_util::BodyExt;
 use hyper::body::Body;
+use memchr::{memchr2, memchr3};
 use quirelog_admission::Permit;
 use quirelog_engine::error::{Error, Result};
 use tokio::time::timeout;
@@ -66,15 +67,17 @@ pub fn reserve_parsed_memory(json: &[u8], permit: &mut Permit) -> Result<()> {
     if json.len() < MIN_SCANNED_BYTES {
         return Ok(());
     }
-    let (mut parsed_bytes, mut is_in_string, mut bytes) = (0, false, json.iter());
-    while let Some(byte) = bytes.next() {
-        match (byte, is_in_string) {
-            (b'"', _) => is_in_string = !is_in_string,
-            (b'\\', true) => _ = bytes.next(),
-            (b',', false) => parsed_bytes += PARSED_VALUE_BYTES,
-            (b'{', false) => parsed_bytes += PARSED_OBJECT_BYTES,
+    let (mut parsed_bytes, mut is_in_string, mut remainder) = (0, false, json);
+    while let Some(index) =
+        if is_in_string { memchr2(b'"', b'\\', remainder) } else { memchr3(b'"', b',', b'{', remainder) }
+    {
+        match remainder[index] {
+            b'"' => is_in_string = !is_in_string,
+            b',' => parsed_bytes += PARSED_VALUE_BYTES,
+            b'{' => parsed_bytes += PARSED_OBJECT_BYTES,
             _ => {}
         }
+        remainder = remainder.get(index + 1 + usize::from(remainder[index] == b'\\')..).unwrap_or_default();
     }
     if parsed_bytes > MAX_PARSED_BYTES {
         return Err(Error::limit_exceeded(format!(
