@@ -2,20 +2,23 @@
 //!
 //! Such code runs in a *section*. A short section costs no context switch. A watchdog thread acts on one that lasts:
 //!
-//! 1. After 5 to 10 ms, a standby thread takes over the worker's queue and its share of the I/O driver. Once a section
-//!    has been stuck, that takes 1 to 2 ms for a while.
-//! 2. After 50 ms, the section's thread is confined to half of the process's CPUs until the section ends.
+//! 1. After 5 to 10 ms, a standby thread takes over the worker's queue and its share of the I/O driver. After a long
+//!    section, that takes 1 to 2 ms for a while.
+//! 2. After 2 ms more of CPU time, the section's thread is demoted until the section ends.
 //! 3. After the timeout of [`run_with_hang_timeout`], a listener is told.
 //!
 //! A section still suspends the other futures of its own task. On a current-thread runtime nothing is watched, so a
 //! simulation repeats. Tasks of a watched runtime must call [`run_blocking`] instead of `block_in_place`: a standby
 //! serves one worker, and `block_in_place` can move a thread to another. See journal/stuck-workers.md.
 
-mod affinity;
+mod demotion;
 mod hang;
 mod monitor;
 mod section;
 mod standby;
+#[allow(unsafe_code)]
+mod system;
 
+pub use demotion::reset_thread_priority;
 pub use hang::HangListener;
 pub use section::{exclude_from_hang_timeout, extend_hang_timeout, run_blocking, run_watched, run_with_hang_timeout};

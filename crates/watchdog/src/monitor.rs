@@ -9,15 +9,17 @@ use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use rustix::process::Pid;
 
-use crate::affinity::Confinement;
+use crate::demotion::Demotion;
 use crate::hang::HangTimer;
 use crate::standby::Standby;
+use crate::system::CpuClock;
 
 /// A tick can take 40 us in a virtual machine, so it is short only after a section was stuck.
 const TICK: Duration = Duration::from_millis(5);
 const SHORT_TICK: Duration = Duration::from_millis(1);
-const SHORT_TICK_PERIOD: Duration = Duration::from_secs(10);
-const CONFINEMENT_DELAY: Duration = Duration::from_millis(50);
+const SHORT_TICK_PERIOD: Duration = Duration::from_secs(2);
+/// A section that has held its worker is stuck after this long, even if it only sleeps.
+const STUCK_DELAY: Duration = Duration::from_millis(50);
 /// The watchdog stops ticking after this long without a section.
 const IDLE_DELAY: Duration = Duration::from_millis(100);
 /// While idle it still ends the standbys of threads that have exited.
@@ -32,6 +34,7 @@ static WATCHDOG: LazyLock<Thread> = LazyLock::new(|| {
 
 pub struct WatchedThread {
     id: Pid,
+    cpu_clock: CpuClock,
     pub state: Mutex<ThreadState>,
     /// Set while the hang timeout does not run.
     pub is_excluded: AtomicBool,
@@ -50,7 +53,7 @@ struct Section {
     /// The sum of the ticks, so a pause of the process adds one.
     duration: Duration,
     has_held_worker: bool,
-    confinement: Option<Confinement>,
+    demotion: Option<Demotion>,
     has_hung: bool,
 }
 
@@ -58,15 +61,19 @@ struct Section {
 enum Activity {
     Idle,
     Running,
-    /// A section that was expected to be short has just become long.
+    /// A section has just been demoted, or one that was expected to be short has just become long.
     Stuck,
 }
 
 impl WatchedThread {
     pub fn register_current() -> Arc<Self> {
         LazyLock::force(&WATCHDOG);
-        let thread =
-            Self { id: rustix::thread::gettid(), state: Mutex::default(), is_excluded: AtomicBool::new(false) };
+        let thread = Self {
+            id: rustix::thread::gettid(),
+            cpu_clock: CpuClock::for_current_thread(),
+            state: Mutex::default(),
+            is_excluded: AtomicBool::new(false),
+        };
         let thread = Arc::new(thread);
         THREADS.lock().push(thread.clone());
         thread
@@ -102,12 +109,11 @@ impl WatchedThread {
             section.has_held_worker = true;
             counter!("quirelog_replaced_workers_total").increment(1);
         }
-        let is_newly_long = section.duration < CONFINEMENT_DELAY && section.duration + tick >= CONFINEMENT_DELAY;
+        let is_newly_long = section.duration < STUCK_DELAY && section.duration + tick >= STUCK_DELAY;
         section.duration += tick;
-        if is_newly_long {
-            let result = Confinement::start(self.id);
-            section.confinement = result.inspect_err(|error| tracing::debug!(%error, "cannot confine a thread")).ok();
-        }
+        let is_newly_demoted = self.cpu_clock.read_time().is_some_and(|cpu_time| {
+            section.demotion.get_or_insert_with(|| Demotion::new(self.id, cpu_time)).count_tick(tick, cpu_time)
+        });
         let is_excluded = self.is_excluded.load(Ordering::Relaxed);
         if let Some(timer) = hang_timer.take_if(|timer| timer.count_tick(tick, self.id, is_excluded)) {
             if !std::mem::replace(&mut section.has_hung, true) {
@@ -116,7 +122,7 @@ impl WatchedThread {
             // Under the lock, so that the code cannot return and carry on before the listener has acted.
             timer.listener.report_hang(timer.timeout);
         }
-        if is_newly_long && section.has_held_worker { Activity::Stuck } else { Activity::Running }
+        if is_newly_demoted || (is_newly_long && section.has_held_worker) { Activity::Stuck } else { Activity::Running }
     }
 }
 

@@ -1,4 +1,3 @@
-use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Barrier, OnceLock, mpsc};
 use std::thread;
@@ -7,7 +6,6 @@ use std::time::Duration;
 use quirelog_watchdog::{
     HangListener, exclude_from_hang_timeout, extend_hang_timeout, run_blocking, run_watched, run_with_hang_timeout,
 };
-use rustix::thread::sched_getaffinity;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -91,26 +89,6 @@ async fn section_spawns_on_the_calling_runtime_and_survives_a_panic() {
     assert!(tokio::spawn(async { run_watched(|| panic!("in a section")) }).await.unwrap_err().is_panic());
     let task = tokio::spawn(async { run_blocking(|| Handle::current().block_on(tokio::spawn(async { 7 }))) });
     assert_eq!(task.await.unwrap().unwrap(), 7);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn long_sections_share_half_of_the_cpus_until_they_end() {
-    let original_cpus = sched_getaffinity(None).unwrap();
-    let read_cpus = move || {
-        let confined_cpus = run_watched(|| {
-            wait_for_other_hang();
-            sched_getaffinity(None).unwrap()
-        });
-        assert_eq!(sched_getaffinity(None).unwrap(), original_cpus);
-        confined_cpus
-    };
-    let tasks = [(); 2].map(|()| tokio::spawn(async move { read_cpus() }));
-    let mut cpu_sets = HashSet::new();
-    for task in tasks {
-        cpu_sets.insert(task.await.unwrap());
-    }
-    let expected_count = (thread::available_parallelism().unwrap().get() as u32 / 2).max(1);
-    assert_eq!(cpu_sets.iter().map(|cpus| cpus.count()).collect::<Vec<_>>(), [expected_count]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
