@@ -39,17 +39,15 @@ impl HangTimer {
         }
     }
 
-    /// Returns whether the timeout has expired.
-    pub fn count_tick(&mut self, tick: Duration, thread_id: Pid, is_excluded: bool) -> bool {
+    /// Returns whether the timeout has expired. While the watchdog has the thread `is_paused`, its sleep does not count.
+    pub fn count_tick(&mut self, tick: Duration, thread_id: Pid, is_excluded: bool, is_paused: bool) -> bool {
         self.time_since_sample += tick;
         if self.time_since_sample >= SAMPLE_INTERVAL {
             self.time_since_sample -= SAMPLE_INTERVAL;
             // Without /proc, all time counts.
-            let sample = sample_thread(thread_id);
-            self.add_sample(
-                sample.unwrap_or(ThreadSample { is_sleeping: true, cpu_time: Duration::ZERO }),
-                is_excluded,
-            );
+            let sample =
+                sample_thread(thread_id).unwrap_or(ThreadSample { is_sleeping: true, cpu_time: Duration::ZERO });
+            self.add_sample(ThreadSample { is_sleeping: sample.is_sleeping && !is_paused, ..sample }, is_excluded);
         }
         self.used_time > self.timeout
     }

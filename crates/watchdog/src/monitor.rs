@@ -3,16 +3,15 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
-use rustix::process::Pid;
 
-use crate::demotion::Demotion;
 use crate::hang::HangTimer;
+use crate::pacing::Pacing;
 use crate::standby::Standby;
-use crate::system::CpuClock;
+use crate::thread_control::ThreadControl;
 
 /// A tick can take 40 us in a virtual machine, so it is short only after a section was stuck.
 const TICK: Duration = Duration::from_millis(5);
@@ -20,6 +19,10 @@ const SHORT_TICK: Duration = Duration::from_millis(1);
 const SHORT_TICK_PERIOD: Duration = Duration::from_secs(2);
 /// A section that has held its worker is stuck after this long, even if it only sleeps.
 const STUCK_DELAY: Duration = Duration::from_millis(50);
+/// The CPU time after which a section pauses by itself, if it can.
+const SLICE_TIME: Duration = Duration::from_micros(250);
+/// The CPU time after which the watchdog pauses it.
+const FORCED_SLICE_TIME: Duration = Duration::from_micros(750);
 /// The watchdog stops ticking after this long without a section.
 const IDLE_DELAY: Duration = Duration::from_millis(100);
 /// While idle it still ends the standbys of threads that have exited.
@@ -33,8 +36,7 @@ static WATCHDOG: LazyLock<Thread> = LazyLock::new(|| {
 });
 
 pub struct WatchedThread {
-    id: Pid,
-    cpu_clock: CpuClock,
+    control: ThreadControl,
     pub state: Mutex<ThreadState>,
     /// Set while the hang timeout does not run.
     pub is_excluded: AtomicBool,
@@ -53,7 +55,7 @@ struct Section {
     /// The sum of the ticks, so a pause of the process adds one.
     duration: Duration,
     has_held_worker: bool,
-    demotion: Option<Demotion>,
+    pacing: Option<Pacing>,
     has_hung: bool,
 }
 
@@ -61,7 +63,7 @@ struct Section {
 enum Activity {
     Idle,
     Running,
-    /// A section has just been demoted, or one that was expected to be short has just become long.
+    /// A section computes without pausing, or one that was expected to be short has just become long.
     Stuck,
 }
 
@@ -69,8 +71,7 @@ impl WatchedThread {
     pub fn register_current() -> Arc<Self> {
         LazyLock::force(&WATCHDOG);
         let thread = Self {
-            id: rustix::thread::gettid(),
-            cpu_clock: CpuClock::for_current_thread(),
+            control: ThreadControl::for_current_thread(),
             state: Mutex::default(),
             is_excluded: AtomicBool::new(false),
         };
@@ -92,9 +93,26 @@ impl WatchedThread {
 
     pub fn leave_section(&self) {
         let section = self.state.lock().section.take();
+        self.control.cancel_pause();
         if section.is_some_and(|section| section.has_hung) {
             gauge!("quirelog_hung_threads").decrement(1);
         }
+    }
+
+    /// Returns the pause that the calling thread, which is this one, must take now.
+    pub fn take_pause(&self) -> Option<Duration> {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        self.end_slice(state.section.as_mut()?, SLICE_TIME, now).filter(|pause| !pause.is_zero())
+    }
+
+    /// Returns the next pause, if the section's slice has reached `slice_time`.
+    fn end_slice(&self, section: &mut Section, slice_time: Duration, now: Instant) -> Option<Duration> {
+        if section.pacing.as_ref().is_some_and(|pacing| now < pacing.slice_started_at + slice_time) {
+            return None;
+        }
+        let cpu_time = self.control.read_cpu_time()?;
+        let pacing = section.pacing.get_or_insert_with(|| Pacing::new(cpu_time, now));
+        (pacing.get_slice_time(cpu_time) >= slice_time).then(|| pacing.end_slice(cpu_time, now))
     }
 
     fn count_tick(&self, tick: Duration) -> Activity {
@@ -111,18 +129,24 @@ impl WatchedThread {
         }
         let is_newly_long = section.duration < STUCK_DELAY && section.duration + tick >= STUCK_DELAY;
         section.duration += tick;
-        let is_newly_demoted = self.cpu_clock.read_time().is_some_and(|cpu_time| {
-            section.demotion.get_or_insert_with(|| Demotion::new(self.id, cpu_time)).count_tick(tick, cpu_time)
-        });
-        let is_excluded = self.is_excluded.load(Ordering::Relaxed);
-        if let Some(timer) = hang_timer.take_if(|timer| timer.count_tick(tick, self.id, is_excluded)) {
+        let (is_excluded, now) = (self.is_excluded.load(Ordering::Relaxed), Instant::now());
+        // Excluded code is the engine's, and may hold a lock that the workers need.
+        let pause = if is_excluded { None } else { self.end_slice(section, FORCED_SLICE_TIME, now) };
+        pause.filter(|pause| !pause.is_zero()).into_iter().for_each(|pause| self.control.pause_thread(pause));
+        let is_paused = section.pacing.as_ref().is_some_and(|pacing| now < pacing.slice_started_at + SHORT_TICK);
+        if let Some(timer) = hang_timer.take_if(|timer| timer.count_tick(tick, self.control.id, is_excluded, is_paused))
+        {
             if !std::mem::replace(&mut section.has_hung, true) {
                 gauge!("quirelog_hung_threads").increment(1);
             }
             // Under the lock, so that the code cannot return and carry on before the listener has acted.
             timer.listener.report_hang(timer.timeout);
         }
-        if is_newly_demoted || (is_newly_long && section.has_held_worker) { Activity::Stuck } else { Activity::Running }
+        if pause.is_some_and(|pause| !pause.is_zero()) || (is_newly_long && section.has_held_worker) {
+            Activity::Stuck
+        } else {
+            Activity::Running
+        }
     }
 }
 

@@ -51,6 +51,16 @@ pub fn run_blocking<T>(code: impl FnOnce() -> T) -> T {
     })
 }
 
+/// Sleeps if the enclosing section has had its share of the CPUs. Long computations call it every few microseconds, where
+/// they hold no shared lock. The watchdog pauses those that do not, at any point.
+pub fn pause_if_due() {
+    if IS_IN_SECTION.get()
+        && let Some(pause) = THREAD.with(|thread| thread.take_pause())
+    {
+        std::thread::sleep(pause);
+    }
+}
+
 /// Runs `code` in a section, and tells `listener` if it computes or sleeps for longer than `timeout`.
 pub fn run_with_hang_timeout<T>(timeout: Duration, listener: Arc<dyn HangListener>, code: impl FnOnce() -> T) -> T {
     run_watched(|| run_with_timer(|_| Some(HangTimer::new(listener, timeout)), code))

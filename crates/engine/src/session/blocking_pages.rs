@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource};
 use quirelog_pages::BlockingSource;
-use quirelog_watchdog::exclude_from_hang_timeout;
+use quirelog_watchdog::{exclude_from_hang_timeout, pause_if_due};
 use tokio_util::sync::CancellationToken;
 
 /// Keeps the waits for storage from counting as a workflow's hang, and ends them when the query is cancelled.
@@ -31,7 +31,9 @@ impl PageSource for BlockingPages {
         exclude_from_hang_timeout(|| self.source.read_page(number))
     }
 
+    /// SQLite asks between two instructions, where a pause delays no other session.
     fn is_cancelled(&self) -> bool {
+        pause_if_due();
         self.cancellation.as_ref().is_some_and(CancellationToken::is_cancelled)
     }
 }
