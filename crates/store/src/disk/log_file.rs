@@ -15,13 +15,12 @@ use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::damage::DamageFlag;
-use super::direct_io::{AlignedBuffer, BLOCK_BYTES, open_direct};
+use super::direct_io::{AlignedBuffer, BLOCK_BYTES, find_write_unit_bytes, open_direct};
 use super::sector::{
     PAYLOAD_BYTES, SECTOR_BYTES, SectorFile, correct_bit, create_encoder, read_payload, to_file_bytes, to_payload_bytes,
 };
 use super::sync_mark::RewritePosition;
 
-const BLOCK_PAYLOAD_BYTES: usize = BLOCK_BYTES / SECTOR_BYTES * PAYLOAD_BYTES;
 /// A larger extension changes the metadata less often, but delays the commit that writes it.
 const EXTENSION_BYTES: usize = 256 << 10;
 /// Bounds the buffer of a writer.
@@ -107,6 +106,7 @@ impl FileSystem for DirectFileSystem {
         Ok(LogFileWriter {
             rewrite_end: parse_rewrite_file_number(&handle.path).map(|number| (number, self.rewrite_end.clone())),
             handle,
+            block_payload_bytes: to_payload_bytes(find_write_unit_bytes(&direct_file)),
             direct_file,
             buffer,
             partial_block: Vec::new(),
@@ -160,6 +160,8 @@ impl Seek for LogFileReader {
 pub(super) struct LogFileWriter {
     handle: Arc<LogFile>,
     direct_file: File,
+    /// Each write repeats the block in which the last one ended, so blocks are as small as the device allows.
+    block_payload_bytes: usize,
     buffer: AlignedBuffer,
     /// The payload between the start of the current block and `offset`.
     partial_block: Vec<u8>,
@@ -187,11 +189,11 @@ impl Write for LogFileWriter {
         let (start, data_end) = (self.offset - self.partial_block.len(), self.offset + data.len());
         let extension_bytes = if data_end > self.size_bytes { EXTENSION_BYTES } else { 0 };
         let end = (data_end + extension_bytes).min(self.capacity_bytes).max(data_end);
-        let end = end.next_multiple_of(BLOCK_PAYLOAD_BYTES);
+        let end = end.next_multiple_of(self.block_payload_bytes);
         let blocks = self.buffer.get_prefix(to_file_bytes(end - start));
         blocks.as_chunks_mut().0.iter_mut().for_each(create_encoder([&self.partial_block[..], data]));
         self.direct_file.write_all_at(blocks, to_file_bytes(start) as u64)?;
-        let partial_bytes = data_end % BLOCK_PAYLOAD_BYTES;
+        let partial_bytes = data_end % self.block_payload_bytes;
         if partial_bytes <= data.len() {
             self.partial_block.clear();
         }
@@ -212,7 +214,7 @@ impl Write for LogFileWriter {
 impl Seek for LogFileWriter {
     fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
         let offset = get_absolute_offset(position)?;
-        self.partial_block = self.handle.read_preceding_payload(offset as usize, BLOCK_PAYLOAD_BYTES)?;
+        self.partial_block = self.handle.read_preceding_payload(offset as usize, self.block_payload_bytes)?;
         self.set_offset(offset as usize);
         Ok(offset)
     }
