@@ -104,6 +104,10 @@ impl LogStorage for MemoryDisk {
         Ok(self.image.lock().records.clone().into_iter().collect())
     }
 
+    fn read_record(&self, group: GroupId) -> DiskResult<Option<Bytes>> {
+        Ok(self.image.lock().records.get(&group).cloned())
+    }
+
     fn read_entries(&self, group: GroupId, indexes: Range<u64>, max_bytes: usize) -> DiskResult<Vec<Entry>> {
         let image = self.image.lock();
         let (mut entries, mut size_bytes) = (Vec::new(), 0);

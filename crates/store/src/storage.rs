@@ -28,6 +28,11 @@ impl GroupId {
         self.0 & Self::BUFFER_LOG_BIT != 0
     }
 
+    /// For the id of a commit buffer's log, the group of that buffer. Any other id is returned unchanged.
+    pub fn get_raft_group(self) -> Self {
+        Self(self.0 & !Self::BUFFER_LOG_BIT)
+    }
+
     /// The shard that this group replicates, or `None` for the control group.
     pub fn to_shard(self) -> Option<ShardId> {
         self.0.checked_sub(1).map(|shard| ShardId(shard as u16))
@@ -96,6 +101,8 @@ pub trait LogStorage: Send + Sync {
 
     /// The record of every group that has one, in group order.
     fn read_records(&self) -> DiskResult<Vec<(GroupId, Bytes)>>;
+
+    fn read_record(&self, group: GroupId) -> DiskResult<Option<Bytes>>;
 
     /// A non-empty prefix of `indexes` that ends once it holds `max_bytes`. A missing entry is `Corrupt`.
     fn read_entries(&self, group: GroupId, indexes: Range<u64>, max_bytes: usize) -> DiskResult<Vec<Entry>>;

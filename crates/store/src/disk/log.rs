@@ -145,6 +145,10 @@ impl LogStorage for EngineLog {
         Ok(regions.into_iter().filter_map(get_record).collect())
     }
 
+    fn read_record(&self, group: GroupId) -> DiskResult<Option<Bytes>> {
+        Ok(self.engine.get(group.0.into(), RECORD_KEY).map(Bytes::from))
+    }
+
     fn read_entries(&self, group: GroupId, indexes: Range<u64>, max_bytes: usize) -> DiskResult<Vec<Entry>> {
         let end = indexes.end.min(indexes.start.saturating_add(MAX_ENTRIES_PER_READ)).max(indexes.start);
         let fetch_entries = || {

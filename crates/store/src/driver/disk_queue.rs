@@ -159,7 +159,7 @@ impl DiskQueues {
                 }
                 result => result,
             });
-            for group in groups.await.unwrap_or_default() {
+            for group in groups.await.unwrap_or_default().into_iter().map(GroupId::get_raft_group) {
                 self.send_event(config.get_partition(group), Ok(Input::Truncate(group)));
             }
         }

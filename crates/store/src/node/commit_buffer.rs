@@ -2,17 +2,21 @@
 //!
 //! The buffer is stored as a log of its own beside the group's Raft log, and shares its fsyncs. A record leaves it once
 //! the replica has applied it or the end of its epoch. A record that lacks its predecessor was never acknowledged, so
-//! it may also expire.
+//! it may also expire. Its bytes stay on disk for as long as the Raft log refers to them; see `references`.
+
+mod references;
 
 use std::collections::BTreeMap;
 
 use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{CommitRecord, DatabaseState, Lsn};
-use quirelog_protocol::codec::{decode_message, encode_message};
+use quirelog_protocol::codec::encode_message;
 use quirelog_protocol::shard::{BufferId, Ownership, RecordId, get_record_charge};
 use quirelog_state::{EpochStatus, ShardMachine, validate_record};
 use serde::{Deserialize, Serialize};
 
+pub use self::references::read_whole_entries;
+use self::references::{RecordLocation, ReferencePins, read_buffer_entry, replace_records};
 use super::config::to_ticks;
 use super::context::Context;
 use super::record::{LogPosition, decode_record, encode_record};
@@ -25,18 +29,19 @@ const EXPIRY_TICKS: u64 = to_ticks(1_000);
 pub type BufferSummary = Vec<(Ownership, Lsn)>;
 
 /// Rewritten with every change to the buffer's log.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct BufferRecord {
     id: BufferId,
+    /// The entries from here to `first_index` have left the buffer, but a Raft entry may refer to them.
+    retained_index: u64,
     first_index: u64,
     next_index: u64,
 }
 
 struct BufferedRecord {
     record: CommitRecord,
-    /// The entry of the buffer's log that holds it.
-    log_index: u64,
-    /// The sequence number of that entry's write. Until it is durable the record counts toward the buffer's size, which
+    location: RecordLocation,
+    /// The sequence number of its write. Until it is durable the record counts toward the buffer's size, which
     /// bounds the queue of a stalled disk.
     write_sequence: u64,
     received_tick: u64,
@@ -73,14 +78,14 @@ pub struct CommitBuffer {
     /// The replica may once have applied its log up to here, and votes only when it has done so again.
     pub replay_position: LogPosition,
     log: GroupId,
-    is_stored: bool,
     record: BufferRecord,
+    /// `record` as of the last write.
+    stored_record: Option<BufferRecord>,
+    pins: ReferencePins,
     chains: BTreeMap<Ownership, Chain>,
     size_bytes: u64,
     /// The bytes inserted since the last call of `take_proposals`.
     unproposed_bytes: u64,
-    /// The first index that is stored. The next write removes the entries from there to `record.first_index`.
-    stored_first_index: u64,
     /// The sequence number of the last log write, and its tick.
     write_sequence: u64,
     write_tick: u64,
@@ -89,39 +94,33 @@ pub struct CommitBuffer {
 impl CommitBuffer {
     pub fn create(context: &mut Context, group: GroupId) -> Self {
         let id = BufferId(context.generate_random());
-        Self::from_record(group, BufferRecord { id, first_index: 1, next_index: 1 })
+        Self::from_record(group, BufferRecord { id, retained_index: 1, first_index: 1, next_index: 1 })
     }
 
     fn from_record(group: GroupId, record: BufferRecord) -> Self {
         Self {
             replay_position: LogPosition::default(),
             log: group.get_buffer_log(),
-            is_stored: false,
             record,
+            stored_record: None,
+            pins: ReferencePins::default(),
             chains: BTreeMap::new(),
             size_bytes: 0,
             unproposed_bytes: 0,
-            stored_first_index: record.first_index,
             write_sequence: 0,
             write_tick: 0,
         }
     }
 
-    /// Also returns whether every stored record was readable. Blocks on `disks`.
-    pub fn load(disks: &Disks, group: GroupId) -> DiskResult<Option<(Self, bool)>> {
-        let log = group.get_buffer_log();
-        let Some((_, bytes)) = disks.log.read_records()?.into_iter().find(|(id, _)| *id == log) else {
-            return Ok(None);
-        };
+    /// Also returns whether every stored record was readable. The Raft log ends at `last_raft_index`. Blocks on `disks`.
+    pub fn load(disks: &Disks, group: GroupId, last_raft_index: u64) -> DiskResult<Option<(Self, bool)>> {
+        let Some(bytes) = disks.log.read_record(group.get_buffer_log())? else { return Ok(None) };
         let (mut buffer, mut is_intact) = (Self::from_record(group, decode_record(&bytes)?), true);
-        buffer.is_stored = true;
+        buffer.stored_record = Some(buffer.record);
+        buffer.pins.add_pin(last_raft_index, buffer.record.retained_index);
         for index in buffer.record.first_index..buffer.record.next_index {
-            match disks.log.read_entries(log, index..index + 1, 1) {
-                Ok(entries) => {
-                    let records: Vec<CommitRecord> = decode_message(&entries[0].data)
-                        .map_err(|error| DiskError::Incompatible(format!("entry {index} of {log}: {error}")))?;
-                    records.into_iter().for_each(|record| buffer.add_record(record, index, 0));
-                }
+            match read_buffer_entry(&*disks.log, group, index) {
+                Ok(records) => buffer.add_records(records, index, 0),
                 Err(DiskError::Corrupt(reason)) => {
                     tracing::error!(%group, index, reason, "cannot read an entry of the commit buffer");
                     is_intact = false;
@@ -137,7 +136,7 @@ impl CommitBuffer {
     }
 
     pub fn is_stored(&self) -> bool {
-        self.is_stored
+        self.stored_record.is_some()
     }
 
     /// Ends the buffer's membership in every ensemble so far. It keeps the records that it still has.
@@ -176,22 +175,44 @@ impl CommitBuffer {
         let index = self.record.next_index;
         self.record.next_index += 1;
         self.write_log(context, vec![Entry { index, data: encode_message(&records).into(), ..Default::default() }]);
-        records.into_iter().for_each(|record| self.add_record(record, index, context.tick));
+        self.add_records(records, index, context.tick);
     }
 
-    fn add_record(&mut self, record: CommitRecord, log_index: u64, received_tick: u64) {
-        let records = &mut self.chains.entry(RecordId::from(&record).ownership).or_default().records;
-        records.entry(record.state.lsn).or_insert_with(|| {
-            self.size_bytes += get_record_charge(&record);
-            self.unproposed_bytes += get_record_charge(&record);
-            BufferedRecord { record, log_index, write_sequence: self.write_sequence, received_tick }
-        });
+    fn add_records(&mut self, records: Vec<CommitRecord>, log_index: u64, received_tick: u64) {
+        for (record_index, record) in records.into_iter().enumerate() {
+            let chain = self.chains.entry(RecordId::from(&record).ownership).or_default();
+            chain.records.entry(record.state.lsn).or_insert_with(|| {
+                self.size_bytes += get_record_charge(&record);
+                self.unproposed_bytes += get_record_charge(&record);
+                let location = RecordLocation { log_index, record_index };
+                BufferedRecord { record, location, write_sequence: self.write_sequence, received_tick }
+            });
+        }
+    }
+
+    /// Prepares Raft `entries` for the disk: a record that this buffer holds is not written again.
+    pub fn replace_buffered_records(&mut self, entries: &mut [Entry]) {
+        let find_location = |record: &CommitRecord| {
+            let buffered = self.chains.get(&RecordId::from(record).ownership)?.records.get(&record.state.lsn)?;
+            (buffered.record == *record).then_some(buffered.location)
+        };
+        for entry in entries {
+            if !self.chains.is_empty() && replace_records(entry, find_location) {
+                self.pins.add_pin(entry.index, self.record.first_index);
+            }
+        }
+    }
+
+    /// Call it after queueing the write that removes the Raft entries up to `truncated_index`.
+    pub fn release_entries(&mut self, truncated_index: u64) {
+        self.pins.release_pins(truncated_index);
     }
 
     fn write_log(&mut self, context: &mut Context, entries: Vec<Entry>) {
-        let truncate_before = Some(self.record.first_index).filter(|&index| index > self.stored_first_index);
-        self.stored_first_index = self.record.first_index;
-        let (record, clear) = (encode_record(&self.record), !std::mem::replace(&mut self.is_stored, true));
+        let previous = self.stored_record.replace(self.record);
+        let truncate_before = Some(self.record.retained_index)
+            .filter(|&index| previous.is_some_and(|previous| index > previous.retained_index));
+        let (record, clear) = (encode_record(&self.record), previous.is_none());
         self.write_sequence = context.write_log(LogWrite { group: self.log, clear, entries, truncate_before, record });
         self.write_tick = context.tick;
     }
@@ -223,7 +244,7 @@ impl CommitBuffer {
                     && context.tick - buffered.received_tick >= EXPIRY_TICKS;
                 let is_needed = lsn > applied_lsn && !has_expired;
                 if is_needed {
-                    first_index = first_index.min(buffered.log_index);
+                    first_index = first_index.min(buffered.location.log_index);
                 } else {
                     self.size_bytes -= get_record_charge(&buffered.record);
                 }
@@ -232,7 +253,9 @@ impl CommitBuffer {
             !chain.records.is_empty()
         });
         self.record.first_index = first_index;
-        if first_index > self.stored_first_index && context.tick - self.write_tick >= EXPIRY_TICKS {
+        self.record.retained_index = self.pins.get_first_buffer_index().unwrap_or(first_index);
+        let has_changed = self.stored_record.is_some_and(|stored_record| stored_record != self.record);
+        if has_changed && context.tick - self.write_tick >= EXPIRY_TICKS {
             self.write_log(context, Vec::new());
         }
     }

@@ -94,7 +94,7 @@ fn recover_group(
     }
     match &mut machine {
         Machine::Shard(machine) => {
-            let mut buffer = CommitBuffer::load(disks, group)?.map(|(buffer, _)| buffer);
+            let mut buffer = CommitBuffer::load(disks, group, record.last_index)?.map(|(buffer, _)| buffer);
             for record in buffer.as_mut().map(|buffer| buffer.take_proposals(machine)).unwrap_or_default() {
                 // The buffer has checked that each record follows the one before.
                 let _ = machine.apply(Command::CommitBuffered(record));

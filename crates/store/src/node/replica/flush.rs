@@ -184,6 +184,7 @@ impl Replica {
             record.commit_index = record.commit_index.max(truncation_index);
             context.write_log(self.raft.mut_store().truncate(truncation_index));
         }
+        self.buffer.release_entries(self.raft.store().record.get_base().index);
     }
 
     /// The lowest index after which a live follower needs entries.

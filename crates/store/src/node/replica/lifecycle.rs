@@ -10,7 +10,7 @@ use super::Replica;
 use super::flush::FlushState;
 use super::presence::PresenceState;
 use super::repair::Repair;
-use crate::node::commit_buffer::CommitBuffer;
+use crate::node::commit_buffer::{CommitBuffer, read_whole_entries};
 use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
 use crate::node::log::GroupLog;
@@ -31,7 +31,7 @@ impl Replica {
             return Ok(Self::create(context, group, record, buffer, LoadedState::default(), Vec::new(), false));
         }
         record.resume_log();
-        let mut buffer = match CommitBuffer::load(disks, group)? {
+        let mut buffer = match CommitBuffer::load(disks, group, record.last_index)? {
             Some((buffer, true)) => buffer,
             Some((mut buffer, false)) => {
                 buffer.replace_id(context, true);
@@ -218,7 +218,7 @@ pub fn read_readable_entries(
     }
     let (mut next_index, mut max_bytes) = (applied.index + 1, usize::MAX);
     while next_index <= record.last_index {
-        let batch = match disks.log.read_entries(group, next_index..record.last_index + 1, max_bytes) {
+        let batch = match read_whole_entries(&*disks.log, group, next_index..record.last_index + 1, max_bytes) {
             // Reads one entry at a time from here on, to find the damaged one.
             Err(DiskError::Corrupt(_)) if max_bytes > 1 => {
                 max_bytes = 1;

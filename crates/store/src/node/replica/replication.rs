@@ -7,6 +7,7 @@ use raft::eraftpb::{ConfChange, ConfChangeType, EntryType, Message, MessageType}
 use raft::{GetEntriesContext, ProgressState, StateRole};
 
 use super::Replica;
+use crate::node::commit_buffer::read_whole_entries;
 use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
 use crate::node::message::{MemberMessage, RaftMessage};
@@ -121,7 +122,9 @@ impl Replica {
             let has_new_vote = (log.record.term, log.record.vote) != (hard_state.term, hard_state.vote);
             (log.record.term, log.record.vote) = (hard_state.term, hard_state.vote);
             log.record.commit_index = hard_state.commit;
-            self.write_sequence = context.write_log(log.append(ready.take_entries()));
+            let mut write = log.append(ready.take_entries());
+            self.buffer.replace_buffered_records(&mut write.entries);
+            self.write_sequence = context.write_log(write);
             if has_new_vote {
                 self.term_write_sequence = self.write_sequence;
             }
@@ -208,7 +211,7 @@ impl Replica {
             let indexes = first_index..self.raft.store().get_first_cached_index();
             let (group, max_bytes) = (self.group, context.config.max_message_bytes);
             self.spawn_job(context, JobKind::Read, move |disks| {
-                let entries = disks.log.read_entries(group, indexes, max_bytes);
+                let entries = read_whole_entries(&*disks.log, group, indexes, max_bytes);
                 Ok(Outcome::EntriesRead { first_index, continuation, entries })
             });
         }

@@ -77,6 +77,7 @@ fn records_that_never_reached_the_leader_enter_the_log_without_a_request() {
     assert!(cluster.get_replica(first, SHARD).unwrap().buffered_bytes > 0);
     cluster.wait_until(|cluster| (1..=3).all(|node| cluster.get_replica(node, SHARD).unwrap().buffered_bytes == 0));
     assert!(cluster.get_replica(first, SHARD).unwrap().usage.unwrap().hot_bytes > hot_bytes);
+    cluster.wait_until(|cluster| cluster.copy_disk(first).entries[&SHARD].is_empty());
     cluster.run_ticks(LONG_WAIT_TICKS);
     let image = cluster.copy_disk(first);
     assert!(image.entries.get(&SHARD.get_buffer_log()).is_none_or(|entries| entries.is_empty()));

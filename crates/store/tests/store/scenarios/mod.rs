@@ -14,6 +14,7 @@ mod lost_disks;
 mod membership;
 mod old_disks;
 mod random_faults;
+mod record_references;
 mod replication;
 mod restarts_beside_absent_voter;
 mod restored_cluster;
