@@ -25,8 +25,9 @@ const MIN_TARGET_BYTES: u64 = 64 << 10;
 const MAX_TARGET_BYTES: u64 = 16 << 20;
 /// The target doubles if credit runs low sooner than this after a reply, and halves if that takes ten times longer.
 /// Measured from the request, it would never grow on a slow shard, and would cap the commits per round trip. The half
-/// that is left then lasts through an election, in which commits go on but no credit is granted.
-const TARGET_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// that is left then lasts through an election, in which commits go on but no credit is granted. Finding a silent leader's
+/// successor takes over a second.
+const TARGET_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// Delay after a request that the shard could not satisfy.
 const DENIAL_DELAY: Duration = Duration::from_millis(20);
 /// Throttling grows from nothing to its full strength between these fractions of the budget.

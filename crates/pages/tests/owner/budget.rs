@@ -5,6 +5,7 @@ use quirelog_protocol::Store;
 use quirelog_protocol::shard::{Command, LeaderCommand};
 use tokio::time::Instant;
 
+use crate::faulty_store::Delivery;
 use crate::fixture::*;
 use crate::model::{Model, start_commit};
 
@@ -289,4 +290,31 @@ async fn credit_granted_under_a_larger_budget_is_returned() {
         drop(session.admit_step().await);
     }
     other.admit_step().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn credit_lasts_through_an_election_at_any_steady_rate() {
+    const ELECTION_DURATION: Duration = Duration::from_millis(1_500);
+    for interval_ms in [10, 12, 14, 17, 20] {
+        let server = Cluster::new().start_server(create_manual_config());
+        let (session, mut model) = (server.open_session("a").await, Model::new(1));
+        model.resize(&session, 8).await;
+        let mut run_step = async || {
+            tokio::time::sleep(Duration::from_millis(interval_ms)).await;
+            let started_at = Instant::now();
+            model.update_pages(&session, 1..=8).await;
+            assert_eq!(started_at.elapsed(), Duration::ZERO, "a step every {interval_ms} ms waited");
+        };
+        for _ in 0..10_000 / interval_ms {
+            run_step().await;
+        }
+        server.store.intercept(Delivery::DelayRequest, |command| matches!(command, Command::RequestCredit { .. }));
+        while server.store.count_delayed() == 0 {
+            run_step().await;
+        }
+        let requested_at = Instant::now();
+        while requested_at.elapsed() < ELECTION_DURATION {
+            run_step().await;
+        }
+    }
 }
