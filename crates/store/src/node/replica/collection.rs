@@ -4,7 +4,7 @@
 //! leader holds every record that was acknowledged before the collection began, and all that ever will be for an epoch
 //! that was sealed, or an ensemble that was closed, by then. It proposes them, and then what was waiting for them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use quirelog_faults::{Defect, has_defect};
@@ -24,8 +24,8 @@ use crate::node::coverage::{Coverage, ReportProgress};
 use crate::node::machine::Machine;
 use crate::node::message::{BufferReport, CollectionId, CollectionRequest, MemberMessage};
 
-/// Buffered records are proposed on every tick, and sooner once there are this many bytes of them. Larger entries
-/// delay the votes that share their thread and their fsync.
+/// Buffered records are proposed with every collection, and sooner once there are this many bytes of them. Larger
+/// entries delay the votes that share their thread and their fsync.
 const PROPOSAL_BYTES: u64 = 32 << 10;
 const MAX_RECORD_BYTES_PER_ENTRY: usize = 1 << 20;
 
@@ -67,6 +67,10 @@ pub struct Collector {
     pub(super) tick_count: u64,
     /// The commit index that the followers were last sent on purpose.
     announced_index: u64,
+    /// The unapplied entries that hold only buffered records, in ascending order.
+    record_indexes: VecDeque<u64>,
+    /// The applied index at the last check for entries that the followers must learn of at once.
+    checked_index: u64,
     /// The cluster map at the last tick.
     map: Option<Arc<ClusterMap>>,
 }
@@ -176,8 +180,8 @@ impl Replica {
             leadership.collector.is_due = true;
             self.request_buffer_reports(context, None);
             self.reconcile_ensemble(context);
+            self.propose_buffered_records();
         }
-        self.propose_buffered_records();
     }
 
     /// Seals all epochs of a removed serving process at once. Otherwise each open by a successor would seal one, and wait.
@@ -202,7 +206,7 @@ impl Replica {
 
     /// Proposes buffered records, and starts or finishes a collection, where that is due.
     pub(super) fn advance_collector(&mut self, context: &mut Context) {
-        self.announce_commit_index();
+        self.announce_urgent_entries();
         if self.leadership.is_none() || self.group.to_shard().is_none() {
             return;
         }
@@ -216,6 +220,18 @@ impl Replica {
 
     /// Followers vote by their applied state, so they must not wait for the next append to learn of an open or a seal.
     /// Nor must a shard's leader wait for it to learn from its control replica that a serving process was removed.
+    /// Buffered records can wait, because the followers hold them already.
+    fn announce_urgent_entries(&mut self) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let (collector, applied_index) = (&mut leadership.collector, self.applied.index);
+        let entry_count = applied_index - std::mem::replace(&mut collector.checked_index, applied_index);
+        let record_entries =
+            std::iter::from_fn(|| collector.record_indexes.pop_front_if(|index| *index <= applied_index));
+        if (record_entries.count() as u64) < entry_count {
+            self.announce_commit_index();
+        }
+    }
+
     fn announce_commit_index(&mut self) {
         let is_urgent = self.get_ensemble().is_some() || self.group.to_shard().is_none();
         if let Some(leadership) = self.leadership.as_mut().filter(|_| is_urgent)
@@ -226,6 +242,7 @@ impl Replica {
     }
 
     fn propose_buffered_records(&mut self) {
+        let mut index = self.predict_last_index();
         let (Some(leadership), Some((Machine::Shard(machine), _))) = (&mut self.leadership, &self.state) else {
             return;
         };
@@ -239,6 +256,8 @@ impl Replica {
                 commands.push(Command::CommitBuffered(record));
             }
             leadership.queue_entry(CommandBatch::encode(&commands).0, None);
+            index += 1;
+            leadership.collector.record_indexes.push_back(index);
         }
     }
 
@@ -268,6 +287,8 @@ impl Replica {
             requests: std::mem::take(&mut collector.waiting_requests),
         });
         metrics::counter!("quirelog_store_collections_total").increment(1);
+        // A member answers only once it has applied as much as the leader.
+        self.announce_commit_index();
         self.propose_buffered_records();
         self.request_buffer_reports(context, None);
     }
