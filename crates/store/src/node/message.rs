@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::commit_buffer::BufferSummary;
 use super::coverage::ReportProgress;
 use super::incarnation::Incarnation;
+use super::replica::DistanceProbe;
 use super::restriction::RestrictionRequest;
 use super::verification::ReplicaReport;
 use crate::storage::{Entry, GroupId};
@@ -130,6 +131,7 @@ pub struct Presence {
     pub reaches_all_voters: bool,
     /// See `replica::restart`.
     pub is_history_confirmed: bool,
+    pub distance: DistanceProbe,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

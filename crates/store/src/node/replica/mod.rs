@@ -6,6 +6,7 @@
 mod collection;
 mod control;
 mod diagnosis;
+mod distance;
 mod election;
 mod ensemble;
 mod fencing;
@@ -30,6 +31,7 @@ use raft::{RawNode, StateRole};
 use serde::Serialize;
 
 pub(super) use self::collection::HeldRequest;
+pub(super) use self::distance::DistanceProbe;
 use self::flush::FlushState;
 pub(super) use self::lifecycle::read_readable_entries;
 use self::lifecycle::read_unapplied_entries;

@@ -145,16 +145,18 @@ impl Replica {
             return;
         }
 
-        // A leader applies only what its own disk holds, so a slow disk would slow the whole group.
-        let has_slow_disk = monitor.is_slow(node, context.tick);
+        // A leader applies only what its own disk holds, so a slow disk would slow the whole group. So would a slow network.
+        let is_slow = monitor.is_slow(node, context.tick) || self.is_remote(context, node);
         // A collection that waits may need the one member that only another voter can reach.
         let waited_ticks = leadership.collector.count_waited_ticks();
         let reaches_all = |member: NodeId| self.reaches_all_voters(context, member);
         let is_cut_off = waited_ticks >= context.config.election_ticks && !reaches_all(node);
         let needs_full_reach = is_cut_off || (waited_ticks > context.config.heartbeat_ticks && reaches_all(node));
-        let mut candidates = (placement.iter().take_while(|member| **member != node || has_slow_disk || is_cut_off))
+        let mut candidates = (placement.iter().take_while(|member| **member != node || is_slow || is_cut_off))
             .filter(|member| !needs_full_reach || reaches_all(**member));
-        let is_fast_enough = |member: NodeId| monitor.has_no_lag(member, context.tick) || !placement.contains(&node);
+        let is_fast_enough = |member: NodeId| {
+            (monitor.has_no_lag(member, context.tick) && !self.is_remote(context, member)) || !placement.contains(&node)
+        };
         let successor = candidates
             .find(|member| membership.voters.contains(member) && is_stable(member) && is_fast_enough(**member))
             .copied();

@@ -7,6 +7,7 @@ use quirelog_protocol::control::NodeId;
 use serde::Serialize;
 
 use super::Replica;
+use super::distance::Distances;
 use crate::node::context::Context;
 use crate::node::message::{MemberMessage, Presence};
 use crate::node::record::Membership;
@@ -20,11 +21,12 @@ pub struct PresenceState {
     received: BTreeMap<NodeId, (Presence, u64)>,
     /// Fixed for one restriction, so that the partner reaches it under load.
     requirement: Option<Requirement>,
+    pub(super) distances: Distances,
 }
 
 impl PresenceState {
     pub fn new(context: &Context) -> Self {
-        Self { start_tick: context.tick, received: BTreeMap::new(), requirement: None }
+        Self { start_tick: context.tick, received: BTreeMap::new(), requirement: None, distances: Distances::default() }
     }
 }
 
@@ -54,7 +56,11 @@ impl Replica {
         self.get_restrictions().list_restricted_voters(self.get_newest_membership().index)
     }
 
-    fn find_recent_presence(&self, context: &Context, member: NodeId) -> Option<&Presence> {
+    pub(super) fn find_presence_tick(&self, member: NodeId) -> Option<u64> {
+        self.presence.received.get(&member).map(|(_, tick)| *tick)
+    }
+
+    pub(super) fn find_recent_presence(&self, context: &Context, member: NodeId) -> Option<&Presence> {
         let (presence, tick) = self.presence.received.get(&member)?;
         (context.tick - tick <= context.config.get_liveness_ticks()).then_some(presence)
     }
@@ -196,6 +202,7 @@ impl Replica {
                 hears_recipient: self.find_recent_presence(context, member).is_some(),
                 reaches_all_voters,
                 is_history_confirmed: self.is_history_confirmed(),
+                distance: self.create_distance_probe(context, member),
             };
             self.send_to_member(context, 0, member, MemberMessage::Presence(presence));
         }
@@ -203,6 +210,7 @@ impl Replica {
 
     pub(super) fn handle_presence(&mut self, context: &mut Context, from: NodeId, presence: Presence) {
         self.presence.received.insert(from, (presence, context.tick));
+        self.handle_distance_probe(context, from, presence.distance);
         if self.get_vote_floor().is_none() {
             return;
         }
