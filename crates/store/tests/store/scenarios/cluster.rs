@@ -51,7 +51,8 @@ struct Process {
 pub struct Cluster {
     disks: BTreeMap<u64, Arc<MemoryDisk>>,
     processes: BTreeMap<u64, Process>,
-    network: VecDeque<(u64, u64, Vec<PeerMessage>)>,
+    /// The tick of delivery, the sender and the recipient of each frame.
+    network: Vec<(u64, u64, u64, Vec<PeerMessage>)>,
     next_seed: u64,
     pub ledger: Option<Ledger>,
     pub tick: u64,
@@ -59,6 +60,8 @@ pub struct Cluster {
     pub isolated_nodes: BTreeSet<u64>,
     /// Pairs of nodes between which messages are lost, in both directions.
     pub partitioned_pairs: BTreeSet<[u64; 2]>,
+    /// The ticks by which everything that a node sends is delayed.
+    pub send_delays: BTreeMap<u64, u64>,
     /// Nodes whose log writes do not complete.
     pub stalled_logs: BTreeSet<u64>,
     /// Nodes whose jobs do not run.
@@ -67,6 +70,7 @@ pub struct Cluster {
     restriction_delay_ticks: Option<u64>,
     is_on_leader_path: bool,
     pub fatal_errors: BTreeMap<u64, DiskError>,
+    pub frame_count: usize,
     pub snapshot_chunk_count: usize,
     /// The number of records in each delivered buffer report that had any.
     pub reported_record_counts: Vec<usize>,
@@ -221,7 +225,8 @@ impl Cluster {
         let disks = self.get_disk(id).to_disks();
         let Some(process) = self.processes.get_mut(&id) else { return Ok(false) };
         let outputs = process.node.take_outputs()?;
-        self.network.extend(outputs.messages.into_iter().map(|(to, messages)| (id, to.0, messages)));
+        let delivery_tick = self.tick + self.send_delays.get(&id).unwrap_or(&0);
+        self.network.extend(outputs.messages.into_iter().map(|(to, messages)| (delivery_tick, id, to.0, messages)));
         process.log_writes.extend(outputs.log_writes);
         process.log_sequence = process.log_sequence.max(outputs.log_sequence);
         process.jobs.extend(outputs.jobs);
@@ -246,7 +251,9 @@ impl Cluster {
                 true
             });
         }
-        for (from, to, messages) in std::mem::take(&mut self.network) {
+        let due_frames: Vec<_> = self.network.extract_if(.., |(tick, ..)| *tick <= self.tick).collect();
+        for (_, from, to, messages) in due_frames {
+            self.frame_count += 1;
             is_active = true;
             self.message_hash.write(&encode_message(&(from, to, &messages)));
             let is_partitioned = [[from, to], [to, from]].iter().any(|pair| self.partitioned_pairs.contains(pair));

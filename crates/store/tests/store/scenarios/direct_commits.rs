@@ -84,6 +84,25 @@ fn records_that_never_reached_the_leader_enter_the_log_without_a_request() {
 }
 
 #[test]
+fn slow_stream_of_records_adds_few_frames_to_the_heartbeats() {
+    const HEARTBEAT_COUNT: usize = 20;
+    let (mut cluster, mut ledger, [leader, first, _]) = create_cluster();
+    let mut count_frames = |has_load: bool| {
+        let initial_count = cluster.frame_count;
+        for _ in 0..5 * HEARTBEAT_COUNT {
+            if has_load {
+                commit_directly(&mut cluster, &mut ledger, [leader, first]);
+            }
+            cluster.run_ticks(1);
+        }
+        cluster.frame_count - initial_count
+    };
+    let (idle_count, loaded_count) = (count_frames(false), count_frames(true));
+    // For each follower, two frames of records and their acknowledgements.
+    assert!(loaded_count <= idle_count + 8 * HEARTBEAT_COUNT, "{loaded_count} frames, and {idle_count} when idle");
+}
+
+#[test]
 fn status_includes_a_record_that_only_followers_hold() {
     let (mut cluster, mut ledger, [leader, first, second]) = create_cluster();
     commit_directly(&mut cluster, &mut ledger, [first, second]);

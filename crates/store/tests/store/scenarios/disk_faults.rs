@@ -1,4 +1,4 @@
-//! Failed writes, lost files and slow disks.
+//! Failed writes, lost files, and slow disks and networks.
 
 use quirelog_protocol::envelope::ResponseBody;
 use quirelog_store::storage::DiskError;
@@ -100,5 +100,31 @@ fn leadership_leaves_a_slow_disk_once_and_returns_after_it_recovers() {
         assert_eq!(cluster.get_replica(leader, SHARD).unwrap().term, term + 1);
         cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(leader));
         cluster.assert_nothing_lost();
+    }
+}
+
+#[test]
+fn leadership_leaves_a_slow_network_once_and_returns_after_it_recovers() {
+    let mut cluster = Cluster::create(3);
+    let [leader, ..] = cluster.get_roles();
+    let term = cluster.get_replica(leader, SHARD).unwrap().term;
+    cluster.send_delays.insert(leader, 2);
+    cluster.wait_until(|cluster| cluster.find_leader(SHARD).is_some_and(|successor| successor != leader));
+    cluster.run_ticks(1_500);
+    assert_eq!(cluster.get_replica(leader, SHARD).unwrap().term, term + 1);
+    cluster.send_delays.clear();
+    cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(leader));
+    cluster.assert_nothing_lost();
+}
+
+#[test]
+fn leadership_stays_if_no_two_other_voters_are_near_each_other() {
+    for slow_roles in [&[1][..], &[0, 1], &[1, 2], &[0, 1, 2]] {
+        let mut cluster = Cluster::create(3);
+        let roles = cluster.get_roles();
+        let term = cluster.get_replica(roles[0], SHARD).unwrap().term;
+        cluster.send_delays = slow_roles.iter().map(|&role| (roles[role], 2)).collect();
+        cluster.run_ticks(1_500);
+        assert_eq!(cluster.get_replica(roles[0], SHARD).unwrap().term, term, "slow roles are {slow_roles:?}");
     }
 }
