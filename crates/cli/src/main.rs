@@ -11,6 +11,7 @@ use quirelog_dev::{DevOptions, run_dev_cluster};
 use quirelog_process::{init_logging, parse_options, report_exit, wait_for_shutdown_signal};
 use quirelog_s3::{S3Options, S3Server};
 use quirelog_store::{InitOptions, RecoverOptions, StoreOptions, initialize_store, recover_store, run_store_node};
+use tokio::runtime::Builder;
 
 #[global_allocator]
 static ALLOCATOR: quirelog::Allocator = quirelog::Allocator;
@@ -51,7 +52,13 @@ fn main() -> ExitCode {
         Command::Dev(options) => run_async(run_dev_cluster(options)),
         Command::InitStore(options) => report_exit(initialize_store(options)),
         Command::RecoverStore(options) => report_exit(recover_store(options)),
-        Command::Store(options) => run_async(run_store_node(options)),
+        Command::Store(options) => {
+            let mut builder = Builder::new_multi_thread();
+            if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
+                builder.worker_threads(count_store_threads(&options));
+            }
+            run_on_runtime(&mut builder, run_store_node(options))
+        }
         Command::Serve(options) => App::new().serve_with(*options),
         Command::S3(options) => run_async(run_s3_server(options)),
         Command::Operator(command) => run_async(operator::run_command(command)),
@@ -60,9 +67,20 @@ fn main() -> ExitCode {
     }
 }
 
+/// A store node's work comes in small pieces, each of which wakes an idle worker if there is one. So workers beyond the
+/// need only cost CPU time: see journal/store-writes-and-packets.md.
+fn count_store_threads(options: &StoreOptions) -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    (core_count / 4).max(options.raft_threads as usize + 1).min(core_count)
+}
+
 fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
+    run_on_runtime(&mut Builder::new_multi_thread(), command)
+}
+
+fn run_on_runtime(builder: &mut Builder, command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
     init_logging();
-    report_exit(tokio::runtime::Runtime::new().map_err(Into::into).and_then(|runtime| {
+    report_exit(builder.enable_all().build().map_err(Into::into).and_then(|runtime| {
         let result = runtime.block_on(command);
         runtime.shutdown_background();
         result
