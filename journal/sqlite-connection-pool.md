@@ -92,3 +92,22 @@ a tenth. Only real sharing would remove it, and these ways to it were rejected:
 | `auto_vacuum`, which keeps roots at the start | Adds pointer-map writes to every split, and does nothing for existing files |
 | Compare only the tables that a statement uses | Helps until a hot table gets a later index, or is analyzed |
 | Drop `sqlite_stat4`, which is nearly half of an analyzed connection | Changes query plans. The only switch at run time is a test interface, and a trial with it saved nothing |
+
+## One connection for steps and queries
+
+`PRAGMA query_only` expires every statement when it changes, so queries had their own connections, and a ledger with its own root pages took two entries
+of the schema cache. 833 analyzed ledgers of 50 tables then needed about 500 MiB of a 192 MiB cache. The VFS now refuses a query's write lock, which gives
+the same error, and a check after the query covers the TEMP database, for which SQLite takes no lock. One trap: the reset of `changes()` is itself a write, so it runs before
+the query's transaction.
+
+The default cache is now 768 MiB, which holds 833 analyzed schemas of 200 tables by the sizes in docs/sql.md. It is a limit: the ledgers below use about 125 MiB more than their clones.
+200 tables were not run in a whole process, because the fleet's schema has 50.
+
+The same `steady` command as above, with `--server-threads 2`, alone on a 6-core virtual machine, alternating:
+
+| | CPU per commit, us | Peak resident MiB |
+| --- | --- | --- |
+| Own root pages and statistics | 573, 609, 634 | 608, 609, 629 |
+| Identical clones | 606, 621, 625 | 484, 486, 484 |
+
+The ratios are 0.95, 0.98 and 1.01. At 2,000 steps/s much of a commit's CPU time is wake-ups, so a busier process would show the 25 to 65 us of cache misses more.
