@@ -3,8 +3,12 @@
 //! A token bucket refills at the configured maximum while the workers have time to spare, and slower the longer tasks
 //! wait for a worker. That wait includes the work that follows each open, whatever it costs on this machine. An open is
 //! charged in full before it is sent, and refunded as far as it turns out to load little, so new and tiny sessions are
-//! hardly slowed. journal/failover-timeline.md has the measurements.
+//! hardly slowed.
+//!
+//! That feedback arrives only with the first replies, so a window also limits the bytes in flight. It keeps the replies
+//! from queueing ahead of commits in the network. journal/failover-timeline.md has the measurements.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
@@ -16,11 +20,16 @@ use tokio::time::{Instant, sleep, sleep_until};
 const BURST_COUNT: f64 = 16.0;
 /// An open that loads this much is not refunded.
 const FULL_OPEN_BYTES: u64 = 256 << 10;
+/// The bytes that the opens in flight are expected to load.
+const WINDOW_BYTES: f64 = (2 << 20) as f64;
+const INITIAL_MEAN_OPEN_BYTES: f64 = (512 << 10) as f64;
+/// An open leaves the window after this long, because it may be cancelled or wait for a shard that is down.
+const WINDOW_TIMEOUT: Duration = Duration::from_millis(100);
 /// A saturated process still opens this many.
 const MIN_OPENS_PER_S: f64 = 40.0;
 /// The scheduling delay that halves the rate. Beyond it, the rate falls with the square of the delay.
 const HALF_RATE_DELAY: Duration = Duration::from_millis(1);
-/// The weight of one timer's lateness in the scheduling delay.
+/// The weight of one sample in the scheduling delay, and in the mean size of an open.
 const SAMPLE_WEIGHT: f64 = 0.25;
 /// A timer of an idle runtime fires up to this much late.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
@@ -42,6 +51,9 @@ struct TokenBucket {
     refilled_at: Instant,
     /// The mean lateness of the waiters' recent timers.
     scheduling_delay: Duration,
+    mean_open_bytes: f64,
+    /// One start time for each open in the window, oldest first. Any open that ends removes the oldest.
+    window: VecDeque<Instant>,
 }
 
 /// Counts an open as waiting until it is dropped.
@@ -54,6 +66,8 @@ impl OpenPacer {
             token_count: BURST_COUNT,
             refilled_at: Instant::now(),
             scheduling_delay: Duration::ZERO,
+            mean_open_bytes: INITIAL_MEAN_OPEN_BYTES,
+            window: VecDeque::new(),
         });
         Self { max_opens_per_s: max_opens_per_s.max(1).into(), queue, priority_queue, waiter_count, bucket }
     }
@@ -91,7 +105,11 @@ impl OpenPacer {
             let blob_bytes: u64 = image.blobs.iter().map(|(_, blob)| blob.len() as u64).sum();
             blob_bytes + image.tail.iter().map(get_record_charge).sum::<u64>()
         });
-        self.bucket.lock().token_count += FULL_OPEN_BYTES.saturating_sub(loaded_bytes) as f64 / FULL_OPEN_BYTES as f64;
+        let mut bucket = self.bucket.lock();
+        bucket.token_count += FULL_OPEN_BYTES.saturating_sub(loaded_bytes) as f64 / FULL_OPEN_BYTES as f64;
+        bucket.mean_open_bytes +=
+            SAMPLE_WEIGHT * ((loaded_bytes as f64).min(WINDOW_BYTES / 2.0) - bucket.mean_open_bytes);
+        bucket.window.pop_front();
     }
 
     async fn take_token(&self, may_start: impl Fn() -> bool) {
@@ -114,14 +132,42 @@ impl TokenBucket {
         let opens_per_s = (max_opens_per_s / slowdown).max(MIN_OPENS_PER_S).min(max_opens_per_s);
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
         self.token_count = BURST_COUNT.min(self.token_count + opens_per_s * elapsed.as_secs_f64());
-        let has_token = self.token_count >= 1.0;
-        self.token_count -= f64::from(has_token);
-        has_token
+        while self.window.pop_front_if(|started_at| now - *started_at >= WINDOW_TIMEOUT).is_some() {}
+        let may_start = self.token_count >= 1.0 && self.window.len() as f64 * self.mean_open_bytes < WINDOW_BYTES;
+        if may_start {
+            self.token_count -= 1.0;
+            self.window.push_back(now);
+        }
+        may_start
     }
 }
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
         self.0.waiter_count.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// Starts as many opens as need no wait.
+    fn start_opens(pacer: &OpenPacer) -> usize {
+        std::iter::from_fn(|| pacer.wait_for_turn(async { false }).now_or_never()).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn window_limits_the_opens_in_flight_until_they_time_out_or_prove_small() {
+        let pacer = OpenPacer::new(600);
+        assert_eq!(start_opens(&pacer), 4);
+        sleep(WINDOW_TIMEOUT / 2).await;
+        assert_eq!(start_opens(&pacer), 0);
+        sleep(WINDOW_TIMEOUT / 2).await;
+        assert_eq!(start_opens(&pacer), 4);
+        (0..4).for_each(|_| pacer.refund_open(None));
+        assert_eq!(start_opens(&pacer), 13);
     }
 }
