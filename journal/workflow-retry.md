@@ -30,7 +30,16 @@ Other cases found by reading the code:
   workflow is refused, and a partly pruned row is expired by any clock.
 - Rewriting an exhausted `run` attempt into a retryable one would keep its history, but it registers an operation earlier than the
   original run did, and shifts the occurrences of concurrent steps of that name. The entry is removed instead.
-- A `call` is not retried. Retrying both ends together needs a message to the callee and a new reply, which is not built.
+
+## Failed calls
+
+At first neither end of a failed call could be retried, so one missing table in a subsidiary ended a consolidation for good. A second call would repeat
+the callee's committed steps, and a retry of the callee alone could credit an account after the caller had refunded. So the retry starts at the caller,
+whose dry run shows that it has not reacted to the error. It removes the reply, and puts a retry message in the outbox in the same transaction. The
+callee plans its own retry on receipt, which continues down a chain of calls. The journal lacks a call's target, so the dry run records it.
+
+The callee always replies: a refusal becomes the caller's new error, since an error of the delivery would block the outbox. A deleted target is
+refused up front, because the usual check of a call would report it as never run.
 
 ## Signals that do not decode
 
@@ -42,7 +51,7 @@ reaches the marker. So the wait still returns the error, and a retry discards th
 
 A wake time on paused rows would open each such session for ever, to run code that cannot have changed. Code changes only with the
 owner, so each process reads the shards' index of sessions with paused workflows when the slot map changes, and every 30 s, and makes
-one dry run for each slot assignment. A dry run cannot tell whether a panic or hang in a step is fixed, so those stay paused.
+one dry run for each slot assignment. A dry run cannot tell whether a panic or hang in a step is fixed, so a hang stays paused, and [a panic needs another release](deployments.md).
 
 ## Search
 

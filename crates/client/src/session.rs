@@ -82,6 +82,16 @@ impl Session {
         self.client.send(Request { is_idempotent: false, ..self.build_request(Method::DELETE, "")? }).await.map(drop)
     }
 
+    /// Runs the application's migrations that the session lacks, and returns its schema version.
+    pub async fn migrate(&self) -> Result<u32, Error> {
+        #[derive(Deserialize)]
+        struct MigrationReply {
+            schema_version: u32,
+        }
+        let request = self.build_request(Method::POST, "/migrate")?.without_timeout();
+        Ok(self.client.call::<MigrationReply>(request).await?.schema_version)
+    }
+
     pub async fn verify(&self) -> Result<Verification, Error> {
         self.client.call(self.build_request(Method::POST, "/verify")?.without_timeout()).await
     }

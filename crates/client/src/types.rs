@@ -120,7 +120,7 @@ pub struct Workflow {
 /// An event that a workflow cannot continue without.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Wait {
-    /// `timer`, `signal`, `retry`, `call`, `code` or `predecessor`.
+    /// `timer`, `signal`, `retry`, `call`, `code`, `migration` or `predecessor`.
     pub kind: String,
     pub name: String,
 }

@@ -15,8 +15,9 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
+use super::node_status::{merge_probes, probe_nodes};
 use super::request::parse_body;
-use super::{Response, Route, Router, build_json_response, sessions, slot_map, workflow_search};
+use super::{Response, Route, Router, build_json_response, sessions, slot_map, workflow_search, workflows};
 use crate::security::SessionPrefix;
 
 /// The status is most useful while a shard is down, so it does not wait out the store client's timeout.
@@ -57,7 +58,9 @@ pub async fn handle_request(
         Route::ListSessions => return sessions::list_sessions(engine, uri, prefix).await,
         Route::SearchWorkflows => return workflow_search::search_workflows(router, uri, prefix).await,
         Route::GetSlotMap => return slot_map::get_slot_map(engine, uri),
-        Route::GetCluster => return get_cluster_status(engine).await,
+        Route::GetCluster => return get_cluster_status(router).await,
+        Route::DescribeProcess => return Ok(build_json_response(&router.peers.describe_process())),
+        Route::ValidateStart => return workflows::validate_start(router, body),
         Route::GetStore => return get_store_status(engine, &decode_name()?).await,
         Route::ConfigureBackup => {
             engine.configure_backup(parse_body::<BackupSettings>(body)?.retention_ms).await?;
@@ -116,7 +119,14 @@ async fn get_store_status(engine: &Engine, name: &str) -> Result<Response> {
     Ok(build_json_response(&json!({"name": name, "held_replica_count": held_replica_count})))
 }
 
-async fn get_cluster_status(engine: &Engine) -> Result<Response> {
+async fn get_cluster_status(router: &Router) -> Result<Response> {
+    let map = router.engine.membership.get_routes().map.clone();
+    let (mut status, probes) = join(describe_cluster(&router.engine, &map), probe_nodes(router, &map)).await;
+    merge_probes(&mut status["nodes"], &probes);
+    Ok(build_json_response(&status))
+}
+
+async fn describe_cluster(engine: &Engine, map: &ClusterMap) -> Value {
     let queries = engine.list_shards().map(|shard| timeout(USAGE_TIMEOUT, engine.store.query(shard, Query::GetUsage)));
     let (mut usages, mut shards, mut unavailable_shards) = (Vec::new(), Vec::new(), Vec::new());
     let (replies, backup) = join(join_all(queries), engine.fetch_backup_status()).await;
@@ -136,7 +146,7 @@ async fn get_cluster_status(engine: &Engine) -> Result<Response> {
         }
     }
     let sum = |get_field: fn(&ShardUsage) -> u64| json!(usages.iter().map(get_field).sum::<u64>());
-    let mut status = describe_map(&engine.membership.get_routes().map);
+    let mut status = describe_map(map);
     status["session_count"] = sum(|usage| usage.session_count);
     status["hot_bytes"] = sum(|usage| usage.hot_bytes);
     status["enforced_hot_budget_bytes"] = sum(|usage| usage.hot_budget_bytes);
@@ -147,7 +157,7 @@ async fn get_cluster_status(engine: &Engine) -> Result<Response> {
     status["backup"] = json!(backup);
     status["shards"] = json!(shards);
     status["unavailable_shards"] = json!(unavailable_shards);
-    Ok(build_json_response(&status))
+    status
 }
 
 fn describe_map(map: &ClusterMap) -> Value {

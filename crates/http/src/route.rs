@@ -59,6 +59,7 @@ declare_routes! {
     CloneSession: POST "/v1/sessions/{session}/clone", Session(Write);
     // How a clone reaches the owner of its target. The body is the source's id and the past point, if any.
     CopyDatabase: PUT "/v1/sessions/{session}/_copy", Peer;
+    MigrateSession: POST "/v1/sessions/{session}/migrate", Session(Write);
     VacuumSession: POST "/v1/sessions/{session}/vacuum", Session(Admin);
     VerifySession: POST "/v1/sessions/{session}/verify", Session(Admin);
     CheckpointSession: POST "/v1/sessions/{session}/checkpoint", Session(Admin);
@@ -87,6 +88,8 @@ declare_routes! {
     CheckReadiness: GET "/readyz", Public;
     GetMetrics: GET "/metrics", Cluster(Read);
     GetOpenapiDocument: GET "/openapi.json", AnyToken;
+    DescribeProcess: GET "/_process", Peer;
+    ValidateStart: POST "/_start_validation", Peer;
     ArmFaultPoints: PUT "/_fault_points", Peer;
 }
 

@@ -15,9 +15,11 @@ use quirelog_random::Backoff;
 use quirelog_workflow::{Registry, Runtime};
 use tokio::time::{Instant, timeout};
 
+use super::peers::Peers;
 use super::sessions::Maintenance;
 use super::{
-    Forwarder, Response, Route, SessionRequest, Transport, database, sessions, snapshots, transactions, workflows,
+    Forwarder, Response, Route, SessionRequest, Transport, database, migrations, sessions, snapshots, transactions,
+    workflows,
 };
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_millis(200));
@@ -34,6 +36,8 @@ const OWNER_STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct Router {
     pub engine: Arc<Engine>,
     pub(crate) workflows: Arc<Runtime>,
+    pub(crate) registry: Arc<Registry>,
+    pub(crate) peers: Arc<Peers>,
     forwarder: Forwarder,
 }
 
@@ -41,12 +45,15 @@ impl Router {
     /// Starts `engine`, and returns once the process has joined the cluster. Workflows run while the result exists.
     pub async fn start(engine: Arc<Engine>, registry: Arc<Registry>, transport: Arc<dyn Transport>) -> Arc<Self> {
         let router = Arc::new_cyclic(|router: &Weak<Self>| Self {
-            workflows: Arc::new(Runtime::new(engine.clone(), registry, router.clone())),
+            workflows: Arc::new(Runtime::new(engine.clone(), registry.clone(), router.clone())),
+            peers: Peers::new(engine.clone(), registry.clone(), transport.clone()),
+            registry,
             engine,
             forwarder: Forwarder::new(transport),
         });
         router.engine.start(Arc::<Runtime>::downgrade(&router.workflows)).await;
         router.workflows.spawn_tasks();
+        router.engine.spawn_task(&tokio::runtime::Handle::current(), |_| router.peers.clone().watch_members());
         router
     }
 
@@ -167,9 +174,10 @@ impl Router {
     async fn serve_on_owner(&self, request: &SessionRequest) -> Result<Response> {
         let run_maintenance = |maintenance| sessions::run_maintenance(&self.engine, request, maintenance).boxed();
         let handler = match request.route {
-            Route::Transact => return transactions::run_transaction(&self.engine, request).await,
+            Route::Transact => return transactions::run_transaction(self, request).await,
             Route::GetSession => sessions::get_status(&self.engine, request).boxed(),
-            Route::Query => transactions::run_query(&self.engine, request).boxed(),
+            Route::Query => transactions::run_query(self, request).boxed(),
+            Route::MigrateSession => migrations::migrate_session(self, request).boxed(),
             Route::ListJournal => transactions::list_journal(&self.engine, request).boxed(),
             Route::ImportDatabase => database::import_database(&self.engine, request).boxed(),
             Route::CopyDatabase => database::copy_database(&self.engine, request).boxed(),

@@ -14,16 +14,18 @@ use serde_json::json;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::body::reserve_parsed_memory;
+use super::migrations::{migrate_existing_session, skips_migrations};
 use super::request::parse_body;
-use super::{Response, SessionRequest, build_json_response, build_raw_json_response};
+use super::{Response, Router, SessionRequest, build_json_response, build_raw_json_response};
 
 const DEFAULT_PAGE_SIZE: u32 = 1_000;
 const MAX_PAGE_SIZE: u32 = 10_000;
 
-pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
-    let list = parse_statements(request)?;
+pub async fn run_transaction(router: &Router, request: &SessionRequest) -> Result<Response> {
+    let (engine, list, skips_migrations) = (&router.engine, parse_statements(request)?, skips_migrations(request)?);
     let (key, request_hash) = (&request.idempotency_key, list.compute_hash());
     let session = engine.open_bound_session(request.get_target(), true).await?;
+    let migration = if skips_migrations { Ok(()) } else { session.migrate(&router.registry.migrations).await? };
     session.warm_up_statements(&list.statements).await;
     let run_statements = |step: &mut Step<'_>| {
         if let Some(recorded) = step.find_keyed_step(key, request_hash)? {
@@ -31,6 +33,7 @@ pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> 
             reply.extend(restore_results(&recorded.reply));
             return finish_reply(engine, request, reply);
         }
+        migration.clone()?;
         let mut reply = start_reply(step.lsn());
         let results_offset = reply.len();
         step.execute_statements(&list.statements, &mut reply)?;
@@ -40,6 +43,9 @@ pub async fn run_transaction(engine: &Arc<Engine>, request: &SessionRequest) -> 
     let gated = session.write_with_prefetch(run_statements, Some(&|| start_prefetch(&session, request))).await?;
     // The next request reuses this memory while it is still in the CPU's cache.
     drop(list);
+    if skips_migrations {
+        Box::pin(session.reset_migration_state()).await;
+    }
     Ok(build_raw_json_response(gated.wait().await??))
 }
 
@@ -60,12 +66,16 @@ fn start_prefetch(session: &Arc<Session>, request: &SessionRequest) -> Option<Ab
     })))
 }
 
-pub async fn run_query(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
-    let list = parse_statements(request)?;
+pub async fn run_query(router: &Router, request: &SessionRequest) -> Result<Response> {
+    let (engine, list) = (&router.engine, parse_statements(request)?);
     let session = engine.open_bound_session(request.get_target(), false).await?;
+    let migration =
+        if skips_migrations(request)? { Ok(()) } else { migrate_existing_session(router, &session).await? };
+    let run_statements =
+        |step: &mut Step<'_>| migration.clone().and_then(|()| execute_query(engine, request, step, &list));
     // A single statement would only repeat the query's own misses.
     let start_prefetch = || (list.statements.len() > 1).then(|| start_prefetch(&session, request))?;
-    let query = session.read_with_prefetch(|step| execute_query(engine, request, step, &list), Some(&start_prefetch));
+    let query = session.read_with_prefetch(run_statements, Some(&start_prefetch));
     query.await?.wait().await?
 }
 

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use http::Method;
-use quirelog_engine::error::Result;
+use quirelog_engine::error::{Error, Result};
 use quirelog_format::SessionId;
 use quirelog_workflow::{MessageBatch, PageRange, Peer, SessionWorkflows, Status};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use crate::request::parse_body;
 use crate::{Response, Route, Router, SessionRequest, build_json_response};
 
 /// Long enough for a workflow without slow compensation, so that the reply usually shows it as cancelled.
@@ -21,6 +22,12 @@ pub struct StartBody<'a> {
     name: String,
     #[serde(borrow)]
     input: Option<&'a RawValue>,
+}
+
+impl StartBody<'_> {
+    fn get_input(&self) -> &str {
+        self.input.map_or("null", RawValue::get)
+    }
 }
 
 #[derive(Deserialize, schemars::JsonSchema)]
@@ -44,9 +51,10 @@ pub async fn handle_request(router: &Router, request: &SessionRequest) -> Result
     let (key, decode_id) = (&request.idempotency_key, || request.decode_parameter("{id}"));
     let workflow = match request.route {
         Route::StartWorkflow => {
-            let StartBody { name, input } = request.parse_body()?;
-            let input = input.map_or("null", RawValue::get);
-            workflows.start_workflow(&decode_id()?, &name, input, get_wait_timeout(0)).await?
+            let start: StartBody = request.parse_body()?;
+            let (name, input) = (&start.name, start.get_input());
+            let validation = router.peers.validate_start(name, input, &request.body).await;
+            workflows.start_workflow(&decode_id()?, name, input, validation, get_wait_timeout(0)).await?
         }
         Route::GetWorkflow => workflows.get_workflow(&decode_id()?, get_wait_timeout(0)).await?,
         Route::SignalWorkflow => {
@@ -69,6 +77,13 @@ pub async fn handle_request(router: &Router, request: &SessionRequest) -> Result
         route => return Err(route.reject_dispatch()),
     };
     Ok(build_json_response(&workflow))
+}
+
+/// Tells another process whether this one's code accepts a start.
+pub fn validate_start(router: &Router, body: &[u8]) -> Result<Response> {
+    let start: StartBody = parse_body(body)?;
+    router.registry.validate_start(&start.name, start.get_input()).map_err(Error::invalid_request)?;
+    Ok(build_json_response(&()))
 }
 
 impl Peer for Router {

@@ -72,6 +72,8 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_marker_failures_total", "Failed checks of the marker object in the bucket"),
     ("quirelog_memory_cache_bytes", "Bytes in the memory cache of pages"),
     ("quirelog_merged_reads_total", "Reads that joined an identical read in progress"),
+    ("quirelog_migration_failures_total", "Schema migrations that failed on a session"),
+    ("quirelog_migrations_total", "Schema migrations applied to sessions"),
     ("quirelog_open_sessions", "Sessions that are open in this process"),
     ("quirelog_pack_bytes_written_total", "Bytes of new packs"),
     ("quirelog_pack_downloads_total", "Scans that switched from reading pages to downloading packs"),

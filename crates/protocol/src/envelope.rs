@@ -74,6 +74,8 @@ pub enum RequestBody {
     VoteOnCommits { shard: ShardId, server: Option<ServerId>, known: KnownHistory, batch: CommandBatch },
     /// Answered by any replica with `Votes` on whether each epoch is current.
     VoteOnEpochs { shard: ShardId, known: KnownHistory, ownerships: Vec<Ownership> },
+    /// Answered by any node with `Version`.
+    GetVersion,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +105,8 @@ pub enum ResponseBody {
     Time {
         unix_ms: u64,
     },
+    /// The node's release of Quirelog.
+    Version(String),
     /// The node leads the group, but its queue is full, and it dropped the request. The client resends it and all that
     /// follow it, after a pause.
     Busy,

@@ -41,6 +41,11 @@ pub trait Store: Send + Sync + 'static {
         KnownHistory::default()
     }
 
+    /// Asks the store node at `address` for its release. The default is for a store without nodes.
+    fn fetch_node_version(&self, address: String) -> StoreFuture<String> {
+        Box::pin(std::future::ready(Err(StoreError::Unavailable(format!("no store node is at {address}")))))
+    }
+
     /// Asks the store node at `address` how many replicas it holds. The map has only the intended placement, which a
     /// drain changes before any data has moved. The default is for a store without nodes.
     fn count_replicas(&self, address: String) -> StoreFuture<u32> {

@@ -1,5 +1,6 @@
 //! The entry point of an application that embeds the engine.
 
+use std::io::Read;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +14,9 @@ use quirelog_workflow::{Context, Registry};
 use rand::seq::SliceRandom;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::Migration;
 use crate::options::ServeOptions;
 use crate::server::Server;
 
@@ -26,7 +28,10 @@ const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// trickle of tasks kept every thread of the largest burst alive. See journal/serving-memory.md.
 const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(20);
 
-/// A serving process and the workflows that it can run.
+/// The start of an executable holds the offsets of its sections, and the linker's hash of its content.
+const BUILD_ID_SOURCE_BYTES: u64 = 1 << 20;
+
+/// A serving process, with the workflows that it can run and the migrations of its sessions.
 #[derive(Default)]
 pub struct App {
     pub(crate) registry: Registry,
@@ -63,6 +68,27 @@ impl App {
         self
     }
 
+    /// Registers `migration` under the number `version`. Each session runs it once, before its next step.
+    ///
+    /// # Panics
+    ///
+    /// Unless the calls have the versions 1, 2, 3 and so on, in that order.
+    pub fn migration(mut self, version: u32, migration: Migration) -> Self {
+        let expected_version = self.registry.migrations.len() + 1;
+        assert!(
+            version as usize == expected_version,
+            "migration {version} is out of order: expected {expected_version}"
+        );
+        Arc::make_mut(&mut self.registry.migrations).push(migration.0);
+        self
+    }
+
+    /// Sets the `application_version` that `quirelog cluster status` shows for this process.
+    pub fn version(mut self, version: &str) -> Self {
+        self.registry.release.application_version = Some(version.to_owned());
+        self
+    }
+
     /// Serves until SIGINT or SIGTERM, with the options on the process's command line.
     pub fn serve(self) -> ExitCode {
         self.serve_with(quirelog_process::parse_options::<CommandLine>().options)
@@ -78,26 +104,35 @@ impl App {
         {
             tracing::info!(%error, "cannot start the exit helper, so a crash of this process is noticed later");
         }
-        quirelog_process::reserve_descriptors();
-        quirelog_process::report_exit(self.run_runtimes(&options))
+        quirelog_process::report_exit(self.run_on_own_runtime(options))
     }
 
-    fn run_runtimes(self, options: &ServeOptions) -> anyhow::Result<()> {
+    fn run_on_own_runtime(self, options: ServeOptions) -> anyhow::Result<()> {
         let thread_count = options.threads.map_or_else(std::thread::available_parallelism, Ok)?;
         let workers = Builder::new_multi_thread()
             .worker_threads(thread_count.get())
             .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
             .enable_all()
             .build()?;
-        let heartbeats = Builder::new_multi_thread().worker_threads(1).thread_name("heartbeat").enable_all().build()?;
-        let result = workers.block_on(self.run(options, heartbeats.handle()));
+        let result = workers.block_on(async { self.run(options, quirelog_process::wait_for_shutdown_signal()).await });
         // A step that is still on a blocking thread can no longer commit, so the exit does not wait for it.
         workers.shutdown_background();
         result
     }
 
-    async fn run(self, options: &ServeOptions, heartbeat_runtime: &Handle) -> anyhow::Result<()> {
-        let mut shutdown_signal = std::pin::pin!(quirelog_process::wait_for_shutdown_signal());
+    /// Serves on the caller's multi-threaded tokio runtime until `shutdown_signal` resolves, and then hands the sessions
+    /// over. It reads no argument, handles no signal, installs no logger and ignores `options.threads`.
+    ///
+    /// Dropping the future stops the process's part in the cluster as a crash would.
+    pub async fn run(mut self, options: ServeOptions, shutdown_signal: impl Future<Output = ()>) -> anyhow::Result<()> {
+        anyhow::ensure!(quirelog_engine::task::can_block(), "App::run needs a multi-threaded tokio runtime");
+        anyhow::ensure!(!options.stores.is_empty(), "options.stores is empty");
+        quirelog_process::install_metrics();
+        quirelog_process::reserve_descriptors();
+        self.registry.release.build_id =
+            compute_build_id().inspect_err(|error| tracing::warn!(%error, "cannot read the executable")).ok();
+        let heartbeats = HeartbeatRuntime::start()?;
+        let (heartbeat_runtime, mut shutdown_signal) = (&heartbeats.handle, std::pin::pin!(shutdown_signal));
         let security = Security::load(&options.tls, options.tokens.as_deref())?;
         security.check_listen_address(options.listen)?;
         let listener = quirelog_process::bind_listener(options.listen)?;
@@ -126,6 +161,32 @@ impl App {
         server.stop().await;
         Ok(())
     }
+}
+
+/// A runtime that SQL cannot starve. Unlike a `Runtime`, it may be dropped in async code.
+struct HeartbeatRuntime {
+    handle: Handle,
+    runtime: Option<Runtime>,
+}
+
+impl HeartbeatRuntime {
+    fn start() -> std::io::Result<Self> {
+        let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("heartbeat").enable_all().build()?;
+        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
+    }
+}
+
+impl Drop for HeartbeatRuntime {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+fn compute_build_id() -> std::io::Result<String> {
+    let (file, mut bytes) = (std::fs::File::open(std::env::current_exe()?)?, Vec::new());
+    let size_bytes = file.metadata()?.len();
+    file.take(BUILD_ID_SOURCE_BYTES).read_to_end(&mut bytes)?;
+    Ok(format!("{:016x}", xxhash_rust::xxh3::xxh3_64_with_seed(&bytes, size_bytes)))
 }
 
 /// Waits for the store, which may start later than this process.

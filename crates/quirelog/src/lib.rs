@@ -1,11 +1,13 @@
 //! Durable execution with an embedded SQLite database per session.
 
 mod app;
+mod migration;
 mod options;
 pub mod server;
 pub mod testing;
 
 pub use app::App;
+pub use migration::Migration;
 pub use options::ServeOptions;
 pub use quirelog_allocator::Allocator;
 pub use workflow::{Context, Error, Result};

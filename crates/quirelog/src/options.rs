@@ -116,6 +116,15 @@ pub struct ServeOptions {
 }
 
 impl ServeOptions {
+    /// The default of every option, with the addresses of some store nodes. It reads no argument and no variable.
+    pub fn new(stores: impl IntoIterator<Item: Into<String>>) -> Self {
+        let command = <Self as clap::Args>::augment_args(clap::Command::new("serve"));
+        let matches = command.mut_args(|option| option.env(None)).get_matches_from(["serve", "--stores=unused"]);
+        let defaults =
+            <Self as clap::FromArgMatches>::from_arg_matches(&matches).expect("every other option has a default");
+        Self { stores: stores.into_iter().map(Into::into).collect(), ..defaults }
+    }
+
     /// Also creates the directories under `cache_dir`. `address` is the one that the listener was bound to.
     pub(crate) fn build_config(&self, address: SocketAddr) -> anyhow::Result<EngineConfig> {
         ensure!(self.retention >= MIN_RETENTION, "--retention must be at least {MIN_RETENTION:?}");

@@ -140,7 +140,13 @@ impl Context {
         };
         let callee_id = self.start_workflow(EntryKind::Call, session, workflow_name, input, Some(caller)).await?;
         let inbox_name = message::format_reply_inbox_name(&callee_id).into();
-        self.register(EntryKind::Reply, workflow_name, Request::Receive { inbox_name }).wait().await
+        let step = self.register(EntryKind::Reply, workflow_name, Request::Receive { inbox_name });
+        let step_id = step.get_step_id();
+        let result = step.wait().await;
+        if result.as_ref().is_err_and(Error::is_callee_failure) {
+            self.shared.operations.lock().failed_calls.insert(step_id, (SessionId::new(session)?, callee_id));
+        }
+        result
     }
 
     async fn start_workflow(

@@ -48,6 +48,16 @@ impl Error {
         Self::with_kind(ErrorKind::Cancelled, "the workflow was cancelled".into())
     }
 
+    /// For a caller, which must not take it for its own cancellation.
+    pub(super) fn callee_cancelled() -> Self {
+        Self::new("the called workflow was cancelled")
+    }
+
+    /// Whether this error of a `call` says that the called workflow has the status `failed`.
+    pub(super) fn is_callee_failure(&self) -> bool {
+        matches!(self.kind, ErrorKind::Failure | ErrorKind::Terminal) && *self != Self::callee_cancelled()
+    }
+
     pub(super) fn not_run(target: &SessionId) -> Self {
         let message = format!("the call was not run, because session {:?} had been deleted", target.as_str());
         Self::with_kind(ErrorKind::NotRun, message)

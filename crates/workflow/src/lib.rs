@@ -30,7 +30,7 @@ pub use engine_state::{EngineState, import_engine_state};
 pub use entry::EntryKind;
 pub use error::{Error, Result};
 pub use message::{MAX_BATCH_BYTES, MessageBatch};
-pub use registry::Registry;
+pub use registry::{Registry, Release};
 pub use requests::{PageRange, SessionWorkflows};
 pub use run::{Attempt, RetryPolicy};
 pub use runtime::{Peer, Runtime};

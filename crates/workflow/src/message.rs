@@ -80,13 +80,15 @@ pub enum Message {
     /// Asks for the reply to a call again, since a restore of the caller may have lost it. It follows the call's `Start`
     /// in the same outbox, and is ignored while the callee is unfinished.
     ResendReply { callee_id: String, caller: Caller },
+    /// Continues a called workflow that has failed. The caller was retried, and waits for another reply.
+    Retry { callee_id: String, caller: Caller, binding: Binding },
 }
 
 impl Message {
     /// The others have none: they are bound to one call by the random id of the callee.
     pub fn get_binding(&self) -> Option<Binding> {
         match self {
-            Self::Start { binding, .. } => Some(*binding),
+            Self::Start { binding, .. } | Self::Retry { binding, .. } => Some(*binding),
             Self::Reply { .. } | Self::ResendReply { .. } => None,
         }
     }
@@ -105,7 +107,7 @@ impl Message {
         match self {
             Self::Start { input, .. } => input.len(),
             Self::Reply { outcome, .. } => outcome.as_ref().map_or(0, String::len),
-            Self::ResendReply { .. } => 0,
+            Self::ResendReply { .. } | Self::Retry { .. } => 0,
         }
     }
 }

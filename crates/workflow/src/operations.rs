@@ -18,6 +18,9 @@ use super::status::{Wait, WaitKind};
 /// For each queue, so that a wide fan-out does not enlarge the workflow's row.
 const MAX_LISTED_WAIT_COUNT: usize = 4;
 
+/// The replies that say that a called workflow failed, each with that workflow's session and id.
+pub type FailedCalls = FxHashMap<StepId, (quirelog_format::SessionId, String)>;
+
 pub type OperationId = u64;
 
 /// What the executor must do to complete an operation when no journal entry does.
@@ -94,6 +97,7 @@ pub struct Operations {
     pub min_time_ms: u64,
     /// The signals whose payload did not decode.
     pub rejected_signals: FxHashSet<StepId>,
+    pub failed_calls: FailedCalls,
     pub exit: Option<Exit>,
 }
 

@@ -1,11 +1,12 @@
-//! An application's workflow functions, by name, behind a JSON interface.
+//! An application's workflow functions, by name, behind a JSON interface, and its migrations.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use serde::Serialize;
+use quirelog_engine::session::Migrations;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::entry::{Defect, Outcome, encode_value};
 use super::instance::{FutureInstance, Instance};
@@ -23,11 +24,23 @@ pub(crate) struct Definition {
 
 pub struct Registry {
     definitions: BTreeMap<String, Definition>,
+    pub migrations: Migrations,
+    pub release: Release,
+}
+
+/// Tells the code of two processes apart.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Release {
+    /// The version that the application declares.
+    pub application_version: Option<String>,
+    /// A hash of the executable.
+    pub build_id: Option<String>,
 }
 
 impl Default for Registry {
     fn default() -> Self {
-        Self { definitions: BTreeMap::from([(sql_script::NAME.into(), sql_script::create_definition())]) }
+        let definitions = BTreeMap::from([(sql_script::NAME.into(), sql_script::create_definition())]);
+        Self { definitions, migrations: Migrations::default(), release: Release::default() }
     }
 }
 
@@ -52,8 +65,16 @@ impl Registry {
         self.definitions.get(name)
     }
 
-    pub(crate) fn list_names(&self) -> Vec<&str> {
+    pub fn list_names(&self) -> Vec<&str> {
         self.definitions.keys().map(String::as_str).collect()
+    }
+
+    /// Returns why this process cannot run the workflow `name` with `input`, if there is a reason.
+    pub fn validate_start(&self, name: &str, input: &str) -> Result<(), String> {
+        match self.get_definition(name) {
+            Some(definition) => quirelog_watchdog::run_watched(|| (definition.validate_input)(input)),
+            None => Err(format!("workflow {name:?} is not registered; known: {}", self.list_names().join(", "))),
+        }
     }
 }
 

@@ -13,10 +13,10 @@ use super::context::convert_to_ms;
 use super::entry::MAX_VALUE_BYTES;
 use super::message::{MAX_PAYLOAD_BYTES, format_signal_inbox_name};
 use super::request_hash::hash_request;
-use super::runtime::{Runtime, Task, WorkflowSession, plan_retry, wake_task};
+use super::runtime::{Runtime, Task, WorkflowSession, wake_task};
 use super::status::{JournalPage, WorkflowPage};
 use super::tables::lifecycle::{self, Cancellation, NewWorkflow, WorkflowRow};
-use super::tables::{self, inbox, journal, listing};
+use super::tables::{self, inbox, listing};
 use super::{Status, WorkflowInfo, check_name, events};
 
 const MAX_WAIT: Duration = Duration::from_secs(600);
@@ -52,25 +52,18 @@ impl SessionWorkflows<'_> {
         self.runtime.engine.open_bound_session(self.target, create).await
     }
 
-    /// `input` must be valid JSON.
+    /// `input` must be valid JSON. A repeated request succeeds whatever `validation` says about `name` and `input`.
     pub async fn start_workflow(
         &self,
         id: &str,
         name: &str,
         input: &str,
+        validation: Result<()>,
         wait_timeout: Duration,
     ) -> Result<WorkflowInfo> {
         check_name("workflow id", id)?;
         check_size("input", input, MAX_VALUE_BYTES)?;
         let start_hash = hash_request(&[name], input)? as i64;
-        // A repeated request succeeds even where the code is missing, so this error waits for the lookup.
-        let validation = match self.runtime.registry.get_definition(name) {
-            Some(definition) => quirelog_watchdog::run_watched(|| (definition.validate_input)(input)),
-            None => Err(format!(
-                "workflow {name:?} is not registered; known: {}",
-                self.runtime.registry.list_names().join(", ")
-            )),
-        };
         let session = self.open_session(true).await?;
         let is_started = AtomicBool::new(false);
         let write = self.write(&session, |step, tasks| {
@@ -81,7 +74,7 @@ impl SessionWorkflows<'_> {
                 let is_repeat = row.start_hash == start_hash;
                 return if is_repeat { Ok(row.key) } else { Err(Error::new(ErrorCode::IdempotencyConflict, detail)) };
             }
-            validation.clone().map_err(Error::invalid_request)?;
+            validation.clone()?;
             let workflow = NewWorkflow { id, name, input, start_hash, sender: None, caller: None };
             tasks.extend(lifecycle::insert_workflow(db, &workflow, step.now_ms())?);
             let key = find_workflow(db, id)?.key;
@@ -262,25 +255,19 @@ impl SessionWorkflows<'_> {
     ) -> Result<WorkflowInfo> {
         let request_hash = hash_request(&[id], r#""retry""#)?;
         let session = self.open_session(false).await?;
-        // A plan is valid only for the failure that it was made for. Two concurrent retries could otherwise both apply.
         let retry_guard = session.workflows().retry_lock.lock().await;
         let read = session.read(|step| match step.find_keyed_step(idempotency_key, request_hash)? {
             Some(_) => Ok(None),
             None => find_retryable_workflow(step, id).map(Some),
         });
         let plan = match read.await?.wait().await?? {
-            Some(row) => Some((row.key, plan_retry(self.runtime, &session, &row).await?)),
+            Some(row) => Some(self.runtime.plan_retry(&session, &row).await?),
             None => None,
         };
         let write = self.write(&session, |step, tasks| {
-            let Some((key, removed_indexes)) = &plan else { return Ok(find_workflow(step.engine(), id)?.key) };
+            let Some(plan) = &plan else { return Ok(find_workflow(step.engine(), id)?.key) };
             let row = find_retryable_workflow(step, id)?;
-            if row.key != *key {
-                return Err(Error::not_found(format!("workflow {id:?} was pruned during the retry")));
-            }
-            journal::remove_entries(step.engine(), row.journal_key, removed_indexes)?;
-            row.mark_running(step.engine(), step.now_ms())?;
-            tasks.push(Task::Execute(row.key));
+            tasks.extend(plan.apply(step, &row)?);
             step.append_keyed_journal("workflow_retry", idempotency_key, request_hash, &[])?;
             Ok(row.key)
         });
@@ -320,12 +307,11 @@ fn find_workflow(db: &Connection, id: &str) -> Result<WorkflowRow> {
 fn find_retryable_workflow(step: &Step<'_>, id: &str) -> Result<WorkflowRow> {
     let row = find_workflow(step.engine(), id)?;
     let reason = match row.status {
-        Status::Failed if row.wake_at_ms.is_some_and(|expiry_ms| expiry_ms <= step.read_time().latest_ms()) => {
-            "its retention has ended".into()
-        }
-        Status::Failed if lifecycle::has_caller(step.engine(), row.key)? => {
-            "its error was returned to the workflow that called it, which may have compensated".into()
-        }
+        Status::Failed if row.is_expired(step) => "its retention has ended".into(),
+        Status::Failed if let Some(caller) = lifecycle::find_caller(step.engine(), row.key)? => format!(
+            "its caller may have compensated for its error; retry the caller in session {:?}, which continues both",
+            caller.session.as_str()
+        ),
         Status::Failed => return Ok(row),
         Status::Paused => "it is paused, not failed; use resume".into(),
         status => format!("it is {status}, not failed"),

@@ -14,7 +14,7 @@ use super::EntryKind;
 pub enum Status {
     /// It has a step to take or an external call in progress.
     Running,
-    /// It waits for a timer, a signal, a reply, a retry, or a process that has its code.
+    /// It waits for a timer, a signal, a reply, a retry, a migration, or a process that has its code.
     Waiting,
     /// It panicked or its code does not match its journal. It stays so until it is resumed.
     Paused,
@@ -68,6 +68,8 @@ pub enum WaitKind {
     Call,
     /// A process that has the workflow's code.
     Code,
+    /// The success of the migration that the workflow's `error` names.
+    Migration,
     /// A workflow that the same session started earlier with `send` or `call`.
     Predecessor,
 }

@@ -79,6 +79,10 @@ class Session:
         """Starts to erase the deleted session from the backup."""
         self._send_request("POST", "/purge")
 
+    def migrate(self) -> int:
+        """Runs the application's migrations that the session lacks, and returns its schema version."""
+        return int(self._send_request("POST", "/migrate", key=generate_key())["schema_version"])
+
     def list_snapshots(self) -> list[dict[str, Any]]:
         """Returns the live snapshots with their pinned bytes, oldest first, also after the session was deleted."""
         return list(self._send_request("GET", "/snapshots")["snapshots"])

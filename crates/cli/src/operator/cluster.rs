@@ -25,6 +25,21 @@ const STATUS_FIELDS: &[&str] = &[
     "backup",
 ];
 
+const SERVER_FIELDS: &[&str] = &[
+    "name",
+    "role",
+    "is_alive",
+    "version",
+    "application_version",
+    "build_id",
+    "schema_version",
+    "url",
+    "slot_count",
+    "is_draining",
+];
+const STORE_FIELDS: &[&str] =
+    &["name", "role", "is_alive", "version", "id", "address", "zone", "replica_count", "is_draining"];
+
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
     /// Show the nodes and the use of both tiers
@@ -90,8 +105,8 @@ fn list_nodes(status: &Value) -> impl Iterator<Item = &Value> {
 
 fn format_status(status: &Value) -> String {
     let format_role = |role, fields| format_items(list_nodes(status).filter(|node| node["role"] == role), fields);
-    let servers = format_role("server", &["name", "role", "url", "slot_count", "is_draining"][..]);
-    let stores = format_role("store", &["name", "role", "id", "address", "zone", "replica_count", "is_draining"]);
+    let servers = format_role("server", SERVER_FIELDS);
+    let stores = format_role("store", STORE_FIELDS);
     let mut fields = status.clone();
     fields["backup"] = json!(super::backup::format_summary(&status["backup"]));
     [format_object(&fields, STATUS_FIELDS), servers, stores].join("\n\n")

@@ -56,7 +56,7 @@ pub fn format_table(rows: impl Iterator<Item = Vec<String>>) -> String {
 }
 
 /// Stored text must not reach the terminal as an escape sequence, or pose as another row.
-fn escape_control_characters(text: &str) -> String {
+pub fn escape_control_characters(text: &str) -> String {
     text.chars().fold(String::new(), |mut escaped, character| {
         if character.is_control() {
             escaped.extend(character.escape_default())

@@ -1,5 +1,6 @@
 //! `quirelog session`.
 
+mod fleet;
 mod import_source;
 
 use std::io::{IsTerminal, Write};
@@ -67,6 +68,25 @@ pub enum SessionCommand {
     },
     /// Reread every page from the durable tiers, and fail if there is a problem
     Verify { session: String },
+    /// Run the application's migrations that a session lacks
+    Migrate { session: String },
+    /// Migrate every session at a limited rate, and list those that fail
+    MigrateAll {
+        #[command(flatten)]
+        options: fleet::FleetOptions,
+        /// Record each migrated session in this file, and skip those that it already has
+        #[arg(long, value_name = "FILE")]
+        progress_file: Option<PathBuf>,
+    },
+    /// Run one read-only statement on every session, and print the rows as they arrive
+    QueryAll {
+        sql: String,
+        #[command(flatten)]
+        options: fleet::FleetOptions,
+        /// Read each session as it is, without running the migrations that it lacks
+        #[arg(long)]
+        no_migrate: bool,
+    },
     /// Delete a session
     Delete {
         session: String,
@@ -118,6 +138,16 @@ pub async fn run_command(command: SessionCommand, connection: &Connection) -> an
             output.print_message(&json!(result), text)?;
             ensure!(result.ok, "session {session:?} failed verification");
             Ok(())
+        }
+        SessionCommand::Migrate { session } => {
+            let version = run_with_spinner("migrating", client.session(&session).migrate()).await?;
+            output.print_message(&json!({"schema_version": version}), format!("{session} has schema version {version}"))
+        }
+        SessionCommand::MigrateAll { options, progress_file } => {
+            fleet::migrate_sessions(connection, options, progress_file).await
+        }
+        SessionCommand::QueryAll { sql, options, no_migrate } => {
+            fleet::query_sessions(connection, options, &sql, no_migrate).await
         }
         SessionCommand::Delete { session, yes } => {
             if !yes {

@@ -24,6 +24,16 @@ pub struct SqlOptions {
     /// Idempotency key, which makes repeating this command safe
     #[arg(long)]
     key: Option<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// The state of the session that the statements run on.
+#[derive(clap::Args)]
+struct Target {
+    /// Use the session as it is, without running the migrations that it lacks
+    #[arg(long, conflicts_with = "snapshot")]
+    no_migrate: bool,
     /// Read this snapshot of the session, from `quirelog snapshot create`
     #[arg(long, value_name = "SNAPSHOT_ID", conflicts_with = "key")]
     snapshot: Option<String>,
@@ -35,11 +45,11 @@ pub async fn run_command(options: SqlOptions, connection: &Connection) -> anyhow
         Some(sql) => sql,
         None if std::io::stdin().is_terminal() => {
             ensure!(options.key.is_none(), "--key identifies one transaction, so it cannot be used with the prompt");
-            return run_prompt(connection, &session, options.snapshot.as_deref()).await;
+            return run_prompt(connection, &session, &options.target).await;
         }
         None => read_standard_input()?,
     };
-    run_script(connection, &session, &sql, options.key.as_deref(), options.snapshot.as_deref()).await
+    run_script(connection, &session, &sql, options.key.as_deref(), &options.target).await
 }
 
 /// Reads UTF-8, or UTF-16 with a byte order mark.
@@ -54,7 +64,7 @@ fn read_standard_input() -> anyhow::Result<String> {
     Ok(sql.into_owned())
 }
 
-async fn run_prompt(connection: &Connection, session: &Session, snapshot_id: Option<&str>) -> anyhow::Result<()> {
+async fn run_prompt(connection: &Connection, session: &Session, target: &Target) -> anyhow::Result<()> {
     eprintln!("End statements with a semicolon. Those entered together are one transaction. Ctrl-D exits.");
     let (mut editor, mut sql) = (DefaultEditor::new()?, String::new());
     loop {
@@ -67,7 +77,7 @@ async fn run_prompt(connection: &Connection, session: &Session, snapshot_id: Opt
         }
         if is_complete(&sql) {
             editor.add_history_entry(sql.trim())?;
-            if let Err(error) = run_script(connection, session, &std::mem::take(&mut sql), None, snapshot_id).await {
+            if let Err(error) = run_script(connection, session, &std::mem::take(&mut sql), None, target).await {
                 eprintln!("error: {:#}", super::describe_outcome(error));
             }
         }
@@ -79,7 +89,7 @@ async fn run_script(
     session: &Session,
     sql: &str,
     key: Option<&str>,
-    snapshot_id: Option<&str>,
+    target: &Target,
 ) -> anyhow::Result<()> {
     // An empty migration holds a comment. No input at all is more likely a failed pipe.
     ensure!(!sql.trim().is_empty(), "the input is empty");
@@ -88,8 +98,11 @@ async fn run_script(
         return connection.output.print_message(&json!({"results": []}), "ok, no statements".to_owned());
     }
     let statements: Vec<_> = script.iter().map(|statement| Statement::new(statement.sql)).collect();
-    let send = async |path, key: &str| {
-        let request = session.build_request(Method::POST, path)?.with_body(json!({ "statements": statements }));
+    let (snapshot_id, query) = (target.snapshot.as_deref(), if target.no_migrate { "?migrate=false" } else { "" });
+    let send = async |path: &str, key: &str| {
+        let request = session
+            .build_request(Method::POST, &format!("{path}{query}"))?
+            .with_body(json!({ "statements": statements }));
         // The server's step timeout bounds the request.
         connection.client.call::<StepReply>(request.with_key(key).without_timeout()).await
     };

@@ -7,6 +7,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use metrics::counter;
 use rusqlite::Connection;
 use tokio::sync::Mutex;
 
@@ -16,7 +17,7 @@ use crate::error::{Error, ErrorCode, Outcome, Result};
 use crate::task::{describe_panic, run_to_completion};
 
 /// A view has no page that could be cold. Its name is not reserved, so that clones and imports keep it.
-const VERSION_VIEW: &str = "quirelog_schema";
+const VERSION_VIEW: &str = "main.quirelog_schema";
 
 pub type MigrationBody = dyn Fn(&Connection) -> Result<(), String> + Send + Sync;
 
@@ -119,9 +120,13 @@ impl Session {
         let Some(migration) = migrations.get(schema.version as usize) else { return Ok(Ok(true)) };
         let version = schema.version + 1;
         match self.write(|step| apply_migration(step, version, migration)).await?.into_ungated() {
-            Ok(is_applied) => Ok(Ok(is_applied && version == latest_version)),
+            Ok(is_applied) => {
+                counter!("quirelog_migrations_total").increment(is_applied.into());
+                Ok(Ok(is_applied && version == latest_version))
+            }
             Err(Rollback::Engine(error)) => Err(error),
             Err(Rollback::Migration(reason)) => {
+                counter!("quirelog_migration_failures_total").increment(1);
                 tracing::warn!(session = %self.id(), version, reason, "migration failed");
                 Ok(Err(Error::new(ErrorCode::MigrationFailed, format!("migration {version} failed: {reason}"))))
             }
@@ -141,8 +146,8 @@ fn apply_migration(step: &mut Step<'_>, version: u32, migration: &Migration) -> 
         let result = catch_unwind(AssertUnwindSafe(|| (migration.body)(connection)));
         result.unwrap_or_else(|payload| Err(describe_panic(payload))).map_err(Rollback::Migration)?;
         Ok(connection.execute_batch(&format!(
-            "DROP VIEW IF EXISTS main.{VERSION_VIEW};
-             CREATE VIEW main.{VERSION_VIEW}(version, min_version) AS SELECT {version}, {min_version}"
+            "DROP VIEW IF EXISTS {VERSION_VIEW};
+             CREATE VIEW {VERSION_VIEW}(version, min_version) AS SELECT {version}, {min_version}"
         ))?)
     });
     result.map_err(|rollback| match rollback {
@@ -157,8 +162,8 @@ impl Step<'_> {
     /// Reads in the sandbox, because a client can define the view.
     pub fn read_schema_version(&mut self) -> Result<SchemaVersion> {
         let result = self.user(|connection| {
-            let sql = "SELECT 1 FROM sqlite_schema WHERE name = ?1 COLLATE NOCASE";
-            if !connection.prepare_cached(sql)?.exists([VERSION_VIEW])? {
+            let sql = "SELECT 1 FROM sqlite_schema WHERE name = 'quirelog_schema' COLLATE NOCASE";
+            if !connection.prepare_cached(sql)?.exists([])? {
                 return Ok(SchemaVersion::default());
             }
             let mut statement =

@@ -10,6 +10,7 @@ use serde_json::{Map, Value, json};
 use crate::Route;
 use crate::cluster::{BackupSettings, HotBudget, NewStore};
 use crate::database::{CloneOptions, ImportQuery};
+use crate::migrations::{MigrationQuery, MigrationReply};
 use crate::sessions::{ListQuery, MoveOptions};
 use crate::slot_map::{SlotMap, SlotMapQuery};
 use crate::snapshots::SnapshotOptions;
@@ -95,9 +96,12 @@ const HEALTH: Body = Body::Json(|_| describe_object(json!({"status": "string"}))
 pub fn get_operation(route: Route) -> Option<Operation> {
     Some(match route {
         Route::DeliverMessages | Route::CopyDatabase | Route::ArmFaultPoints => return None,
+        Route::DescribeProcess | Route::ValidateStart => return None,
         Route::Transact => define_operation("Commit statements as one step", RESULTS)
-            .with_body::<StatementList>().with_key(),
-        Route::Query => define_operation("Read one committed state", RESULTS).with_body::<StatementList>(),
+            .with_body::<StatementList>().with_key().with_query::<MigrationQuery>(&["migrate"]),
+        Route::Query => define_operation("Read one committed state", RESULTS)
+            .with_body::<StatementList>().with_query::<MigrationQuery>(&["migrate"]),
+        Route::MigrateSession => define_operation("Run the migrations that it lacks", refer_to::<MigrationReply>()),
         Route::ListJournal => define_operation("List the committed steps", JOURNAL)
             .with_query::<JournalQuery>(&["cursor", "limit"]),
         Route::CreateSnapshot => define_operation("Pin the current state, or a past one", SNAPSHOT)

@@ -115,6 +115,24 @@ impl StoreClient {
     pub fn watch_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
         self.map.clone()
     }
+
+    /// Sends one request on a connection of its own. `convert` returns `None` for a response of another type.
+    fn call_node<T: 'static>(
+        &self,
+        address: String,
+        request: RequestBody,
+        convert: fn(ResponseBody) -> Option<T>,
+    ) -> StoreFuture<T> {
+        let (transport, cluster_id) = (self.transport.clone(), self.map.borrow().settings.cluster_id);
+        Box::pin(async move {
+            let result = match map_watcher::call_node(&*transport, &address, Some(cluster_id), request).await {
+                Ok(ResponseBody::Failed(message)) => Err(message),
+                Ok(body) => convert(body).ok_or_else(|| "the response has another type".to_owned()),
+                Err(error) => Err(error.to_string()),
+            };
+            result.map_err(|message| StoreError::Unavailable(format!("{address}: {message}")))
+        })
+    }
 }
 
 impl Store for StoreClient {
@@ -146,15 +164,13 @@ impl Store for StoreClient {
         self.histories.get_known(shard)
     }
 
+    fn fetch_node_version(&self, address: String) -> StoreFuture<String> {
+        let convert = |body| if let ResponseBody::Version(version) = body { Some(version) } else { None };
+        self.call_node(address, RequestBody::GetVersion, convert)
+    }
+
     fn count_replicas(&self, address: String) -> StoreFuture<u32> {
-        let (transport, cluster_id) = (self.transport.clone(), self.map.borrow().settings.cluster_id);
-        Box::pin(async move {
-            match map_watcher::call_node(&*transport, &address, Some(cluster_id), RequestBody::CountReplicas).await {
-                Ok(ResponseBody::ReplicaCount(count)) => Ok(count),
-                Ok(ResponseBody::Failed(message)) => Err(StoreError::Unavailable(format!("{address}: {message}"))),
-                Ok(_) => Err(StoreError::Unavailable(format!("{address} did not answer with a replica count"))),
-                Err(error) => Err(StoreError::Unavailable(format!("{address}: {error}"))),
-            }
-        })
+        let convert = |body| if let ResponseBody::ReplicaCount(count) = body { Some(count) } else { None };
+        self.call_node(address, RequestBody::CountReplicas, convert)
     }
 }

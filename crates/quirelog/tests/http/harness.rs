@@ -134,31 +134,35 @@ impl Cluster {
         let bulk = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
         let mut cluster = Self { nodes: Vec::new(), store: Arc::default(), bulk, clock: Arc::default() };
         for index in 0..server_count {
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let (name, url) = (format!("server-{index}"), format!("http://{}", listener.local_addr().unwrap()));
-            let mut config = EngineConfig { name: name.clone(), url: url.clone(), ..EngineConfig::default() };
-            configure(&mut config);
-            let link = Arc::new(StoreLink {
-                store: cluster.store.clone(),
-                are_replies_held: watch::Sender::new(false),
-                is_throttled: AtomicBool::new(false),
-                throttle: Arc::default(),
-                is_control_cut: watch::Sender::new(false),
-                are_tombstones_held: watch::Sender::new(false),
-            });
-            let mut server = Server::listen(listener, &config.limits, Security::default()).unwrap();
-            let join =
-                server.join_cluster(create_app(), link.clone(), cluster.bulk.clone(), cluster.clock.clone(), config);
-            let id = join.await.unwrap();
-            let api = Api { url, client: Client::builder(TokioExecutor::new()).build_http() };
-            cluster.nodes.push(Node { api, name, id, link, server });
-        }
-        for node in &cluster.nodes {
-            let is_complete =
-                async || node.api.get("/v1/cluster").await.json()["nodes"][server_count - 1]["role"] == "server";
-            wait_until(is_complete).await;
+            cluster.add_node(&format!("server-{index}"), create_app(), &configure).await;
         }
         cluster
+    }
+
+    /// Returns once every node knows the new one.
+    pub async fn add_node(&mut self, name: &str, app: App, configure: impl Fn(&mut EngineConfig)) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (name, url) = (name.to_owned(), format!("http://{}", listener.local_addr().unwrap()));
+        let mut config = EngineConfig { name: name.clone(), url: url.clone(), ..EngineConfig::default() };
+        configure(&mut config);
+        let link = Arc::new(StoreLink {
+            store: self.store.clone(),
+            are_replies_held: watch::Sender::new(false),
+            is_throttled: AtomicBool::new(false),
+            throttle: Arc::default(),
+            is_control_cut: watch::Sender::new(false),
+            are_tombstones_held: watch::Sender::new(false),
+        });
+        let mut server = Server::listen(listener, &config.limits, Security::default()).unwrap();
+        let join = server.join_cluster(app, link.clone(), self.bulk.clone(), self.clock.clone(), config);
+        let id = join.await.unwrap();
+        let api = Api { url, client: Client::builder(TokioExecutor::new()).build_http() };
+        self.nodes.push(Node { api, name, id, link, server });
+        for node in &self.nodes {
+            let is_complete =
+                async || node.api.get("/v1/cluster").await.json()["nodes"][self.nodes.len() - 1]["role"] == "server";
+            wait_until(is_complete).await;
+        }
     }
 
     pub fn api(&self, index: usize) -> Api {

@@ -5,6 +5,7 @@ mod cluster;
 mod cold_reads;
 mod connections;
 mod databases;
+mod deployments;
 mod failover;
 mod harness;
 mod incarnations;

@@ -47,6 +47,7 @@ const SESSION_ROUTES: &[Route] = &[
     ("POST", "/%77orkflows/w/resume", "", Scope::Write, 200),
     ("POST", "/workflows/w/retry", "", Scope::Write, 400),
     ("POST", "/workflows/w/cancel", "", Scope::Write, 200),
+    ("POST", "/migrate", "", Scope::Write, 200),
     ("POST", "/vacuum", "", Scope::Admin, 200),
     ("POST", "/verify", "", Scope::Admin, 200),
     ("POST", "/checkpoint", "", Scope::Admin, 200),
@@ -264,6 +265,8 @@ async fn internal_routes_and_headers_need_a_certificate_of_the_cluster() {
         ("POST", "/v1/sessions/copy/workflow-messages"),
         ("POST", "/v1/sessions/copy/workflow%2Dmessages"),
         ("PUT", "/_fault_points"),
+        ("GET", "/_process"),
+        ("POST", "/_start_validation"),
     ] {
         cluster.send(&cluster.admin_token, method, path, "{}").await.expect_error(403, "forbidden");
     }

@@ -42,6 +42,16 @@ async fn sleep_through_deployment(engine: &mut TestEngine, app: App) -> Result<(
     engine.advance_clock(34 * DAY).await
 }
 
+async fn wait_for_status(engine: &mut TestEngine, status: Status) -> Result<()> {
+    let wait = async {
+        while get_status(engine).await? != status {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        Ok(())
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait).await?
+}
+
 #[tokio::test]
 async fn version_marker_keeps_old_workflows_on_the_old_path() {
     check_with_crashes(create_original_app, async |engine| {
@@ -89,15 +99,21 @@ async fn only_a_mismatch_resumes_by_itself_once_the_code_matches_again() -> Resu
     assert_eq!(engine.list_workflows(SESSION, Some(Status::Paused)).await?.len(), 2);
 
     engine.deploy(create_original_app().workflow("panic", async |_: Context, (): ()| Ok(())));
-    let wait = async {
-        while get_status(&mut engine).await? != Status::Completed {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        anyhow::Ok(())
-    };
-    tokio::time::timeout(Duration::from_secs(60), wait).await??;
+    wait_for_status(&mut engine, Status::Completed).await?;
     assert_eq!(read_events(&mut engine, SESSION).await?, ["accruals", "close"]);
     assert_eq!(engine.get_workflow(SESSION, "panicked").await?.status, Status::Paused);
+    Ok(())
+}
+
+#[tokio::test]
+async fn panic_resumes_by_itself_under_another_release() -> Result<()> {
+    let panic = async |context: Context, (): ()| context.transact::<()>("accruals", |_| panic!("in release 2")).await;
+    let mut engine = TestEngine::start(App::new().version("2").workflow("main", panic)).await?;
+    start_main(&mut engine).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Paused);
+    engine.deploy(create_original_app().version("1"));
+    wait_for_status(&mut engine, Status::Waiting).await?;
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["accruals"]);
     Ok(())
 }
 

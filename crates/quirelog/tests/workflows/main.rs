@@ -6,6 +6,7 @@ mod deployments;
 mod external_calls;
 mod fixtures;
 mod messages;
+mod migrations;
 mod residency;
 mod retention;
 mod retry;

@@ -71,15 +71,62 @@ async fn retry_is_refused_after_a_compensation() -> Result<()> {
 }
 
 #[tokio::test]
-async fn neither_end_of_a_failed_call_is_retried() -> Result<()> {
-    let caller = async |context: Context, (): ()| context.call::<i64>(SESSION, "callee", &()).await;
-    let callee = async |context: Context, (): ()| post_if_repaired(&context, "credit", "credit").await;
-    let mut engine = TestEngine::start(App::new().workflow("main", caller).workflow("callee", callee)).await?;
-    start_main(&mut engine).await?;
-    repair_session(&mut engine).await?;
-    expect_refusal(&mut engine, SESSION, ID, "would fail again").await;
-    let callee_id = engine.list_workflows(SESSION, None).await?.remove(1).id;
-    expect_refusal(&mut engine, SESSION, &callee_id, "may have compensated").await;
+async fn retry_of_a_caller_continues_the_chain_of_failed_calls() {
+    async fn relay(context: Context, sessions: Vec<String>) -> quirelog::Result<i64> {
+        post_event(&context, "before").await?;
+        match sessions.split_first() {
+            Some((next, rest)) => context.call(next, "main", &rest).await?,
+            None => post_if_repaired(&context, "credit", "credit").await?,
+        };
+        post_event(&context, "after").await
+    }
+    let scenario = async |engine: &mut TestEngine| {
+        engine.start_workflow(SESSION, ID, "main", &["middle", "last"]).await?;
+        assert_eq!(get_status(engine).await?, Status::Failed);
+        let callee_id = engine.list_workflows("last", None).await?.remove(0).id;
+        expect_refusal(engine, "last", &callee_id, "retry the caller in session \"middle\"").await;
+        engine.retry_workflow(SESSION, ID).await?;
+        assert_eq!(get_error_message(engine).await?, "no such table: repaired");
+
+        engine.execute("last", &["CREATE TABLE repaired(n)"]).await?;
+        engine.retry_workflow(SESSION, ID).await?;
+        assert_eq!(read_events(engine, "last").await?, ["before", "credit", "after"]);
+        for session in [SESSION, "middle"] {
+            assert_eq!(read_events(engine, session).await?, ["before", "after"]);
+        }
+        assert!(engine.list_summaries().await?.iter().all(|(_, summary)| summary.failed_count == 0));
+        Ok(())
+    };
+    check_with_crashes(|| App::new().workflow("main", relay), scenario).await;
+}
+
+#[tokio::test]
+async fn call_is_not_retried_after_a_compensation_at_either_end_or_a_delete() -> Result<()> {
+    async fn transfer(context: Context, compensating_session: String) -> quirelog::Result<i64> {
+        let result = match context.session_id() {
+            "other" => post_if_repaired(&context, "credit", "credit").await,
+            _ => context.call("other", "main", &compensating_session).await,
+        };
+        if result.is_err() && context.session_id() == compensating_session {
+            post_event(&context, "refund").await?;
+        }
+        result
+    }
+    let mut engine = TestEngine::start(App::new().workflow("main", transfer)).await?;
+    for id in [SESSION, "other", "none"] {
+        engine.start_workflow(SESSION, id, "main", &id).await?;
+    }
+    engine.run_until_idle().await?;
+    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+    expect_refusal(&mut engine, SESSION, SESSION, "would fail again").await;
+    engine.retry_workflow(SESSION, "other").await?;
+    let error = engine.get_workflow(SESSION, "other").await?.error.unwrap();
+    assert!(error.starts_with("the called workflow refused the retry: a retry would fail again"), "{error}");
+    assert_eq!(read_events(&mut engine, "other").await?, ["refund"]);
+    engine
+        .send_request::<serde_json::Value>("other", TestRequest { method: "DELETE", ..TestRequest::default() })
+        .await?;
+    expect_refusal(&mut engine, SESSION, "none", "was deleted").await;
     Ok(())
 }
 

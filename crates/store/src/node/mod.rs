@@ -223,6 +223,9 @@ impl Node {
     }
 
     fn handle_request(&mut self, connection: ConnectionId, body: RequestBody, responder: Responder) {
+        if body == RequestBody::GetVersion {
+            return responder(ResponseBody::Version(env!("CARGO_PKG_VERSION").to_owned()));
+        }
         if body == RequestBody::GetMap {
             let failure = || ResponseBody::Failed("the store node has not received the cluster map yet".to_owned());
             return responder(self.context.map.clone().map_or_else(failure, ResponseBody::Map));
@@ -250,6 +253,7 @@ impl Node {
                 RequestBody::ProbeLeader(_)
                 | RequestBody::GetMap
                 | RequestBody::Ping
+                | RequestBody::GetVersion
                 | RequestBody::Relay(_)
                 | RequestBody::CountReplicas => responder(ResponseBody::Done),
             }

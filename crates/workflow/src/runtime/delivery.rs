@@ -13,6 +13,7 @@ use quirelog_format::SessionId;
 use rusqlite::Connection;
 
 use super::binding::{fetch_binding, get_own_binding};
+use super::retry::{CalleePlans, retry_callee};
 use super::{Runtime, Task, WorkflowSession, wake_task};
 use crate::entry::Outcome;
 use crate::message::{Binding, Message, MessageBatch, format_reply_inbox_name};
@@ -115,7 +116,12 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
         tracing::warn!(session = %target, count = dropped_messages.len(), "dropping messages for a deleted session");
         metrics::counter!("quirelog_workflow_dropped_messages_total").increment(dropped_messages.len() as u64);
     }
-    let has_start = messages.iter().any(|(_, message)| matches!(message, Message::Start { .. }));
+    let has_start = messages.iter().any(|(_, message)| message.get_binding().is_some());
+    let retried_ids: Vec<_> = (messages.iter())
+        .filter_map(|(_, message)| if let Message::Retry { callee_id, .. } = message { Some(callee_id) } else { None })
+        .collect();
+    let retry_guard = if retried_ids.is_empty() { None } else { Some(session.workflows().retry_lock.lock().await) };
+    let plans = runtime.plan_callee_retries(&session, retried_ids).await?;
     let write = session.write(|step| {
         // Replies belong to work that the session has already accepted.
         if !has_start {
@@ -127,7 +133,7 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
             tables::ensure_tables(db)?;
             for (sequence, message) in &messages {
                 if outbox::accept_sequence(db, &batch.origin, *sequence)? {
-                    tasks.extend(apply_message(step, &batch.origin, message)?);
+                    tasks.extend(apply_message(step, &batch.origin, message, &plans)?);
                     accepted_messages.push(message);
                 }
             }
@@ -136,6 +142,7 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
         Ok::<_, Error>((tasks, accepted_messages))
     });
     let (result, gate) = write.await?.split();
+    drop(retry_guard);
     let (tasks, accepted_messages) = result?;
     for message in accepted_messages {
         if let Message::Start { workflow_id, name, .. } = message {
@@ -146,15 +153,15 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
     gate.wait().await
 }
 
-fn apply_message(step: &Step<'_>, origin: &str, message: &Message) -> Result<Option<Task>> {
+fn apply_message(step: &Step<'_>, origin: &str, message: &Message, plans: &CalleePlans) -> Result<Vec<Task>> {
     let (db, now_ms) = (step.engine(), step.now_ms());
-    match message {
+    let task = match message {
         Message::Start { workflow_id: id, name, input, caller, .. } => {
             if lifecycle::find_by_id(db, id)?.is_some() {
                 // Only a client that copied the random id from the sender's journal can have taken it. An error here
                 // would block every later message from that sender.
                 tracing::warn!(workflow_id = id, "a message starts a workflow whose id is in use");
-                return Ok(None);
+                return Ok(Vec::new());
             }
             let (sender, caller) = (Some(origin), caller.as_ref());
             lifecycle::insert_workflow(db, &NewWorkflow { id, name, input, start_hash: 0, sender, caller }, now_ms)
@@ -164,7 +171,9 @@ fn apply_message(step: &Step<'_>, origin: &str, message: &Message) -> Result<Opt
             if is_awaited { store_reply(db, *workflow_key, callee_id, outcome, now_ms) } else { Ok(None) }
         }
         Message::ResendReply { callee_id, caller } => lifecycle::resend_reply(step, callee_id, caller),
-    }
+        Message::Retry { callee_id, caller, .. } => return retry_callee(step, callee_id, caller, plans),
+    };
+    task.map(Vec::from_iter)
 }
 
 fn store_reply(db: &Connection, key: i64, callee_id: &str, outcome: &Outcome, now_ms: u64) -> Result<Option<Task>> {

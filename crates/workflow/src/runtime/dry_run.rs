@@ -12,19 +12,20 @@ use super::{Runtime, WorkflowSession};
 use crate::EntryKind;
 use crate::entry::{Defect, StepId};
 use crate::instance::Instance;
-use crate::operations::Exit;
+use crate::operations::{Exit, FailedCalls};
 use crate::tables::journal::{self, StoredEntry};
 use crate::tables::lifecycle::{self, WorkflowRow};
 
 pub struct DryRun {
     /// `None` if the code waits for a step after the journal's last entry.
     pub exit: Option<Exit>,
-    /// The entries that were withheld from the code, and that no later entry depends on. In ascending order.
-    pub withheld_indexes: Vec<u32>,
+    /// The entries that were withheld from the code, and that no later entry depends on. By ascending index.
+    pub withheld_steps: Vec<(u32, StepId)>,
     /// The entries whose delivery started a step that the journal has too.
     pub followed_indexes: FxHashSet<u32>,
     /// The signals whose payload did not decode.
     pub rejected_signals: FxHashSet<StepId>,
+    pub failed_calls: FailedCalls,
 }
 
 /// Withholds the entries for which `is_withheld` holds, until a later entry does not replay without them.
@@ -70,12 +71,13 @@ pub async fn replay_journal(
             break Some(Exit::Paused(defect));
         }
     };
-    let rejected_signals = std::mem::take(&mut instance.lock_operations().rejected_signals);
+    let mut operations = instance.lock_operations();
     Ok(DryRun {
         exit,
-        withheld_indexes: withheld.iter().map(|stored| stored.index).collect(),
+        withheld_steps: withheld.into_iter().map(|stored| (stored.index, stored.entry.step)).collect(),
         followed_indexes,
-        rejected_signals,
+        rejected_signals: std::mem::take(&mut operations.rejected_signals),
+        failed_calls: std::mem::take(&mut operations.failed_calls),
     })
 }
 

@@ -325,13 +325,14 @@ impl Executor<'_> {
 
     async fn exit(&mut self, exit: &Exit) -> Result<Progress> {
         let retention_ms = convert_to_ms(self.runtime.engine.config.limits.retention);
+        let release = &self.runtime.registry.release;
         let write = self.writer.write(|transaction| {
             let (db, row) = (transaction.step.engine(), &transaction.row);
             match exit {
                 Exit::Returned(outcome) => {
                     transaction.tasks.extend(row.finish(transaction.step, outcome, retention_ms)?)
                 }
-                Exit::Paused(Defect(reason)) => row.mark_paused(db, reason)?,
+                Exit::Paused(Defect(reason)) => row.mark_paused(db, reason, Some(release))?,
                 Exit::ContinuedAsNew { input } => {
                     row.restart(db, input, transaction.time_ms)?;
                     transaction.tasks.push(Task::Execute(row.key));

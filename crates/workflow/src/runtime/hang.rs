@@ -75,7 +75,7 @@ impl HangGuard {
             // The session may have been deleted and created again.
             let row = if tables::has_tables(db)? { lifecycle::find_by_id(db, &self.workflow_id)? } else { None };
             let Some(row) = row.filter(|row| row.key == self.key && row.status.is_active()) else { return Ok(()) };
-            row.mark_paused(db, reason)?;
+            row.mark_paused(db, reason, None)?;
             row.release_successor(db, now_ms)?;
             tables::update_summary(step)
         });

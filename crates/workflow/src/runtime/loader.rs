@@ -3,17 +3,17 @@
 use std::sync::Arc;
 
 use quirelog_admission::Permit;
-use quirelog_engine::error::{Error, Result};
+use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::session::Session;
 
 use super::{HangGuard, Runtime, WorkflowSession};
-use crate::Context;
 use crate::context::SharedContext;
 use crate::instance::Instance;
 use crate::operations::Exit;
 use crate::registry::Definition;
 use crate::tables::lifecycle::{self, Cancellation, Source};
 use crate::tables::{self, journal};
+use crate::{Context, Wait, WaitKind};
 
 pub const PAGE_ENTRY_COUNT: u32 = 256;
 const MIN_DEFERRAL_MS: u64 = 1_000;
@@ -30,7 +30,7 @@ struct NeededMemory {
     size_bytes: usize,
 }
 
-/// Returns `None` if the workflow is not due, or if this process lacks its code.
+/// Returns `None` if the workflow is not due, if this process lacks its code, or if the session cannot be migrated.
 pub async fn load_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, key: i64) -> Result<Option<LoadedWorkflow>> {
     if runtime.hung_workflows.contains(session.id(), key) {
         return Ok(None);
@@ -70,8 +70,15 @@ async fn replay_workflow(
         return Ok(Ok(None));
     };
     let Some(definition) = runtime.registry.get_definition(&source.name) else {
-        return defer_workflow(session, key, &runtime.describe_missing_code(&source.name)).await.map(|()| Ok(None));
+        let reason = runtime.describe_missing_code(&source.name);
+        return defer_workflow(session, key, &reason, Wait { kind: WaitKind::Code, name: source.name })
+            .await
+            .map(|()| Ok(None));
     };
+    if let Err(error) = session.migrate(&runtime.registry.migrations).await? {
+        let kind = if error.code == ErrorCode::MigrationFailed { WaitKind::Migration } else { WaitKind::Code };
+        return defer_workflow(session, key, &error.detail, Wait { kind, name: source.name }).await.map(|()| Ok(None));
+    }
 
     let (input_bytes, mut entry_bytes) = (source.input.len(), 0);
     let mut instance = start_instance(runtime, session, key, definition, source);
@@ -132,14 +139,14 @@ pub fn start_instance(
 }
 
 /// The delay equals the time since the first deferral, so it doubles with each one.
-async fn defer_workflow(session: &Session, key: i64, reason: &str) -> Result<()> {
+async fn defer_workflow(session: &Session, key: i64, reason: &str, wait: Wait) -> Result<()> {
     let write = session.write(|step| {
         step.remove_size_limit();
         let (db, now_ms) = (step.engine(), step.now_ms());
         if let Some(row) = lifecycle::find_by_key(db, key)?.filter(|row| row.status.is_active()) {
             let deferred_at_ms = row.deferred_at_ms.unwrap_or(now_ms);
             let delay_ms = now_ms.saturating_sub(deferred_at_ms).clamp(MIN_DEFERRAL_MS, MAX_DEFERRAL_MS);
-            row.defer(db, reason, deferred_at_ms, now_ms + delay_ms)?;
+            row.defer(db, reason, &wait, deferred_at_ms, now_ms + delay_ms)?;
         }
         tables::update_summary(step)
     });

@@ -33,7 +33,6 @@ use quirelog_engine::session::Session;
 use quirelog_engine::{Engine, SessionWaker};
 use quirelog_format::SessionId;
 use quirelog_random::Backoff;
-pub use retry::plan_retry;
 use rustc_hash::FxHashMap;
 use tokio::sync::futures::OwnedNotified;
 use tokio::sync::{Notify, Semaphore};

@@ -1,7 +1,8 @@
-//! Resumes the workflows that were paused because some process's code did not match their journals.
+//! Resumes the workflows that were paused by other code than this process's: a release that panicked, or that did not
+//! match their journals.
 //!
 //! A session's code changes only with its owner, so each session with paused workflows is checked once for each
-//! assignment of its slot. A workflow that panicked or hung is left to an operator.
+//! assignment of its slot. A workflow that hung is left to an operator.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +20,8 @@ use super::{Runtime, Task, wake_task};
 use crate::Status;
 use crate::entry::is_code_mismatch;
 use crate::operations::Exit;
-use crate::tables::{self, lifecycle};
+use crate::tables;
+use crate::tables::lifecycle::{self, PausedWorkflow};
 
 /// Keeps a scan out of the first moments of a failover, and paces the retries after an error.
 const SCAN_DELAY: Duration = Duration::from_secs(1);
@@ -80,11 +82,13 @@ async fn scan_shard(runtime: &Arc<Runtime>, shard: ShardId, checked_sessions: &m
 async fn check_session(runtime: &Arc<Runtime>, id: &SessionId) -> Result<()> {
     let session = runtime.engine.open_session(id, false).await?;
     let mut after_key = 0;
-    while let Some((key, name, reason)) =
+    while let Some(PausedWorkflow { key, name, reason, release }) =
         session.read_ungated(|step| lifecycle::find_next_paused(step.engine(), after_key)).await?
     {
         after_key = key;
-        if is_code_mismatch(&reason) && runtime.registry.get_definition(&name).is_some() {
+        let is_other_code =
+            is_code_mismatch(&reason) || release.is_some_and(|release| release != runtime.registry.release);
+        if is_other_code && runtime.registry.get_definition(&name).is_some() {
             resume_if_matching(runtime, &session, key, &reason).await?;
         }
     }
@@ -107,7 +111,7 @@ async fn resume_if_matching(runtime: &Arc<Runtime>, session: &Arc<Session>, key:
     });
     if write.await?.wait().await?? {
         metrics::counter!("quirelog_workflow_automatic_resumes_total").increment(1);
-        tracing::info!(session = %session.id(), reason, "resumed a workflow whose journal matches the code again");
+        tracing::info!(session = %session.id(), reason, "resumed a workflow that other code had paused");
         wake_task(runtime, session, Task::Execute(key));
     }
     Ok(())

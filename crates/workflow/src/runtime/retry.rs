@@ -1,46 +1,146 @@
 //! Decides which journal entries a retry of a failed workflow removes. See journal/workflow-retry.md.
 //!
 //! It removes only failures that no later entry depends on. So a committed step never runs again, and neither does a
-//! failed step that the workflow has compensated for.
+//! failed step that the workflow has compensated for. A failed call is not made again: the caller waits for it once
+//! more, and a message retries the called workflow in the same way.
 
 use std::sync::Arc;
 
-use quirelog_engine::error::{Error, Result};
-use quirelog_engine::session::Session;
+use quirelog_engine::error::{Error, ErrorCode, Result};
+use quirelog_engine::session::{Session, Step};
+use quirelog_format::SessionId;
+use rustc_hash::FxHashMap;
 
-use super::Runtime;
+use super::binding::fetch_binding;
 use super::dry_run::replay_journal;
-use crate::EntryKind;
+use super::{Runtime, Task};
 use crate::entry::{Defect, Entry};
+use crate::message::{Binding, Caller, Message, OutgoingMessage};
 use crate::operations::Exit;
-use crate::tables::journal::StoredEntry;
-use crate::tables::lifecycle::WorkflowRow;
+use crate::tables::journal::{self, StoredEntry};
+use crate::tables::lifecycle::{self, WorkflowRow};
+use crate::tables::{self, outbox};
+use crate::{EntryKind, Status};
 
-/// Returns the indexes of the entries to remove, in ascending order, or why a retry cannot make progress.
-pub async fn plan_retry(runtime: &Arc<Runtime>, session: &Arc<Session>, row: &WorkflowRow) -> Result<Vec<u32>> {
-    let original = replay_journal(runtime, session, row, |_| false).await?;
-    let is_withheld = |stored: &StoredEntry| {
-        (is_failed_step(&stored.entry) || original.rejected_signals.contains(&stored.entry.step))
-            // A concurrent branch could otherwise match the following step by its name.
-            && !original.followed_indexes.contains(&stored.index)
-    };
-    let dry_run = replay_journal(runtime, session, row, is_withheld).await?;
-    match dry_run.exit {
-        Some(Exit::Paused(Defect(reason))) => {
-            Err(Error::invalid_request(format!("the deployed code cannot continue the workflow: {reason}")))
+/// Valid only for the failure that it was made for, so `SessionState::retry_lock` is held until it is applied.
+pub struct RetryPlan {
+    key: i64,
+    /// In ascending order.
+    removed_indexes: Vec<u32>,
+    callee_retries: Vec<OutgoingMessage>,
+}
+
+/// By workflow id, the plan or the reason why there is none.
+pub type CalleePlans = FxHashMap<String, Result<RetryPlan>>;
+
+impl Runtime {
+    /// Fails with `invalid_request` if a retry cannot make progress.
+    pub(crate) async fn plan_retry(self: &Arc<Self>, session: &Arc<Session>, row: &WorkflowRow) -> Result<RetryPlan> {
+        let original = replay_journal(self, session, row, |_| false).await?;
+        let is_withheld = |stored: &StoredEntry| {
+            let step = &stored.entry.step;
+            (is_failed_step(&stored.entry) || original.rejected_signals.contains(step) || original.failed_calls.contains_key(step))
+                // A concurrent branch could otherwise match the following step by its name.
+                && !original.followed_indexes.contains(&stored.index)
+        };
+        let dry_run = replay_journal(self, session, row, is_withheld).await?;
+        match dry_run.exit {
+            Some(Exit::Paused(Defect(reason))) => {
+                return Err(Error::invalid_request(format!(
+                    "the deployed code cannot continue the workflow: {reason}"
+                )));
+            }
+            Some(Exit::Returned(Err(error))) if dry_run.withheld_steps.is_empty() => {
+                return Err(Error::invalid_request(format!(
+                    "a retry would fail again with {:?}, because the error came from the code or from a call that cannot \
+                     continue, or the workflow took further steps after it; deploy a fix or start a new workflow",
+                    error.message()
+                )));
+            }
+            _ => {}
         }
-        Some(Exit::Returned(Err(error))) if dry_run.withheld_indexes.is_empty() => {
-            Err(Error::invalid_request(format!(
-                "a retry would fail again with {:?}, because the error came from the code or from a called workflow, or \
-             the workflow took further steps after it; deploy a fix or start a new workflow",
-                error.message()
-            )))
+        let mut callee_retries = Vec::new();
+        for (target, callee_id) in dry_run.withheld_steps.iter().filter_map(|(_, step)| original.failed_calls.get(step))
+        {
+            callee_retries.push(self.build_callee_retry(session, row, target, callee_id).await?);
         }
-        _ => Ok(dry_run.withheld_indexes),
+        let removed_indexes = dry_run.withheld_steps.iter().map(|&(index, _)| index).collect();
+        Ok(RetryPlan { key: row.key, removed_indexes, callee_retries })
+    }
+
+    async fn build_callee_retry(
+        &self,
+        session: &Session,
+        row: &WorkflowRow,
+        target: &SessionId,
+        callee_id: &str,
+    ) -> Result<OutgoingMessage> {
+        let binding = fetch_binding(&self.engine, session, target).await?;
+        if binding == Binding::Deleted {
+            let detail = format!("the failed call cannot continue, because session {:?} was deleted", target.as_str());
+            return Err(Error::invalid_request(detail));
+        }
+        let caller = Caller { session: session.id().clone(), workflow_key: row.key, is_tracked: true };
+        let message = Message::Retry { callee_id: callee_id.to_owned(), caller, binding };
+        Ok(OutgoingMessage { target: target.clone(), message })
+    }
+
+    /// Plans the retries of those of `callee_ids` that have failed.
+    pub(super) async fn plan_callee_retries(
+        self: &Arc<Self>,
+        session: &Arc<Session>,
+        callee_ids: Vec<&String>,
+    ) -> Result<CalleePlans> {
+        let mut plans = CalleePlans::default();
+        for id in callee_ids.into_iter().filter(|_| session.exists()) {
+            let read = session.read_ungated(|step| match tables::has_tables(step.engine())? {
+                true => lifecycle::find_by_id(step.engine(), id),
+                false => Ok(None),
+            });
+            if let Some(row) = read.await?.filter(|row| row.status == Status::Failed) {
+                match self.plan_retry(session, &row).await {
+                    Err(error) if error.is_retryable() => return Err(error),
+                    // Returning any other error would block every later message from the caller's session.
+                    plan => plans.insert(id.clone(), plan),
+                };
+            }
+        }
+        Ok(plans)
     }
 }
 
-/// Excludes the error of a `call`, because a second call would repeat the steps that the called workflow committed.
+impl RetryPlan {
+    /// `row` must be failed. Returns the tasks to wake.
+    pub fn apply(&self, step: &Step<'_>, row: &WorkflowRow) -> Result<Vec<Task>> {
+        if row.key != self.key || row.is_expired(step) {
+            return Err(Error::invalid_request("the workflow cannot be retried, because its retention has ended"));
+        }
+        journal::remove_entries(step.engine(), row.journal_key, &self.removed_indexes)?;
+        row.mark_running(step.engine(), step.now_ms())?;
+        let mut tasks = vec![Task::Execute(row.key)];
+        for outgoing in &self.callee_retries {
+            outbox::enqueue_message(step, outgoing)?;
+            tasks.push(Task::Deliver(outgoing.target.clone()));
+        }
+        Ok(tasks)
+    }
+}
+
+/// Applies a `Message::Retry`. The caller gets a reply in every case. Returns the tasks to wake.
+pub fn retry_callee(step: &Step<'_>, callee_id: &str, caller: &Caller, plans: &CalleePlans) -> Result<Vec<Task>> {
+    let row = lifecycle::find_by_id(step.engine(), callee_id)?.filter(|row| row.status == Status::Failed);
+    let Some((row, plan)) = row.zip(plans.get(callee_id)) else {
+        return lifecycle::resend_reply(step, callee_id, caller).map(Vec::from_iter);
+    };
+    let refusal = match plan.as_ref().map(|plan| plan.apply(step, &row)) {
+        Ok(Err(error)) if error.code == ErrorCode::InvalidRequest => error,
+        Ok(result) => return result,
+        Err(error) => error.clone(),
+    };
+    let error = crate::Error::new(format!("the called workflow refused the retry: {refusal}"));
+    Ok(vec![lifecycle::enqueue_reply(step, caller.clone(), callee_id.to_owned(), &Err(error))?])
+}
+
 fn is_failed_step(entry: &Entry) -> bool {
     matches!(entry.step.kind, EntryKind::Transact | EntryKind::Run)
         && entry.outcome.as_ref().is_err_and(|error| error.retry_at_ms.is_none())

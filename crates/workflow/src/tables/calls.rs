@@ -39,9 +39,13 @@ fn compute_first_check_time(binding: Binding, now_ms: u64) -> Millis {
     Millis(if binding == Binding::Deleted { now_ms } else { now_ms + MIN_CHECK_DELAY_MS })
 }
 
-/// Adds a row if `message` is a call.
+/// Adds a row if `message` is a call or the retry of one.
 pub fn track_call(step: &Step<'_>, target: &SessionId, message: &Message) -> Result<()> {
-    let Message::Start { workflow_id, caller: Some(caller), binding, .. } = message else { return Ok(()) };
+    let (Message::Start { workflow_id, caller: Some(caller), binding, .. }
+    | Message::Retry { callee_id: workflow_id, caller, binding }) = message
+    else {
+        return Ok(());
+    };
     let (db, now_ms) = (step.engine(), step.now_ms());
     if !has_table(db)? {
         db.execute_batch(SCHEMA)?;

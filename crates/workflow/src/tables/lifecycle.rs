@@ -8,7 +8,7 @@ use super::{Json, Millis, build_corruption_error, calls, execute, inbox, journal
 use crate::entry::Outcome;
 use crate::message::{Caller, MAX_PAYLOAD_BYTES, Message, OutgoingMessage};
 use crate::runtime::Task;
-use crate::{Error, Status, Wait};
+use crate::{Error, Release, Status, Wait};
 
 /// Expiry times are rounded up to this fraction of the retention period, so that one wake-up prunes many workflows.
 const EXPIRY_BUCKET_COUNT: u64 = 45;
@@ -28,7 +28,7 @@ pub struct WorkflowRow {
     pub wake_at_ms: Option<u64>,
     pub cancellation: Cancellation,
     pub start_hash: i64,
-    /// Since when no owner has had the workflow's code.
+    /// Since when no owner has been able to run the workflow.
     pub deferred_at_ms: Option<u64>,
     sender: Option<String>,
 }
@@ -46,6 +46,14 @@ pub struct Source {
     pub id: String,
     pub name: String,
     pub input: String,
+}
+
+pub struct PausedWorkflow {
+    pub key: i64,
+    pub name: String,
+    pub reason: String,
+    /// The code that paused it, if any other may run it again.
+    pub release: Option<Release>,
 }
 
 macro_rules! select_row {
@@ -94,15 +102,19 @@ pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
     Ok(Source { id, name, input })
 }
 
-pub fn has_caller(db: &Connection, key: i64) -> Result<bool> {
-    query_value(db, "SELECT caller IS NOT NULL FROM _quirelog_workflows WHERE key = ?1", [key])
+pub fn find_caller(db: &Connection, key: i64) -> Result<Option<Caller>> {
+    let caller: Option<Json<_>> = query_value(db, "SELECT caller FROM _quirelog_workflows WHERE key = ?1", [key])?;
+    Ok(caller.map(|caller| caller.0))
 }
 
-/// The key, name and reason of the first paused workflow after `after_key`.
-pub fn find_next_paused(db: &Connection, after_key: i64) -> Result<Option<(i64, String, String)>> {
-    let sql = "SELECT key, name, coalesce(error, '') FROM _quirelog_workflows \
+pub fn find_next_paused(db: &Connection, after_key: i64) -> Result<Option<PausedWorkflow>> {
+    let sql = "SELECT key, name, coalesce(error, ''), output FROM _quirelog_workflows \
         WHERE status != 'completed' AND status = 'paused' AND key > ?1 ORDER BY key LIMIT 1";
-    Ok(db.prepare_cached(sql)?.query_row([after_key], |row| row.try_into()).optional()?)
+    let workflow = db.prepare_cached(sql)?.query_row([after_key], |row| {
+        let release = row.get(3).ok().map(|Json(release)| release);
+        Ok(PausedWorkflow { key: row.get(0)?, name: row.get(1)?, reason: row.get(2)?, release })
+    });
+    Ok(workflow.optional()?)
 }
 
 /// The keys of at most `limit` active rows whose wake time has passed, oldest first.
@@ -158,6 +170,11 @@ impl WorkflowRow {
         Ok(())
     }
 
+    /// Whether the pruner may have deleted a part of this finished workflow's journal.
+    pub fn is_expired(&self, step: &Step<'_>) -> bool {
+        self.wake_at_ms.is_some_and(|expiry_ms| expiry_ms <= step.read_time().latest_ms())
+    }
+
     /// Returns whether the row changed.
     pub fn mark_running(&self, db: &Connection, now_ms: u64) -> Result<bool> {
         let is_changed = self.status != Status::Running;
@@ -187,13 +204,23 @@ impl WorkflowRow {
         execute(db, "UPDATE _quirelog_workflows SET output = ?2 WHERE key = ?1", (self.key, Json(waits))).map(drop)
     }
 
-    pub fn mark_paused(&self, db: &Connection, reason: &str) -> Result<()> {
-        self.set_status(db, Status::Paused, None, Some(reason))
+    /// The column `output` holds `release`, which is that of `PausedWorkflow`.
+    pub fn mark_paused(&self, db: &Connection, reason: &str, release: Option<&Release>) -> Result<()> {
+        self.set_status(db, Status::Paused, None, Some(reason))?;
+        execute(db, "UPDATE _quirelog_workflows SET output = ?2 WHERE key = ?1", (self.key, release.map(Json)))
+            .map(drop)
     }
 
-    /// Leaves the workflow for a later attempt, by a process that may have its code.
-    pub fn defer(&self, db: &Connection, reason: &str, deferred_at_ms: u64, retry_at_ms: u64) -> Result<()> {
-        self.set_status(db, Status::Waiting, Some(retry_at_ms), Some(reason))?;
+    /// Leaves the workflow for a later attempt, by a process that may have its code or can migrate the session.
+    pub fn defer(
+        &self,
+        db: &Connection,
+        reason: &str,
+        wait: &Wait,
+        deferred_at_ms: u64,
+        retry_at_ms: u64,
+    ) -> Result<()> {
+        self.mark_waiting(db, Some(retry_at_ms), std::slice::from_ref(wait), Some(reason))?;
         let sql = "UPDATE _quirelog_workflows SET deferred_at_ms = ?2 WHERE key = ?1";
         execute(db, sql, (self.key, Millis(deferred_at_ms))).map(drop)
     }
@@ -272,14 +299,13 @@ impl WorkflowRow {
 }
 
 /// Returns the task that delivers the reply.
-fn enqueue_reply(step: &Step<'_>, caller: Caller, callee_id: String, outcome: &Outcome) -> Result<Task> {
+pub fn enqueue_reply(step: &Step<'_>, caller: Caller, callee_id: String, outcome: &Outcome) -> Result<Task> {
     let outcome = match outcome {
         Ok(output) if output.len() > MAX_PAYLOAD_BYTES => Err(Error::outcome_unknown(format!(
             "the called workflow completed, but its output has {} bytes, over the limit of {MAX_PAYLOAD_BYTES}",
             output.len()
         ))),
-        // The caller must not take it for its own cancellation.
-        Err(error) if error.is_cancelled() => Err(Error::new("the called workflow was cancelled")),
+        Err(error) if error.is_cancelled() => Err(Error::callee_cancelled()),
         // This workflow did run: it is a call of its own that did not.
         Err(error) if error.is_not_run() => Err(Error::new(error.message())),
         outcome => outcome.clone(),

@@ -27,9 +27,10 @@ fn convert_row(row: &Row<'_>) -> rusqlite::Result<WorkflowInfo> {
     let (wake_at, deferred_at): (Option<Millis>, Option<Millis>) = (row.get(6)?, row.get(10)?);
     let waiting_for = match status {
         Status::Running if wake_at.is_none() => vec![Wait { kind: WaitKind::Predecessor, name: row.get(1)? }],
-        _ if deferred_at.is_some() => vec![Wait { kind: WaitKind::Code, name: row.get(1)? }],
         // The column is only informative, so a value that does not decode must not fail the request.
-        _ => row.get(9).map(|Json(waits)| waits).unwrap_or_default(),
+        _ if let Ok(Json(waits)) = row.get(9) => waits,
+        _ if deferred_at.is_some() => vec![Wait { kind: WaitKind::Code, name: row.get(1)? }],
+        _ => Vec::new(),
     };
     let wake_at = wake_at.filter(|_| status == Status::Waiting);
     Ok(WorkflowInfo {

@@ -79,9 +79,11 @@ pub fn restore_workflows(session: &Session, step: &mut Step<'_>) -> Result<()> {
 fn rebind_own_messages(session: &Session, db: &Connection) -> Result<()> {
     let binding = Binding::After(session.pages().last_delete().unwrap_or_default());
     let parameters = (session.id().as_str(), Json(binding));
-    let sql = "UPDATE _quirelog_workflow_outbox SET message = json_set(message, '$.start.binding', json(?2)) \
-        WHERE target = ?1 AND message -> '$.start' IS NOT NULL";
-    db.execute(sql, (parameters.0, &parameters.1))?;
+    let sql = "UPDATE _quirelog_workflow_outbox SET message = json_set(message, ?3 || '.binding', json(?2)) \
+        WHERE target = ?1 AND message -> ?3 IS NOT NULL";
+    for path in ["$.start", "$.retry"] {
+        db.execute(sql, (parameters.0, &parameters.1, path))?;
+    }
     if has_calls_table(db)? {
         db.execute("UPDATE _quirelog_workflow_calls SET binding = ?2 WHERE target = ?1", parameters)?;
     }

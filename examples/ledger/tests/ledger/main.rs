@@ -3,6 +3,7 @@
 mod cluster;
 mod deployments;
 mod long_sleeps;
+mod operations;
 mod processes;
 mod restore;
 mod store_faults;

@@ -1,0 +1,230 @@
+//! Commands that visit many sessions at a limited rate: `migrate-all` and `query-all`.
+
+use std::collections::{BTreeSet, HashSet};
+use std::fs::File;
+use std::io::{ErrorKind, Read, Write};
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use quirelog_client::{Client, Method, Request, Statement, encode_path_segment};
+use serde::Deserialize;
+use serde_json::json;
+use serde_json::value::RawValue;
+use tokio::time::{Instant, sleep_until};
+
+use crate::operator::connection::Connection;
+use crate::operator::output::{escape_control_characters, format_items, start_progress};
+
+/// After a stall, no more than this much of the missed time is made up.
+const MAX_BURST: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+pub struct FleetOptions {
+    /// Only sessions whose id starts with this
+    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Most sessions started per second
+    #[arg(long, value_name = "COUNT", default_value = "500")]
+    rate: NonZeroU32,
+    /// Most sessions in progress at once
+    #[arg(long, value_name = "COUNT", default_value = "16")]
+    concurrency: NonZeroUsize,
+}
+
+#[derive(Deserialize)]
+struct ListedSession {
+    id: String,
+    uid: String,
+}
+
+#[derive(Deserialize)]
+struct SessionPage {
+    sessions: Vec<ListedSession>,
+    next_cursor: Option<String>,
+}
+
+impl FleetOptions {
+    fn list_sessions<'a>(&'a self, client: &'a Client) -> impl Stream<Item = anyhow::Result<ListedSession>> + 'a {
+        let pages = stream::try_unfold(Some(String::new()), async |cursor| {
+            let Some(cursor) = cursor else { return anyhow::Ok(None) };
+            let (prefix, cursor) = (encode_path_segment(&self.prefix), encode_path_segment(&cursor));
+            let request = Request::new(Method::GET, format!("/v1/sessions?prefix={prefix}&cursor={cursor}"));
+            let page: SessionPage = client.call(request).await.context("cannot list the sessions")?;
+            Ok(Some((stream::iter(page.sessions).map(Ok), page.next_cursor)))
+        });
+        pages.try_flatten()
+    }
+
+    /// Yields each session with its result as soon as it has one. It omits a session that was deleted meanwhile.
+    fn visit_sessions<T>(
+        &self,
+        sessions: impl Stream<Item = anyhow::Result<ListedSession>>,
+        visit: &impl AsyncFn(&str) -> Result<T, quirelog_client::Error>,
+    ) -> impl Stream<Item = anyhow::Result<(ListedSession, Result<T, quirelog_client::Error>)>> {
+        let (interval, mut start_at) = (Duration::from_secs(1) / self.rate.get(), Instant::now());
+        let visits = sessions.map_ok(move |session| {
+            start_at = (start_at + interval).max(Instant::now() - MAX_BURST);
+            async move {
+                sleep_until(start_at).await;
+                let result = visit(&session.id).await;
+                let is_deleted =
+                    matches!(&result, Err(error) if matches!(error.code(), Some("not_found" | "session_deleted")));
+                Ok((!is_deleted).then_some((session, result)))
+            }
+        });
+        visits.try_buffer_unordered(self.concurrency.get()).try_filter_map(async |visit| Ok(visit))
+    }
+}
+
+/// One line for each migrated session. A line that a crash cut short only repeats that session's request.
+struct ProgressFile {
+    file: File,
+    lines: HashSet<String>,
+}
+
+impl ProgressFile {
+    fn open(path: &Path) -> std::io::Result<Self> {
+        let (mut file, mut text) = (File::options().read(true).append(true).create(true).open(path)?, String::new());
+        file.read_to_string(&mut text)?;
+        if !text.is_empty() && !text.ends_with('\n') {
+            writeln!(file)?;
+        }
+        Ok(Self { file, lines: text.lines().map(str::to_owned).collect() })
+    }
+}
+
+/// Continues after a session's error, and fails at the end if there was one.
+pub async fn migrate_sessions(
+    Connection { client, output }: &Connection,
+    options: FleetOptions,
+    progress_path: Option<PathBuf>,
+) -> anyhow::Result<()> {
+    let cluster = client.get_cluster().await?;
+    let nodes = cluster["nodes"].as_array().into_iter().flatten();
+    let versions: BTreeSet<_> = nodes.filter_map(|node| node["schema_version"].as_u64()).collect();
+    ensure!(
+        versions.len() == 1,
+        "the serving processes have the schema versions {versions:?}; finish the rollout first"
+    );
+    let version = versions.into_iter().next().filter(|&version| version > 0);
+    let version = version.context("the application registers no migration")?;
+
+    let open_file =
+        |path: PathBuf| ProgressFile::open(&path).with_context(|| format!("cannot open {}", path.display()));
+    let progress_file = progress_path.map(open_file).transpose()?;
+    let cluster_id = cluster["cluster_id"].as_str().unwrap_or_default();
+    let format_line = |session: &ListedSession| format!("{cluster_id} {version} {}", session.uid);
+    let (mut migrated_count, mut skipped_count, mut errors) = (0_u64, 0_u64, Vec::new());
+    let visit = async |id: &str| client.session(id).migrate().await;
+    let run = async {
+        let sessions = options.list_sessions(client).try_filter(|session| {
+            let is_done = progress_file.as_ref().is_some_and(|file| file.lines.contains(&format_line(session)));
+            skipped_count += u64::from(is_done);
+            std::future::ready(!is_done)
+        });
+        let (progress, mut results) = (start_progress("listing", None), pin!(options.visit_sessions(sessions, &visit)));
+        while let Some((session, result)) = results.try_next().await? {
+            let result = result.map_err(anyhow::Error::from).and_then(|session_version| {
+                ensure!(u64::from(session_version) >= version, "its owner lacks migration {version}");
+                Ok(())
+            });
+            if let Err(error) = result {
+                errors.push(json!({"session": session.id, "error": error.to_string()}));
+            } else {
+                migrated_count += 1;
+                if let Some(mut file) = progress_file.as_ref().map(|progress_file| &progress_file.file) {
+                    let line = format_line(&session) + "\n";
+                    file.write_all(line.as_bytes()).context("cannot write the progress file")?;
+                }
+            }
+            progress.set_message(format!("{migrated_count} migrated, {} errors", errors.len()));
+        }
+        anyhow::Ok(())
+    };
+    let result = run.await;
+    let mut text = format!("{migrated_count} sessions have migration {version}, and {skipped_count} were done earlier");
+    if !errors.is_empty() {
+        text = format!("{text}\n{}", format_items(&errors, &["session", "error"]));
+    }
+    let report = json!({
+        "schema_version": version, "migrated_count": migrated_count, "skipped_count": skipped_count, "errors": errors,
+    });
+    output.print_message(&report, text).and(result)?;
+    ensure!(errors.is_empty(), "{} sessions were not migrated", errors.len());
+    Ok(())
+}
+
+/// Values stay text, because parsing would round their numbers.
+#[derive(Deserialize)]
+struct QueryReply {
+    results: (QueryResult,),
+}
+
+#[derive(Deserialize)]
+struct QueryResult {
+    columns: Vec<String>,
+    rows: Vec<Vec<Box<RawValue>>>,
+}
+
+#[derive(serde::Serialize)]
+struct JsonRow<'a> {
+    session: &'a str,
+    row: &'a [Box<RawValue>],
+}
+
+/// Prints rows and errors as they arrive, and fails at the end if there was an error.
+pub async fn query_sessions(
+    Connection { client, output }: &Connection,
+    options: FleetOptions,
+    sql: &str,
+    skips_migrations: bool,
+) -> anyhow::Result<()> {
+    let path = if skips_migrations { "/query?migrate=false" } else { "/query" };
+    let visit = async |id: &str| {
+        let request = client.session(id).build_request(Method::POST, path)?;
+        let request = request.with_body(json!({"statements": [Statement::new(sql)]}));
+        client.call::<QueryReply>(request.without_timeout()).await
+    };
+    let mut results = pin!(options.visit_sessions(options.list_sessions(client), &visit));
+    let (mut printed_columns, mut error_count) = (None, 0_u64);
+    while let Some((session, result)) = results.try_next().await? {
+        let QueryResult { columns, rows } = match result {
+            Ok(reply) => reply.results.0,
+            Err(error) => {
+                eprintln!("{}", escape_control_characters(&format!("error: session {}: {error}", session.id)));
+                error_count += 1;
+                continue;
+            }
+        };
+        let mut text = String::new();
+        if !output.is_json && !rows.is_empty() && printed_columns.as_ref() != Some(&columns) {
+            text = format_row("session", printed_columns.insert(columns).iter().cloned());
+        }
+        for row in &rows {
+            text += &match output.is_json {
+                true => serde_json::to_string(&JsonRow { session: &session.id, row })? + "\n",
+                false => format_row(&session.id, row.iter().map(|value| format_value(value.get()))),
+            };
+        }
+        match std::io::stdout().write_all(text.as_bytes()) {
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
+            result => result?,
+        }
+    }
+    ensure!(error_count == 0, "the query failed on {error_count} sessions");
+    Ok(())
+}
+
+fn format_value(json: &str) -> String {
+    serde_json::from_str::<Option<String>>(json)
+        .map_or_else(|_| json.into(), |text| text.unwrap_or_else(|| "NULL".into()))
+}
+
+fn format_row(session: &str, cells: impl Iterator<Item = String>) -> String {
+    let cells = [session.to_owned()].into_iter().chain(cells);
+    cells.map(|cell| escape_control_characters(&cell)).collect::<Vec<_>>().join("\t") + "\n"
+}

@@ -1,0 +1,177 @@
+//! What the other serving processes run. A start that this process's code rejects is accepted if theirs takes it, so
+//! that a rollout or a rollback refuses none. See journal/deployments.md.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use bytes::Bytes;
+use futures::future::join_all;
+use http::Request;
+use parking_lot::Mutex;
+use quirelog_engine::Engine;
+use quirelog_engine::error::{Error, ErrorCode, Result};
+use quirelog_protocol::control::{ClusterMap, ServerId};
+use quirelog_workflow::{Registry, Release};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{Route, Transport};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// How long starts of a workflow are accepted after the last process that had it has left.
+const NAME_RETENTION_MS: u64 = 86_400_000;
+const MAX_REPLY_BYTES: usize = 4 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub struct ProcessDescription {
+    /// Of Quirelog.
+    pub version: String,
+    pub release: Release,
+    /// Its last migration.
+    pub schema_version: usize,
+    workflow_names: BTreeSet<String>,
+    /// The workflows that it has seen in the cluster, each with the time at which it may be forgotten.
+    name_expiries_ms: BTreeMap<String, u64>,
+}
+
+pub struct Peers {
+    engine: Arc<Engine>,
+    registry: Arc<Registry>,
+    transport: Arc<dyn Transport>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// With each one's URL. An id stands for one run of a process, so its code never changes.
+    members: BTreeMap<ServerId, (String, Arc<ProcessDescription>)>,
+    name_expiries_ms: BTreeMap<String, u64>,
+}
+
+impl State {
+    fn extend_expiry(expiries_ms: &mut BTreeMap<String, u64>, name: &str, expiry_ms: u64) {
+        let stored_ms = expiries_ms.entry(name.to_owned()).or_default();
+        *stored_ms = expiry_ms.max(*stored_ms);
+    }
+
+    /// Counts the members' workflows as seen at `now_ms`, and then drops the members that `map` lacks.
+    fn update_names(&mut self, map: &ClusterMap, now_ms: u64) {
+        let names: BTreeSet<_> = self.members.values().flat_map(|(_, member)| &member.workflow_names).collect();
+        for name in names {
+            Self::extend_expiry(&mut self.name_expiries_ms, name, now_ms + NAME_RETENTION_MS);
+        }
+        self.name_expiries_ms.retain(|_, expiry_ms| *expiry_ms > now_ms);
+        self.members.retain(|id, _| map.servers.contains_key(id));
+    }
+}
+
+impl Peers {
+    pub fn new(engine: Arc<Engine>, registry: Arc<Registry>, transport: Arc<dyn Transport>) -> Arc<Self> {
+        Arc::new(Self { engine, registry, transport, state: Mutex::default() })
+    }
+
+    /// Asks each process for its description when it joins, since it may be gone by the time that it is needed.
+    pub async fn watch_members(self: Arc<Self>) {
+        let membership = &self.engine.membership;
+        loop {
+            let map = membership.get_routes().map.clone();
+            match self.fetch_new_members().await {
+                Ok(()) => membership.wait_for_routes(|routes| routes.map.servers != map.servers).await,
+                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+
+    pub fn describe_process(&self) -> ProcessDescription {
+        let mut state = self.state.lock();
+        state.update_names(&self.engine.membership.get_routes().map, self.engine.clock.now_ms());
+        ProcessDescription {
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            release: self.registry.release.clone(),
+            schema_version: self.registry.migrations.len(),
+            workflow_names: self.registry.list_names().into_iter().map(str::to_owned).collect(),
+            name_expiries_ms: state.name_expiries_ms.clone(),
+        }
+    }
+
+    pub async fn fetch_description(&self, server: ServerId, url: &str) -> Result<ProcessDescription> {
+        if server == self.engine.membership.server {
+            return Ok(self.describe_process());
+        }
+        self.call_peer(url, Route::DescribeProcess, Bytes::new()).await
+    }
+
+    /// Succeeds if some process can run the workflow `name` with `input`, or recently had a workflow of that name that
+    /// none has now. `body` is that of the request.
+    pub async fn validate_start(&self, name: &str, input: &str, body: &Bytes) -> Result<()> {
+        match self.registry.validate_start(name, input) {
+            Ok(()) => Ok(()),
+            Err(reason) => Box::pin(self.validate_on_peers(name, body, Error::invalid_request(reason))).await,
+        }
+    }
+
+    async fn validate_on_peers(&self, name: &str, body: &Bytes, mut rejection: Error) -> Result<()> {
+        let mut completeness = self.fetch_new_members().await;
+        let (urls_by_release, is_known) = {
+            let state = self.state.lock();
+            let members = state.members.values().filter(|(_, member)| member.workflow_names.contains(name));
+            let urls: BTreeMap<_, _> = members.map(|(url, member)| (member.release.clone(), url.clone())).collect();
+            (urls, state.name_expiries_ms.contains_key(name))
+        };
+        let is_registered = self.registry.list_names().contains(&name);
+        let mut is_rejected = is_registered;
+        for (_, url) in
+            urls_by_release.iter().filter(|(release, _)| !is_registered || **release != self.registry.release)
+        {
+            match self.call_peer(url, Route::ValidateStart, body.clone()).await {
+                Ok(()) => return Ok(()),
+                Err(error) if error.code == ErrorCode::InvalidRequest => (rejection, is_rejected) = (error, true),
+                Err(error) => completeness = Err(error),
+            }
+        }
+        if is_known && !is_rejected {
+            return Ok(());
+        }
+        completeness
+            .map_err(|error| Error::unavailable(format!("{rejection}; another process may accept it: {error}")))?;
+        Err(rejection)
+    }
+
+    /// Continues after the error of a process, and returns the last one.
+    async fn fetch_new_members(&self) -> Result<()> {
+        let map = self.engine.membership.get_routes().map.clone();
+        // An earlier run of this process has its URL.
+        let is_new = |id, url| url != &self.engine.config.url && !self.state.lock().members.contains_key(id);
+        let new_members = map.servers.iter().filter(|(id, info)| is_new(*id, &info.url));
+        let fetches = new_members.map(|(&id, info)| async move {
+            let description = self.fetch_description(id, &info.url).await?;
+            let mut state = self.state.lock();
+            for (name, &expiry_ms) in &description.name_expiries_ms {
+                State::extend_expiry(&mut state.name_expiries_ms, name, expiry_ms);
+            }
+            state.members.insert(id, (info.url.clone(), Arc::new(description)));
+            Ok(())
+        });
+        let result = join_all(fetches).await.into_iter().collect();
+        self.state.lock().update_names(&self.engine.membership.get_routes().map, self.engine.clock.now_ms());
+        result
+    }
+
+    async fn call_peer<T: DeserializeOwned>(&self, url: &str, route: Route, body: Bytes) -> Result<T> {
+        let call = async {
+            let request = Request::builder().method(route.method()).uri(format!("{url}{}", route.path()));
+            let (parts, body) = self.transport.send_request(request.body(Body::from(body))?).await?.into_parts();
+            let body = to_bytes(body, MAX_REPLY_BYTES).await?;
+            anyhow::Ok(match parts.status.is_success() {
+                true => Ok(serde_json::from_slice(&body)?),
+                false => Err(serde_json::from_slice(&body)?),
+            })
+        };
+        let result = timeout(REQUEST_TIMEOUT, call).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        result.unwrap_or_else(|error| Err(Error::unavailable(format!("no reply from {url}: {error}"))))
+    }
+}
