@@ -3,9 +3,13 @@
 //! Maintenance has a quarter of the limits to itself, so promotion and reads cannot starve each other. The other
 //! priorities share the rest in strict order, and scans and prefetch are capped so that a demand read finds room.
 //! Within a priority, sessions take turns.
+//!
+//! Many processes with empty caches can send more demand reads than bulk storage delivers, and its throughput then
+//! falls. So their limit shrinks while they are slow, and the excess waits here instead of in the network.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use metrics::Gauge;
 use parking_lot::Mutex;
@@ -14,6 +18,13 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::BulkConfig;
+
+/// Well above the p99 of a healthy S3.
+const SLOW_READ_LATENCY: Duration = Duration::from_millis(500);
+/// Each slow read takes one request from the limit, and this many others return it.
+const READS_PER_RETURNED_REQUEST: u64 = 8;
+/// The limit never falls below this fraction of the configured one.
+const MIN_LIMIT_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Priority {
@@ -89,6 +100,8 @@ impl FairQueue {
 struct State {
     usage: [Usage; 4],
     queues: [FairQueue; 4],
+    /// The number of reads that must be fast before the limit on demand reads is the configured one again.
+    owed_read_count: u64,
 }
 
 pub(super) struct Admission {
@@ -123,6 +136,17 @@ impl Admission {
         self.state.lock().queues[priority as usize].push(uid, Waiter { size_bytes, sender });
         self.grant_permits();
         receiver.await.expect("a waiter is dropped only after its receiver")
+    }
+
+    /// Takes the time of one attempt of a demand read, without its wait for a permit.
+    pub fn record_demand_latency(&self, latency: Duration) {
+        let max_count = self.limits[Priority::Demand as usize].request_count;
+        let max_owed_count = (max_count - max_count.div_ceil(MIN_LIMIT_DIVISOR)) * READS_PER_RETURNED_REQUEST;
+        let owed_count = &mut self.state.lock().owed_read_count;
+        *owed_count = match latency >= SLOW_READ_LATENCY {
+            true => max_owed_count.min(*owed_count + READS_PER_RETURNED_REQUEST),
+            false => owed_count.saturating_sub(1),
+        };
     }
 
     fn grant_permits(self: &Arc<Self>) {
@@ -171,7 +195,11 @@ impl Admission {
             usage().map(|usage| usage.request_count).sum::<u64>() < limit.request_count
                 && usage().map(|usage| usage.size_bytes).sum::<u64>() + size_bytes <= limit.size_bytes
         };
-        fits(&[priority], self.limits[priority as usize])
+        let mut limit = self.limits[priority as usize];
+        if priority == Priority::Demand {
+            limit.request_count -= state.owed_read_count / READS_PER_RETURNED_REQUEST;
+        }
+        fits(&[priority], limit)
             && (priority == Priority::Maintenance || fits(&Priority::SHARED, self.limits[Priority::Demand as usize]))
     }
 }

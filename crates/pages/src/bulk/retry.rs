@@ -95,7 +95,12 @@ impl RequestRunner {
             self.config.gate.check()?;
             let permit = self.admission.acquire(request.uid, request.priority, request.size_bytes).await;
             self.rate_limit.wait_for_turn().await;
-            let error = match timeout(attempt_timeout, self.send_hedged(request, &send)).await {
+            let sent_at = Instant::now();
+            let result = timeout(attempt_timeout, self.send_hedged(request, &send)).await;
+            if request.priority == Priority::Demand {
+                self.admission.record_demand_latency(sent_at.elapsed());
+            }
+            let error = match result {
                 Ok(Ok(value)) => {
                     self.rate_limit.record_success();
                     return Ok(value);

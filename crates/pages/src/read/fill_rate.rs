@@ -23,10 +23,10 @@ const LONG_TERM_WEIGHT: f64 = 1.0 / 32.0;
 const SLOW_FACTOR: f64 = 1.8;
 /// The usual latency of S3. Below it, a ratio of latencies says more about scheduling than about bulk storage.
 const MIN_BASELINE_S: f64 = 0.025;
-/// A latency that stays high although filling has all but stopped has another cause. The baseline then follows it,
-/// up to a limit above which bulk storage is impaired and steps need all of it.
+/// A latency that stays high although filling has all but stopped has another cause. The baseline then follows it.
 const BASELINE_GROWTH_PER_S: f64 = 1.03;
-const MAX_GROWN_BASELINE_S: f64 = 0.125;
+/// Above this latency bulk storage is impaired or swamped, even if a new process has seen no other, and steps need all of it.
+const MAX_BASELINE_S: f64 = 0.125;
 
 pub(super) struct FillRate {
     cluster_bytes_per_s: f64,
@@ -74,7 +74,7 @@ impl FillRate {
         self.long_term_latency_s = move_mean(self.long_term_latency_s, LONG_TERM_WEIGHT);
         // The mean of the first few samples may be far too low to keep as a minimum.
         if self.sample_count * RECENT_WEIGHT <= 2.0 || self.long_term_latency_s < self.baseline_latency_s {
-            self.baseline_latency_s = self.long_term_latency_s.max(MIN_BASELINE_S);
+            self.baseline_latency_s = self.long_term_latency_s.clamp(MIN_BASELINE_S, MAX_BASELINE_S);
         }
     }
 
@@ -89,9 +89,9 @@ impl FillRate {
                 self.share + SHARE_STEP.min(self.share)
             };
             self.share = self.share.clamp(MIN_SHARE, if elapsed > IDLE_TIME { INITIAL_SHARE } else { 1.0 });
-            if self.share == MIN_SHARE && self.baseline_latency_s < MAX_GROWN_BASELINE_S {
+            if self.share == MIN_SHARE {
                 let growth = BASELINE_GROWTH_PER_S.powf(elapsed.as_secs_f64());
-                self.baseline_latency_s = (growth * self.baseline_latency_s).min(MAX_GROWN_BASELINE_S);
+                self.baseline_latency_s = (growth * self.baseline_latency_s).min(MAX_BASELINE_S);
             }
             self.adjusted_at = now;
         }
@@ -125,6 +125,14 @@ mod tests {
         let mut rate = start_at_full_rate(30.0);
         let mean_share = simulate(&mut rate, 3_600, |share| if share > 0.4 { 100.0 } else { 30.0 });
         assert!((0.2..0.4).contains(&mean_share), "{mean_share}");
+    }
+
+    #[test]
+    fn process_that_starts_beside_swamped_bulk_storage_does_not_fill() {
+        let mut rate = FillRate::new(u64::MAX, Instant::now());
+        assert!(simulate(&mut rate, 30, |_| 1_000.0) < 2.0 * MIN_SHARE);
+        simulate(&mut rate, 30, |_| 30.0);
+        assert_eq!(rate.share, 1.0);
     }
 
     #[test]

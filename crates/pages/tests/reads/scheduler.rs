@@ -86,6 +86,25 @@ async fn backlog_of_one_session_delays_neither_another_session_nor_an_upload() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn fewer_reads_are_in_flight_while_they_are_slow() {
+    let fixture = build_fixture(BulkConfig { max_requests: 32, hedged_read_share: 0.0, ..BulkConfig::default() });
+    let set = fixture.open_bulk_pack(400).await;
+    let mut numbers = 1..;
+    let mut count_first_reads = async |latency_ms, page_count| {
+        fixture.bulk.state.lock().median_latency = Duration::from_millis(latency_ms);
+        let earlier_count = fixture.count_requests("get");
+        let reads = join_all(numbers.by_ref().take(page_count).map(|number| fetch_page(&set, number)));
+        let (pages, count) = join!(reads, sleep(Duration::from_millis(1)).map(|()| fixture.count_requests("get")));
+        assert!(pages.iter().all(Result::is_ok));
+        count - earlier_count
+    };
+    assert_eq!(count_first_reads(200, 50).await, 24);
+    assert_eq!(count_first_reads(1_000, 30).await, 24);
+    assert_eq!(count_first_reads(30, 200).await, 3);
+    assert_eq!(count_first_reads(30, 50).await, 24);
+}
+
+#[tokio::test(start_paused = true)]
 async fn upload_survives_a_fault_at_each_request() {
     for (fault, index) in
         [Fault::Error, Fault::LostResponse].into_iter().flat_map(|fault| (0..7).map(move |index| (fault, index)))
