@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::hang::HangTimer;
 use crate::pacing::Pacing;
 use crate::standby::Standby;
-use crate::thread_control::ThreadControl;
+use crate::thread_control::{ThreadControl, request_short_time_slices};
 
 /// A tick can take 40 us in a virtual machine, so it is short only after a section was stuck.
 const TICK: Duration = Duration::from_millis(5);
@@ -151,6 +151,8 @@ impl WatchedThread {
 }
 
 fn watch_threads() {
+    // On saturated CPUs each late tick would lengthen the slices of all sections.
+    request_short_time_slices();
     let (mut tick, mut idle_time, mut time_since_stuck) = (TICK, Duration::ZERO, SHORT_TICK_PERIOD);
     loop {
         let is_idle = idle_time >= IDLE_DELAY;

@@ -20,7 +20,7 @@ const MIN_CPU_SHARE: f64 = 0.1;
 /// so a short one passes many long ones.
 const LEVEL_LIMITS_MS: [u128; 4] = [4, 16, 64, 256];
 /// A section of a late level still advances, and one that is paused with a lock releases it.
-const MAX_PAUSE: Duration = Duration::from_millis(100);
+const MAX_PAUSE: Duration = Duration::from_millis(250);
 
 static SCHEDULE: LazyLock<Mutex<Schedule>> = LazyLock::new(|| {
     // It follows a cgroup's CPU quota.

@@ -10,6 +10,8 @@ use std::{mem, ptr};
 
 use rustix::process::{Pid, getpid};
 
+const MIN_TIME_SLICE_NS: u64 = 100_000;
+
 thread_local! {
     /// The thread's `ThreadControl::pause_us`. It has no destructor, so the signal handler may read it.
     static PAUSE_US: std::cell::Cell<*const AtomicU32> = const { std::cell::Cell::new(ptr::null()) };
@@ -81,6 +83,18 @@ impl ThreadControl {
     /// Makes a signal that is still on its way have no effect.
     pub fn cancel_pause(&self) {
         self.pause_us.store(0, Ordering::Relaxed);
+    }
+}
+
+/// Lets the calling thread preempt others as soon as it wakes. Linux before 6.12 ignores it.
+pub fn request_short_time_slices() {
+    // SAFETY: zeros are a valid `sched_attr`, and both calls get its size.
+    unsafe {
+        let (mut attributes, size_bytes) = (mem::zeroed::<libc::sched_attr>(), size_of::<libc::sched_attr>());
+        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_bytes, 0) == 0 {
+            attributes.sched_runtime = MIN_TIME_SLICE_NS;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
     }
 }
 
