@@ -47,12 +47,15 @@ pub async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Resul
     if !(1..=MAX_TTL_MS).contains(&ttl_ms) {
         return Err(Error::invalid_request(format!("ttl_ms must be 1 to {MAX_TTL_MS}, but is {ttl_ms}")));
     }
-    let (pin, view) = match point {
-        Some(point) => engine.create_past_snapshot(&request.session, point, ttl_ms).await?,
+    let (pin, lsn) = match point {
+        Some(point) => {
+            let (pin, view) = engine.create_past_snapshot(&request.session, point, ttl_ms).await?;
+            (pin, view.state().lsn)
+        }
         None => (engine.pages.create_snapshot(request.session.clone(), Duration::from_millis(ttl_ms)).await)
             .map_err(|error| convert_creation_error(error, &request.session))?,
     };
-    Ok(build_json_response(&json!({"snapshot_id": format_snapshot_id(pin, point.is_some()), "lsn": view.state().lsn})))
+    Ok(build_json_response(&json!({"snapshot_id": format_snapshot_id(pin, point.is_some()), "lsn": lsn})))
 }
 
 /// Includes the pins of running exports and clones. An id that has none gets an empty list, whether or not it exists.

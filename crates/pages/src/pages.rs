@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quirelog_format::{PinId, SessionId, ShardId};
+use quirelog_format::{Lsn, PinId, SessionId, ShardId};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
 use quirelog_protocol::shard::{Command, OpenRequest, Query, Reply, SessionImage};
@@ -95,12 +95,13 @@ impl Pages {
 
     /// Pins the last accepted state of `session`, on any process.
     pub async fn create_pin(&self, session: SessionId, ttl: Duration) -> Result<(PinId, View)> {
-        pin::create_pin(&self.0, session, ttl, |session, ttl_ms| Command::Pin { session, ttl_ms }).await
+        pin::create_pin(&self.0, session, ttl).await
     }
 
-    /// As `create_pin`, for a pin that outlives its request. It is subject to the limits on a session's snapshots.
-    pub async fn create_snapshot(&self, session: SessionId, ttl: Duration) -> Result<(PinId, View)> {
-        pin::create_pin(&self.0, session, ttl, |session, ttl_ms| Command::Snapshot { session, ttl_ms }).await
+    /// As `create_pin`, for a pin that outlives its request and is read with `open_pin`. It is subject
+    /// to the limits on a session's snapshots.
+    pub async fn create_snapshot(&self, session: SessionId, ttl: Duration) -> Result<(PinId, Lsn)> {
+        pin::create_snapshot(&self.0, session, ttl).await
     }
 
     /// Renews `pin` and returns its state, on any process. A pin is also renewed while any of its views lives.

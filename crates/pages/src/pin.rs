@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quirelog_format::{PinId, SessionId};
+use quirelog_format::{Lsn, PinId, SessionId};
 use quirelog_protocol::shard::{Command, Query, Reply, SessionImage};
 use quirelog_protocol::{Store, StoreError};
 use tokio::task::AbortHandle;
@@ -50,16 +50,18 @@ impl Drop for PinLease {
     }
 }
 
-pub(crate) async fn create_pin(
-    services: &Services,
-    session: SessionId,
-    ttl: Duration,
-    build_command: fn(SessionId, u64) -> Command,
-) -> Result<(PinId, View)> {
+pub(crate) async fn create_pin(services: &Services, session: SessionId, ttl: Duration) -> Result<(PinId, View)> {
     let shard = session.slot().shard(services.settings.shard_count);
     let ttl_ms = u64::try_from(ttl.as_millis()).unwrap_or(u64::MAX);
-    expect_reply!(Reply::Pinned { pin, image } = services.store.submit(shard, build_command(session, ttl_ms)).await?);
+    expect_reply!(Reply::Pinned { pin, image } = services.store.submit(shard, Command::Pin { session, ttl_ms }).await?);
     Ok((pin, create_view(services, PinLease::start(services.store.clone(), pin, ttl_ms), *image)?))
+}
+
+pub(crate) async fn create_snapshot(services: &Services, session: SessionId, ttl: Duration) -> Result<(PinId, Lsn)> {
+    let shard = session.slot().shard(services.settings.shard_count);
+    let command = Command::Snapshot { session, ttl_ms: u64::try_from(ttl.as_millis()).unwrap_or(u64::MAX) };
+    expect_reply!(Reply::SnapshotCreated { pin, lsn } = services.store.submit(shard, command).await?);
+    Ok((pin, lsn))
 }
 
 pub(crate) async fn open_pin(services: &Services, session: &SessionId, pin: PinId) -> Result<View> {

@@ -33,6 +33,7 @@ pub enum Reply {
     ArchiveStatus(Box<ArchiveStatus>),
     ArchiveHeld(PinId),
     ArchiveHold(ArchiveHold),
+    SnapshotCreated { pin: PinId, lsn: Lsn },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

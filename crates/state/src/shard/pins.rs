@@ -35,6 +35,11 @@ impl Pin {
 
 impl ShardMachine {
     pub(super) fn create_pin(&mut self, id: &SessionId, ttl_ms: u64) -> Result<Answer, Rejection> {
+        let (pin_id, uid) = self.admit_client_pin(id, ttl_ms)?;
+        Ok(self.read_current_image(&self.sessions[&uid], 0, ImageReply::Pinned(pin_id)))
+    }
+
+    pub(super) fn admit_client_pin(&mut self, id: &SessionId, ttl_ms: u64) -> Result<(PinId, SessionUid), Rejection> {
         let session = self.find_visible_session(id)?;
         if session.iterate_client_pins().count() >= MAX_PINS_PER_SESSION {
             return Err(Rejection::TooManyPins { limit: MAX_PINS_PER_SESSION as u32 });
@@ -44,8 +49,7 @@ impl ShardMachine {
         budget.check_room(self.index.hot_bytes, Purpose::Step(budget.get_class(&session.state)), 1)?;
 
         let uid = session.uid;
-        let pin_id = self.insert_pin(uid, ttl_ms);
-        Ok(self.read_current_image(&self.sessions[&uid], 0, ImageReply::Pinned(pin_id)))
+        Ok((self.insert_pin(uid, ttl_ms), uid))
     }
 
     pub(super) fn insert_pin(&mut self, uid: SessionUid, ttl_ms: u64) -> PinId {

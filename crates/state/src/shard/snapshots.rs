@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use quirelog_format::{PinId, SessionId, Tier};
-use quirelog_protocol::shard::{PinList, PinStatus, Rejection};
+use quirelog_protocol::shard::{PinList, PinStatus, Rejection, Reply};
 
 use super::budget::take_percent;
 use super::packs::PackState;
@@ -30,7 +30,9 @@ impl ShardMachine {
         if retained_bytes > limit_bytes {
             return Err(Rejection::SnapshotsTooLarge { retained_bytes, limit_bytes });
         }
-        self.create_pin(id, ttl_ms)
+        // An image would carry the whole tail, and the shard's commits would wait behind it on their connection.
+        let (pin, uid) = self.admit_client_pin(id, ttl_ms)?;
+        Ok(Answer::Ready(Reply::SnapshotCreated { pin, lsn: self.sessions[&uid].state.lsn }))
     }
 
     pub(super) fn list_pins(&self, id: &SessionId) -> PinList {

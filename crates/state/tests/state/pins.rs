@@ -117,7 +117,7 @@ fn forgotten_placeholder_expires_unless_it_commits_first() {
 
 fn create_snapshot(shard: &mut Shard) -> Result<PinId, Rejection> {
     let reply = shard.apply(Command::Snapshot { session: parse_id("a"), ttl_ms: 2_000 })?;
-    Ok(expect_reply!(Ok::<_, ()>(reply), Reply::Pinned { pin, .. } => pin))
+    Ok(expect_reply!(Ok::<_, ()>(reply), Reply::SnapshotCreated { pin, .. } => pin))
 }
 
 fn list_pins(shard: &Shard) -> PinList {
