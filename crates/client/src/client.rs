@@ -200,7 +200,7 @@ impl Client {
     pub(crate) async fn upload(&self, request: Request, content_type: &str, body: Body) -> Result<Response, Error> {
         let attach_body = |builder: RequestBuilder| builder.header(CONTENT_TYPE, content_type).body(body);
         let endpoint = self.0.router.choose_endpoint(request.session.as_deref());
-        self.send_attempt(&request, &endpoint, None, attach_body).await.map_err(|failure| failure.error)
+        self.send_attempt(&request, &endpoint, None, false, attach_body).await.map_err(|failure| failure.error)
     }
 
     async fn send_with_retries<T, F: Future<Output = reqwest::Result<T>>>(
@@ -215,24 +215,24 @@ impl Client {
         let (router, session) = (&self.0.router, request.session.as_deref());
         let started_at = Instant::now();
         let has_time_for = |delay| started_at.elapsed() + delay < self.0.options.retry_timeout;
-        let run_attempt = |endpoint: Arc<Endpoint>, bound_sequence, timeout| {
+        let run_attempt = |endpoint: Arc<Endpoint>, bound_sequence, timeout, is_retry| {
             let (request, read_response) = (&request, &read_response);
             let set_timeout =
                 move |builder: RequestBuilder| if request.is_long_running { builder } else { builder.timeout(timeout) };
             Box::pin(async move {
-                let response = self.send_attempt(request, &endpoint, bound_sequence, set_timeout).await?;
+                let response = self.send_attempt(request, &endpoint, bound_sequence, is_retry, set_timeout).await?;
                 Ok::<_, Failure>(read_response(response).await?)
             })
         };
         let mut attempt_timeout = self.0.options.attempt_timeout;
         let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF);
-        let mut may_have_committed = false;
+        let (mut may_have_committed, mut is_retry) = (false, false);
         let mut bound_sequence = self.find_bound_sequence(&request);
         let mut endpoint = router.choose_endpoint(session);
         // The first attempt that stalled stays in progress, so that a wrong suspicion does not restart a slow step.
         let mut stalled_attempt = None;
         loop {
-            let mut attempt = run_attempt(endpoint.clone(), bound_sequence, attempt_timeout);
+            let mut attempt = run_attempt(endpoint.clone(), bound_sequence, attempt_timeout, is_retry);
             let wait_for_stall = router.wait_for_stall(&endpoint, session, stalled_attempt.is_some());
             let Failure { error, retry_after, current_sequence } = tokio::select! {
                 biased;
@@ -265,6 +265,7 @@ impl Client {
                 return Err(if may_have_committed { error.with_unknown_outcome() } else { error });
             }
             tokio::time::sleep(delay).await;
+            is_retry = true;
             self.0.retry_count.fetch_add(1, Ordering::Relaxed);
             endpoint = router.choose_endpoint(session);
         }
@@ -296,6 +297,7 @@ impl Client {
         request: &Request,
         endpoint: &Arc<Endpoint>,
         bound_sequence: Option<u64>,
+        is_retry: bool,
         configure: impl FnOnce(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response, Failure> {
         let (state, url) = (&self.0, endpoint.url.as_str());
@@ -305,7 +307,10 @@ impl Client {
             endpoint.get_shared_pool().await
         };
         let acquire_permits = |session| {
-            let permits = state.session_throttle.acquire_permit(session).zip(state.url_throttle.acquire_permit(url));
+            let permits = state
+                .session_throttle
+                .acquire_permit(session, is_retry)
+                .zip(state.url_throttle.acquire_permit(url, is_retry));
             permits.ok_or_else(|| Failure {
                 error: Error::create_throttled(url),
                 retry_after: THROTTLED_RETRY_DELAY,

@@ -14,6 +14,8 @@ const INITIAL_LIMIT: f64 = 256.0;
 const MIN_LIMIT: f64 = 16.0;
 /// Added for each accepted request, while a refusal subtracts 1. So it is also the ratio of refused to accepted requests.
 const LIMIT_INCREMENT: f64 = 0.1;
+/// Retries may fill only this share of a window. They are late already, so under lasting overload first attempts go first.
+const RETRY_SHARE: f64 = 0.5;
 /// The limit is removed this long after the last refusal.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -39,12 +41,12 @@ impl Throttle {
     }
 
     /// Returns `None` if the window of `target` is full.
-    pub fn acquire_permit<'a>(&'a self, target: &'a str) -> Option<Permit<'a>> {
+    pub fn acquire_permit<'a>(&'a self, target: &'a str, is_retry: bool) -> Option<Permit<'a>> {
         let window = self.0.get(target);
         if let Some(mut window) = window.as_ref().map(|window| window.lock()) {
             if window.last_refused_at.elapsed() > IDLE_TIMEOUT {
                 self.0.remove(target);
-            } else if f64::from(window.in_flight_count) >= window.limit {
+            } else if f64::from(window.in_flight_count) >= window.limit * if is_retry { RETRY_SHARE } else { 1.0 } {
                 return None;
             }
             window.in_flight_count += 1;
@@ -75,5 +77,19 @@ impl Drop for Permit<'_> {
         if let Some(window) = &self.window {
             window.lock().in_flight_count -= 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retries_leave_half_of_a_window_to_first_attempts() {
+        let throttle = Throttle::new();
+        throttle.acquire_permit("a", false).unwrap().record_reply(true);
+        let permits = [true, false]
+            .map(|is_retry| Vec::from_iter((0..300).map_while(|_| throttle.acquire_permit("a", is_retry))));
+        assert_eq!(permits.each_ref().map(Vec::len), [128, 128]);
     }
 }
