@@ -160,7 +160,7 @@ impl Caller {
         let (kind, reply_bytes) = match command {
             Command::Open(request) => (LaneKind::Open, ESTIMATED_REPLY_BYTES + request.preload_bytes as usize),
             Command::Stage { .. } => (LaneKind::Stage, 0),
-            Command::Pin { .. } | Command::Snapshot { .. } => (LaneKind::Commit, PIN_REPLY_BYTES),
+            Command::Pin { .. } => (LaneKind::Commit, PIN_REPLY_BYTES),
             _ => (LaneKind::Commit, 0),
         };
         let encoded = encode_message(command);

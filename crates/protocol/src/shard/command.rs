@@ -75,7 +75,7 @@ pub enum Command {
     Leader(LeaderCommand),
     /// Removes the session and records a `Tombstone` for its id. Its pins stay readable. Replies `Done`.
     Delete(Ownership),
-    /// As `Pin`, within the limits on a session's snapshots.
+    /// As `Pin`, within the limits on a session's snapshots. Replies `SnapshotCreated`.
     Snapshot {
         session: SessionId,
         ttl_ms: u64,
