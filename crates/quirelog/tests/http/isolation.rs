@@ -96,14 +96,18 @@ async fn run_beside_endless_queries(api: &Api, paths: &[String], query_count: us
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn endless_query_reaches_its_timeout_on_a_session_and_on_a_snapshot() {
+/// They exceed the session's share of the blocking threads, so some first wait for one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn concurrent_endless_queries_reach_their_timeout_on_a_session_and_on_a_snapshot() {
     let timeout = Duration::from_millis(200);
     let cluster = Cluster::start_with(1, |config| config.limits.sqlite.execution_timeout = timeout).await;
     cluster.create_ledger("a", 0).await;
     let api = cluster.api(0);
-    for path in create_query_paths(&api).await {
-        api.post(&path, build_statements(&[&build_counting_query(-1)])).await.expect_error(422, "step_timeout");
+    let paths = create_query_paths(&api).await;
+    let queries =
+        paths.iter().cycle().take(6).map(|path| api.post(path, build_statements(&[&build_counting_query(-1)])));
+    for reply in futures::future::join_all(queries).await {
+        reply.expect_error(422, "step_timeout");
     }
 }
 
