@@ -177,6 +177,12 @@ impl Client {
         self.call(Request::new(Method::PUT, "/v1/cluster/backup").with_body(body)).await
     }
 
+    /// Ends an upgrade, after which no node can be rolled back. Fails unless every node supports `cluster_version`.
+    pub async fn set_cluster_version(&self, cluster_version: u32) -> Result<Value, Error> {
+        let body = serde_json::json!({ "cluster_version": cluster_version });
+        self.call(Request::new(Method::PUT, "/v1/cluster/version").with_body(body)).await
+    }
+
     /// Lets the workflows of a restored cluster run.
     pub async fn release_workflows(&self) -> Result<(), Error> {
         self.send(Request::new(Method::POST, "/v1/cluster/release_workflows")).await.map(drop)

@@ -69,6 +69,17 @@ pub fn get_clock_offset_ms() -> u64 {
     if IS_ENABLED { *CLOCK_OFFSET_MS } else { 0 }
 }
 
+static RELEASE_OFFSET: LazyLock<u32> = LazyLock::new(|| {
+    let text = std::env::var("QUIRELOG_RELEASE_OFFSET");
+    text.map_or(0, |text| text.parse().expect("QUIRELOG_RELEASE_OFFSET is a number of releases"))
+});
+
+/// How many releases `QUIRELOG_RELEASE_OFFSET` sets this process ahead, so that a test can upgrade a cluster.
+#[inline]
+pub fn get_release_offset() -> u32 {
+    if IS_ENABLED { *RELEASE_OFFSET } else { 0 }
+}
+
 /// A safety rule that a test disables, to show that the checkers notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

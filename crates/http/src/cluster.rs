@@ -45,6 +45,12 @@ pub struct BackupSettings {
     retention_ms: u64,
 }
 
+#[derive(Deserialize, schemars::JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterVersion {
+    cluster_version: u32,
+}
+
 pub async fn handle_request(
     router: &Router,
     route: Route,
@@ -72,6 +78,9 @@ pub async fn handle_request(
         }
         Route::SetHotBudget => {
             ControlCommand::SetHotBudget { hot_budget_bytes: parse_body::<HotBudget>(body)?.hot_budget_bytes.get() }
+        }
+        Route::SetClusterVersion => {
+            ControlCommand::SetClusterVersion(parse_body::<ClusterVersion>(body)?.cluster_version)
         }
         Route::AddStore => {
             let NewStore { id, address, zone } = parse_body(body)?;
@@ -188,6 +197,7 @@ fn describe_map(map: &ClusterMap) -> Value {
     json!({
         "cluster_id": format!("{:016x}", map.settings.cluster_id.0),
         "map_version": map.version,
+        "cluster_version": map.cluster_version,
         "shard_count": map.settings.shard_count,
         "hot_budget_bytes": map.settings.hot_budget_bytes,
         "promotion_threshold_bytes": map.settings.promotion_threshold_bytes,

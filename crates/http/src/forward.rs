@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody, to_bytes};
-use http::{HeaderName, Request};
+use http::{HeaderMap, HeaderName, HeaderValue, Request};
 use metrics::{Counter, counter};
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Outcome, Result};
 use quirelog_engine::idempotency_key::encode_forwarded_key;
+use quirelog_protocol::version::VersionRange;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Response, SessionRequest, Transport, TransportError};
@@ -19,6 +20,9 @@ pub const ASSIGNMENT_VERSION: HeaderName = HeaderName::from_static("quirelog-ass
 /// The `BoundSequence` of a forwarded request.
 pub const BOUND_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-bound-sequence");
 
+/// The `VersionRange` of the process that forwards a request.
+const PROTOCOL_VERSIONS: HeaderName = HeaderName::from_static("quirelog-protocol-versions");
+
 /// A paused process's kernel still answers keepalive probes, so a request that waits this long checks its `/healthz`.
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -28,11 +32,22 @@ const MAX_REPLY_BYTES: usize = 1 << 30;
 pub struct Forwarder {
     transport: Arc<dyn Transport>,
     request_counter: Counter,
+    protocol_versions: HeaderValue,
+}
+
+/// Returns the protocol version in which the owner reads and answers a forwarded request.
+pub fn negotiate_version(headers: &HeaderMap) -> Result<u32> {
+    let text = headers.get(PROTOCOL_VERSIONS).and_then(|value| value.to_str().ok()).unwrap_or_default();
+    let remote = text.parse().map_err(|error| Error::invalid_request(format!("{PROTOCOL_VERSIONS}: {error}")))?;
+    let version = VersionRange::get_supported().negotiate_version(remote);
+    version.map_err(|error| Error::unavailable(format!("the session's owner refused a forwarded request: {error}")))
 }
 
 impl Forwarder {
     pub fn new(transport: Arc<dyn Transport>) -> Self {
-        Self { transport, request_counter: counter!("quirelog_forwarded_requests_total") }
+        let protocol_versions =
+            VersionRange::get_supported().to_string().try_into().expect("digits are a header value");
+        Self { transport, request_counter: counter!("quirelog_forwarded_requests_total"), protocol_versions }
     }
 
     /// Resolves once the owner fails a health check. A request can take any time, so it has no timeout of its own.
@@ -67,6 +82,7 @@ impl Forwarder {
             .uri(format!("{owner_url}{path}"))
             .header(IDEMPOTENCY_KEY, encode_forwarded_key(&request.idempotency_key))
             .header(ASSIGNMENT_VERSION, assignment_version)
+            .header(PROTOCOL_VERSIONS, self.protocol_versions.clone())
             .header(BOUND_SEQUENCE, request.bound_sequence.get().0)
             .body(request.take_upload().unwrap_or_else(|| request.body.clone().into()))
             .map_err(|error| Error::invalid_request(format!("cannot forward the request to {owner_url}: {error}")))?;

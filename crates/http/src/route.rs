@@ -76,6 +76,7 @@ declare_routes! {
     GetSlotMap: GET "/v1/slots", AnyToken;
     GetCluster: GET "/v1/cluster", Cluster(Read);
     SetHotBudget: PUT "/v1/cluster/hot_budget", Cluster(Admin);
+    SetClusterVersion: PUT "/v1/cluster/version", Cluster(Admin);
     ConfigureBackup: PUT "/v1/cluster/backup", Cluster(Admin);
     ReleaseWorkflows: POST "/v1/cluster/release_workflows", Cluster(Admin);
     GetStore: GET "/v1/cluster/stores/{name}", Cluster(Admin);

@@ -23,7 +23,7 @@ use quirelog_workflow::MAX_BATCH_BYTES;
 use serde_json::json;
 
 use super::body::{discard_body, read_body, reserve_parsed_memory, reserve_unread_body, skip_body};
-use super::forward::{ASSIGNMENT_VERSION, BOUND_SEQUENCE, IDEMPOTENCY_KEY};
+use super::forward::{ASSIGNMENT_VERSION, BOUND_SEQUENCE, IDEMPOTENCY_KEY, negotiate_version};
 use super::incarnation::BoundSequence;
 use super::openapi::build_document;
 use super::query::check_query_names;
@@ -171,6 +171,7 @@ impl Service {
             reserve_parsed_memory(&request.body, &mut permit)?;
         }
         let result = if let Some(version) = read_integer_header(&parts.headers, ASSIGNMENT_VERSION)? {
+            negotiate_version(&parts.headers)?;
             router.serve_forwarded(&request, version).await
         } else {
             if route == Route::CloneSession {

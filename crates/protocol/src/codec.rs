@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed message: {0}")]
-pub struct DecodeError(String);
+pub struct DecodeError(pub(crate) String);
 
 pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
     let size_bytes = postcard::serialized_size(message).expect("messages have no fallible serializer");

@@ -27,7 +27,14 @@ pub enum ControlRequest {
     /// Shows that the process is alive, and registers it if the map lacks it. Replies `Heartbeat`. Only a
     /// registration is logged. The leader treats the end of the connection that carried the last heartbeat as the process's death.
     /// `load` is sent once a second. It divides the process's busy time, out of `FULL_LOAD`, among its slots.
-    Heartbeat { server: ServerId, info: ServerInfo, load: Vec<(SlotId, u32)>, health: ServerHealth },
+    /// `protocol_version` is the newest that the process supports. One below the cluster version is refused.
+    Heartbeat {
+        server: ServerId,
+        info: ServerInfo,
+        load: Vec<(SlotId, u32)>,
+        health: ServerHealth,
+        protocol_version: u32,
+    },
     /// Replies `Map` with the result.
     Change(ControlCommand),
 }
@@ -89,6 +96,8 @@ pub enum ControlCommand {
     SkipVersions {
         min_version: u64,
     },
+    /// Never lowers it. The leader proposes a higher one only if every member supports it.
+    SetClusterVersion(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,6 +132,8 @@ pub struct ClusterMap {
     pub servers: BTreeMap<ServerId, ServerInfo>,
     /// By `SlotId`.
     pub slots: Vec<SlotAssignment>,
+    /// The protocol version whose commands, messages and stored formats nodes may use. It only rises.
+    pub cluster_version: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

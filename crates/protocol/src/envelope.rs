@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{DecodeError, decode_sequence, encode_message};
 use crate::control::{ClusterMap, ControlReply, ControlRequest, NodeId, ServerId};
 use crate::shard::{Command, KnownHistory, Ownership, Query, Rejection, Reply, Votes};
+use crate::version::VersionRange;
 
 /// A Raft group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -37,7 +38,14 @@ impl CommandBatch {
     }
 
     pub fn decode(&self) -> Result<Vec<Command>, DecodeError> {
-        decode_sequence(&self.0)
+        let commands: Vec<Command> = decode_sequence(&self.0)?;
+        // To the release before it, the test builds' next command must be as unknown as any other new one.
+        match commands.iter().map(Command::get_required_version).max() {
+            Some(version) if version > VersionRange::get_supported().max => {
+                Err(DecodeError(format!("a command requires protocol version {version}")))
+            }
+            _ => Ok(commands),
+        }
     }
 }
 

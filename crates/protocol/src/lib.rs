@@ -8,6 +8,7 @@ mod map_update;
 pub mod net;
 pub mod shard;
 mod store;
+pub mod version;
 
 pub use client::{StoreClient, StoreClientConfig};
 pub use store::{Store, StoreError, StoreFuture};

@@ -14,6 +14,7 @@ use super::output::{format_items, format_object, start_progress};
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const STATUS_FIELDS: &[&str] = &[
     "cluster_id",
+    "cluster_version",
     "session_count",
     "hot_bytes",
     "hot_budget_bytes",
@@ -60,6 +61,8 @@ pub enum ClusterCommand {
         #[arg(value_parser = parse_size_bytes)]
         size: u64,
     },
+    /// End an upgrade: enable the commands and formats of a protocol version. No node can be rolled back afterwards
+    SetVersion { version: u32 },
 }
 
 pub async fn run_command(command: ClusterCommand, Connection { client, output }: &Connection) -> anyhow::Result<()> {
@@ -89,6 +92,9 @@ pub async fn run_command(command: ClusterCommand, Connection { client, output }:
         ClusterCommand::Remove { name } => {
             let request = Request::new(Method::DELETE, fetch_node_path(client, &name).await?);
             (client.call(request).await?, format!("removed {name}"))
+        }
+        ClusterCommand::SetVersion { version } => {
+            (client.set_cluster_version(version).await?, format!("the cluster version is {version}"))
         }
         ClusterCommand::HotBudget { size } => {
             let request = Request::new(Method::PUT, "/v1/cluster/hot_budget");

@@ -16,3 +16,4 @@ mod reference;
 mod resource_limits;
 mod session_routes;
 mod unhealthy_server;
+mod upgrade;

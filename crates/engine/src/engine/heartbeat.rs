@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use quirelog_protocol::control::{ControlReply, ControlRequest, ServerHealth};
+use quirelog_protocol::version::VersionRange;
 use quirelog_protocol::{Store, StoreError};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -69,8 +70,13 @@ pub async fn send_heartbeats(
             load = load_meter.take_load();
             health.load = load.iter().map(|(_, load)| load).sum();
         }
-        let request =
-            ControlRequest::Heartbeat { server: membership.server, info: membership.get_info(), load, health };
+        let request = ControlRequest::Heartbeat {
+            server: membership.server,
+            info: membership.get_info(),
+            load,
+            health,
+            protocol_version: VersionRange::get_supported().max,
+        };
         let mut heartbeat = store.call_control(request);
         // A slow reply must not delay the next heartbeat. One is still awaited, so that a slow network is no outage.
         match timeout(HEARTBEAT_INTERVAL, &mut heartbeat).await {

@@ -8,7 +8,7 @@ use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Map, Value, json};
 
 use crate::Route;
-use crate::cluster::{BackupSettings, HotBudget, NewStore};
+use crate::cluster::{BackupSettings, ClusterVersion, HotBudget, NewStore};
 use crate::database::{CloneOptions, ImportQuery};
 use crate::migrations::{MigrationQuery, MigrationReply};
 use crate::sessions::{ListQuery, MoveOptions};
@@ -80,7 +80,9 @@ const SNAPSHOTS: Body = Body::Json(|_| {
 });
 const PROBLEMS: Body = Body::Json(|_| describe_object(json!({"lsn": "integer", "ok": "boolean", "problems": "array"})));
 const WORKFLOW: Body = Body::Json(SchemaGenerator::subschema_for::<WorkflowInfo>);
-const MAP: Body = Body::Json(|_| describe_object(json!({"nodes": "array", "hot_budget_bytes": "integer"})));
+const MAP: Body = Body::Json(|_| {
+    describe_object(json!({"nodes": "array", "hot_budget_bytes": "integer", "cluster_version": "integer"}))
+});
 const USAGE: Body = Body::Json(|generator| {
     describe_object(json!({
         "nodes": "array", "hot_budget_bytes": "integer", "hot_bytes": "integer", "bulk_bytes": "integer",
@@ -150,6 +152,8 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::GetCluster => define_operation("Get the nodes and the use of both tiers", USAGE),
         Route::SetHotBudget => define_operation("Change the hot tier's budget", MAP)
             .with_body::<HotBudget>(),
+        Route::SetClusterVersion => define_operation("End an upgrade, after which no node can be rolled back", MAP)
+            .with_body::<ClusterVersion>(),
         Route::ConfigureBackup => define_operation("Change the backup's retention", refer_to::<BackupStatus>())
             .with_body::<BackupSettings>(),
         Route::ReleaseWorkflows => define_operation("Let the workflows of a restored cluster run", EMPTY),

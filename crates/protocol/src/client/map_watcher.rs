@@ -18,6 +18,7 @@ use crate::codec::decode_message;
 use crate::control::{ClusterMap, ControlReply, ControlRequest};
 use crate::envelope::{Request, RequestBody, Response, ResponseBody};
 use crate::net::{Connection, Identity, Transport, wait_after_refusal};
+use crate::version::VersionRange;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const SEED_DELAY: Duration = Duration::from_millis(100);
@@ -40,7 +41,8 @@ pub(super) async fn fetch_initial_map(
         Box::pin(async move {
             sleep((SEED_DELAY * index * index).min(config.request_timeout * index / config.seeds.len() as u32)).await;
             loop {
-                match congestion.observe_handshake(fetch_map(transport, address, config.cluster_id)).await {
+                let result = congestion.observe_handshake(fetch_map(transport, address, config.cluster_id)).await;
+                match result.and_then(|map| check_cluster_version(&map).map(|()| map)) {
                     Ok(map) => return Ok(map),
                     Err(error) if Instant::now() >= deadline => return Err(format!("{address}: {error}")),
                     Err(error) => {
@@ -57,6 +59,11 @@ pub(super) async fn fetch_initial_map(
     Ok(map)
 }
 
+fn check_cluster_version(map: &ClusterMap) -> io::Result<()> {
+    let result = VersionRange::get_supported().check_cluster_version(map.cluster_version);
+    result.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}
+
 pub(super) async fn follow_map(
     transport: Arc<dyn Transport>,
     config: StoreClientConfig,
@@ -65,6 +72,9 @@ pub(super) async fn follow_map(
 ) {
     let publish_map = |map: Arc<ClusterMap>| {
         if map.version > sender.borrow().version {
+            if let Err(error) = check_cluster_version(&map) {
+                tracing::error!(%error, "the control group gives this process no slots");
+            }
             sender.send_replace(map);
         }
     };

@@ -24,7 +24,8 @@ use self::history::Histories;
 use crate::control::{ClusterMap, ControlReply, ControlRequest};
 use crate::envelope::{RequestBody, ResponseBody};
 use crate::net::Transport;
-use crate::shard::{Command, KnownHistory, Query, Receipt, Reply};
+use crate::shard::{Command, KnownHistory, Query, Receipt, Rejection, Reply};
+use crate::version::{BASE_VERSION, submit_next_release_commands};
 use crate::{Store, StoreError, StoreFuture};
 
 #[derive(Clone, Debug)]
@@ -98,7 +99,12 @@ impl StoreClient {
         let mut tasks = JoinSet::new();
         tasks.spawn(driver.run(events));
         tasks.spawn(map_watcher::follow_map(transport.clone(), config.clone(), caller.clone(), map_sender));
-        Ok(Self { caller, transport, congestion, histories, config, map, tasks: vec![Arc::new(tasks)] })
+        let mut client = Self { caller, transport, congestion, histories, config, map, tasks: vec![Arc::new(tasks)] };
+        if quirelog_faults::get_release_offset() > 0 {
+            let task = submit_next_release_commands(client.clone(), client.map.borrow().settings.shard_count);
+            client.tasks.push(Arc::new(JoinSet::from_iter([task])));
+        }
+        Ok(client)
     }
 
     /// Returns a client that shares this one's map, but has its own connections and runs on the current runtime.
@@ -137,6 +143,12 @@ impl StoreClient {
 
 impl Store for StoreClient {
     fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
+        // An older replica would stop at the entry. The cluster version only rises, so a stale map is safe.
+        let required_version = command.get_required_version();
+        if required_version > BASE_VERSION && required_version > self.map.borrow().cluster_version {
+            let detail = format!("the operation requires cluster version {required_version}; finish the upgrade");
+            return Box::pin(std::future::ready(Err(Rejection::Invalid(detail).into())));
+        }
         if let Command::Open(request) = &command {
             self.histories.record_server(request.server);
         }

@@ -1,4 +1,5 @@
-//! The handshake. Each side sends its identity and checks the other's, so both can name the cause of a refusal.
+//! The handshake. Each side sends its protocol versions and its identity, and checks the other's, so both can name the
+//! cause of a refusal. Its encoding is the same in every release.
 
 use std::io;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use tokio::io::AsyncWriteExt;
 use super::{FrameReader, FrameSender, Stream, Transport, create_invalid_data_error, encode_frame_header};
 use crate::codec::{decode_message, encode_message};
 use crate::control::NodeId;
+use crate::version::{BASE_VERSION, VersionRange};
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// By default the system resolver waits 5 s for each of up to three nameservers, and tries them twice.
@@ -65,26 +67,29 @@ impl Connection {
         }
     }
 
-    /// Runs the handshake on either end of `stream`. Refuses another protocol version or another cluster id.
+    /// Runs the handshake on either end of `stream`. Refuses another cluster id, and a release that is not adjacent.
     pub async fn establish(stream: Stream, local: Identity) -> io::Result<Self> {
+        let local_versions = VersionRange::get_supported();
         let (read_half, mut write_half) = tokio::io::split(stream);
         let mut reader = FrameReader::new(read_half);
         let exchange = async {
-            let payload = encode_message(&local);
-            write_half.write_all(&[&encode_frame_header(&payload)[..], &payload].concat()).await?;
+            let payload = encode_message(&(local_versions, local));
+            write_half.write_all(&[&encode_frame_header(BASE_VERSION, &payload)[..], &payload].concat()).await?;
             write_half.flush().await?;
             reader.read_frame().await
         };
         let payload = tokio::time::timeout(HANDSHAKE_TIMEOUT, exchange)
             .await??
             .ok_or_else(|| io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed during the handshake"))?;
-        let remote: Identity = decode_message(&payload).map_err(create_invalid_data_error)?;
+        let (remote_versions, remote): (_, Identity) = decode_message(&payload).map_err(create_invalid_data_error)?;
+        let version = local_versions.negotiate_version(remote_versions).map_err(create_invalid_data_error)?;
+        reader.version = version;
         if let (Some(local_id), Some(remote_id)) = (local.cluster_id, remote.cluster_id)
             && local_id != remote_id
         {
             return Err(create_invalid_data_error(format!("remote cluster id is {remote_id}, expected {local_id}")));
         }
-        Ok(Self { remote, reader, sender: FrameSender::spawn(write_half) })
+        Ok(Self { remote, reader, sender: FrameSender::spawn(write_half, version) })
     }
 }
 

@@ -1,5 +1,6 @@
 //! The frame: a 16-byte header (protocol version `u32`, payload size `u32`, XXH3 of the payload `u64`, all little
 //! endian), then the payload. The version comes first so that its position survives any change to the rest.
+//! A handshake frame has `BASE_VERSION`, and every later one the version that the handshake chose.
 
 use std::io;
 
@@ -8,8 +9,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::create_invalid_data_error;
-
-pub const PROTOCOL_VERSION: u32 = 3;
+use crate::version::BASE_VERSION;
 
 /// Upper bound on the payload of one frame.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -18,10 +18,10 @@ pub(super) const HEADER_BYTES: usize = 16;
 const MIN_READ_BYTES: usize = 4 << 10;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
-pub fn encode_frame_header(payload: &[u8]) -> [u8; HEADER_BYTES] {
+pub fn encode_frame_header(version: u32, payload: &[u8]) -> [u8; HEADER_BYTES] {
     let mut header = [0; HEADER_BYTES];
     let mut fields = &mut header[..];
-    fields.put_u32_le(PROTOCOL_VERSION);
+    fields.put_u32_le(version);
     fields.put_u32_le(payload.len() as u32);
     fields.put_u64_le(xxh3_64(payload));
     header
@@ -30,11 +30,12 @@ pub fn encode_frame_header(payload: &[u8]) -> [u8; HEADER_BYTES] {
 pub struct FrameReader {
     stream: Box<dyn AsyncRead + Send + Unpin>,
     buffer: BytesMut,
+    pub(super) version: u32,
 }
 
 impl FrameReader {
     pub fn new(stream: impl AsyncRead + Send + Unpin + 'static) -> Self {
-        Self { stream: Box::new(stream), buffer: BytesMut::new() }
+        Self { stream: Box::new(stream), buffer: BytesMut::new(), version: BASE_VERSION }
     }
 
     /// Returns the next verified payload, or `None` once the remote side has closed the stream. Cancel safe.
@@ -60,10 +61,11 @@ impl FrameReader {
     fn split_frame(&mut self) -> io::Result<Option<Bytes>> {
         let Some(mut header) = self.buffer.get(..HEADER_BYTES) else { return Ok(None) };
         let (version, size_bytes, checksum) = (header.get_u32_le(), header.get_u32_le() as usize, header.get_u64_le());
-        if version != PROTOCOL_VERSION {
+        if version != self.version {
             return Err(create_invalid_data_error(format!(
-                "remote protocol version is {version}, expected {PROTOCOL_VERSION}; \
-                 check that both nodes run the same release and that both or neither use TLS"
+                "remote protocol version is {version}, expected {}; \
+                 check that the remote node runs a release after 0.1.0, and that both or neither use TLS",
+                self.version
             )));
         }
         if size_bytes > MAX_FRAME_BYTES {

@@ -13,7 +13,7 @@ mod transport;
 
 pub use certificates::{CertificateSettings, create_certificate_authority, issue_node_certificate};
 pub use connection::{Connection, Identity, wait_after_refusal};
-pub use frame::{FrameReader, MAX_FRAME_BYTES, PROTOCOL_VERSION, encode_frame_header};
+pub use frame::{FrameReader, MAX_FRAME_BYTES, encode_frame_header};
 pub use listener::{ConnectionHandler, ConnectionId, Listener, Responder, serve_connection};
 pub use node_time::fetch_node_time_ms;
 pub use sender::{FrameSender, SendError};

@@ -46,10 +46,10 @@ impl Drop for Queue {
 
 impl FrameSender {
     /// Spawns the writer task on the current runtime.
-    pub fn spawn(stream: impl AsyncWrite + Send + Unpin + 'static) -> Self {
+    pub fn spawn(stream: impl AsyncWrite + Send + Unpin + 'static, version: u32) -> Self {
         let (payloads, receiver) = mpsc::unbounded_channel();
         let capacity = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-        let writer = tokio::spawn(write_frames(stream, receiver, capacity.clone())).abort_handle();
+        let writer = tokio::spawn(write_frames(stream, version, receiver, capacity.clone())).abort_handle();
         Self(Arc::new(Queue { payloads, capacity, writer }))
     }
 
@@ -88,12 +88,13 @@ impl FrameSender {
 
 async fn write_frames(
     mut stream: impl AsyncWrite + Unpin,
+    version: u32,
     mut receiver: mpsc::UnboundedReceiver<Bytes>,
     capacity: Arc<Semaphore>,
 ) -> io::Result<()> {
     let mut payloads = Vec::new();
     while receiver.recv_many(&mut payloads, MAX_FRAMES_PER_WRITE).await > 0 {
-        let headers: Vec<_> = payloads.iter().map(|payload| encode_frame_header(payload)).collect();
+        let headers: Vec<_> = payloads.iter().map(|payload| encode_frame_header(version, payload)).collect();
         let mut slices: Vec<_> = headers
             .iter()
             .zip(&payloads)

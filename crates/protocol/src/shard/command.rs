@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ArchiveCommand, CreditClass, EnsembleCommand, KnownHistory, WriterId};
 use crate::control::ServerId;
+use crate::version::{BASE_VERSION, PROTOCOL_VERSION};
 
 /// Upper bound on one commit record's deltas, on one hot blob, and on the inline blobs of one edit together.
 pub const MAX_BLOB_BYTES: usize = 2 << 20;
@@ -92,9 +93,20 @@ pub enum Command {
     /// Replies `Done`.
     Ensemble(EnsembleCommand),
     Archive(ArchiveCommand),
+    /// The new command of the next release that test builds can act as. No other process decodes it. Replies `Done`.
+    NextRelease,
 }
 
 impl Command {
+    /// The cluster version from which the command may be logged.
+    #[inline]
+    pub fn get_required_version(&self) -> u32 {
+        match self {
+            Self::NextRelease => PROTOCOL_VERSION + 1,
+            _ => BASE_VERSION,
+        }
+    }
+
     /// Whether `Store` keeps the command in call order with the others.
     pub fn is_ordered(&self) -> bool {
         !matches!(self, Self::Open(_) | Self::Stage { .. } | Self::ExtendHistory { .. })
@@ -122,6 +134,7 @@ impl Command {
             | Self::Leader(_)
             | Self::ExtendHistory { .. }
             | Self::CommitBuffered(_)
+            | Self::NextRelease
             | Self::Ensemble(_) => false,
         }
     }

@@ -12,6 +12,7 @@ use quirelog_protocol::codec::{decode_message, encode_message};
 use quirelog_protocol::envelope::{CommandBatch, Request, RequestBody, Response, ResponseBody};
 use quirelog_protocol::net::{FrameReader, Identity, MAX_FRAME_BYTES, encode_frame_header};
 use quirelog_protocol::shard::{Command, Query, Rejection, Reply};
+use quirelog_protocol::version::BASE_VERSION;
 
 use crate::mock_cluster::{create_command, create_map};
 
@@ -63,7 +64,7 @@ fn a_command_batch_round_trips() {
 #[test]
 fn a_claimed_frame_size_allocates_nothing() {
     for (size_bytes, expected) in [(MAX_FRAME_BYTES, "closed inside a frame"), (MAX_FRAME_BYTES + 1, "exceeds")] {
-        let mut header = encode_frame_header(&[]);
+        let mut header = encode_frame_header(BASE_VERSION, &[]);
         header[4..8].copy_from_slice(&(size_bytes as u32).to_le_bytes());
         assert_allocation_is_bounded(|| {
             assert!(read_first_frame(header.to_vec()).unwrap_err().to_string().contains(expected));
@@ -93,7 +94,7 @@ proptest! {
 
     #[test]
     fn a_flipped_bit_or_a_truncation_fails_the_frame(payload in vec(any::<u8>(), 0..200), index: Index, bit in 0..8) {
-        let mut frame = [&encode_frame_header(&payload)[..], &payload].concat();
+        let mut frame = [&encode_frame_header(BASE_VERSION, &payload)[..], &payload].concat();
         prop_assert_eq!(read_first_frame(frame.clone()).unwrap(), Some(payload.into()));
         prop_assert!(read_first_frame(frame[..1 + index.index(frame.len() - 1)].to_vec()).is_err());
         *index.get_mut(&mut frame) ^= 1u8 << bit;

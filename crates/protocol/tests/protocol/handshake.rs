@@ -8,6 +8,7 @@ use quirelog_protocol::control::NodeId;
 use quirelog_protocol::net::{
     Connection, FrameReader, FrameSender, Identity, MAX_FRAME_BYTES, SendError, Stream, Transport, encode_frame_header,
 };
+use quirelog_protocol::version::BASE_VERSION;
 use tokio::io::{AsyncWriteExt, duplex};
 
 use crate::mock_cluster::{MockCluster, wait_until};
@@ -27,7 +28,7 @@ async fn both_sides_refuse_another_cluster() {
 #[tokio::test]
 async fn another_protocol_version_is_refused() {
     let (local, mut remote) = duplex(1024);
-    let mut header = encode_frame_header(&[]);
+    let mut header = encode_frame_header(BASE_VERSION, &[]);
     header[0] = 99;
     remote.write_all(&header).await.unwrap();
     let error = Connection::establish(Box::new(local), Identity::default()).await.err().unwrap();
@@ -80,7 +81,7 @@ async fn a_peer_connection_carries_opaque_messages_and_reports_its_close() {
 #[tokio::test]
 async fn frames_survive_partial_writes() {
     let (local, remote) = duplex(7);
-    let (sender, mut reader) = (FrameSender::spawn(local), FrameReader::new(remote));
+    let (sender, mut reader) = (FrameSender::spawn(local, BASE_VERSION), FrameReader::new(remote));
     let payloads: Vec<Bytes> = (0..700).map(|index| vec![index as u8; index % 100].into()).collect();
     payloads.iter().for_each(|payload| sender.send_frame(payload.clone()).unwrap());
     for expected in payloads {
@@ -92,7 +93,7 @@ async fn frames_survive_partial_writes() {
 #[tokio::test]
 async fn the_send_queue_and_the_frame_size_are_bounded() {
     let (local, _remote) = duplex(16);
-    let sender = FrameSender::spawn(local);
+    let sender = FrameSender::spawn(local, BASE_VERSION);
     let payload = Bytes::from(vec![0; MAX_FRAME_BYTES + 1]);
     assert_eq!(sender.send_frame(payload.clone()), Err(SendError::TooLarge { size_bytes: payload.len() }));
     assert_eq!(sender.send_frame(payload.slice(1..)), Ok(()));

@@ -1,5 +1,8 @@
 use std::time::{Duration, Instant};
 
+use http_body_util::BodyExt;
+use quirelog_protocol::Store;
+use quirelog_protocol::control::{ControlReply, ControlRequest};
 use serde_json::json;
 
 use crate::harness::{Cluster, wait_until};
@@ -73,4 +76,24 @@ async fn server_stays_ready_while_sessions_commit_without_the_control_group() {
         Instant::now() > deadline
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn owner_serves_forwarded_requests_only_from_adjacent_releases() {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("a", 0).await;
+    let reply = cluster.nodes[0].link.call_control(ControlRequest::WatchMap { known_version: 0 }).await;
+    let Ok(ControlReply::Map(map)) = reply else { panic!("expected a map: {reply:?}") };
+    for (versions, expected_status, expected_text) in
+        [("3-4", 200, "rows"), ("4-5", 503, "too new"), ("1-2", 503, "too old"), ("4-3", 400, "not a range")]
+    {
+        let request = http::Request::post(format!("{}/v1/sessions/a/query", api.url))
+            .header("Quirelog-Assignment-Version", map.slots[0].version)
+            .header("Quirelog-Protocol-Versions", versions)
+            .body(r#"{"statements": [{"sql": "SELECT 1"}]}"#.into());
+        let (parts, body) = api.client.request(request.unwrap()).await.unwrap().into_parts();
+        let text = String::from_utf8(body.collect().await.unwrap().to_bytes().into()).unwrap();
+        assert!(parts.status == expected_status && text.contains(expected_text), "{versions}: {text}");
+    }
 }

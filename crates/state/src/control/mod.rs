@@ -10,6 +10,7 @@ mod placement;
 mod returning;
 mod slots;
 mod supervisor;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,20 +21,25 @@ use quirelog_protocol::control::{
     StoreInfo,
 };
 use quirelog_protocol::shard::Rejection;
+use quirelog_protocol::version::{BASE_VERSION, VersionRange};
 use serde::{Deserialize, Serialize};
 
 use self::placement::{REPLICA_COUNT, place_replicas};
 use self::slots::{assign_slot, is_accepting_slots, plan_count_moves, reassign_orphaned_slots};
 pub use self::supervisor::{ControlSupervisor, SupervisorConfig};
+pub use self::versions::{Member, MemberVersions};
 use crate::shard::ensure_valid;
 use crate::storage::{StateChanges, StateStorage, StorageError, decode_value, encode_value};
 
 const STATE_KEY: &[u8] = b"c";
 const IDENTITY_KEY: &[u8] = b"i";
+/// Absent at `BASE_VERSION`.
+const CLUSTER_VERSION_KEY: &[u8] = b"p";
 const MIN_SHARD_BUDGET_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControlMachine {
+    #[serde(serialize_with = "versions::serialize_map", deserialize_with = "versions::deserialize_map")]
     map: Arc<ClusterMap>,
     /// Slots that rebalancing leaves alone, with the map version of the operator's move.
     pinned_slots: BTreeMap<SlotId, u64>,
@@ -49,7 +55,7 @@ pub struct ControlMachine {
 }
 
 impl ControlMachine {
-    /// Places the replicas of every group on `stores`. Equal arguments give an equal machine.
+    /// Places the replicas of every group on `stores`. Within a release, equal arguments give an equal machine.
     pub fn create(settings: ClusterSettings, stores: BTreeMap<NodeId, StoreInfo>) -> Self {
         let mut map = ClusterMap {
             version: 1,
@@ -59,6 +65,7 @@ impl ControlMachine {
             shard_replicas: vec![Vec::new(); usize::from(settings.shard_count)],
             servers: BTreeMap::new(),
             slots: vec![SlotAssignment::default(); usize::from(SLOT_COUNT)],
+            cluster_version: VersionRange::get_supported().max,
         };
         let lost_stores = BTreeSet::new();
         place_replicas(&mut map, &lost_stores);
@@ -76,7 +83,10 @@ impl ControlMachine {
     pub fn load(storage: &dyn StateStorage) -> Result<Option<Self>, StorageError> {
         let Some(value) = storage.get(STATE_KEY)? else { return Ok(None) };
         let identity = storage.get(IDENTITY_KEY)?.map(|value| decode_value(IDENTITY_KEY, value)).transpose()?;
-        Ok(Some(Self { identity, ..decode_value(STATE_KEY, value)? }))
+        let mut machine = Self { identity, ..decode_value(STATE_KEY, value)? };
+        let cluster_version = storage.get(CLUSTER_VERSION_KEY)?.map(|value| decode_value(CLUSTER_VERSION_KEY, value));
+        Arc::make_mut(&mut machine.map).cluster_version = cluster_version.unwrap_or(Ok(BASE_VERSION))?;
+        Ok(Some(machine))
     }
 
     /// Makes the next flush rewrite the stored state.
@@ -89,7 +99,9 @@ impl ControlMachine {
         let snapshot = std::mem::take(&mut self.is_dirty).then(|| self.clone());
         Box::new(snapshot.into_iter().flat_map(|machine| {
             let identity = machine.identity.map(|identity| encode_value(IDENTITY_KEY.to_vec(), &identity));
-            std::iter::once(encode_value(STATE_KEY.to_vec(), &machine)).chain(identity)
+            let cluster_version = Some(machine.map.cluster_version).filter(|&version| version > BASE_VERSION);
+            let cluster_version = cluster_version.map(|version| encode_value(CLUSTER_VERSION_KEY.to_vec(), &version));
+            std::iter::once(encode_value(STATE_KEY.to_vec(), &machine)).chain(identity).chain(cluster_version)
         }))
     }
 
@@ -161,6 +173,14 @@ impl ControlMachine {
                 // Any other slot gets a higher version when it is assigned.
                 let assignments = map.slots.iter_mut().filter(|assignment| assignment.server.is_some());
                 assignments.for_each(|assignment| assignment.version = map.version);
+            }
+            ControlCommand::SetClusterVersion(version) => {
+                let current_version = map.cluster_version;
+                ensure_valid!(
+                    version >= current_version,
+                    "cannot lower the cluster version from {current_version} to {version}"
+                );
+                map.cluster_version = version;
             }
             ControlCommand::FinishStartup => self.is_starting = map.servers.values().all(|info| info.is_draining),
             ControlCommand::SetHotBudget { hot_budget_bytes } => {

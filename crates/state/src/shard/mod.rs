@@ -153,6 +153,7 @@ impl ShardMachine {
             Command::Commit(record) => self.commit_record(record, false)?,
             Command::CommitBuffered(record) => self.commit_record(record, true)?,
             Command::Ensemble(command) => self.change_ensemble(command),
+            Command::NextRelease => {}
             Command::Open(_) | Command::Pin { .. } | Command::Snapshot { .. } if self.is_restoring() => {
                 return Err(Rejection::Restoring);
             }

@@ -2,6 +2,7 @@ mod budget;
 mod control_health;
 mod control_placement;
 mod control_slots;
+mod control_versions;
 mod due;
 mod edits;
 mod fencing;

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use quirelog_protocol::control::*;
 use quirelog_protocol::shard::*;
+use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_protocol::{Store, StoreError};
 use quirelog_state::MemoryStore;
 
@@ -37,6 +38,7 @@ async fn watcher_sees_registration_and_disconnection() {
             info: create_server_info(1),
             load: Vec::new(),
             health: Default::default(),
+            protocol_version: PROTOCOL_VERSION,
         })
         .await
         .unwrap();

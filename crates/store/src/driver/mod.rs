@@ -8,6 +8,7 @@ mod links;
 mod partition;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -48,6 +49,8 @@ pub struct DriverParts {
 pub struct Driver {
     config: NodeConfig,
     cluster_id: OnceLock<ClusterId>,
+    /// 0 until the node has a map.
+    cluster_version: AtomicU32,
     inputs: Vec<mpsc::Sender<Input>>,
     disk_queues: Arc<DiskQueues>,
     links: Links,
@@ -70,6 +73,7 @@ impl Driver {
         let (events, event_receivers): (_, Vec<_>) = partitions.map(|_| mpsc::unbounded_channel()).unzip();
         let driver = Arc::new(Self {
             cluster_id: cluster_id.map_or_else(OnceLock::new, OnceLock::from),
+            cluster_version: AtomicU32::new(0),
             inputs,
             disk_queues: Arc::new(DiskQueues::new(disks, writer, scheduler, events)),
             links: Links::new(transport),
@@ -98,6 +102,11 @@ impl Driver {
             }
         };
         Ok((driver, Box::pin(run)))
+    }
+
+    /// That of the newest map that the node has seen.
+    pub fn get_cluster_version(&self) -> Option<u32> {
+        Some(self.cluster_version.load(Ordering::Relaxed)).filter(|&version| version > 0)
     }
 
     /// At most one heartbeat interval old.

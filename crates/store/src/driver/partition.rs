@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
@@ -66,6 +67,7 @@ fn dispatch_outputs(driver: &Driver, partition: usize, outputs: Outputs) {
     }
     if let Some(map) = map {
         driver.cluster_id.get_or_init(|| map.settings.cluster_id);
+        driver.cluster_version.fetch_max(map.cluster_version, Ordering::Relaxed);
         for other_partition in (0..driver.config.partition_count).filter(|&index| index != partition) {
             driver.disk_queues.send_event(other_partition, Ok(Input::Map(map.clone())));
         }

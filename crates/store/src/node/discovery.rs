@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use quirelog_protocol::control::NodeId;
+use quirelog_protocol::version::VersionRange;
 
 use super::config::to_ticks;
 use super::context::Context;
@@ -85,9 +86,10 @@ impl Discovery {
             context.outputs.addresses = Some(self.addresses.clone());
         }
         let map_version = context.map.as_ref().map(|map| map.version);
+        let protocol_version = VersionRange::get_supported().max;
         for &peer in self.addresses.keys() {
-            let info = context.config.info.clone();
-            context.send_to_node(peer, PeerMessage::Announcement { info, map_version, is_joining: self.is_joining });
+            let (info, is_joining) = (context.config.info.clone(), self.is_joining);
+            context.send_to_node(peer, PeerMessage::Announcement { info, map_version, is_joining, protocol_version });
         }
     }
 }

@@ -38,7 +38,10 @@ impl Machine {
             }
         };
         result.map_err(|error| {
-            DiskError::Incompatible(format!("cannot decode entry {} of {group}: {error}", entry.index))
+            DiskError::Incompatible(format!(
+                "cannot decode entry {} of {group}, which a newer release may have written: {error}",
+                entry.index
+            ))
         })
     }
 

@@ -26,6 +26,8 @@ pub enum PeerMessage {
         info: StoreInfo,
         map_version: Option<u64>,
         is_joining: bool,
+        /// The newest that the sender supports.
+        protocol_version: u32,
     },
     Map(Arc<ClusterMap>),
     Group(GroupId, GroupMessage),

@@ -25,6 +25,7 @@ use std::sync::Arc;
 use quirelog_protocol::control::{ClusterMap, NodeId};
 use quirelog_protocol::envelope::{self, RequestBody, ResponseBody};
 use quirelog_protocol::net::ConnectionId;
+use quirelog_protocol::version::VersionRange;
 use serde::Serialize;
 
 pub use self::config::{NodeConfig, TICK_MS};
@@ -263,13 +264,13 @@ impl Node {
     fn handle_message(&mut self, from: NodeId, message: PeerMessage) {
         let context = &mut self.context;
         match message {
-            PeerMessage::Announcement { info, map_version, is_joining } => {
+            PeerMessage::Announcement { info, map_version, is_joining, protocol_version } => {
                 if !self.discovery.admit_announcement(context, from, &info.address) {
                     return;
                 }
                 self.discovery.share_map(context, from, map_version);
                 self.update_replica(GroupId::CONTROL, |replica, context| {
-                    replica.handle_announcement(context, from, info, is_joining);
+                    replica.handle_announcement(context, from, info, is_joining, protocol_version);
                 });
             }
             PeerMessage::Map(map) => context.update_map(map),
@@ -285,7 +286,13 @@ impl Node {
         if self.partition == 0 && self.context.is_heartbeat_tick() {
             self.discovery.announce_node(&mut self.context);
             self.update_replica(GroupId::CONTROL, |replica, context| {
-                replica.handle_announcement(context, context.config.node, context.config.info.clone(), false);
+                replica.handle_announcement(
+                    context,
+                    context.config.node,
+                    context.config.info.clone(),
+                    false,
+                    VersionRange::get_supported().max,
+                );
             });
         }
         self.context.tick += 1;

@@ -1,4 +1,5 @@
-//! `identity.json`, which binds a data directory to one node of one cluster.
+//! `identity.json`, which binds a data directory to one node of one cluster, and keeps away the releases that do not
+//! support its cluster version.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -7,6 +8,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use quirelog_format::ClusterId;
 use quirelog_protocol::control::NodeId;
+use quirelog_protocol::version::{BASE_VERSION, VersionRange};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::replace_file;
@@ -19,24 +21,37 @@ struct IdentityFile {
     version: u32,
     cluster_id: ClusterId,
     node_id: NodeId,
+    /// Release 0.1.0 did not write it.
+    cluster_version: Option<u32>,
 }
 
-/// Returns `None` if the directory belongs to no cluster yet, and an error if it belongs to another node.
-pub fn read_cluster_id(data_directory: &Path, node: NodeId) -> anyhow::Result<Option<ClusterId>> {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct KnownCluster {
+    pub id: ClusterId,
+    /// The highest cluster version that the node has seen.
+    pub version: u32,
+}
+
+/// Returns `None` if the directory belongs to no cluster yet, and an error if it belongs to another node or needs
+/// another release.
+pub fn read_identity(data_directory: &Path, node: NodeId) -> anyhow::Result<Option<KnownCluster>> {
     let path = data_directory.join(FILE_NAME);
     let describe_file = || format!("cannot read {}", path.display());
     let identity: IdentityFile = match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         result => serde_json::from_slice(&result.with_context(describe_file)?).with_context(describe_file)?,
     };
-    let IdentityFile { version, cluster_id, node_id } = identity;
+    let IdentityFile { version, cluster_id, node_id, cluster_version } = identity;
     ensure!(version == FORMAT_VERSION, "{} has version {version}, expected {FORMAT_VERSION}", path.display());
     ensure!(node_id == node, "{} belongs to node {}, but --node-id is {}", data_directory.display(), node_id.0, node.0);
-    Ok(Some(cluster_id))
+    let cluster = KnownCluster { id: cluster_id, version: cluster_version.unwrap_or(BASE_VERSION) };
+    VersionRange::get_supported().check_cluster_version(cluster.version)?;
+    Ok(Some(cluster))
 }
 
-pub fn write_identity(data_directory: &Path, cluster_id: ClusterId, node_id: NodeId) -> anyhow::Result<()> {
-    let contents = serde_json::to_vec(&IdentityFile { version: FORMAT_VERSION, cluster_id, node_id })?;
+pub fn write_identity(data_directory: &Path, cluster: KnownCluster, node_id: NodeId) -> anyhow::Result<()> {
+    let (cluster_id, cluster_version) = (cluster.id, Some(cluster.version));
+    let contents = serde_json::to_vec(&IdentityFile { version: FORMAT_VERSION, cluster_id, node_id, cluster_version })?;
     let path = data_directory.join(FILE_NAME);
     replace_file(&path, &contents).with_context(|| format!("cannot write {}", path.display()))
 }

@@ -7,6 +7,7 @@ mod recovery;
 mod threads;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,9 +15,11 @@ use anyhow::{Context, ensure};
 use quirelog_format::ClusterId;
 use quirelog_protocol::control::{ClusterSettings, NodeId, StoreInfo};
 use quirelog_protocol::net::{ConnectionHandler, Listener, TcpTransport};
+use quirelog_protocol::version::VersionRange;
 use tokio::task::spawn_blocking;
 
 use self::http_listener::HttpListener;
+use self::identity::KnownCluster;
 pub use self::recovery::recover_store;
 use self::threads::DiskThreads;
 use crate::disk::open_disks;
@@ -69,7 +72,11 @@ pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
     // No witness is left behind, so the first start waits for the other founding members.
     let runtime_directory = tempfile::tempdir().context("cannot create a temporary directory")?;
     let disks = open_disks(&data_dir, runtime_directory.path()).with_context(describe_directory)?;
-    identity::write_identity(&data_dir, cluster_id, node)?;
+    identity::write_identity(
+        &data_dir,
+        KnownCluster { id: cluster_id, version: VersionRange::get_supported().max },
+        node,
+    )?;
     let settings = ClusterSettings { cluster_id, shard_count, hot_budget_bytes, promotion_threshold_bytes };
     format_disks_with_backup(&disks, node, settings, stores, backup_retention).with_context(describe_directory)
 }
@@ -102,7 +109,7 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     config.flush_bytes = options.flush_bytes as usize;
 
     let (data_directory, threads) = (options.data_dir.clone(), Arc::new(DiskThreads::start()?));
-    let stored_cluster_id = identity::read_cluster_id(&data_directory, node)?;
+    let stored_cluster = identity::read_identity(&data_directory, node)?;
     let scheduler = threads.clone();
     let (driver, run) = spawn_blocking(move || {
         let StoreOptions { data_dir, runtime_dir, peers, tls, .. } = options;
@@ -110,7 +117,7 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
         let disks = open_disks(&data_dir, &runtime_dir)?;
         anyhow::Ok(Driver::open(DriverParts {
             config,
-            cluster_id: stored_cluster_id,
+            cluster_id: stored_cluster.map(|cluster| cluster.id),
             seeds: peers,
             disks,
             scheduler,
@@ -121,20 +128,16 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     .with_context(|| format!("cannot open {}", data_directory.display()))?;
 
     tracing::info!(node = node.0, address = %listen_address, "store node started");
-    let store_identity = async {
-        if stored_cluster_id.is_none() {
-            tracing::info!("the data directory is empty: waiting for a member of an existing cluster");
-            identity::write_identity(&data_directory, wait_for_cluster_id(&driver).await, node)?;
-        }
-        std::future::pending().await
-    };
+    if stored_cluster.is_none() {
+        tracing::info!("the data directory is empty: waiting for a member of an existing cluster");
+    }
     let planned_stop = async {
         shutdown.await;
         driver.prepare_stop().await;
     };
     let result = tokio::select! {
         error = run => Err(error.context("store node stopped")),
-        result = store_identity => result,
+        result = maintain_identity(&driver, &data_directory, node, stored_cluster) => result,
         () = listener.serve(driver.clone()) => Ok(()),
         () = http_listener.serve(http::create_router(driver.clone())) => Ok(()),
         () = planned_stop => Ok(()),
@@ -143,11 +146,21 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     result
 }
 
-async fn wait_for_cluster_id(driver: &Driver) -> ClusterId {
+/// Stores the cluster's id once it is known, and each higher cluster version. Fails at one that this release lacks.
+async fn maintain_identity(
+    driver: &Driver,
+    data_directory: &Path,
+    node: NodeId,
+    mut stored: Option<KnownCluster>,
+) -> anyhow::Result<()> {
     loop {
-        match driver.get_identity().cluster_id {
-            Some(cluster_id) => return cluster_id,
-            None => tokio::time::sleep(Duration::from_millis(TICK_MS)).await,
+        if let (Some(id), Some(version)) = (driver.get_identity().cluster_id, driver.get_cluster_version())
+            && stored.is_none_or(|cluster| cluster.version < version)
+        {
+            VersionRange::get_supported().check_cluster_version(version)?;
+            let (cluster, data_directory) = (*stored.insert(KnownCluster { id, version }), data_directory.to_owned());
+            spawn_blocking(move || identity::write_identity(&data_directory, cluster, node)).await??;
         }
+        tokio::time::sleep(Duration::from_millis(TICK_MS)).await;
     }
 }

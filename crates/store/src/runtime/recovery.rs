@@ -18,7 +18,7 @@ pub fn recover_store(options: RecoverOptions) -> anyhow::Result<()> {
     let RecoverOptions { data_dir, node_id, lost_nodes, accept_data_loss } = options;
     let (node, directory_name) = (NodeId(node_id), data_dir.display());
     ensure!(!lost_nodes.contains(&node_id), "--lost-nodes lists --node-id {node_id}");
-    ensure!(identity::read_cluster_id(&data_dir, node)?.is_some(), "{directory_name} belongs to no cluster");
+    ensure!(identity::read_identity(&data_dir, node)?.is_some(), "{directory_name} belongs to no cluster");
     ensure!(accept_data_loss, RISK);
     let runtime_directory = tempfile::tempdir().context("cannot create a temporary directory")?;
     let lost_nodes: Vec<_> = lost_nodes.into_iter().map(NodeId).collect();

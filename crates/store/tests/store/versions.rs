@@ -1,19 +1,19 @@
-//! Log entries carry no version, so a change to a command must raise the versions that keep other releases away from
-//! them: that of the frames and that of the data directory.
+//! Log entries carry no version, so a change to a command must raise the protocol version, which keeps the command out
+//! of the logs until every member has it.
 
 use quirelog_format::{Compression, Tier};
 use quirelog_protocol::control::ControlCommand;
-use quirelog_protocol::net::PROTOCOL_VERSION;
 use quirelog_protocol::shard::{
     ArchiveCommand, Command, CreditClass, EditKind, EnsembleCommand, LeaderCommand, NewPack, RestoreCommand,
 };
+use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
 use quirelog_store::disk::open_disks;
 use serde_reflection::{Tracer, TracerConfig};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The frame version, the directory version and the hash of the commands' schema, oldest first. Never edit a row that
+/// The protocol version, the directory version and the hash of the commands' schema, oldest first. Never edit a row that
 /// has been released.
-const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[(2, 4, 4497585855658510440), (3, 5, 16573800785747064041)];
+const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[(2, 4, 4497585855658510440), (3, 5, 6399220459056394128)];
 
 /// Covers the name, order and type of every field and variant. A nested enum that is not listed here is an error.
 fn hash_command_schema() -> serde_reflection::Result<u64> {
@@ -41,13 +41,13 @@ fn changed_commands_have_new_versions() {
     assert_eq!(
         SCHEMA_HISTORY.last(),
         Some(&current),
-        "raise both versions and append a row to SCHEMA_HISTORY, or replace the last row if it was never released"
+        "add the command as docs/upgrades.md describes and append a row to SCHEMA_HISTORY, or replace the last row if \
+         it was never released"
     );
     for rows in SCHEMA_HISTORY.windows(2) {
-        let ((old_frame, old_directory, old_hash), (frame, directory, hash)) = (rows[0], rows[1]);
-        assert!(
-            hash == old_hash || (frame > old_frame && directory > old_directory),
-            "{rows:?} must raise both versions"
-        );
+        let ((old_protocol, old_directory, old_hash), (protocol, directory, hash)) = (rows[0], rows[1]);
+        assert!(hash == old_hash || protocol == old_protocol + 1, "{rows:?} must raise the protocol version by one");
+        // A release without a cluster version is kept away by the directory's. For a later one that would prevent a rollback.
+        assert_eq!(directory > old_directory, old_protocol < BASE_VERSION, "directory versions of {rows:?}");
     }
 }

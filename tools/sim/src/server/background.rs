@@ -5,6 +5,7 @@ use std::sync::Arc;
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ControlRequest, ServerInfo};
 use quirelog_protocol::shard::{Query, Reply};
+use quirelog_protocol::version::PROTOCOL_VERSION;
 
 use super::Server;
 
@@ -17,6 +18,7 @@ impl Server {
                 info: info.clone(),
                 load: Vec::new(),
                 health: Default::default(),
+                protocol_version: PROTOCOL_VERSION,
             };
             drop(self.store.call_control(heartbeat).await);
             self.world.sleep_randomly(100..200).await;

@@ -6,7 +6,8 @@ use quirelog_protocol::codec::encode_message;
 use quirelog_protocol::control::{ControlCommand, ControlRequest, NodeId, ServerId, StoreInfo};
 use quirelog_protocol::envelope::ResponseBody;
 use quirelog_protocol::net::ConnectionId;
-use quirelog_state::{ControlMachine, ControlSupervisor, SupervisorConfig};
+use quirelog_protocol::shard::Rejection;
+use quirelog_state::{ControlMachine, ControlSupervisor, Member, MemberVersions, SupervisorConfig};
 
 use super::Replica;
 use super::map_history::MapHistory;
@@ -23,6 +24,7 @@ pub struct ControlLeadership {
     connections: BTreeMap<ServerId, ConnectionId>,
     watches: Vec<Watch>,
     map_history: MapHistory,
+    member_versions: MemberVersions,
 }
 
 struct Watch {
@@ -33,8 +35,8 @@ struct Watch {
 
 impl ControlLeadership {
     pub fn new(config: SupervisorConfig) -> Self {
-        let (connections, watches, map_history) = Default::default();
-        Self { supervisor: ControlSupervisor::new(config), connections, watches, map_history }
+        let (connections, watches, map_history, member_versions) = Default::default();
+        Self { supervisor: ControlSupervisor::new(config), connections, watches, map_history, member_versions }
     }
 }
 
@@ -67,12 +69,24 @@ impl Replica {
                 });
             }
             ControlRequest::WatchMap { .. } => {}
-            ControlRequest::Heartbeat { server, info, load, health } => {
+            ControlRequest::Heartbeat { protocol_version, .. }
+                if protocol_version < machine.get_map().cluster_version =>
+            {
+                let detail = format!("protocol version {protocol_version} is below the cluster version");
+                responder(ResponseBody::Control(Err(Rejection::Invalid(detail))));
+            }
+            ControlRequest::Heartbeat { server, info, load, health, protocol_version } => {
+                control.member_versions.record_report(context.get_now_ms(), Member::Server(server), protocol_version);
                 let reply = control.supervisor.record_heartbeat(context.get_now_ms(), server, info, &load, health);
                 control.connections.insert(server, connection);
                 responder(ResponseBody::Control(Ok(reply)));
             }
-            ControlRequest::Change(command) => self.propose_entry(context, encode_message(&command).into(), responder),
+            ControlRequest::Change(command) => {
+                match control.member_versions.check_command(context.get_now_ms(), machine.get_map(), &command) {
+                    Ok(()) => self.propose_entry(context, encode_message(&command).into(), responder),
+                    Err(rejection) => responder(ResponseBody::Control(Err(rejection))),
+                }
+            }
         }
     }
 
@@ -89,10 +103,18 @@ impl Replica {
     }
 
     /// Counts as a sign of life of `node`, and keeps its entry in the map up to date.
-    pub fn handle_announcement(&mut self, context: &Context, node: NodeId, mut info: StoreInfo, is_joining: bool) {
+    pub fn handle_announcement(
+        &mut self,
+        context: &Context,
+        node: NodeId,
+        mut info: StoreInfo,
+        is_joining: bool,
+        protocol_version: u32,
+    ) {
         let is_current = self.raft.raft.apply_to_current_term();
         let Some((control, machine)) = self.get_control() else { return };
         control.supervisor.record_store_contact(context.get_now_ms(), node);
+        control.member_versions.record_report(context.get_now_ms(), Member::Store(node), protocol_version);
         let needs_update = machine.get_map().stores.get(&node).map_or(is_joining, |listed_info| {
             info.is_draining = listed_info.is_draining;
             if info.zone.is_empty() {

@@ -4,6 +4,7 @@ use quirelog_format::{SLOT_COUNT, SlotId};
 use quirelog_protocol::codec::encode_message;
 use quirelog_protocol::control::{ClusterMap, ControlCommand, ControlReply, ControlRequest, ServerId, ServerInfo};
 use quirelog_protocol::envelope::{RequestBody, ResponseBody};
+use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_store::node::Input;
 use quirelog_store::storage::GroupId;
 
@@ -16,6 +17,7 @@ fn create_heartbeat(server: u64) -> RequestBody {
         info,
         load: Vec::new(),
         health: Default::default(),
+        protocol_version: PROTOCOL_VERSION,
     })
 }
 
