@@ -12,9 +12,11 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
-from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
+from pathlib import Path
 from urllib.parse import urlsplit
 
+from .files import CHUNK_BYTES, open_body, replace_file
 from .messages import Request, Response, TransportError
 
 CONNECT_TIMEOUT_S = 2.0
@@ -39,7 +41,7 @@ class Connection:
         try:
             scheme, address, self._path_prefix, _, _ = urlsplit(url)
             connection_type = partial(HTTPSConnection, context=tls_context) if scheme == "https" else HTTPConnection
-            self.http = connection_type(address, timeout=min(timeout_s, CONNECT_TIMEOUT_S))
+            self.http = connection_type(address, timeout=min(timeout_s, CONNECT_TIMEOUT_S), blocksize=CHUNK_BYTES)
             self.http.connect()
         except (OSError, HTTPException, ValueError) as cause:
             raise TransportError(url, cause, was_connected=False) from cause
@@ -50,8 +52,18 @@ class Connection:
         return bool(self._selector.select(timeout_s))
 
     def write_request(self, request: Request) -> None:
-        self.http.sock.settimeout(request.timeout_s)
-        self.http.request(request.method, self._path_prefix + request.path, request.body, request.headers)
+        # An error of the local file is not the connection's.
+        with open_body(request) as (body, headers), self.close_on_error():
+            self.http.sock.settimeout(request.timeout_s)
+            self.http.request(request.method, self._path_prefix + request.path, body, headers)
+
+    def download_body(self, head: HTTPResponse, path: Path) -> None:
+        with replace_file(path) as file:
+            while not head.isclosed():
+                with self.close_on_error():
+                    if not (chunk := head.read(CHUNK_BYTES)) and head.length:
+                        raise IncompleteRead(b"", head.length)
+                file.write(chunk)
 
     @contextmanager
     def close_on_error(self) -> Iterator[None]:
@@ -78,13 +90,22 @@ class ConnectionPool:
 
     def send_request(self, url: str, request: Request) -> Response:
         connection = self._take_connection(url) or Connection(url, self._tls_context, request.timeout_s)
-        with connection.close_on_error():
+        try:
             connection.write_request(request)
-        return self._read_response(connection)
+            with connection.close_on_error():
+                head = connection.http.getresponse()
+            if request.download and head.status == 200:
+                connection.download_body(head, request.download)
+        except BaseException:
+            connection.http.close()
+            raise
+        return self._read_response(connection, head)
 
     def start_request(self, url: str, request: Request, wait_s: float) -> Response | Continuation:
         """Blocks for at most about `wait_s`."""
-        connection = self._take_connection(url) if len(request.body or b"") <= MAX_INLINE_REQUEST_BYTES else None
+        is_transfer = request.upload is not None or request.download is not None
+        is_inline = not is_transfer and len(request.body or b"") <= MAX_INLINE_REQUEST_BYTES
+        connection = self._take_connection(url) if is_inline else None
         if connection is None:
             return partial(self.send_request, url, request)
         with connection.close_on_error():

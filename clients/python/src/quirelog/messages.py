@@ -2,7 +2,7 @@
 
 import json
 from dataclasses import dataclass
-from decimal import Decimal
+from pathlib import Path
 from typing import Any, Literal
 
 Outcome = Literal["not_committed", "unknown"]
@@ -29,14 +29,7 @@ class TransportError(QuirelogError):
         self.is_connection_failure = not (was_connected and isinstance(cause, TimeoutError))
 
 
-def parse_real(text: str) -> float | Decimal:
-    """Returns a float unless that would change the number. Only a workflow's output can hold such a number."""
-    real, exact = float(text), Decimal(text)
-    return real if Decimal(repr(real)) == exact else exact
-
-
 encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"), allow_nan=False).encode
-decode_json = json.JSONDecoder(parse_float=parse_real).decode
 
 
 @dataclass(frozen=True)
@@ -46,6 +39,9 @@ class Request:
     timeout_s: float
     headers: dict[str, bytes]
     body: bytes | None = None
+    # As in `Operation`.
+    upload: Path | bytes | None = None
+    download: Path | None = None
 
 
 @dataclass(frozen=True)
@@ -60,7 +56,7 @@ class Response:
         return 200 <= self.status < 300
 
     def parse_json(self) -> Any:
-        return decode_json(self.body.decode())
+        return json.loads(self.body)
 
     def parse_problem(self) -> QuirelogError:
         if not self.headers.get("content-type", "").startswith("application/problem+json"):

@@ -1,13 +1,15 @@
-"""What each attempt of an idempotent request carries, and what follows its failure. This module does no I/O."""
+"""What each attempt of a request carries, and what follows its failure. This module does no I/O."""
 
 import time
 from typing import Any
 
 from .backoff import Backoff
-from .messages import QuirelogError, Request, Response, encode_json
+from .messages import QuirelogError, Request, Response
+from .operations import Operation
 
 INITIAL_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 1.0
+LONG_RUNNING_TIMEOUT_S = 3600
 SESSION_CACHE_CAPACITY = 100_000
 BOUND_SEQUENCE_HEADER = "quirelog-bound-sequence"
 
@@ -32,34 +34,36 @@ class RetryPolicy:
 
 
 class Call:
-    """One request across its attempts. `wait_s` is how long the server may hold it before it answers."""
+    """One operation across its attempts."""
 
-    def __init__(
-        self,
-        policy: RetryPolicy,
-        method: str,
-        session_id: str | None,
-        path: str,
-        body: Any,
-        key: str | None,
-        wait_s: float,
-    ) -> None:
-        headers = policy.headers.copy()
-        if body is not None:
+    def __init__(self, policy: RetryPolicy, session_id: str | None, operation: Operation[Any]) -> None:
+        headers, key, wait_s = policy.headers.copy(), operation.key, operation.wait_s
+        if operation.body is not None:
             headers["content-type"] = b"application/json"
+        elif operation.upload is not None:
+            headers["content-type"] = b"application/vnd.sqlite3"
         if key is not None:
             headers["idempotency-key"] = key.encode()
         # All attempts of a write carry one sequence, so that none runs in a session that was deleted after another.
-        if session_id is not None and (key is not None or method == "PUT"):
+        if session_id is not None and operation.is_idempotent and (key is not None or operation.method == "PUT"):
             headers[BOUND_SEQUENCE_HEADER] = policy.bound_sequences.get(session_id, b"0")
-        encoded_body = None if body is None else encode_json(body).encode()
-        self.request = Request(method, path, policy.timeout_s + wait_s, headers, encoded_body)
+        body = None if operation.body is None else operation.body.encode()
+        timeout_s = LONG_RUNNING_TIMEOUT_S if operation.is_long_running else policy.timeout_s + wait_s
+        upload, download = operation.upload, operation.download
+        self.request = Request(operation.method, operation.path, timeout_s, headers, body, upload, download)
+        self._is_idempotent = operation.is_idempotent
         self.session_id = session_id
         self.deadline = time.monotonic() + wait_s + policy.retry_timeout_s
         self.may_have_committed = False
         self._policy = policy
         self._key = key
         self._backoff = Backoff(INITIAL_BACKOFF_S, MAX_BACKOFF_S)
+
+    def try_start_copy(self) -> bool:
+        """Returns whether another attempt may run beside a stalled one. Two downloads would both replace the file."""
+        is_allowed = self._is_idempotent and self.request.download is None and time.monotonic() < self.deadline
+        self.may_have_committed |= is_allowed
+        return is_allowed
 
     def handle_refusal(self, response: Response) -> float:
         """As `handle_error`, for a response that is not a success."""
@@ -75,7 +79,8 @@ class Call:
         """Returns the delay in seconds before the next attempt, or raises `error` with the outcome of all attempts."""
         self.may_have_committed |= error.outcome == "unknown"
         delay_s = self._backoff.take_delay_s(min_delay_s)
-        if error.retryable and time.monotonic() + delay_s <= self.deadline:
+        may_repeat = self._is_idempotent or not self.may_have_committed
+        if error.retryable and may_repeat and time.monotonic() + delay_s <= self.deadline:
             return delay_s
         error.outcome = "unknown" if self.may_have_committed else "not_committed"
         error.idempotency_key = self._key

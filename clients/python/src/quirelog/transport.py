@@ -2,42 +2,29 @@
 
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from functools import partial
-from typing import Any
+from typing import TypeVar
 
 from .background import run_in_background
+from .base_transport import BaseTransport, has_succeeded
 from .connections import ConnectionPool, Continuation
-from .endpoint import LATE_REPLY_DELAY_S, PROBE_TICK_COUNT, PROBE_TIMEOUT_S, Endpoint
+from .endpoint import LATE_REPLY_DELAY_S, PROBE_TICK_COUNT, Endpoint
 from .messages import Request, Response, TransportError
-from .retries import Call, RetryPolicy
-from .router import MAP_FETCH_TIMEOUT_S, Attempt, Router
+from .operations import Listing, Operation
+from .retries import Call
+from .router import Attempt
+
+T = TypeVar("T")
 
 
-def has_succeeded(future: Future[Response]) -> bool:
-    return future.done() and future.exception() is None and future.result().is_success
-
-
-class Transport:
-    def __init__(
-        self, urls: Sequence[str], policy: RetryPolicy, tls_context: ssl.SSLContext, uses_only_given_urls: bool
-    ) -> None:
-        self._policy = policy
-        self._router = Router(self, urls, "authorization" in policy.headers, uses_only_given_urls)
+class Transport(BaseTransport):
+    def _create_pool(self, tls_context: ssl.SSLContext) -> None:
         self._pool = ConnectionPool(tls_context)
 
-    def send_request(
-        self,
-        method: str,
-        session_id: str | None,
-        path: str,
-        body: Any = None,
-        key: str | None = None,
-        wait_s: float = 0,
-    ) -> Any:
-        """Returns the JSON reply. `wait_s` is how long the server may hold the request before it answers."""
-        call = Call(self._policy, method, session_id, path, body, key, wait_s)
+    def run_operation(self, session_id: str | None, operation: Operation[T]) -> T:
+        call = Call(self._policy, session_id, operation)
         endpoint = self._router.choose_endpoint(session_id)
         # The first attempt that stalled can still succeed, so that a wrong suspicion does not restart a slow step.
         stalled_future: Future[Response] | None = None
@@ -46,18 +33,24 @@ class Transport:
             try:
                 result = self._start_attempt(call.request, attempt)
                 if isinstance(result, Future):
-                    if other := self._wait_for_reply_or_stall(result, stalled_future, attempt, call.deadline):
-                        stalled_future, endpoint, call.may_have_committed = stalled_future or result, other, True
+                    if other := self._wait_for_reply_or_stall(result, stalled_future, attempt, call):
+                        stalled_future, endpoint = stalled_future or result, other
                         continue
                     result = (stalled_future if stalled_future and has_succeeded(stalled_future) else result).result()
             except TransportError as error:
                 delay_s = call.handle_error(error)
             else:
                 if result.is_success:
-                    return result.parse_json()
+                    return operation.decode(result)
                 delay_s = call.handle_refusal(result)
             time.sleep(delay_s)
             endpoint = self._router.choose_endpoint(session_id)
+
+    def iterate_listing(self, session_id: str | None, listing: Listing[T]) -> Iterator[T]:
+        cursor: str | None = ""
+        while cursor is not None:
+            items, cursor = self.run_operation(session_id, listing.build_operation(cursor))
+            yield from items
 
     def close(self) -> None:
         self._pool.close()
@@ -66,7 +59,7 @@ class Transport:
         run_in_background(partial(self._run_probe, endpoint))
 
     def start_map_fetch(self, source: Endpoint, path: str) -> None:
-        request = Request("GET", path, MAP_FETCH_TIMEOUT_S, self._policy.headers)
+        request = self._build_map_request(path)
         run_in_background(lambda: self._router.install_map(source, self._pool.send_request(source.url, request)))
 
     def _start_attempt(self, request: Request, attempt: Attempt) -> Response | Future[Response]:
@@ -86,7 +79,7 @@ class Transport:
         return response
 
     def _wait_for_reply_or_stall(
-        self, future: Future[Response], stalled_future: Future[Response] | None, attempt: Attempt, deadline: float
+        self, future: Future[Response], stalled_future: Future[Response] | None, attempt: Attempt, call: Call
     ) -> Endpoint | None:
         """Returns the endpoint for another copy, or None once `future` has ended or `stalled_future` has succeeded."""
         pending = {future, stalled_future or future}
@@ -94,11 +87,11 @@ class Transport:
             pending = wait(pending, attempt.get_check_delay_s(), FIRST_COMPLETED).not_done
             if future.done() or (stalled_future and has_succeeded(stalled_future)):
                 return None
-            if (other := self._router.check_late_attempt(attempt)) and time.monotonic() < deadline:
+            if (other := self._router.check_late_attempt(attempt)) and call.try_start_copy():
                 return other
 
     def _run_probe(self, endpoint: Endpoint) -> None:
-        request = Request("GET", "/healthz", PROBE_TIMEOUT_S, self._policy.headers)
+        request = self._build_probe_request()
         probe = run_in_background(partial(self._pool.send_request, endpoint.url, request))
         for _ in range(PROBE_TICK_COUNT):
             wait([probe], endpoint.get_probe_tick_s())

@@ -1,12 +1,20 @@
 """Statements, results and their JSON encoding."""
 
 import base64
+import json
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from decimal import Decimal
 from typing import Any, TypeAlias
 
+import simplejson
+
+from .messages import Response, encode_json
+
 SqlValue: TypeAlias = None | int | float | str | bytes
-Statement: TypeAlias = str | tuple[str, Sequence[SqlValue] | Mapping[str, SqlValue]]
+Parameter: TypeAlias = SqlValue | Decimal
+"""SQLite has no decimal type, so a `Decimal` is bound as text."""
+Statement: TypeAlias = str | tuple[str, Sequence[Parameter] | Mapping[str, Parameter]]
 """SQL text, alone or with its positional or named parameters."""
 
 
@@ -33,8 +41,30 @@ class Workflow:
     waiting_for: list[dict[str, str]] = field(default_factory=list)
 
 
-def encode_value(value: SqlValue) -> Any:
-    return {"$base64": base64.b64encode(value).decode()} if isinstance(value, bytes) else value
+def parse_real(text: str) -> float | Decimal:
+    """Returns a float unless that would change the number."""
+    real, exact = float(text), Decimal(text)
+    return real if Decimal(repr(real)) == exact else exact
+
+
+def parse_payload(response: Response, uses_decimals: bool) -> Any:
+    """Parses a reply that holds a workflow's values, which can have more digits than a float."""
+    return json.loads(response.body, parse_float=Decimal if uses_decimals else parse_real)
+
+
+def encode_payload(payload: Any) -> str:
+    """Writes a `Decimal` as a number with all its digits, which the standard encoder cannot."""
+    return str(simplejson.dumps(payload, ensure_ascii=False, separators=(",", ":"), namedtuple_as_object=False))
+
+
+def encode_value(value: Parameter) -> Any:
+    if not isinstance(value, (bytes, Decimal)):
+        return value
+    if isinstance(value, bytes):
+        return {"$base64": base64.b64encode(value).decode()}
+    if not value.is_finite():
+        raise ValueError(f"parameter {value!r} is not finite")
+    return str(value)
 
 
 def decode_value(value: Any) -> SqlValue:
@@ -53,9 +83,20 @@ def encode_statement(statement: Statement) -> dict[str, Any]:
     return {"sql": sql, "params": [encode_value(value) for value in parameters]}
 
 
-def decode_reply(body: dict[str, Any]) -> Reply:
+def encode_statements(statements: Sequence[Statement]) -> str:
+    return encode_json({"statements": [encode_statement(statement) for statement in statements]})
+
+
+def decode_row(row: list[Any]) -> tuple[SqlValue, ...]:
+    return tuple(map(decode_value, row))
+
+
+def decode_reply(response: Response) -> Reply:
+    body = response.parse_json()
+    # Without blobs, no value needs a call of its own.
+    convert_row = decode_row if b'"$base64"' in response.body else tuple
     results = [
-        Result(result["columns"], [tuple(map(decode_value, row)) for row in result["rows"]], result["changes"])
+        Result(result["columns"], list(map(convert_row, result["rows"])), result["changes"])
         for result in body["results"]
     ]
     return Reply(body["lsn"], results)

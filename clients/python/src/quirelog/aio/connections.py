@@ -1,0 +1,73 @@
+"""One HTTP exchange over aiohttp."""
+
+import asyncio
+import ssl
+from functools import cached_property
+
+import aiohttp
+from yarl import URL
+
+from ..connections import CONNECT_TIMEOUT_S, IDLE_TIMEOUT_S
+from ..files import CHUNK_BYTES, open_body, replace_file
+from ..messages import Request, Response, TransportError
+
+CONNECT_ERRORS = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError, aiohttp.InvalidURL)
+
+
+async def prevent_resend(request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType) -> aiohttp.ClientResponse:
+    """aiohttp resends a PUT or a DELETE after these errors, which would hide that the first one may have committed."""
+    try:
+        return await send(request)
+    except CONNECT_ERRORS:
+        raise
+    except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError) as cause:
+        raise aiohttp.ClientError(repr(cause)) from cause
+
+
+class AsyncConnectionPool:
+    """The number of connections has no limit: attempts that wait for a silent process could hold them all."""
+
+    def __init__(self, tls_context: ssl.SSLContext) -> None:
+        self._tls_context = tls_context
+
+    @cached_property
+    def _http(self) -> aiohttp.ClientSession:
+        """Created by the first request, because it needs a running event loop."""
+        connector = aiohttp.TCPConnector(ssl=self._tls_context, limit=0, keepalive_timeout=IDLE_TIMEOUT_S)
+        return aiohttp.ClientSession(
+            connector=connector,
+            cookie_jar=aiohttp.DummyCookieJar(),
+            middlewares=[prevent_resend],
+            read_bufsize=CHUNK_BYTES,
+        )
+
+    async def send_request(self, url: str, request: Request) -> Response:
+        # A download may take any time while it makes progress.
+        total_s, read_s = (None, request.timeout_s) if request.download else (request.timeout_s, None)
+        timeout = aiohttp.ClientTimeout(total=total_s, sock_read=read_s, sock_connect=CONNECT_TIMEOUT_S)
+        with open_body(request) as (body, headers):
+            try:
+                async with self._http.request(
+                    request.method,
+                    URL(url + request.path, encoded=True),
+                    data=body,
+                    headers={name: value.decode() for name, value in headers.items()},
+                    timeout=timeout,
+                    allow_redirects=False,
+                ) as head:
+                    return await read_response(head, request)
+            except (aiohttp.ClientError, TimeoutError) as cause:
+                raise TransportError(url, cause, was_connected=not isinstance(cause, CONNECT_ERRORS)) from cause
+
+    async def close(self) -> None:
+        await self._http.close()
+
+
+async def read_response(head: aiohttp.ClientResponse, request: Request) -> Response:
+    headers = {name.lower(): value for name, value in head.headers.items()}
+    if request.download is None or head.status != 200:
+        return Response(head.status, headers, await head.read())
+    with replace_file(request.download) as file:
+        async for chunk in head.content.iter_chunked(CHUNK_BYTES):
+            await asyncio.to_thread(file.write, chunk)
+    return Response(head.status, headers, b"")

@@ -1,0 +1,113 @@
+"""The async I/O of a client. `Call`, `Router` and `Endpoint` make the decisions."""
+
+import asyncio
+import ssl
+from collections.abc import AsyncIterator, Coroutine
+from typing import Any, TypeVar
+
+from ..base_transport import BaseTransport, has_succeeded
+from ..endpoint import PROBE_TICK_COUNT, Endpoint
+from ..messages import Request, Response, TransportError
+from ..operations import Listing, Operation
+from ..retries import Call
+from ..router import Attempt
+from .connections import AsyncConnectionPool
+
+T = TypeVar("T")
+
+
+class AsyncTransport(BaseTransport):
+    def _create_pool(self, tls_context: ssl.SSLContext) -> None:
+        self._pool = AsyncConnectionPool(tls_context)
+        # The event loop holds only weak references to them.
+        self._tasks: set[asyncio.Task[Any]] = set()
+
+    async def run_operation(self, session_id: str | None, operation: Operation[T]) -> T:
+        call = Call(self._policy, session_id, operation)
+        endpoint = self._router.choose_endpoint(session_id)
+        # The first attempt that stalled can still succeed, so that a wrong suspicion does not restart a slow step.
+        stalled_task: asyncio.Task[Response] | None = None
+        tasks = []
+        try:
+            while True:
+                attempt = Attempt(endpoint, session_id, is_copy=stalled_task is not None)
+                tasks.append(task := self._spawn_task(self._run_attempt(call.request, attempt)))
+                if other := await self._wait_for_reply_or_stall(task, stalled_task, attempt, call):
+                    stalled_task, endpoint = stalled_task or task, other
+                    continue
+                try:
+                    response = (stalled_task if stalled_task and has_succeeded(stalled_task) else task).result()
+                except TransportError as error:
+                    delay_s = call.handle_error(error)
+                else:
+                    if response.is_success:
+                        return operation.decode(response)
+                    delay_s = call.handle_refusal(response)
+                await asyncio.sleep(delay_s)
+                endpoint = self._router.choose_endpoint(session_id)
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def iterate_listing(self, session_id: str | None, listing: Listing[T]) -> AsyncIterator[T]:
+        cursor: str | None = ""
+        while cursor is not None:
+            items, cursor = await self.run_operation(session_id, listing.build_operation(cursor))
+            for item in items:
+                yield item
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._pool.close()
+
+    def start_probe(self, endpoint: Endpoint) -> None:
+        self._spawn_task(self._run_probe(endpoint))
+
+    def start_map_fetch(self, source: Endpoint, path: str) -> None:
+        self._spawn_task(self._fetch_map(source, path))
+
+    def _spawn_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._forget_task)
+        return task
+
+    def _forget_task(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.discard(task)
+        # Otherwise asyncio logs the error of a map fetch or of an abandoned attempt.
+        if not task.cancelled():
+            task.exception()
+
+    async def _run_attempt(self, request: Request, attempt: Attempt) -> Response:
+        with attempt.endpoint.suspect_on_connection_failure():
+            response = await self._pool.send_request(attempt.endpoint.url, request)
+        self._router.record_response(attempt, response)
+        return response
+
+    async def _wait_for_reply_or_stall(
+        self, task: asyncio.Task[Response], stalled_task: asyncio.Task[Response] | None, attempt: Attempt, call: Call
+    ) -> Endpoint | None:
+        """Returns the endpoint for another copy, or None once `task` has ended or `stalled_task` has succeeded."""
+        pending = {task, stalled_task or task}
+        while True:
+            delay_s = attempt.get_check_delay_s()
+            _, pending = await asyncio.wait(pending, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED)
+            if task.done() or (stalled_task and has_succeeded(stalled_task)):
+                return None
+            if (other := self._router.check_late_attempt(attempt)) and call.try_start_copy():
+                return other
+
+    async def _fetch_map(self, source: Endpoint, path: str) -> None:
+        response = await self._pool.send_request(source.url, self._build_map_request(path))
+        self._router.install_map(source, response)
+
+    async def _run_probe(self, endpoint: Endpoint) -> None:
+        probe = self._spawn_task(self._pool.send_request(endpoint.url, self._build_probe_request()))
+        for _ in range(PROBE_TICK_COUNT):
+            await asyncio.wait([probe], timeout=endpoint.get_probe_tick_s())
+        if not probe.done():
+            endpoint.suspect_if_silent()
+        await asyncio.wait([probe])
+        endpoint.finish_probe(None if probe.exception() else probe.result())

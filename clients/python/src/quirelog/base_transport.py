@@ -1,0 +1,45 @@
+"""What the blocking and the async transport share."""
+
+import ssl
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from concurrent.futures import Future
+from functools import partial
+from typing import TYPE_CHECKING
+
+from .endpoint import PROBE_TIMEOUT_S
+from .messages import Request, Response
+from .retries import RetryPolicy
+from .router import MAP_FETCH_TIMEOUT_S, BackgroundTasks, Router
+from .values import parse_payload
+
+if TYPE_CHECKING:
+    import asyncio
+
+
+def has_succeeded(future: "Future[Response] | asyncio.Future[Response]") -> bool:
+    return future.done() and future.exception() is None and future.result().is_success
+
+
+class BaseTransport(BackgroundTasks, ABC):
+    def __init__(
+        self,
+        urls: Sequence[str],
+        policy: RetryPolicy,
+        tls_context: ssl.SSLContext,
+        uses_only_given_urls: bool,
+        uses_decimals: bool,
+    ) -> None:
+        self.parse_payload = partial(parse_payload, uses_decimals=uses_decimals)
+        self._policy = policy
+        self._router = Router(self, urls, "authorization" in policy.headers, uses_only_given_urls)
+        self._create_pool(tls_context)
+
+    @abstractmethod
+    def _create_pool(self, tls_context: ssl.SSLContext) -> None: ...
+
+    def _build_probe_request(self) -> Request:
+        return Request("GET", "/healthz", PROBE_TIMEOUT_S, self._policy.headers)
+
+    def _build_map_request(self, path: str) -> Request:
+        return Request("GET", path, MAP_FETCH_TIMEOUT_S, self._policy.headers)

@@ -1,0 +1,85 @@
+"""The options of both clients, and their routes that belong to no session."""
+
+import ssl
+from collections.abc import Sequence
+from typing import Any, Generic, TypeVar
+
+from .base_transport import BaseTransport
+from .messages import Response, encode_json
+from .operations import Listing, Operation, declare_listing, declare_operation
+from .retries import RetryPolicy
+from .session_routes import ignore_reply
+from .values import Workflow, decode_workflow
+
+TransportT = TypeVar("TransportT", bound=BaseTransport)
+
+
+def decode_match(item: dict[str, Any]) -> tuple[str, Workflow]:
+    return item["session"], decode_workflow(item)
+
+
+class ClusterRoutes(Generic[TransportT]):
+    _transport_type: type[TransportT]
+    _session_id = None
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        token: str | None = None,
+        ca_file: str | None = None,
+        timeout_s: float = 35,
+        retry_timeout_s: float = 120,
+        uses_only_given_urls: bool = False,
+        uses_decimals: bool = False,
+    ) -> None:
+        """`urls` are the base URLs of one or more serving processes, or of a load balancer.
+
+        The client also uses the URLs that serving processes advertise, if they answer a probe, unless
+        `uses_only_given_urls` is set. With `uses_decimals`, every number with a fraction or an exponent in a workflow's
+        output is a `Decimal`.
+        """
+        urls = [urls] if isinstance(urls, str) else urls
+        policy, tls_context = RetryPolicy(token, timeout_s, retry_timeout_s), ssl.create_default_context(cafile=ca_file)
+        self._transport = self._transport_type(urls, policy, tls_context, uses_only_given_urls, uses_decimals)
+
+    @declare_operation
+    def get_cluster(self) -> Operation[dict[str, Any]]:
+        """Returns the nodes and the use of both tiers."""
+        return Operation("GET", "/v1/cluster", Response.parse_json)
+
+    @declare_operation
+    def get_slot_map(self) -> Operation[dict[str, Any]]:
+        """Returns the serving processes' `urls`, and in `owners` the index in `urls` of each slot's owner."""
+        return Operation("GET", "/v1/slots", Response.parse_json)
+
+    @declare_operation
+    def set_cluster_version(self, cluster_version: int) -> Operation[None]:
+        """Ends an upgrade, after which no node can be rolled back. Fails unless every node supports the version."""
+        return Operation("PUT", "/v1/cluster/version", ignore_reply, encode_json({"cluster_version": cluster_version}))
+
+    @declare_operation
+    def get_backup_status(self) -> Operation[dict[str, Any]]:
+        return Operation("GET", "/v1/cluster", lambda response: response.parse_json()["backup"])
+
+    @declare_operation
+    def set_backup_retention(self, retention_s: float) -> Operation[dict[str, Any]]:
+        """Returns the backup's status. A retention of 0 turns the backup off and deletes it."""
+        body = encode_json({"retention_ms": round(retention_s * 1000)})
+        return Operation("PUT", "/v1/cluster/backup", Response.parse_json, body)
+
+    @declare_operation
+    def release_workflows(self) -> Operation[None]:
+        """Lets the workflows of a restored cluster run."""
+        return Operation("POST", "/v1/cluster/release_workflows", ignore_reply)
+
+    @declare_listing
+    def list_sessions(self, *, prefix: str = "") -> Listing[dict[str, Any]]:
+        """Yields the status of each session whose id starts with `prefix`, in id order."""
+        return Listing("/v1/sessions", "sessions", dict, {"prefix": prefix})
+
+    @declare_listing
+    def search_workflows(self, *, status: str = "", name: str = "", prefix: str = "") -> Listing[tuple[str, Workflow]]:
+        """Yields the matching workflows of all sessions whose id starts with `prefix`, each after its session's id."""
+        query = {"status": status, "name": name, "prefix": prefix}
+        return Listing("/v1/workflows", "workflows", decode_match, query)

@@ -1,0 +1,95 @@
+"""Describes a request and its result without doing I/O, so that the blocking and the async client share every route."""
+
+import functools
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Concatenate, Generic, ParamSpec, Protocol, TypeVar, cast, overload
+from urllib.parse import urlencode
+
+from .messages import Response
+
+P = ParamSpec("P")
+T = TypeVar("T")
+T_co = TypeVar("T_co", covariant=True)
+
+
+@dataclass(slots=True)
+class Operation(Generic[T]):
+    method: str
+    path: str
+    decode: Callable[[Response], T]
+    # JSON text.
+    body: str | None = None
+    key: str | None = None
+    # How long the server may hold the request before it answers.
+    wait_s: float = 0
+    is_long_running: bool = False
+    # If False, the request is not sent again while an attempt may commit.
+    is_idempotent: bool = True
+    # A SQLite file to send, or its contents.
+    upload: Path | bytes | None = None
+    # The file that receives the body of a success.
+    download: Path | None = None
+
+
+@dataclass(slots=True)
+class Listing(Generic[T]):
+    """A route with pages. Query parameters with an empty value are left out."""
+
+    path: str
+    items_field: str
+    decode_item: Callable[[Any], T]
+    query: dict[str, str] = field(default_factory=dict)
+    parse_page: Callable[[Response], Any] = Response.parse_json
+
+    def build_operation(self, cursor: str) -> Operation[tuple[list[T], str | None]]:
+        """The operation returns the items of one page and the next cursor."""
+        query = urlencode({name: value for name, value in {**self.query, "cursor": cursor}.items() if value})
+        return Operation("GET", f"{self.path}?{query}", self._decode_page)
+
+    def _decode_page(self, response: Response) -> tuple[list[T], str | None]:
+        page = self.parse_page(response)
+        return list(map(self.decode_item, page[self.items_field])), page["next_cursor"]
+
+
+class BlockingRoutes:
+    """Marks the classes on which a route returns its result."""
+
+
+class AsyncRoutes:
+    """Marks the classes on which a route returns a coroutine or an async iterator."""
+
+
+class OperationMethod(Protocol[P, T_co]):
+    @overload
+    def __get__(self, instance: BlockingRoutes, owner: type) -> Callable[P, T_co]: ...
+    @overload
+    def __get__(self, instance: AsyncRoutes, owner: type) -> Callable[P, Coroutine[Any, Any, T_co]]: ...
+
+
+class ListingMethod(Protocol[P, T_co]):
+    @overload
+    def __get__(self, instance: BlockingRoutes, owner: type) -> Callable[P, Iterator[T_co]]: ...
+    @overload
+    def __get__(self, instance: AsyncRoutes, owner: type) -> Callable[P, AsyncIterator[T_co]]: ...
+
+
+def declare_operation(build: Callable[Concatenate[Any, P], Operation[T]]) -> OperationMethod[P, T]:
+    """Turns a method that builds an operation into one that runs it on its object's transport."""
+
+    @functools.wraps(build)
+    def run_operation(self: Any, /, *arguments: P.args, **options: P.kwargs) -> Any:
+        return self._transport.run_operation(self._session_id, build(self, *arguments, **options))
+
+    return cast(OperationMethod[P, T], run_operation)
+
+
+def declare_listing(build: Callable[Concatenate[Any, P], Listing[T]]) -> ListingMethod[P, T]:
+    """Turns a method that builds a listing into one that iterates over the items of all its pages."""
+
+    @functools.wraps(build)
+    def iterate_listing(self: Any, /, *arguments: P.args, **options: P.kwargs) -> Any:
+        return self._transport.iterate_listing(self._session_id, build(self, *arguments, **options))
+
+    return cast(ListingMethod[P, T], iterate_listing)

@@ -1,0 +1,190 @@
+"""The routes of one session, for both clients."""
+
+import os
+import secrets
+import time
+import uuid
+from datetime import datetime
+from pathlib import Path
+from typing import Any, Literal
+from urllib.parse import quote, urlencode
+
+from .base_transport import BaseTransport
+from .messages import Response, encode_json
+from .operations import Listing, Operation, declare_listing, declare_operation
+from .values import Reply, Statement, Workflow, decode_reply, decode_workflow, encode_payload, encode_statements
+
+
+def generate_key() -> str:
+    """Returns a version 7 UUID, which the journal indexes by time."""
+    unix_time_ms = time.time_ns() // 1_000_000
+    bits = unix_time_ms << 80 | 0x7 << 76 | secrets.randbits(12) << 64 | 0b10 << 62 | secrets.randbits(62)
+    return str(uuid.UUID(int=bits))
+
+
+def encode_id(identifier: str) -> str:
+    if not identifier:
+        raise ValueError("an id must not be empty")
+    # URL normalization would remove the segments "." and "..".
+    return quote(identifier, safe="").replace(".", "%2E")
+
+
+def encode_past_point(at: datetime | str | None, lsn: int | None) -> dict[str, Any]:
+    """The server refuses a time without a UTC offset, and `at` together with `lsn`."""
+    fields = {"at": at.isoformat() if isinstance(at, datetime) else at, "lsn": lsn}
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def decode_lsn(response: Response) -> int:
+    return int(response.parse_json()["lsn"])
+
+
+def ignore_reply(response: Response) -> None:
+    pass
+
+
+class SessionRoutes:
+    def __init__(self, transport: BaseTransport, session_id: str) -> None:
+        self.id = self._session_id = session_id
+        self._transport = transport
+        self._path = f"/v1/sessions/{encode_id(session_id)}"
+
+    @declare_operation
+    def transact(self, *statements: Statement, key: str | None = None) -> Operation[Reply]:
+        """Commits `statements` as one step, at most once per `key`. A repeated call returns the first reply."""
+        key = generate_key() if key is None else key
+        return Operation("POST", f"{self._path}/transactions", decode_reply, encode_statements(statements), key)
+
+    @declare_operation
+    def query(self, *statements: Statement) -> Operation[Reply]:
+        return Operation("POST", f"{self._path}/query", decode_reply, encode_statements(statements))
+
+    @declare_operation
+    def get_status(self) -> Operation[dict[str, Any]]:
+        return Operation("GET", self._path, Response.parse_json)
+
+    @declare_listing
+    def list_journal(self) -> Listing[dict[str, Any]]:
+        """Yields the committed steps, oldest first."""
+        return Listing(f"{self._path}/journal", "entries", dict)
+
+    @declare_operation
+    def migrate(self) -> Operation[int]:
+        """Runs the application's migrations that the session lacks, and returns its schema version."""
+        path = f"{self._path}/migrate"
+        return Operation("POST", path, lambda response: response.parse_json()["schema_version"], key=generate_key())
+
+    @declare_operation
+    def delete(self) -> Operation[None]:
+        """Not retried after an unknown outcome, because a retry could delete a session that was created again."""
+        return Operation("DELETE", self._path, ignore_reply, is_idempotent=False)
+
+    @declare_operation
+    def purge(self) -> Operation[None]:
+        """Starts to erase the deleted session from the backup."""
+        return Operation("POST", f"{self._path}/purge", ignore_reply)
+
+    @declare_operation
+    def import_database(
+        self, source: str | os.PathLike[str] | bytes, engine_state: Literal["keep", "drop"] | None = None
+    ) -> Operation[int]:
+        """Creates the session from a SQLite file or its contents, and returns its LSN.
+
+        An export that holds idempotency keys or unfinished workflows needs `engine_state`: "keep" restores them, and
+        "drop" imports only the application's tables. Not retried after an unknown outcome.
+        """
+        path = f"{self._path}/database?{urlencode({'engine_state': engine_state} if engine_state else {})}"
+        upload = source if isinstance(source, bytes) else Path(source)
+        return Operation("PUT", path, decode_lsn, upload=upload, is_long_running=True, is_idempotent=False)
+
+    @declare_operation
+    def export_database(self, target: str | os.PathLike[str]) -> Operation[int]:
+        """Writes one committed state as a SQLite file, and returns its LSN. Only a complete export replaces `target`."""
+        path = f"{self._path}/database"
+        return Operation("GET", path, lambda response: int(response.headers["quirelog-lsn"]), download=Path(target))
+
+    @declare_operation
+    def clone_to(self, target_id: str, *, at: datetime | str | None = None, lsn: int | None = None) -> Operation[int]:
+        """Creates `target_id` as a copy of the current state, or of a past one, and returns its LSN.
+
+        Not retried after an unknown outcome.
+        """
+        body = encode_json({"target": target_id, **encode_past_point(at, lsn)})
+        return Operation("POST", f"{self._path}/clone", decode_lsn, body, is_long_running=True, is_idempotent=False)
+
+    @declare_operation
+    def create_snapshot(
+        self, *, at: datetime | str | None = None, lsn: int | None = None, ttl_s: float = 60
+    ) -> Operation[dict[str, Any]]:
+        """Pins the current state, or the one at a past time or LSN, and returns its `snapshot_id` and `lsn`."""
+        body = encode_json({"ttl_ms": round(ttl_s * 1000), **encode_past_point(at, lsn)})
+        return Operation("POST", f"{self._path}/snapshots", Response.parse_json, body)
+
+    @declare_operation
+    def query_snapshot(self, snapshot_id: str, *statements: Statement) -> Operation[Reply]:
+        path = f"{self._path}/snapshots/{encode_id(snapshot_id)}/query"
+        return Operation("POST", path, decode_reply, encode_statements(statements))
+
+    @declare_operation
+    def list_snapshots(self) -> Operation[list[dict[str, Any]]]:
+        """Returns the live snapshots with their pinned bytes, oldest first, also after the session was deleted."""
+        return Operation("GET", f"{self._path}/snapshots", lambda response: response.parse_json()["snapshots"])
+
+    @declare_operation
+    def release_snapshot(self, snapshot_id: str) -> Operation[None]:
+        return Operation("DELETE", f"{self._path}/snapshots/{encode_id(snapshot_id)}", ignore_reply)
+
+    @declare_operation
+    def start_workflow(self, workflow_id: str, name: str, workflow_input: Any = None) -> Operation[Workflow]:
+        """Starts workflow `name` at most once per `workflow_id`."""
+        body = encode_payload({"name": name, "input": workflow_input})
+        return Operation("PUT", self._build_workflow_path(workflow_id), self._decode_workflow, body)
+
+    @declare_operation
+    def get_workflow(self, workflow_id: str, wait_s: float = 0) -> Operation[Workflow]:
+        """Returns the workflow once it has finished, or as it is after `wait_s`."""
+        path = f"{self._build_workflow_path(workflow_id)}?wait_ms={round(wait_s * 1000)}"
+        return Operation("GET", path, self._decode_workflow, wait_s=wait_s)
+
+    @declare_listing
+    def list_workflows(self, *, status: str = "", name: str = "") -> Listing[Workflow]:
+        """Yields the session's workflows, oldest first, without their outputs."""
+        return Listing(f"{self._path}/workflows", "workflows", decode_workflow, {"status": status, "name": name})
+
+    @declare_listing
+    def list_workflow_journal(self, workflow_id: str) -> Listing[dict[str, Any]]:
+        """Yields the workflow's recorded steps, with their outputs."""
+        path = f"{self._build_workflow_path(workflow_id)}/journal"
+        return Listing(path, "entries", dict, parse_page=self._transport.parse_payload)
+
+    @declare_operation
+    def signal_workflow(
+        self, workflow_id: str, name: str, payload: Any = None, key: str | None = None
+    ) -> Operation[None]:
+        path = f"{self._build_workflow_path(workflow_id)}/signals/{encode_id(name)}"
+        body = None if payload is None else encode_payload(payload)
+        return Operation("POST", path, ignore_reply, body, generate_key() if key is None else key)
+
+    @declare_operation
+    def cancel_workflow(self, workflow_id: str) -> Operation[Workflow]:
+        return self._build_workflow_action(workflow_id, "cancel")
+
+    @declare_operation
+    def resume_workflow(self, workflow_id: str) -> Operation[Workflow]:
+        return self._build_workflow_action(workflow_id, "resume")
+
+    @declare_operation
+    def retry_workflow(self, workflow_id: str) -> Operation[Workflow]:
+        """Continues a failed workflow from the step that failed."""
+        return self._build_workflow_action(workflow_id, "retry")
+
+    def _build_workflow_path(self, workflow_id: str) -> str:
+        return f"{self._path}/workflows/{encode_id(workflow_id)}"
+
+    def _build_workflow_action(self, workflow_id: str, action: str) -> Operation[Workflow]:
+        # The key binds all attempts to one incarnation of the session.
+        path = f"{self._build_workflow_path(workflow_id)}/{action}"
+        return Operation("POST", path, self._decode_workflow, key=generate_key())
+
+    def _decode_workflow(self, response: Response) -> Workflow:
+        return decode_workflow(self._transport.parse_payload(response))

@@ -1,0 +1,220 @@
+"""What the blocking and the async client must both do. Each test runs once with each."""
+
+import asyncio
+import inspect
+import os
+import signal
+import socket
+import sqlite3
+import threading
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import closing, contextmanager
+from decimal import Decimal
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from quirelog import Client, QuirelogError
+from quirelog.aio import AsyncClient
+
+Servers = list[dict[str, Any]]
+# Runs a method of either client, and collects the items of a listing.
+Resolve = Callable[[Any], Any]
+
+
+async def resolve_async(result: Any) -> Any:
+    return [item async for item in result] if isinstance(result, AsyncIterator) else await result
+
+
+@pytest.fixture
+def resolve() -> Iterator[Resolve]:
+    def resolve_result(result: Any) -> Any:
+        if inspect.iscoroutine(result) or isinstance(result, AsyncIterator):
+            return runner.run(resolve_async(result))
+        return list(result) if isinstance(result, Iterator) else result
+
+    with asyncio.Runner() as runner:
+        yield resolve_result
+
+
+@pytest.fixture(params=[Client, AsyncClient])
+def connect(request: pytest.FixtureRequest, resolve: Resolve) -> Callable[..., Any]:
+    def create_client(urls: Any, **options: Any) -> Any:
+        client = request.param(urls, **options)
+        request.addfinalizer(lambda: resolve(client.close()))
+        return client
+
+    return create_client
+
+
+@pytest.fixture
+def client(connect: Callable[..., Any], servers: Servers) -> Any:
+    return connect([server["url"] for server in servers], uses_decimals=True)
+
+
+@pytest.fixture
+def session(client: Any, request: pytest.FixtureRequest) -> Any:
+    return client.get_session(f"{request.node.name}/../é?")
+
+
+@contextmanager
+def serve_fixed_reply(reply: bytes) -> Iterator[tuple[str, list[bytes]]]:
+    """Yields a URL that closes each connection after `reply`, and the requests for sessions that it has got."""
+    requests: list[bytes] = []
+
+    def serve_connections() -> None:
+        while True:
+            connection, _ = listener.accept()
+            with connection:
+                if not (request := connection.recv(1 << 16)):
+                    continue
+                if request == b"stop":
+                    return
+                requests.extend([request] if b" /v1/sessions/" in request else [])
+                connection.sendall(reply)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        thread = threading.Thread(target=serve_connections, daemon=True)
+        thread.start()
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}", requests
+        with socket.create_connection(listener.getsockname()) as connection:
+            connection.sendall(b"stop")
+        thread.join()
+
+
+def get_error(resolve: Resolve, call: Callable[[], Any]) -> tuple[str, str]:
+    with pytest.raises(QuirelogError) as failure:
+        resolve(call())
+    return failure.value.code, failure.value.outcome
+
+
+def test_values_and_keys_round_trip(session: Any, resolve: Resolve) -> None:
+    row = (None, 2**63 - 1, 0.1, "zäh", b"\x00\xff")
+    step = partial(session.transact, "CREATE TABLE t (a)", ("SELECT ?, ?, ?, ?, ?", row), key="blåbær")
+    assert resolve(step()).results[1].rows == [row]
+    assert resolve(step()).lsn == 1
+    assert [entry["key"] for entry in resolve(session.list_journal())] == ["blåbær"]
+    assert resolve(session.get_status())["id"] == session.id
+    assert get_error(resolve, lambda: session.transact("CREATE TABLE t (a)")) == ("sql_error", "not_committed")
+    with pytest.raises(ValueError, match="header"):
+        resolve(session.transact("SELECT 1", key="a\r\nb: c"))
+
+
+def test_decimals_keep_every_digit(session: Any, resolve: Resolve) -> None:
+    amounts = [Decimal("123456789012345678901.234567891"), Decimal("19.90")]
+    rows = resolve(session.transact(("SELECT ?, ?", amounts))).results[0].rows
+    assert rows == [("123456789012345678901.234567891", "19.90")]
+    resolve(session.start_workflow("w", "sql_script", {"steps": [{"signal": "go", "statements": []}]}))
+    resolve(session.signal_workflow("w", "go", amounts))
+    assert resolve(session.get_workflow("w", wait_s=60)).status == "completed"
+    assert repr(amounts) in repr(resolve(session.list_workflow_journal("w")))
+    for call in (
+        lambda: session.query(("SELECT ?", [Decimal("NaN")])),
+        lambda: session.signal_workflow("w", "go", float("inf")),
+    ):
+        with pytest.raises(ValueError, match="not finite|Out of range"):
+            resolve(call())
+
+
+def test_listing_continues_over_its_pages(client: Any, resolve: Resolve, servers: Servers) -> None:
+    prefix = f"{type(client).__name__} & listed/"
+    session_ids = [f"{prefix}{index:04}" for index in range(1_001)]
+
+    async def create_sessions() -> None:
+        async def create_session(session_id: str) -> None:
+            async with semaphore:
+                await writer.get_session(session_id).transact("SELECT 1")
+
+        semaphore = asyncio.Semaphore(32)
+        async with AsyncClient(servers[0]["url"]) as writer:
+            await asyncio.gather(*map(create_session, session_ids))
+
+    resolve(create_sessions())
+    assert [status["id"] for status in resolve(client.list_sessions(prefix=prefix))] == session_ids
+
+
+def test_failed_workflow_is_listed_found_and_retried(client: Any, session: Any, resolve: Resolve) -> None:
+    resolve(session.start_workflow("w", "sql_script", {"steps": [{"statements": [{"sql": "SELECT * FROM late"}]}]}))
+    failed = resolve(session.get_workflow("w", wait_s=60))
+    assert resolve(session.list_workflows(status="failed")) == [failed]
+    assert resolve(client.search_workflows(status="failed", prefix=session.id)) == [(session.id, failed)]
+    resolve(session.transact("CREATE TABLE late (a)"))
+    resolve(session.retry_workflow("w"))
+    assert resolve(session.get_workflow("w", wait_s=60)).status == "completed"
+
+
+def test_snapshot_outlives_its_session(session: Any, resolve: Resolve) -> None:
+    resolve(session.transact("CREATE TABLE t AS SELECT 7"))
+    snapshot_id = resolve(session.create_snapshot())["snapshot_id"]
+    resolve(session.delete())
+    assert get_error(resolve, session.get_status)[0] == "not_found"
+    assert resolve(session.query_snapshot(snapshot_id, "SELECT * FROM t")).results[0].rows == [(7,)]
+    resolve(session.release_snapshot(snapshot_id))
+    assert resolve(session.list_snapshots()) == []
+
+
+def test_export_is_imported_again_after_a_delete(session: Any, resolve: Resolve, tmp_path: Path) -> None:
+    path, query = tmp_path / "ledger.db", "SELECT length(a), substr(a, -16) FROM t"
+    create = partial(session.transact, "CREATE TABLE t AS SELECT randomblob(5000000) AS a", key="create")
+    assert resolve(create()).lsn == resolve(session.export_database(path))
+    expected_rows = resolve(session.query(query)).results[0].rows
+    with closing(sqlite3.connect(path)) as database:
+        assert database.execute(query).fetchall() == expected_rows
+    assert get_error(resolve, lambda: session.import_database(path, "keep")) == ("already_exists", "not_committed")
+    for source in (path, path.read_bytes()):
+        resolve(session.delete())
+        resolve(session.import_database(source, "keep"))
+        assert resolve(session.query(query)).results[0].rows == expected_rows
+        assert resolve(create()).lsn == 1
+    for call in (session.import_database, session.export_database):
+        with pytest.raises(FileNotFoundError):
+            resolve(call(tmp_path / "missing" / "ledger.db"))
+
+
+def test_truncated_export_is_retried_and_leaves_the_target_alone(
+    connect: Callable[..., Any], resolve: Resolve, tmp_path: Path
+) -> None:
+    path = tmp_path / "ledger.db"
+    path.write_bytes(b"previous")
+    with serve_fixed_reply(b"HTTP/1.1 200 OK\r\nQuirelog-Lsn: 1\r\nContent-Length: 9\r\n\r\nSQL") as (url, requests):
+        session = connect(url, retry_timeout_s=2).get_session("a")
+        assert get_error(resolve, lambda: session.export_database(path))[0] == "transport"
+    assert len(requests) > 1
+    assert [file.read_bytes() for file in tmp_path.iterdir()] == [b"previous"]
+
+
+def test_write_without_a_key_is_not_repeated_after_a_lost_reply(connect: Callable[..., Any], resolve: Resolve) -> None:
+    with serve_fixed_reply(b"") as (url, requests):
+        session = connect(url, retry_timeout_s=2).get_session("a")
+        for call in (session.delete, lambda: session.clone_to("b"), lambda: session.import_database(b"")):
+            assert get_error(resolve, call) == ("transport", "unknown")
+    assert len(requests) == 3
+
+
+@pytest.mark.parametrize("failure", [signal.SIGSTOP, signal.SIGKILL])
+def test_async_steps_commit_once_when_the_owner_fails(servers: Servers, failure: signal.Signals) -> None:
+    async def run_steps() -> None:
+        # Only a copy of a stalled attempt can end before the timeout.
+        async with AsyncClient([server["url"] for server in servers], timeout_s=600) as client, asyncio.timeout(120):
+            session = client.get_session(failure.name)
+            await session.transact("CREATE TABLE t (a)")
+            owner_name = (await session.get_status())["owner"]
+            [owner_pid] = [server["pid"] for server in servers if server["name"] == owner_name]
+
+            async def insert_rows(first_index: int) -> None:
+                for index in range(first_index, 200, 8):
+                    if index == 100:
+                        os.kill(owner_pid, failure)
+                    await session.transact(("INSERT INTO t VALUES (?)", [index]))
+
+            try:
+                await asyncio.gather(*map(insert_rows, range(8)))
+            finally:
+                if failure == signal.SIGSTOP:
+                    os.kill(owner_pid, signal.SIGCONT)
+            reply = await session.query("SELECT a FROM t ORDER BY a")
+            assert reply.results[0].rows == [(index,) for index in range(200)]
+
+    asyncio.run(run_steps())
