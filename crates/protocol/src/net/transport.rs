@@ -23,6 +23,12 @@ pub trait Transport: Send + Sync + 'static {
 
     /// Opens an ordered, reliable stream to an `address` that `resolve` returned.
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
+
+    /// The machine's counters in the format of Linux's `/proc/net/snmp`, which is empty while they cannot be read.
+    /// `None` for a simulated network.
+    fn read_tcp_statistics(&self) -> Option<String> {
+        None
+    }
 }
 
 /// TCP, with mutual TLS if that is configured.
@@ -38,6 +44,10 @@ impl TcpTransport {
 }
 
 impl Transport for TcpTransport {
+    fn read_tcp_statistics(&self) -> Option<String> {
+        Some(std::fs::read_to_string("/proc/net/snmp").unwrap_or_default())
+    }
+
     fn resolve<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
         Box::pin(
             async move { Ok(tokio::net::lookup_host(address).await?.map(|address| address.to_string()).collect()) },

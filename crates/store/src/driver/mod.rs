@@ -5,6 +5,7 @@
 
 mod disk_queue;
 mod links;
+mod packet_loss;
 mod partition;
 
 use std::collections::BTreeMap;
@@ -97,6 +98,7 @@ impl Driver {
                     Err(panic) => panic.into(),
                 },
                 never = links::maintain_links(&driver, seeds) => match never {},
+                never = packet_loss::report_packet_loss(&driver) => match never {},
                 never = driver.disk_queues.reclaim_log_space(&driver.config) => match never {},
                 never = driver.disk_queues.scrub_applied_state(&driver.config) => match never {},
             }

@@ -40,6 +40,8 @@ pub struct Context {
     pub map: Option<Arc<ClusterMap>>,
     /// The node at each seed address that has answered.
     pub seed_nodes: Vec<NodeId>,
+    /// From the last [`Input::PacketLoss`](super::Input::PacketLoss).
+    pub loss_permille: u64,
     pub outputs: Outputs,
     pub applied_command_count: u64,
     pub persisted_sequence: u64,
@@ -62,6 +64,7 @@ impl Context {
             stop_tick: None,
             map: None,
             seed_nodes: Vec::new(),
+            loss_permille: 0,
             outputs: Outputs::default(),
             applied_command_count: 0,
             persisted_sequence: 0,

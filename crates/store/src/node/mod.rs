@@ -63,6 +63,10 @@ pub enum Input {
     },
     PeerClosed(NodeId),
     Tick,
+    /// The share of this machine's packets that were lost lately.
+    PacketLoss {
+        permille: u64,
+    },
     /// The process is about to stop; see [`NodeStatus::is_prepared_to_stop`].
     PrepareStop,
     /// The log writes up to this sequence number are durable.
@@ -145,6 +149,7 @@ impl Node {
             Input::PeerClosed(peer) => {
                 self.update_replicas(|replica, context| replica.handle_peer_closed(context, peer))
             }
+            Input::PacketLoss { permille } => context.loss_permille = permille,
             Input::Tick => self.handle_tick(),
             Input::PrepareStop => {
                 context.stop_tick.get_or_insert(context.tick);

@@ -1,7 +1,8 @@
-//! Finds a replica whose network is slow, so that it does not lead.
+//! Finds a replica whose network is slow or loses packets, so that it does not lead.
 //!
 //! A leader's own round trips cannot tell that from a group whose members are all far apart. A replica is *remote* only if
-//! it is far from every other voter, while two of those are near each other.
+//! it is far from every other voter, while two of those are near each other, or if it loses far more packets than every
+//! other voter.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +16,10 @@ use crate::node::context::Context;
 /// A member is far after this many round trips in a row that measure a tick or more. Each end rounds down, so a round trip
 /// under one tick never does, and one over two ticks always does.
 const SLOW_ROUND_TRIP_COUNT: u32 = 8;
+/// Lower rates occur in healthy networks.
+const MIN_LOSS_PERMILLE: u64 = 3;
+/// The peers of a lossy node resend their share of its packets too.
+const MIN_LOSS_RATIO: u64 = 3;
 /// How long a replica stays remote after it was last found to be.
 const REMOTE_TICKS: u64 = to_ticks(10_000);
 
@@ -26,6 +31,7 @@ pub struct DistanceProbe {
     echoed_tick: Option<u64>,
     /// Whether the sender is near a voter other than the recipient.
     has_near_voter: bool,
+    loss_permille: u64,
     is_remote: bool,
 }
 
@@ -53,6 +59,7 @@ impl Replica {
                 .iter()
                 .filter(|&&voter| voter != recipient)
                 .any(is_near),
+            loss_permille: context.loss_permille,
             is_remote: self.is_remote(context, self.get_node()),
         }
     }
@@ -63,8 +70,14 @@ impl Replica {
         *slow_count = if echoed_tick < context.tick { slow_count.saturating_add(1) } else { 0 };
         let is_far =
             |voter| self.presence.distances.slow_counts.get(voter).is_some_and(|&count| count >= SLOW_ROUND_TRIP_COUNT);
+        let loses_fewer_packets = |voter: &NodeId| {
+            let presence = self.find_recent_presence(context, *voter);
+            presence.is_some_and(|presence| {
+                context.loss_permille >= MIN_LOSS_PERMILLE.max(MIN_LOSS_RATIO * presence.distance.loss_permille)
+            })
+        };
         let mut other_voters = self.get_newest_membership().voters.iter().filter(|&&voter| voter != self.get_node());
-        if probe.has_near_voter && other_voters.all(is_far) {
+        if probe.has_near_voter && (other_voters.clone().all(is_far) || other_voters.all(loses_fewer_packets)) {
             self.presence.distances.remote_until_tick = context.tick + REMOTE_TICKS;
         }
     }

@@ -1,6 +1,7 @@
 //! Failed writes, lost files, and slow disks and networks.
 
 use quirelog_protocol::envelope::ResponseBody;
+use quirelog_store::node::Input;
 use quirelog_store::storage::DiskError;
 
 use super::cluster::{Cluster, PendingResponse, SHARD};
@@ -126,5 +127,24 @@ fn leadership_stays_if_no_two_other_voters_are_near_each_other() {
         cluster.send_delays = slow_roles.iter().map(|&role| (roles[role], 2)).collect();
         cluster.run_ticks(1_500);
         assert_eq!(cluster.get_replica(roles[0], SHARD).unwrap().term, term, "slow roles are {slow_roles:?}");
+    }
+}
+
+#[test]
+fn leadership_leaves_only_a_node_that_loses_far_more_packets_than_the_others() {
+    for (rates, should_move) in
+        [([50, 0, 0], true), ([50, 6, 6], true), ([2, 0, 0], false), ([50, 40, 0], false), ([0, 50, 0], false)]
+    {
+        let mut cluster = Cluster::create(3);
+        let roles = cluster.get_roles();
+        let term = cluster.get_replica(roles[0], SHARD).unwrap().term;
+        for (node, permille) in roles.into_iter().zip(rates).rev() {
+            cluster.send_input(node, Input::PacketLoss { permille });
+            cluster.run_ticks(10);
+        }
+        cluster.run_ticks(1_500);
+        assert_eq!(cluster.get_replica(roles[0], SHARD).unwrap().term, term + u64::from(should_move), "{rates:?}");
+        cluster.send_input(roles[0], Input::PacketLoss { permille: 0 });
+        cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(roles[0]));
     }
 }
