@@ -139,7 +139,6 @@ pub(super) enum Purpose {
 }
 
 pub(super) struct Link {
-    class: TrafficClass,
     /// `None` until the handshake is complete.
     sender: Option<FrameSender>,
     pending: BTreeMap<u64, Purpose>,
@@ -160,14 +159,7 @@ impl Link {
             }
             let _ = events.send(Event::Closed(key));
         });
-        Self {
-            class: key.class,
-            sender: None,
-            pending: BTreeMap::new(),
-            silence: Duration::ZERO,
-            is_silent,
-            _task: task,
-        }
+        Self { sender: None, pending: BTreeMap::new(), silence: Duration::ZERO, is_silent, _task: task }
     }
 
     /// Returns whether this replaces a connection, whose pending requests then get no response.
@@ -220,20 +212,15 @@ impl Link {
     }
 
     /// Pings a node that has been silent with requests pending, and closes the link if the silence lasts.
-    ///
-    /// TCP resends a lost last packet after 200 ms, but at once if the answer to a ping follows it. So the ping is early,
-    /// except where a watch of the map is always pending.
     pub fn check_liveness(&mut self, ping_id: u64, config: &StoreClientConfig) {
         let Some(sender) = self.sender.as_ref().filter(|_| !self.pending.is_empty()) else { return };
         self.silence += config.tick_interval;
         if self.silence >= config.probe_delay {
             self.is_silent.send_replace(true);
         }
-        let ping_delay =
-            if self.class == TrafficClass::Control { config.probe_delay / 2 } else { config.tick_interval };
         if self.silence >= config.silence_timeout {
             sender.close();
-        } else if self.silence > ping_delay && !self.is_awaiting(Purpose::Ping) {
+        } else if self.silence > config.probe_delay / 2 && !self.is_awaiting(Purpose::Ping) {
             self.send_request(ping_id, RequestBody::Ping, Purpose::Ping);
         }
     }

@@ -1,8 +1,7 @@
 //! Decides which serving processes are *excluded*: they send heartbeats, but get no slots.
 //!
 //! A process is excluded when its workers have stalled, or when its round trips to the store are far slower than those of
-//! its peers. The comparison is with the peers in the same round, so a slow store or network excludes nobody. A store that
-//! loses packets delays other processes in each round, so no round counts while most have lost a packet lately. Slowness
+//! its peers. The comparison is with the peers in the same round, so a slow store or network excludes nobody. Slowness
 //! from load is left to the load balancer, because the load would follow the slots. journal/unhealthy-servers.md has the
 //! options and the measurements.
 
@@ -17,8 +16,6 @@ const SLOW_MARGIN_MS: u64 = 30;
 /// A process is slow after `SLOW_ROUND_COUNT` slow rounds among the last `WINDOW_ROUND_COUNT`.
 const SLOW_ROUND_COUNT: u32 = 4;
 const WINDOW_ROUND_COUNT: u32 = 6;
-/// A round trip this long has probably lost a packet, which is noticed when the next heartbeat follows it.
-const PACKET_LOSS_MS: u32 = 100;
 /// The consecutive healthy rounds that end an exclusion. The number doubles with each further exclusion.
 const RECOVERY_ROUND_COUNT: u64 = 20;
 const MAX_RECOVERY_DOUBLING_COUNT: u32 = 4;
@@ -42,8 +39,6 @@ struct ServerRecord {
     last_report_round: u64,
     /// A bit for each round of the window. The lowest is the last.
     slow_rounds: u32,
-    /// Likewise, the rounds with a round trip of `PACKET_LOSS_MS`.
-    lossy_rounds: u32,
     healthy_round_count: u64,
     exclusion_count: u32,
     is_excluded: bool,
@@ -115,11 +110,6 @@ impl HealthMonitor {
     }
 
     fn finish_round(&mut self, candidates: &[ServerId]) {
-        for record in self.servers.values_mut() {
-            record.lossy_rounds = append_round(record.lossy_rounds, record.health.round_trip_ms >= PACKET_LOSS_MS);
-        }
-        let lossy_count = candidates.iter().filter(|server| self.servers[server].lossy_rounds != 0).count();
-        let is_store_lossy = 2 * lossy_count > candidates.len();
         let mut round_trips_ms: Vec<_> =
             candidates.iter().map(|server| u64::from(self.servers[server].health.round_trip_ms)).collect();
         round_trips_ms.sort_unstable();
@@ -129,14 +119,13 @@ impl HealthMonitor {
         self.round += 1;
         self.servers.retain(|_, record| {
             let round_trip_ms = u64::from(std::mem::take(&mut record.health.round_trip_ms));
-            let is_slow = !is_store_lossy
-                && round_trip_ms > median_ms * SLOW_PERCENT / 100 + SLOW_MARGIN_MS
+            let is_slow = round_trip_ms > median_ms * SLOW_PERCENT / 100 + SLOW_MARGIN_MS
                 && u64::from(record.health.load) < SATURATED_LOAD;
             let is_responsive =
                 record.last_report_round == round && u64::from(record.health.stall_ms) < stall_timeout_ms;
             // One slow round alone is noise, which must not keep a process excluded.
             let is_healthy = is_responsive && !(is_slow && record.slow_rounds != 0);
-            record.slow_rounds = append_round(record.slow_rounds, is_slow);
+            record.slow_rounds = (record.slow_rounds << 1 | u32::from(is_slow)) % (1 << WINDOW_ROUND_COUNT);
             record.healthy_round_count = if is_healthy { record.healthy_round_count + 1 } else { 0 };
             if record.healthy_round_count >= MEMORY_ROUND_COUNT {
                 record.exclusion_count = 0;
@@ -144,8 +133,4 @@ impl HealthMonitor {
             round < record.last_report_round + MEMORY_ROUND_COUNT
         });
     }
-}
-
-fn append_round(rounds: u32, bit: bool) -> u32 {
-    (rounds << 1 | u32::from(bit)) % (1 << WINDOW_ROUND_COUNT)
 }

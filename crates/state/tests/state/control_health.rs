@@ -58,18 +58,6 @@ fn nothing_moves_when_most_servers_are_slow_or_all_are_stalled() {
 }
 
 #[test]
-fn store_that_loses_packets_excludes_no_server() {
-    let (mut cluster, lossy) = (Cluster::start(6), ServerHealth { round_trip_ms: 105, ..HEALTHY });
-    for second in 0..30 {
-        // The first server is unlucky in every second, and the others are in turn.
-        let health: Vec<_> =
-            (0..6).map(|server| if server == 0 || server == 1 + second % 5 { lossy } else { HEALTHY }).collect();
-        assert!(cluster.run_with_health(1_000, &health).is_empty(), "second {second}");
-    }
-    assert_eq!(cluster.run_with_health(10_000, &[lossy]), [0]);
-}
-
-#[test]
 fn only_a_server_that_is_slower_than_its_peers_is_asked_for_more_heartbeats() {
     for (health, is_suspected) in [([SLOW, HEALTHY, HEALTHY], true), ([SLOW; 3], false)] {
         let mut cluster = Cluster::start(3);
