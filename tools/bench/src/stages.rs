@@ -1,4 +1,5 @@
-//! Reads the cluster's histograms of the stages of a step, and reports their quantiles over an interval.
+//! Reads the metrics of all nodes, and reports for an interval how long each stage of a step took and what the store
+//! nodes wrote for it.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -14,15 +15,14 @@ const QUANTILES: [f64; 4] = [0.5, 0.9, 0.99, 0.999];
 #[derive(Clone, Default)]
 pub struct StageProbe(Vec<Client>);
 
-/// Cumulative counts by stage and by upper bound in microseconds.
-type Buckets = BTreeMap<String, BTreeMap<u64, u64>>;
+/// Values by the name and labels of their series.
+type Values = BTreeMap<String, f64>;
 
 /// One element for each node, which is `None` if the node did not answer.
-pub struct StageSample(Vec<Option<Buckets>>);
+pub struct StageSample(Vec<Option<Values>>);
 
-/// The sum over the nodes that answered at both ends of an interval.
-#[derive(Default)]
-pub struct StageReport(Buckets);
+/// The increases, summed over the nodes that answered at both ends of an interval.
+pub struct StageReport(Values);
 
 impl StageProbe {
     pub fn new<'a>(urls: impl Iterator<Item = &'a String>, options: &ClientOptions) -> anyhow::Result<Self> {
@@ -31,9 +31,13 @@ impl StageProbe {
     }
 
     pub async fn take_sample(&self) -> StageSample {
+        let parse_line = |line: &str| {
+            let (series, value) = line.rsplit_once(' ')?;
+            Some((series.to_owned(), value.parse().ok()?))
+        };
         let read_node = async |client: &Client| {
             let response = client.send(Request::new(Method::GET, "/metrics")).await.ok()?;
-            Some(parse_buckets(&response.text().await.ok()?))
+            Some(response.text().await.ok()?.lines().filter_map(parse_line).collect())
         };
         StageSample(join_all(self.0.iter().map(read_node)).await)
     }
@@ -45,61 +49,75 @@ impl StageProbe {
     }
 }
 
-fn parse_buckets(text: &str) -> Buckets {
-    let prefix = format!("{STAGE_METRIC_NAME}_bucket{{stage=\"");
-    let parse_line = |line: &str| {
-        let (stage, rest) = line.strip_prefix(&prefix)?.split_once("\",le=\"")?;
-        let (bound_s, count) = rest.split_once("\"} ")?;
-        Some((stage.to_owned(), (bound_s.parse::<f64>().ok()? * 1e6).round() as u64, count.parse().ok()?))
-    };
-    let mut buckets = Buckets::new();
-    for (stage, bound_us, count) in text.lines().filter_map(parse_line) {
-        buckets.entry(stage).or_default().insert(bound_us, count);
-    }
-    buckets
-}
-
 impl StageSample {
     pub fn subtract(self, earlier: &Self) -> StageReport {
-        let mut total = Buckets::new();
-        for (later, earlier) in self.0.into_iter().zip(&earlier.0).filter_map(|(a, b)| a.zip(b.as_ref())) {
-            for (stage, counts) in later {
-                let get_earlier_count = |bound_us| earlier.get(&stage).and_then(|counts| counts.get(&bound_us));
-                let total_counts = total.entry(stage.clone()).or_default();
-                for (bound_us, count) in counts {
-                    *total_counts.entry(bound_us).or_default() +=
-                        count.saturating_sub(get_earlier_count(bound_us).copied().unwrap_or(0));
-                }
+        let mut increases = Values::new();
+        for (values, earlier_values) in self.0.into_iter().zip(&earlier.0) {
+            let (Some(values), Some(earlier_values)) = (values, earlier_values) else { continue };
+            for (series, value) in values {
+                let increase = value - earlier_values.get(&series).unwrap_or(&0.0);
+                *increases.entry(series).or_default() += increase;
             }
         }
-        StageReport(total)
+        StageReport(increases)
+    }
+}
+
+impl StageReport {
+    /// The upper bound in seconds and the cumulative count of each bucket, in ascending order.
+    fn list_buckets(&self, stage: &str) -> Vec<(f64, f64)> {
+        let prefix = format!("{STAGE_METRIC_NAME}_bucket{{stage=\"{stage}\",le=\"");
+        let parse_bound = |series: &str| series.strip_prefix(&prefix)?.strip_suffix("\"}")?.parse::<f64>().ok();
+        let mut buckets: Vec<_> =
+            self.0.iter().filter_map(|(series, &count)| Some((parse_bound(series)?, count))).collect();
+        buckets.sort_by(|left, right| left.0.total_cmp(&right.0));
+        buckets
+    }
+
+    fn format_writes(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let get_increase = |series: &str| self.0.get(series).copied().unwrap_or(0.0);
+        let per_commit = |series: &str| get_increase(series) / get_increase("quirelog_commits_total");
+        let [log_files, buffers, entries, zeros, value_files, compacted] =
+            ["log_file_written", "buffer_written", "log_written", "log_extension", "applied_written", "compacted"]
+                .map(|name| per_commit(&format!("quirelog_store_{name}_bytes_total")));
+        let (record, total) = (per_commit("quirelog_commit_bytes_total"), log_files + value_files);
+        if !log_files.is_normal() {
+            return Ok(());
+        }
+        write!(
+            formatter,
+            "\n  store nodes write {total:.0} bytes in {:.2} log writes for a record of {record:.0}, which is {:.1} \
+             times it: commit buffers {buffers:.0}, Raft entries {entries:.0}, log headers and padding {:.0}, zeros \
+             in new log files {zeros:.0}, flushes {:.0}, compaction {compacted:.0}",
+            per_commit("quirelog_store_log_write_seconds_count"),
+            total / record,
+            log_files - buffers - entries - zeros,
+            value_files - compacted,
+        )
     }
 }
 
 /// Interpolates within the bucket, as Prometheus does.
-fn estimate_quantile_ms(counts: &BTreeMap<u64, u64>, rank: f64) -> f64 {
-    let (mut lower_us, mut lower_count) = (0.0, 0.0);
-    for (&bound_us, &count) in counts.iter().filter(|(bound_us, _)| **bound_us < u64::MAX) {
-        let (bound_us, count) = (bound_us as f64, count as f64);
-        if count >= rank {
-            return (lower_us + (bound_us - lower_us) * (rank - lower_count) / (count - lower_count)) / 1e3;
-        }
-        (lower_us, lower_count) = (bound_us, count);
-    }
-    f64::INFINITY
+fn estimate_quantile_s(buckets: &[(f64, f64)], rank: f64) -> f64 {
+    let index = buckets.partition_point(|(_, count)| *count < rank);
+    let (lower_s, lower_count) = buckets[..index].last().copied().unwrap_or_default();
+    buckets.get(index).map_or(f64::INFINITY, |(bound_s, count)| {
+        lower_s + (bound_s - lower_s) * (rank - lower_count) / (count - lower_count)
+    })
 }
 
 /// Each line starts with a newline, so a report without samples adds nothing to a line of other figures.
 impl fmt::Display for StageReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (stage, counts) in STAGE_NAMES.iter().filter_map(|stage| Some((stage, self.0.get(*stage)?))) {
-            let Some(&sample_count) = counts.values().last().filter(|count| **count > 0) else { continue };
+        for stage in STAGE_NAMES {
+            let buckets = self.list_buckets(stage);
+            let Some(&(_, sample_count)) = buckets.last().filter(|(_, count)| *count > 0.0) else { continue };
             write!(formatter, "\n  stage {stage:<17} {sample_count:>7} samples, ms:")?;
             for quantile in QUANTILES {
-                let value_ms = estimate_quantile_ms(counts, quantile * sample_count as f64);
+                let value_ms = 1e3 * estimate_quantile_s(&buckets, quantile * sample_count);
                 write!(formatter, " p{:<4} {value_ms:>6.2}", quantile * 100.0)?;
             }
         }
-        Ok(())
+        self.format_writes(formatter)
     }
 }

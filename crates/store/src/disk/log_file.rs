@@ -11,6 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
@@ -113,6 +114,8 @@ impl FileSystem for DirectFileSystem {
             offset: 0,
             size_bytes,
             capacity_bytes: size_bytes,
+            written_bytes: counter!("quirelog_store_log_file_written_bytes_total"),
+            extension_bytes: counter!("quirelog_store_log_extension_bytes_total"),
         })
     }
 }
@@ -172,6 +175,8 @@ pub(super) struct LogFileWriter {
     capacity_bytes: usize,
     /// For a file of the rewrite queue: its number, and where to publish `offset`.
     rewrite_end: Option<(u64, Arc<Mutex<RewritePosition>>)>,
+    written_bytes: Counter,
+    extension_bytes: Counter,
 }
 
 impl LogFileWriter {
@@ -193,6 +198,8 @@ impl Write for LogFileWriter {
         let blocks = self.buffer.get_prefix(to_file_bytes(end - start));
         blocks.as_chunks_mut().0.iter_mut().for_each(create_encoder([&self.partial_block[..], data]));
         self.direct_file.write_all_at(blocks, to_file_bytes(start) as u64)?;
+        self.written_bytes.increment(blocks.len() as u64);
+        self.extension_bytes.increment(to_file_bytes(end - data_end.next_multiple_of(self.block_payload_bytes)) as u64);
         let partial_bytes = data_end % self.block_payload_bytes;
         if partial_bytes <= data.len() {
             self.partial_block.clear();

@@ -168,6 +168,8 @@ impl ValueMap {
         dead_values.retain(|(file_id, _)| version.files.contains_key(file_id));
         values.sort_by_key(|(key, _)| *key);
         self.add_file(version, &values, dead_values)?;
+        let copied_bytes = values.iter().map(|(_, value)| value.len() as u64).sum();
+        metrics::counter!("quirelog_store_compacted_bytes_total").increment(copied_bytes);
         let mut retired_files = self.retired_files.lock();
         let mut retired_bytes: u64 = retired_files.iter().map(|usage| usage.size_bytes).sum();
         for &usage in inputs {

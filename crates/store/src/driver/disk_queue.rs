@@ -47,7 +47,8 @@ pub struct DiskQueues {
     /// For metrics only: the latest log write of each partition.
     write_intervals: Mutex<BTreeMap<usize, Range<Instant>>>,
     write_duration: Histogram,
-    written_bytes: Counter,
+    log_bytes: Counter,
+    buffer_bytes: Counter,
 }
 
 #[derive(Default)]
@@ -72,7 +73,8 @@ impl DiskQueues {
             events,
             write_intervals: Mutex::default(),
             write_duration: histogram!("quirelog_store_log_write_seconds"),
-            written_bytes: counter!("quirelog_store_log_written_bytes_total"),
+            log_bytes: counter!("quirelog_store_log_written_bytes_total"),
+            buffer_bytes: counter!("quirelog_store_buffer_written_bytes_total"),
         }
     }
 
@@ -117,8 +119,10 @@ impl DiskQueues {
             self.send_event(partition, Ok(Input::Persisted(sequence)));
         }
         self.write_duration.record(end - start);
-        let entries = batch.writes.iter().flat_map(|write| &write.entries);
-        self.written_bytes.increment(entries.map(|entry| entry.data.len() as u64).sum());
+        for write in &batch.writes {
+            let counter = if write.group.is_buffer_log() { &self.buffer_bytes } else { &self.log_bytes };
+            counter.increment(write.entries.iter().map(|entry| entry.data.len() as u64).sum());
+        }
         Ok(())
     }
 
