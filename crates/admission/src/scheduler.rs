@@ -44,7 +44,9 @@ impl Class {
             Self::Request => 64,
             Self::Workflow => 32,
             // A prompt refusal brings the next request or a retry, which would leave no time for steps.
-            Self::Refusal | Self::Connection => 16,
+            Self::Refusal => 8,
+            // A new connection costs about as much as a step, and would only be refused.
+            Self::Connection => 4,
         }
     }
 }

@@ -97,6 +97,6 @@ async fn under_overload_refusals_and_connections_give_way_to_requests() {
     assert!(start_waits(Class::Connection).len() > 900);
     tokio::task::yield_now().await;
     let refusal_count = remove_finished(&mut refusals);
-    assert!(refusal_count > 0 && remove_finished(&mut requests) >= 4 * refusal_count);
+    assert!(refusal_count > 0 && remove_finished(&mut requests) >= 8 * refusal_count);
     join_all(refusals).await;
 }
