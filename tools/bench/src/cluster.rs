@@ -49,6 +49,9 @@ pub struct ClusterOptions {
     /// Number of shards
     #[arg(long, default_value_t = 4)]
     pub shards: u16,
+    /// Turn the backup on, with this retention
+    #[arg(long, value_name = "DURATION", value_parser = quirelog_process::parse_duration, conflicts_with = "urls")]
+    pub backup_retention: Option<std::time::Duration>,
     /// Worker threads of each serving process
     #[arg(long, value_name = "COUNT", default_value_t = 5)]
     pub server_threads: u16,
@@ -100,6 +103,7 @@ impl BenchCluster {
             servers: options.servers,
             stores: Some(options.stores),
             shard_count: Some(options.shards),
+            backup_retention: options.backup_retention,
             server_arguments: options.server_arguments.clone(),
             store_arguments: options.store_arguments.clone(),
             wrapper: options.build_affinity_wrapper(),

@@ -2,6 +2,7 @@
 //! describes them.
 
 mod aging;
+mod backup;
 mod bulk_slowdown;
 pub(crate) mod cluster;
 mod generator;
@@ -46,6 +47,8 @@ pub enum FleetCommand {
     StorageCost(storage_cost::StorageCostOptions),
     /// Wipe each store node in turn under the fleet workload, and time its rebuild
     StoreRebuild(store_rebuild::StoreRebuildOptions),
+    /// Report the cost and age of the backup under the fleet workload, and time a restore
+    Backup(backup::BackupOptions),
     /// Make many timers due in the same second under the fleet workload
     Timers(timers::TimersOptions),
     /// Generate a part of the load of a fleet scenario that was started with --generators
@@ -65,6 +68,7 @@ pub async fn run_fleet_command(command: FleetCommand) -> anyhow::Result<()> {
         FleetCommand::F3(options) => bulk_slowdown::run_scenario(options).await,
         FleetCommand::StorageCost(options) => storage_cost::run_scenario(options).await,
         FleetCommand::StoreRebuild(options) => store_rebuild::run_scenario(options).await,
+        FleetCommand::Backup(options) => backup::run_scenario(options).await,
         FleetCommand::Timers(options) => timers::run_scenario(options).await,
     }
 }
