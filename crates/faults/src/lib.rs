@@ -118,8 +118,6 @@ pub enum Defect {
     FlushForgetsRemovedEpochs,
     /// A dead bulk pack is deleted although an archived state names it.
     CleanupIgnoresArchive,
-    /// A shard takes the acknowledgement of an archiver that was paused during a gap or a takeover.
-    AcceptStaleArchiver,
     /// A message crosses shards without ordering their cuts.
     NoCutOrder,
 }

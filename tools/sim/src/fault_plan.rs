@@ -74,7 +74,7 @@ pub fn generate_faults(scenario: &Scenario) -> VecDeque<PlannedFault> {
     let mut faults = generate_tolerated_faults(scenario);
     match scenario.suite {
         Suite::Pages => {}
-        Suite::Engine | Suite::Deletes => faults.extend(generate_server_faults(scenario)),
+        Suite::Engine | Suite::Deletes | Suite::Backup => faults.extend(generate_server_faults(scenario)),
         Suite::LostDisks => {
             faults.retain(|planned| !planned.fault.changes_disk_or_witness());
             faults.extend(generate_disk_losses(scenario));

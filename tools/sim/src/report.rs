@@ -52,6 +52,8 @@ pub enum Check {
     Workflows,
     /// No fault becomes a step's result, or a reply that blames the request or the stored data.
     ErrorClasses,
+    /// A retained state is readable and is the one that was acknowledged. A restore loses and repeats no message.
+    Backup,
     /// Nothing panics, and no store node stops by itself.
     NoCrash,
 }

@@ -29,6 +29,8 @@ pub struct Scenario {
     /// Of the other suites.
     pub effects: EffectHistory,
     pub settings: ClusterSettings,
+    /// Zero except in the `Backup` suite.
+    pub backup_retention: Duration,
     pub store_count: u64,
     /// In the `LostDisks` suite, the store node that lags but keeps its disk, unless it is the only one.
     pub surviving_node: u64,
@@ -51,7 +53,8 @@ pub fn create_store_info(node: u64) -> StoreInfo {
 
 impl Scenario {
     pub fn generate(world: Arc<World>, suite: Suite) -> Self {
-        let shard_count = world.draw_item(&[1, 1, 2]);
+        let shard_count = world.draw_item(if suite == Suite::Backup { &[1, 2, 3] } else { &[1, 1, 2] });
+        let retention_ms = if suite == Suite::Backup { world.draw_item(&[800, 2_500, 3_600_000]) } else { 0 };
         // The engine's own tables take about 20 pages.
         let small_budget_bytes = if suite == Suite::Pages { 64 << 10 } else { 256 << 10 };
         let store_count = world.draw_item(if suite == Suite::LostDisks { &[1, 3, 3, 3, 4] } else { &[3, 3, 3, 4] });
@@ -68,6 +71,7 @@ impl Scenario {
                     * world.draw_item(&[small_budget_bytes, small_budget_bytes, 1 << 30]),
                 promotion_threshold_bytes: world.draw_item(&[4 << 10, 8 << 10, 32 << 10]),
             },
+            backup_retention: Duration::from_millis(retention_ms),
             store_count,
             surviving_node: 1 + world.draw_number(0..store_count),
             has_unready_store: AtomicBool::new(false),

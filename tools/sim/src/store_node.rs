@@ -6,7 +6,7 @@ use quirelog_protocol::control::NodeId;
 use quirelog_protocol::net::{ConnectionId, serve_connection};
 use quirelog_store::driver::{Driver, DriverParts};
 use quirelog_store::memory::{DiskImage, MemoryDisk};
-use quirelog_store::node::{NodeStatus, force_recovery, format_disks};
+use quirelog_store::node::{NodeStatus, force_recovery, format_disks_with_backup};
 use quirelog_store::storage::LogStorage;
 
 use crate::Check;
@@ -26,7 +26,7 @@ impl StoreNode {
     pub fn format(scenario: &Scenario, node: u64) -> Self {
         let disk = Arc::<MemoryDisk>::default();
         let stores = (1..=scenario.store_count).map(|node| (NodeId(node), create_store_info(node))).collect();
-        format_disks(&disk.to_disks(), NodeId(node), scenario.settings, stores)
+        format_disks_with_backup(&disk.to_disks(), NodeId(node), scenario.settings, stores, scenario.backup_retention)
             .expect("an empty disk can be formatted");
         let backup = disk.image.lock().clone();
         Self { node, disk, backup, seeds: scenario.list_store_addresses(), running: None }

@@ -18,6 +18,8 @@ pub enum Suite {
     LostDisks,
     /// The engine, while all disks are restored from backups. The cluster may refuse requests from then on.
     RestoredCluster,
+    /// As `engine`, with the backup on. Clients read past states, and an auditor restores copies of the bucket.
+    Backup,
 }
 
 impl Suite {

@@ -80,6 +80,8 @@ struct State {
     /// By session.
     observations: BTreeMap<String, Vec<Observation>>,
     deletes: Vec<Delete>,
+    /// By session: the LSN of each acknowledged transaction, with the list that it returned.
+    acknowledged_states: BTreeMap<String, Vec<(u64, Vec<EffectId>)>>,
 }
 
 impl EffectHistory {
@@ -164,6 +166,14 @@ impl EffectHistory {
     pub fn record_observation(&self, session: &str, start_ms: u64, list: Vec<EffectId>) {
         let observation = Observation { start_ms, end_ms: self.world.get_time_ms(), list };
         self.update_state(|state| state.add_observation(session, observation));
+    }
+
+    pub fn record_acknowledged_state(&self, session: &str, lsn: u64, list: Vec<EffectId>) {
+        self.state.lock().acknowledged_states.entry(session.into()).or_default().push((lsn, list));
+    }
+
+    pub fn draw_acknowledged_state(&self, session: &str) -> Option<(u64, Vec<EffectId>)> {
+        self.state.lock().acknowledged_states.get(session).map(|states| self.world.draw_item(states))
     }
 
     /// An external call starts only once the step of `effect`, which returned `list`, is durable.

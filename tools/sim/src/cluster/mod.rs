@@ -47,6 +47,9 @@ impl Cluster {
         let mut faults = generate_faults(&self.scenario);
         let mut workload = (self.scenario.suite != Suite::Pages)
             .then(|| self.start_task(Host::Client, engine::run_workload(self.scenario.clone())));
+        if self.scenario.suite == Suite::Backup {
+            self.start_task(Host::Auditor, engine::run_drills(self.scenario.clone()));
+        }
         while self.world.get_time_ms() < FAULT_PHASE_MS && !self.world.has_violation() {
             while let Some(planned) = faults.pop_front_if(|planned| planned.start_ms <= self.world.get_time_ms()) {
                 self.inject_fault(planned);
@@ -69,6 +72,9 @@ impl Cluster {
             // New processes have empty caches.
             self.scenario.list_servers().into_iter().for_each(|host| self.crash_process(host, 0));
             self.run_to_end(Host::Client, "the last reads", engine::read_sessions(self.scenario.clone()));
+        }
+        if self.scenario.suite == Suite::Backup {
+            self.run_to_end(Host::Auditor, "the deletion of the backup", engine::delete_backup(self.scenario.clone()));
         }
 
         for host in self.scenario.list_servers() {

@@ -131,6 +131,7 @@ impl Client {
         if list.last() != Some(&effect) {
             world.record_violation(Check::Atomicity, format!("the insert of {effect} into {session} got {list:?}"));
         }
+        effects.record_acknowledged_state(session, reply["lsn"].as_u64().expect("a step has an LSN"), list.clone());
         effects.record_observation(session, start_ms, list);
         true
     }
@@ -178,7 +179,7 @@ impl Client {
     }
 }
 
-fn parse_last_result(reply: &Value) -> Vec<EffectId> {
+pub fn parse_last_result(reply: &Value) -> Vec<EffectId> {
     let value = reply["results"].as_array().and_then(|results| results.last()?["rows"][0][0].as_str());
     parse_effects(value.expect("the last statement returns one text value"))
 }

@@ -60,6 +60,9 @@ fn generate_config(scenario: &Scenario, host: Host) -> EngineConfig {
         sweep_interval: Duration::from_secs(2),
         ..EngineConfig::default()
     };
+    if scenario.suite == crate::Suite::Backup {
+        config.backup_interval = Duration::from_millis(world.draw_item(&[30, 100, 400]));
+    }
     // No thread may block here, so all pages of a transaction must fit in the cache together.
     config.pages.read.memory_cache_bytes = 4 << 20;
     config.pool.page_size = world.draw_item(&[512, 1_024]);

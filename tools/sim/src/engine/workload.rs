@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use http::Method;
 use quirelog_format::SessionId;
 use serde_json::{Value, json};
@@ -23,7 +23,9 @@ pub async fn run_workload(scenario: Arc<Scenario>) {
     // In some runs the last of three sessions gets only messages.
     let written_session_count = client.scenario.world.draw_item(&[2, client.scenario.sessions.len()]);
     let written_sessions = &client.scenario.sessions[..written_session_count];
-    join(join_all((0..CLIENT_COUNT).map(|_| client.run_operations(written_sessions))), client.delete_sessions()).await;
+    let operations = join_all((0..CLIENT_COUNT).map(|_| client.run_operations(written_sessions)));
+    let past_reads = join_all((0..CLIENT_COUNT / 2).map(|_| client.read_past_states()));
+    join3(operations, client.delete_sessions(), past_reads).await;
 }
 
 impl Client {
@@ -57,6 +59,13 @@ impl Client {
                 }
             }
             world.sleep_randomly(0..150).await;
+        }
+    }
+
+    async fn read_past_states(&self) {
+        while self.scenario.suite == Suite::Backup && self.is_fault_phase() {
+            self.scenario.world.sleep_randomly(0..300).await;
+            self.read_past_state(&self.draw_session()).await;
         }
     }
 

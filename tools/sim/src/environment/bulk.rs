@@ -80,7 +80,19 @@ impl Bucket {
         self.state.lock().written_objects.get(&Path::from(key)).map(|bytes| bytes.len() as u64)
     }
 
-    /// The keys of packs.
+    /// What a reader would find if the cluster stopped now.
+    pub fn copy_objects(&self) -> InMemory {
+        self.objects.fork()
+    }
+
+    /// Whether two archivers have ever written a segment from the same position.
+    pub fn has_overlapping_segments(&self) -> bool {
+        let state = self.state.lock();
+        let segments = state.written_objects.keys().map(Path::as_ref).filter(|key| key.contains("/segments/"));
+        !segments.filter_map(|key| Some(key.rsplit_once('-')?.0)).is_sorted_by(|left, right| left < right)
+    }
+
+    /// The keys of packs and of the backup.
     pub fn list_keys(&self) -> BTreeSet<String> {
         let packs = self.objects.list(None).try_filter(|object| std::future::ready(is_pack(&object.location)));
         let keys = packs.map_ok(|object| object.location.to_string());

@@ -109,3 +109,13 @@ fn serving_a_restored_cluster_is_caught() {
 fn replica_that_diverges_with_equal_usage_is_caught() {
     assert_defect_caught(Suite::Pages, Defect::FlushForgetsRemovedEpochs, Check::ReplicaAgreement);
 }
+
+#[test]
+fn cleanup_that_ignores_the_archive_breaks_a_restore() {
+    assert_defect_caught(Suite::Backup, Defect::CleanupIgnoresArchive, Check::Backup);
+}
+
+#[test]
+fn message_that_ignores_the_cuts_is_lost_or_repeated_by_a_restore() {
+    assert_defect_caught(Suite::Backup, Defect::NoCutOrder, Check::Backup);
+}

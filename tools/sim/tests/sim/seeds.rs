@@ -119,6 +119,21 @@ fn restored_cluster_yields_the_acknowledged_data_or_a_refusal() {
 }
 
 #[test]
+fn backup_seeds_pass_and_reach_gaps_expiry_and_replaced_archivers() {
+    let events = [
+        "backup.expiries",
+        "backup.gaps",
+        "backup.past_states_read",
+        "backup.restores",
+        "backup.retained_packs",
+        "backup.segments_of_replaced_archivers",
+        "backup.states_not_retained",
+        "fault.long_pauses",
+    ];
+    assert_seeds_pass(Suite::Backup, 10, &events);
+}
+
+#[test]
 fn seed_repeats_exactly_on_another_thread() {
     assert_seeds_repeat(Suite::Pages, 100..108);
 }
@@ -126,7 +141,7 @@ fn seed_repeats_exactly_on_another_thread() {
 #[test]
 fn engine_seed_repeats_exactly_on_another_thread() {
     assert_seeds_repeat(Suite::Engine, 100..106);
-    for suite in [Suite::Deletes, Suite::LostDisks, Suite::RestoredCluster] {
+    for suite in [Suite::Deletes, Suite::LostDisks, Suite::RestoredCluster, Suite::Backup] {
         assert_seeds_repeat(suite, 100..102);
     }
 }

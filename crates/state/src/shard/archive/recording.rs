@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{CommitRecord, Lsn, SessionId, SessionUid, get_generation};
 use quirelog_protocol::shard::{ArchiveEvent, Catalog, Cut, CutMark, Rejection, RestoreStage, ShardSequence};
 
@@ -200,7 +199,7 @@ impl ShardMachine {
     /// An acknowledgement of other positions than the first is a copy, or comes from an archiver that was replaced.
     pub(super) fn acknowledge_events(&mut self, positions: Range<u64>, marks: &[CutMark]) -> Result<(), Rejection> {
         let state = &mut self.archive.state;
-        let is_current = positions.start == state.start_position || has_defect(Defect::AcceptStaleArchiver);
+        let is_current = positions.start == state.start_position;
         let Some(recording) = state.recording.as_mut().filter(|_| is_current) else { return Ok(()) };
         ensure_valid!(
             !positions.is_empty() && positions.end <= state.end_position,
