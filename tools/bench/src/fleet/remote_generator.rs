@@ -100,7 +100,13 @@ pub async fn run_generator(options: GeneratorOptions) -> anyhow::Result<()> {
     generator.open_ledgers().await?;
     send_message(&mut connection, &()).await?;
     while connection.peek(&mut [0]).await? > 0 {
-        let report = generator.apply_load(receive_message(&mut connection).await?).await?;
+        let phase = receive_message(&mut connection).await?;
+        // The next scenario would count the steps of an abandoned phase as wrong answers.
+        let mut next_byte = [0];
+        let report = tokio::select! {
+            report = generator.apply_load(phase) => report?,
+            _ = connection.peek(&mut next_byte) => anyhow::bail!("the scenario ended during a phase of the load"),
+        };
         let histories = generator.ledger_indexes.iter().map(|&index| (index, fleet.ledgers[index].take_history()));
         send_message::<PhaseResult>(&mut connection, &(report, histories.collect())).await?;
     }
