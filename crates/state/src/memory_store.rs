@@ -61,7 +61,8 @@ impl MemoryStore {
             StoreInfo { name: "memory".into(), address: String::new(), zone: String::new(), is_draining: false };
         let machine = ControlMachine::create(settings, BTreeMap::from([(NodeId(1), store)]));
         // A test that stalls or advances its clock must not lose its servers: `disconnect_server` ends them.
-        let config = SupervisorConfig { server_timeout_ms: u64::MAX, store_timeout_ms: u64::MAX };
+        let config =
+            SupervisorConfig { server_timeout_ms: u64::MAX, store_timeout_ms: u64::MAX, shards_per_server: None };
         Self {
             started_at: Instant::now(),
             shards: (0..settings.shard_count).map(create_shard).map(Mutex::new).collect(),

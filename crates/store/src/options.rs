@@ -1,6 +1,7 @@
 //! Command-line options of a store node.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -55,6 +56,9 @@ pub struct StoreOptions {
     /// How commits reach a quorum in the shards that this node leads. Use the same value on every node.
     #[arg(long, env = "QUIRELOG_COMMIT_PATH", value_enum, default_value_t = CommitPath::Direct)]
     pub commit_path: CommitPath,
+    /// Concentrate each serving process's slots in this many shards, for larger commit batches. Use the same value on every node [default: all shards]
+    #[arg(long, env = "QUIRELOG_SHARDS_PER_SERVER", value_name = "COUNT")]
+    pub shards_per_server: Option<NonZeroU16>,
     #[command(flatten)]
     pub tls: TlsOptions,
 }

@@ -117,7 +117,7 @@ impl LoadBalancer {
         ])
     }
 
-    fn get_load(&self, slot: SlotId) -> u64 {
+    pub fn get_load(&self, slot: SlotId) -> u64 {
         self.slot_loads[usize::from(slot.0)]
     }
 }

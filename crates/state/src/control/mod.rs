@@ -4,6 +4,7 @@
 //! moved, or at which versions were skipped. Only the identity is needed for safety: a wrong decision only makes a session
 //! change its owner.
 
+mod alignment;
 mod health;
 mod load;
 mod placement;

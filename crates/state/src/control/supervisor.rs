@@ -5,11 +5,13 @@
 //! it may be the one that is cut off, and there would be no server to give the slots to.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 
 use quirelog_format::{SLOT_COUNT, SlotId};
 use quirelog_protocol::control::{ControlCommand, ControlReply, NodeId, ServerHealth, ServerId, ServerInfo};
 
 use super::ControlMachine;
+use super::alignment::plan_alignment_moves;
 use super::health::HealthMonitor;
 use super::load::LoadBalancer;
 use super::returning::FormerOwners;
@@ -32,11 +34,15 @@ pub struct SupervisorConfig {
     pub server_timeout_ms: u64,
     /// Silence after which a store node's replicas are placed elsewhere.
     pub store_timeout_ms: u64,
+    /// Concentrates each serving process's slots in this many shards, which halves the median latency of a large
+    /// cluster near its capacity. It is off by default because the sessions of a failed process then all open on those
+    /// shards. Turn it on if throughput matters more than failover. See journal/scaling-out.md.
+    pub shards_per_server: Option<NonZeroU16>,
 }
 
 impl Default for SupervisorConfig {
     fn default() -> Self {
-        Self { server_timeout_ms: 800, store_timeout_ms: 300_000 }
+        Self { server_timeout_ms: 800, store_timeout_ms: 300_000, shards_per_server: None }
     }
 }
 
@@ -221,6 +227,10 @@ impl ControlSupervisor {
         }
         if moves.is_empty() {
             moves = self.load_balancer.plan_moves(machine);
+        }
+        if let Some(shards_per_server) = self.config.shards_per_server.filter(|_| moves.is_empty()) {
+            let is_movable = |slot| self.load_balancer.get_load(slot) == 0 && !machine.pinned_slots.contains_key(&slot);
+            moves = plan_alignment_moves(&machine.map, shards_per_server.get(), is_movable);
         }
         self.load_balancer.finish_round();
         if !moves.is_empty() {

@@ -380,3 +380,31 @@ fn server_that_returns_to_a_larger_cluster_gets_only_its_share() {
     cluster.run_for(10_000);
     assert_eq!(cluster.get_map(), map);
 }
+
+#[test]
+fn shards_per_server_concentrates_idle_slots_and_still_spreads_those_of_a_dead_server() {
+    let mut cluster = Cluster::start(12);
+    let busy_slots = cluster.get_slots(0).into_iter().step_by(100).collect::<BTreeSet<_>>();
+    cluster.load = busy_slots.iter().map(|&slot| (slot, 1)).collect();
+    let config = SupervisorConfig { shards_per_server: std::num::NonZeroU16::new(2), ..SupervisorConfig::default() };
+    cluster.supervisor = ControlSupervisor::new(config);
+    cluster.run_for(10_000);
+    assert!(busy_slots.is_subset(&cluster.get_slots(0).into_iter().collect()));
+    for server in 0..12 {
+        let slots = cluster.get_slots(server);
+        assert!((1_365..=1_366).contains(&slots.len()));
+        let count_in_group = |group| slots.iter().filter(|slot| slot.shard(SHARD_COUNT).0 / 2 == group).count();
+        let home_count = (0..SHARD_COUNT / 2).map(count_in_group).max().unwrap();
+        assert!(home_count * 100 >= slots.len() * 97, "server {server} has {home_count} slots in its home shards");
+    }
+
+    let lost_slots = cluster.get_slots(7);
+    cluster.kill_server(7);
+    let map = cluster.get_map();
+    assert_eq!(BTreeSet::from_iter(lost_slots.iter().map(|slot| map.slots[usize::from(slot.0)].server)).len(), 11);
+    cluster.restart_server(7);
+    cluster.run_for(30_000);
+    let map = cluster.get_map();
+    cluster.run_for(30_000);
+    assert_eq!(cluster.get_map(), map);
+}

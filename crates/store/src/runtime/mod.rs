@@ -106,6 +106,7 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     config.retention_bytes = options.log_retention_bytes as usize;
     config.restriction_delay_ticks = options.restrict_quorum_after.as_millis() as u64 / TICK_MS;
     config.has_direct_commits = options.commit_path == crate::options::CommitPath::Direct;
+    config.supervisor.shards_per_server = options.shards_per_server;
     config.flush_bytes = options.flush_bytes as usize;
 
     let (data_directory, threads) = (options.data_dir.clone(), Arc::new(DiskThreads::start()?));
