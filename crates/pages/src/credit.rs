@@ -12,6 +12,7 @@ use quirelog_format::ShardId;
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
 use quirelog_protocol::shard::{CREDIT_VALIDITY_MS, Command, CreditClass, CreditGrant, Reply, ShardUsage};
+use quirelog_random::Backoff;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -28,8 +29,10 @@ const MAX_TARGET_BYTES: u64 = 16 << 20;
 /// that is left then lasts through an election, in which commits go on but no credit is granted. Finding a silent leader's
 /// successor takes over a second.
 const TARGET_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
-/// Delay after a request that the shard could not satisfy.
-const DENIAL_DELAY: Duration = Duration::from_millis(20);
+/// Delays after requests that a full shard could not satisfy. Each request is a logged command, and every process asks.
+const DENIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(640));
+/// The shortest time over which a shard's use counts as falling.
+const TREND_INTERVAL: Duration = Duration::from_secs(1);
 /// Throttling grows from nothing to its full strength between these fractions of the budget.
 const THROTTLE_START: f64 = 0.66;
 const THROTTLE_END: f64 = 0.78;
@@ -69,13 +72,26 @@ struct Balance {
     is_requesting: bool,
     /// Why the last request did not yield enough.
     denial: Option<Error>,
+    denial_backoff: Backoff,
     /// The last reply.
     grant: CreditGrant,
+    /// The time and the shard's hot bytes at the start of the present `TREND_INTERVAL`.
+    trend_start: (Instant, u64),
+    /// Whether the shard's use fell over the previous one.
+    is_draining: bool,
 }
 
 impl Balance {
     fn has_room_for_step(&self) -> bool {
         self.granted_at.elapsed() < VALIDITY && self.available_bytes + self.grant.free_bytes >= ADMISSION_BYTES
+    }
+
+    fn update_trend(&mut self) {
+        let (started_at, earlier_bytes) = self.trend_start;
+        if started_at.elapsed() >= TREND_INTERVAL {
+            self.is_draining = self.grant.usage.hot_bytes < earlier_bytes;
+            self.trend_start = (Instant::now(), self.grant.usage.hot_bytes);
+        }
     }
 
     /// Gives up what was granted for a record that was abandoned, or under a larger budget. Each request renews the
@@ -113,6 +129,9 @@ impl Credit {
                 low_water_bytes: 1,
                 is_requesting: false,
                 denial: None,
+                denial_backoff: DENIAL_BACKOFF,
+                trend_start: (Instant::now(), 0),
+                is_draining: false,
                 grant: CreditGrant {
                     usage: ShardUsage {
                         promotion_threshold_bytes: settings.promotion_threshold_bytes,
@@ -148,15 +167,15 @@ impl Account {
         self.balance.lock().grant.usage
     }
 
-    /// Delays a step of a large session in proportion to its unpromoted bytes and to the shard's use, then waits for
-    /// room.
+    /// Delays a step of a large session in proportion to its unpromoted bytes and to the shard's use, unless that is
+    /// falling anyway. Then waits for room.
     pub async fn admit_step(self: &Arc<Self>, unpromoted_bytes: u64, timeout: Duration) -> Result<()> {
-        let (has_room, usage) = {
+        let (has_room, usage, is_draining) = {
             let mut balance = self.balance.lock();
-            (self.check_room(&mut balance), balance.grant.usage)
+            (self.check_room(&mut balance), balance.grant.usage, balance.is_draining)
         };
         let fraction = usage.hot_bytes as f64 / usage.share_bytes.max(1) as f64;
-        if self.class == CreditClass::Large && fraction > THROTTLE_START {
+        if self.class == CreditClass::Large && fraction > THROTTLE_START && !is_draining {
             let strength = ((fraction - THROTTLE_START) / (THROTTLE_END - THROTTLE_START)).min(1.0);
             let backlog = unpromoted_bytes as f64 / usage.promotion_threshold_bytes.max(1) as f64;
             metrics::counter!("quirelog_throttled_steps_total").increment(1);
@@ -255,7 +274,7 @@ impl Account {
             returned_bytes,
         };
         let reply = self.store.submit(self.shard, command).await;
-        let is_denied = {
+        let retry_delay = {
             let mut balance = self.balance.lock();
             balance.denial = match reply {
                 Ok(Reply::Credit(grant)) => {
@@ -263,18 +282,22 @@ impl Account {
                     balance.low_water_bytes = (grant.granted_bytes / 2).max(1);
                     (balance.granted_at, balance.replied_at) = (sent_at, Instant::now());
                     balance.grant = grant;
+                    balance.update_trend();
                     let is_full = balance.available_bytes + grant.free_bytes < ADMISSION_BYTES;
                     (is_full || grant.granted_bytes < minimum_bytes).then_some(Error::HotTierFull)
                 }
                 Ok(_) => Some(Error::Internal("shard did not reply with Reply::Credit".into())),
                 Err(error) => Some(error.into()),
             };
-            balance.denial.is_some()
+            if balance.denial != Some(Error::HotTierFull) {
+                balance.denial_backoff = DENIAL_BACKOFF;
+            }
+            balance.denial.is_some().then(|| balance.denial_backoff.draw_delay())
         };
-        if is_denied {
+        if let Some(retry_delay) = retry_delay {
             // A step that needs less than the minimum may be able to run.
             self.replied.notify_waiters();
-            tokio::time::sleep(DENIAL_DELAY).await;
+            tokio::time::sleep(retry_delay).await;
         }
         self.balance.lock().is_requesting = false;
         self.replied.notify_waiters();

@@ -1,3 +1,5 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use quirelog_pages::{Error, Outcome, OwnedSession, PagesConfig};
@@ -59,6 +61,51 @@ async fn bulk_outage_throttles_then_refuses_large_sessions_while_small_ones_run(
     try_grow(&large, &mut large_model).await.unwrap();
     large_model.assert_session_matches(&large).await;
     small_model.assert_session_matches(&small).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn steps_that_a_full_shard_refuses_cause_few_requests_for_credit() {
+    let cluster = Cluster::with_budget(BUDGET_BYTES);
+    let server = cluster.start_server(create_config());
+    let (large, mut model) = (server.open_session("large").await, Model::new(1));
+    cluster.set_bulk_outage(true);
+    while try_grow(&large, &mut model).await.is_ok() {}
+
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = request_count.clone();
+    server.store.set_rule(move |command| {
+        counter.fetch_add(usize::from(matches!(command, Command::RequestCredit { .. })), Ordering::Relaxed);
+        Delivery::Normal
+    });
+    assert_eq!(large.admit_step().await, Err(Error::HotTierFull));
+    assert!((2..=8).contains(&request_count.load(Ordering::Relaxed)), "{request_count:?} requests in 2 s");
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_session_is_throttled_only_while_use_does_not_fall() {
+    let cluster = Cluster::with_budget(BUDGET_BYTES);
+    let server = cluster.start_server(create_manual_config());
+    let (large, mut model) = (server.open_session("large").await, Model::new(1));
+    let (small, mut small_model) = (server.open_session("small").await, Model::new(2));
+    small_model.resize(&small, 6).await;
+    small_model.update_random_pages(&small, 100).await;
+    while cluster.get_usage().await.hot_bytes < BUDGET_BYTES * 74 / 100 {
+        try_grow(&large, &mut model).await.unwrap();
+    }
+    let is_throttled = async || {
+        // Long enough for the first step to request credit, whose reply has the shard's use.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        large.admit_step().await.unwrap();
+        wait_until_idle().await;
+        let started_at = Instant::now();
+        large.admit_step().await.unwrap();
+        !started_at.elapsed().is_zero()
+    };
+    assert!(is_throttled().await);
+    small.checkpoint().await.unwrap();
+    assert!(cluster.get_usage().await.hot_bytes > BUDGET_BYTES * 68 / 100);
+    assert!(!is_throttled().await);
+    assert!(is_throttled().await);
 }
 
 /// Adds small sessions with a tail of 40 KiB each until the shard uses `usage_percent` of its budget.
