@@ -21,8 +21,9 @@ const RECENT_WEIGHT: f64 = 1.0 / 8.0;
 const LONG_TERM_WEIGHT: f64 = 1.0 / 32.0;
 /// Bulk storage is slow if the recent latency exceeds this factor of the baseline.
 const SLOW_FACTOR: f64 = 1.8;
-/// The usual latency of S3. Below it, a ratio of latencies says more about scheduling than about bulk storage.
-const MIN_BASELINE_S: f64 = 0.025;
+/// The usual latency of S3 for a fill request, which is larger than the reads that come first. Below it,
+/// a ratio of latencies says more about scheduling than about bulk storage.
+const MIN_BASELINE_S: f64 = 0.035;
 /// A latency that stays high although filling has all but stopped has another cause. The baseline then follows it.
 const BASELINE_GROWTH_PER_S: f64 = 1.03;
 /// Above this latency bulk storage is impaired or swamped, even if a new process has seen no other, and steps need all of it.
@@ -118,6 +119,15 @@ mod tests {
         simulate(&mut rate, 20, |_| latency_ms);
         assert_eq!(rate.share, 1.0);
         rate
+    }
+
+    /// The first reads are small, so the baseline is below the latency of the later requests for 1 MiB.
+    #[test]
+    fn rate_recovers_from_a_latency_that_varies_around_the_threshold() {
+        let mut rate = start_at_full_rate(25.0);
+        let mut run_seconds = || (simulate(&mut rate, 3, |_| 40.0) + simulate(&mut rate, 3, |_| 55.0)) / 2.0;
+        let mean_share = (0..40).map(|_| run_seconds()).sum::<f64>() / 40.0;
+        assert!(mean_share > 0.8, "{mean_share}");
     }
 
     #[test]
