@@ -83,6 +83,27 @@ async fn cold_ledger_in_use_becomes_warm_and_its_steps_stop_missing() {
 }
 
 #[tokio::test]
+async fn queued_steps_read_the_local_copy_outside_the_lock_and_commit_once() {
+    let cluster = start_small_memory_cluster().await;
+    let ledger = create_warm_ledger(&cluster, "acme").await;
+    ledger.session.transact(&[Statement::new("CREATE TABLE counter AS SELECT 0 AS step_count")]).await.unwrap();
+    let url = &cluster.find_node("server-0").unwrap().url;
+    let mut step_count = 0;
+    wait_until("a step has run before it got the lock", async || {
+        let run_step = async |index: u64| {
+            let sql = "UPDATE counter SET step_count = step_count + 1 \
+                WHERE (SELECT count(payload) FROM entry WHERE rowid IN (?1, ?1 + 400, ?1 + 800, ?1 + 1200)) = 4";
+            ledger.session.transact(&[Statement::new(sql).bind(1 + index * 37 % 400)]).await.unwrap()
+        };
+        step_count += futures::future::join_all((0..100).map(run_step)).await.len();
+        (read_metric(url, "quirelog_warm_up_runs_total").await.unwrap() > 0.0).then_some(())
+    })
+    .await;
+    let reply = ledger.session.query(&[Statement::new("SELECT step_count FROM counter")]).await.unwrap();
+    assert_eq!(reply.results[0].rows, [[step_count]]);
+}
+
+#[tokio::test]
 async fn warm_ledger_commits_in_a_bulk_outage_until_the_hot_tier_is_full() {
     const HOT_BUDGET_BYTES: u64 = 8 << 20;
     let cluster = start_cluster(1, |options| {

@@ -53,6 +53,7 @@ impl Session {
             && self.write_lock.try_lock().is_err()
             && let Ok(view) = self.get_view().await
         {
+            metrics::counter!("quirelog_warm_up_runs_total").increment(1);
             // A rollback is cheaper than a write set.
             let mut body = |step: &mut Step<'_>| {
                 step.execute_statements(statements, &mut Vec::new()).and(Err::<(), _>(Error::internal("discarded")))

@@ -21,8 +21,8 @@ const RECENT_WEIGHT: f64 = 1.0 / 8.0;
 const LONG_TERM_WEIGHT: f64 = 1.0 / 32.0;
 /// Bulk storage is slow if the recent latency exceeds this factor of the baseline.
 const SLOW_FACTOR: f64 = 1.8;
-/// The usual latency of S3 for a fill request, which is larger than the reads that come first. Below it,
-/// a ratio of latencies says more about scheduling than about bulk storage.
+/// The usual latency of S3 for a fill request, which is larger than the reads that come first. Below it, a ratio of
+/// latencies says more about scheduling and sizes than about bulk storage.
 const MIN_BASELINE_S: f64 = 0.035;
 /// A latency that stays high although filling has all but stopped has another cause. The baseline then follows it.
 const BASELINE_GROWTH_PER_S: f64 = 1.03;
