@@ -16,9 +16,6 @@ use super::slots::group_slots_by_server;
 const OVERLOAD_PERCENT: u64 = 120;
 const SETTLED_PERCENT: u64 = 110;
 const OVERLOAD_ROUND_COUNT: u32 = 10;
-/// A server that is at least this busy refuses steps or is about to, so its rounds count several times.
-const SATURATED_LOAD: u64 = FULL_LOAD as u64 * 4 / 5;
-const SATURATED_ROUND_WEIGHT: u32 = 4;
 const COOLDOWN_ROUND_COUNT: u64 = 120;
 const MAX_SWAPS_PER_SERVER: usize = 4;
 /// A slot's load is a moving sum that loses this fraction each round, so it is about this many rounds of load.
@@ -33,26 +30,15 @@ pub struct LoadBalancer {
     /// By `SlotId`: the first round in which the slot may move again.
     cooldown_rounds: Vec<u64>,
     overloaded_round_counts: BTreeMap<ServerId, u32>,
-    /// The sum of each server's last report in this round.
-    reported_loads: BTreeMap<ServerId, u64>,
 }
 
 impl LoadBalancer {
     pub fn new() -> Self {
         let zeros = vec![0; usize::from(SLOT_COUNT)];
-        Self {
-            round: 0,
-            slot_loads: zeros.clone(),
-            cooldown_rounds: zeros,
-            overloaded_round_counts: BTreeMap::new(),
-            reported_loads: BTreeMap::new(),
-        }
+        Self { round: 0, slot_loads: zeros.clone(), cooldown_rounds: zeros, overloaded_round_counts: BTreeMap::new() }
     }
 
-    pub fn record_load(&mut self, server: ServerId, load: &[(SlotId, u32)]) {
-        if !load.is_empty() {
-            self.reported_loads.insert(server, load.iter().map(|&(_, load)| u64::from(load)).sum());
-        }
+    pub fn record_load(&mut self, load: &[(SlotId, u32)]) {
         for &(slot, reported_load) in load {
             if let Some(slot_load) = self.slot_loads.get_mut(usize::from(slot.0)) {
                 *slot_load += u64::from(reported_load);
@@ -63,7 +49,6 @@ impl LoadBalancer {
     /// Ends a round. Loads decay whether or not it planned moves.
     pub fn finish_round(&mut self) {
         self.round += 1;
-        self.reported_loads.clear();
         self.slot_loads.iter_mut().for_each(|load| *load -= load.div_ceil(DECAY_DIVISOR));
     }
 
@@ -83,9 +68,7 @@ impl LoadBalancer {
         let count_overloaded_rounds = |(&server, &load): (&ServerId, &u64)| {
             let round_count = self.overloaded_round_counts.get(&server).copied().unwrap_or(0);
             let percent = if round_count >= OVERLOAD_ROUND_COUNT { SETTLED_PERCENT } else { OVERLOAD_PERCENT };
-            let is_saturated = self.reported_loads.get(&server).is_some_and(|&load| load >= SATURATED_LOAD);
-            let weight = if is_saturated { SATURATED_ROUND_WEIGHT } else { 1 };
-            is_above(server, load, percent).then_some((server, round_count.saturating_add(weight)))
+            is_above(server, load, percent).then_some((server, round_count.saturating_add(1)))
         };
         self.overloaded_round_counts = loads.iter().filter_map(count_overloaded_rounds).collect();
 

@@ -100,7 +100,7 @@ impl ControlSupervisor {
     ) -> ControlReply {
         self.last_heartbeat_ms = now_ms;
         self.servers.insert(server, ServerContact { heard_at_ms: now_ms, info: Some(info), is_disconnected: false });
-        self.load_balancer.record_load(server, load);
+        self.load_balancer.record_load(load);
         self.health_monitor.record_health(server, health);
         ControlReply::Heartbeat { is_suspected: self.health_monitor.is_suspected(server) }
     }
