@@ -53,6 +53,9 @@ pub struct StoreOptions {
     /// can crash and resume without the silent peer, which in turn can rejoin only while the remaining one runs.
     #[arg(long, env = "QUIRELOG_RESTRICT_QUORUM_AFTER", value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
     pub restrict_quorum_after: Duration,
+    /// The longest time between two rewrites of the files that still hold deleted data, which is gone after two of them.
+    #[arg(long, env = "QUIRELOG_ERASURE_INTERVAL", value_name = "DURATION", default_value = "12h", value_parser = parse_duration)]
+    pub erasure_interval: Duration,
     /// How commits reach a quorum in the shards that this node leads. Use the same value on every node.
     #[arg(long, env = "QUIRELOG_COMMIT_PATH", value_enum, default_value_t = CommitPath::Direct)]
     pub commit_path: CommitPath,

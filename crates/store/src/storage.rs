@@ -142,6 +142,11 @@ pub trait AppliedStorage: Send + Sync {
     /// Checks a bounded part of one map, and returns the damage in it. Successive calls cover all maps, repeatedly. A
     /// later `write` to the group removes damage that the storage can correct.
     fn scrub_next_range(&self) -> Option<(GroupId, DiskError)>;
+
+    /// Does a bounded part of removing deleted values from the disk. The default is for a storage that keeps none.
+    fn erase_dead_values(&self) -> DiskResult<()> {
+        Ok(())
+    }
 }
 
 /// Takes a key and its value.

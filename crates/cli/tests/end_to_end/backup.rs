@@ -1,6 +1,6 @@
 //! The backup's expiry, gaps, verification and purge, and restores to a chosen time.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Output;
 use std::time::Duration;
 
@@ -36,9 +36,17 @@ fn assert_success(output: Output) {
 
 /// The files in which the stand-in stores objects that contain `text`.
 fn find_object_files(cluster: &TestCluster, text: &str) -> Vec<PathBuf> {
-    let paths = std::fs::read_dir(cluster.directory().join("s3/objects")).unwrap().map(|entry| entry.unwrap().path());
+    find_files(&cluster.directory().join("s3/objects"), text)
+}
+
+fn find_files(directory: &Path, text: &str) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
     let has_text = |bytes: Vec<u8>| bytes.windows(text.len()).any(|window| window == text.as_bytes());
-    paths.filter(|path| std::fs::read(path).is_ok_and(has_text)).collect()
+    let search_path = |path: PathBuf| match path.is_dir() {
+        true => find_files(&path, text),
+        false => Vec::from_iter(std::fs::read(&path).is_ok_and(has_text).then_some(path)),
+    };
+    paths.flat_map(search_path).collect()
 }
 
 #[tokio::test]
@@ -206,10 +214,11 @@ async fn verification_finds_a_damaged_segment_and_a_damaged_bulk_pack() {
 }
 
 #[tokio::test]
-async fn purge_erases_a_deleted_session_from_the_bucket_and_keeps_the_others_history() {
+async fn purge_erases_a_deleted_session_from_the_bucket_and_the_disks_and_keeps_the_others_history() {
     let cluster = TestCluster::start(|options| {
         configure_cluster(options);
-        options.shard_count = Some(1);
+        (options.shard_count, options.stores) = (Some(1), Some(3));
+        options.store_arguments = ["--log-retention=0", "--erasure-interval=4s"].map(String::from).into();
     });
     let cluster = cluster.await.unwrap();
     let [customer, other] = ["customer", "other"].map(|id| cluster.client.session(id));
@@ -224,6 +233,7 @@ async fn purge_erases_a_deleted_session_from_the_bucket_and_keeps_the_others_his
     customer.delete().await.unwrap();
     execute_sql(&customer, "CREATE TABLE note AS SELECT 'successor' AS text").await;
     assert!(!find_object_files(&cluster, "secret of customer").is_empty());
+    assert!(!find_files(&cluster.directory().join("store-0"), "secret of customer").is_empty());
 
     customer.purge().await.unwrap();
     let is_purged =
@@ -240,5 +250,7 @@ async fn purge_erases_a_deleted_session_from_the_bucket_and_keeps_the_others_his
             expected_text
         );
     }
+    let is_erased = async || find_files(cluster.directory(), "secret of customer").is_empty().then_some(());
+    wait_until("no file of the cluster holds the customer's data", is_erased).await;
     assert_success(cluster.run_backup_command(&["verify", "--all-history"]).await.unwrap());
 }

@@ -8,11 +8,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::directory::{DataDirectory, create_directory, describe_io_error, quarantine_directory, replace_file};
+use super::erasure::ErasureTimer;
 use super::scrub::ScrubCursor;
 use super::value_file::WritePacer;
 use super::value_map::ValueMap;
@@ -30,11 +32,12 @@ pub(super) struct FileStorage {
     staged: Maps,
     next_generation: AtomicU64,
     scrub_cursor: Mutex<ScrubCursor>,
+    erasure_timer: ErasureTimer,
     _directory: Arc<DataDirectory>,
 }
 
 impl FileStorage {
-    pub fn open(path: PathBuf, directory: Arc<DataDirectory>) -> DiskResult<Self> {
+    pub fn open(path: PathBuf, erasure_interval: Duration, directory: Arc<DataDirectory>) -> DiskResult<Self> {
         let pacer = Arc::default();
         let generations = list_generations(&path).map_err(|error| describe_io_error(&path, error))?;
         let next_generation = generations.last_key_value().map_or(0, |(generation, _)| generation + 1).into();
@@ -64,6 +67,7 @@ impl FileStorage {
             staged: Maps::default(),
             next_generation,
             scrub_cursor: Mutex::default(),
+            erasure_timer: ErasureTimer::new(erasure_interval),
             _directory: directory,
         })
     }
@@ -119,6 +123,21 @@ impl AppliedStorage for FileStorage {
     fn install_staged(&self, group: GroupId) -> DiskResult<()> {
         let map = self.staged.lock().remove(&group).ok_or_else(|| describe_missing_stage(group))?;
         self.install_map(group, map)
+    }
+
+    fn erase_dead_values(&self) -> DiskResult<()> {
+        let maps = self.current.lock().clone();
+        if self.erasure_timer.take_turn() {
+            maps.values().for_each(|map| map.start_erasure());
+        }
+        for map in maps.values() {
+            match map.continue_erasure() {
+                // The scrub has the damaged value replaced, after which the compaction succeeds.
+                Ok(false) | Err(DiskError::Corrupt(_)) => {}
+                result => return result.map(drop),
+            }
+        }
+        Ok(())
     }
 
     fn scrub_next_range(&self) -> Option<(GroupId, DiskError)> {

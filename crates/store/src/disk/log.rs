@@ -4,16 +4,18 @@
 
 use std::ops::Range;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quirelog_protocol::codec::{decode_message, encode_message};
+use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize, RecoveryMode};
 
 use super::DiskConfig;
 use super::directory::{DataDirectory, describe_io_error};
+use super::erasure::ErasureTimer;
 use super::log_file::DirectFileSystem;
 use super::sync_mark::{SyncMark, SyncMarkFile};
 use crate::storage::{DiskError, DiskResult, Entry, GroupId, LogStorage, LogWrite, WriteStamp};
@@ -47,11 +49,20 @@ pub(super) struct EngineLog {
     mark: Mutex<SyncMark>,
     mark_file: Mutex<SyncMarkFile>,
     is_loss_stored: AtomicBool,
+    /// Held by a write, and by an erasure, which could otherwise purge the file of a write that is not indexed yet.
+    write_lock: Mutex<()>,
+    erasure_timer: ErasureTimer,
+    /// The most files that the log has, recycled ones included.
+    max_file_count: u64,
+    /// The number of the newest file at the last erasure.
+    erased_file_number: AtomicU64,
     _directory: Arc<DataDirectory>,
 }
 
 impl EngineLog {
     pub fn open(path: &Path, config: DiskConfig, directory: Arc<DataDirectory>) -> DiskResult<Self> {
+        let erasure_timer = ErasureTimer::new(config.erasure_interval);
+        let max_file_count = 2 * config.log_purge_threshold_bytes.div_ceil(config.log_file_bytes);
         let config = Config {
             dir: path.to_str().ok_or_else(|| describe_io_error(path, "path is not UTF-8"))?.to_owned(),
             recovery_mode: RecoveryMode::TolerateTailCorruption,
@@ -77,6 +88,10 @@ impl EngineLog {
         }
         let is_loss_stored = has_lost_writes || engine.get(NODE_REGION, LOSS_KEY).is_some();
         let log = Self {
+            write_lock: Mutex::default(),
+            erasure_timer,
+            max_file_count,
+            erased_file_number: engine.file_span(LogQueue::Append).1.into(),
             engine,
             file_system,
             write_failure: OnceLock::new(),
@@ -97,6 +112,7 @@ impl EngineLog {
         if let Some(failure) = self.write_failure.get() {
             return Err(failure.clone());
         }
+        let _write_guard = self.write_lock.lock();
         let (mut batch, mark) = (LogBatch::default(), self.mark.lock().get_next());
         catch_panic(|| {
             let result = fill_batch(&mut batch)
@@ -107,6 +123,23 @@ impl EngineLog {
         .map_err(|error| self.write_failure.get_or_init(|| error).clone())?;
         *self.mark.lock() = mark;
         Ok(())
+    }
+
+    /// Leaves no file with entries that were truncated before the previous call. The engine purges only by size.
+    fn erase_truncated_entries(&self) {
+        let (manager, get_newest_number) = (self.engine.purge_manager(), || self.engine.file_span(LogQueue::Append).1);
+        // A busy log has overwritten all of its files by itself, and has too many entries to move.
+        if get_newest_number() - self.erased_file_number.load(Ordering::Relaxed) <= self.max_file_count {
+            self.file_system.is_erasing.store(true, Ordering::Relaxed);
+            // The first round frees every file. Each later one takes the oldest recycled file.
+            for _ in 0..=self.max_file_count {
+                let _write_guard = self.write_lock.lock();
+                manager.must_rewrite_append_queue(None, None);
+            }
+            self.file_system.is_erasing.store(false, Ordering::Relaxed);
+        }
+        manager.must_rewrite_rewrite_queue();
+        self.erased_file_number.store(get_newest_number(), Ordering::Relaxed);
     }
 
     /// Call it only after an open or a purge has succeeded, since both end with a sync of the rewrite queue.
@@ -188,6 +221,12 @@ impl LogStorage for EngineLog {
     fn reclaim_space(&self) -> DiskResult<Vec<GroupId>> {
         let mut mark_file = self.mark_file.lock();
         let regions = catch_panic(|| self.engine.purge_expired_files().map_err(classify_read_error))?;
+        if self.erasure_timer.take_turn() {
+            catch_panic(|| {
+                self.erase_truncated_entries();
+                Ok(())
+            })?;
+        }
         self.store_mark(&mut mark_file)?;
         metrics::gauge!("quirelog_store_log_disk_bytes").set(self.engine.get_used_size() as f64);
         Ok(regions.into_iter().filter_map(convert_region).collect())

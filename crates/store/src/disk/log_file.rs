@@ -10,6 +10,7 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
@@ -30,6 +31,8 @@ const MAX_WRITE_BYTES: usize = 2 << 20;
 #[derive(Default)]
 pub(super) struct DirectFileSystem {
     rewrite_end: Arc<Mutex<RewritePosition>>,
+    /// While it is set, a recycled file is replaced with an empty one.
+    pub is_erasing: AtomicBool,
 }
 
 impl DirectFileSystem {
@@ -94,6 +97,14 @@ impl FileSystem for DirectFileSystem {
 
     fn rename<P: AsRef<Path>>(&self, source_path: P, target_path: P) -> io::Result<()> {
         fs::rename(source_path, target_path)
+    }
+
+    fn reuse<P: AsRef<Path>>(&self, source_path: P, target_path: P) -> io::Result<()> {
+        if !self.is_erasing.load(Ordering::Relaxed) {
+            return fs::rename(source_path, target_path);
+        }
+        fs::remove_file(source_path)?;
+        self.create(target_path).map(drop)
     }
 
     fn new_reader(&self, handle: Arc<LogFile>) -> io::Result<LogFileReader> {

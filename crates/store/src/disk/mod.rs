@@ -7,6 +7,7 @@ mod applied;
 mod damage;
 mod direct_io;
 mod directory;
+mod erasure;
 mod log;
 mod log_file;
 pub mod parity;
@@ -19,6 +20,7 @@ mod witness;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use self::applied::FileStorage;
 pub use self::directory::replace_file;
@@ -32,12 +34,18 @@ pub struct DiskConfig {
     pub log_file_bytes: u64,
     /// Log size above which old files are purged and recycled.
     pub log_purge_threshold_bytes: u64,
+    /// The longest time between two rewrites of the files that hold dead data.
+    pub erasure_interval: Duration,
 }
 
 impl Default for DiskConfig {
     fn default() -> Self {
         // Replicas write the same bytes. With equal file sizes they would all pause for a new file at the same time.
-        Self { log_file_bytes: rand::random_range(56..=72) << 20, log_purge_threshold_bytes: 1 << 30 }
+        Self {
+            log_file_bytes: rand::random_range(56..=72) << 20,
+            log_purge_threshold_bytes: 1 << 30,
+            erasure_interval: Duration::from_secs(12 * 3600),
+        }
     }
 }
 
@@ -63,6 +71,6 @@ pub fn open_disks_with_config(data_dir: &Path, runtime_dir: &Path, config: DiskC
         }
         result => result,
     }?;
-    let applied = FileStorage::open(create_directory(&data_dir.join("applied"))?, directory)?;
+    let applied = FileStorage::open(create_directory(&data_dir.join("applied"))?, config.erasure_interval, directory)?;
     Ok(Disks { log: Arc::new(log), applied: Arc::new(applied), witness: Arc::new(witness) })
 }

@@ -41,6 +41,8 @@ pub(super) struct ValueMap {
     /// Inputs of the last write's compactions. A view from before that write usually ends before the next one starts,
     /// which can then free them gradually. Any other obsolete file is removed at once with its last reference.
     retired_files: Mutex<Vec<FileUsage>>,
+    /// Held while files are added. While an erasure runs, it holds the id of the newest file that it covers.
+    erased_file_id: Mutex<Option<u64>>,
 }
 
 /// A clone shares most of its memory.
@@ -56,6 +58,8 @@ struct FileUsage {
     file: Arc<ValueFile>,
     size_bytes: u64,
     live_bytes: u64,
+    /// The bytes of all of its values.
+    value_bytes: u64,
     /// A copy of [`Footer::dead_values`], so that a file whose footer has been damaged can still be compacted.
     dead_values: Arc<[(u64, u64)]>,
 }
@@ -81,8 +85,9 @@ impl ValueMap {
         while let Some(id) = unread_ids.pop() {
             let file = Arc::new(ValueFile::new(&directory, id));
             let (footer, size_bytes) = file.read_footer()?;
-            let mut live_bytes = 0;
+            let (mut live_bytes, mut value_bytes) = (0, 0);
             for (key, location) in footer.list_locations(id) {
+                value_bytes += location.get_stored_bytes();
                 if !dead_values.remove(&(id, location.offset)) {
                     live_bytes += location.get_stored_bytes();
                     if version.index.insert(key, location).is_some() {
@@ -94,9 +99,10 @@ impl ValueMap {
             if version.files.is_empty() {
                 unread_ids = footer.older_file_ids;
             }
-            version
-                .files
-                .insert(id, FileUsage { file, size_bytes, live_bytes, dead_values: footer.dead_values.into() });
+            version.files.insert(
+                id,
+                FileUsage { file, size_bytes, live_bytes, value_bytes, dead_values: footer.dead_values.into() },
+            );
         }
         for id in file_ids.into_iter().filter(|id| !version.files.contains_key(id)) {
             ValueFile::new(&directory, id).location.mark_obsolete();
@@ -106,6 +112,7 @@ impl ValueMap {
             pacer: pacer.clone(),
             current: Mutex::new(Arc::new(version)),
             retired_files: Mutex::default(),
+            erased_file_id: Mutex::default(),
         })
     }
 
@@ -131,11 +138,41 @@ impl ValueMap {
         self.current.lock().clone()
     }
 
-    /// Keys are distinct, and `None` deletes. Calls must not overlap.
-    pub fn write_changes<'a>(&self, changes: impl Iterator<Item = (&'a Bytes, Option<&'a Bytes>)>) -> DiskResult<()> {
+    /// Makes `continue_erasure` rewrite each of the present files that has dead values.
+    pub fn start_erasure(&self) {
+        *self.erased_file_id.lock() = self.get_version().files.keys().last().copied();
+    }
+
+    /// Does one compaction of a running erasure. Returns false if there was none.
+    pub fn continue_erasure(&self) -> DiskResult<bool> {
+        let Some(mut erased_file_id) = self.erased_file_id.try_lock() else { return Ok(false) };
+        let Some(last_id) = *erased_file_id else { return Ok(false) };
+        self.release_retired_files()?;
+        let (version, mut live_bytes) = (self.get_version(), 0);
+        let files = version.files.range(..=last_id).map(|(_, usage)| usage);
+        let has_room = |usage: &&FileUsage| {
+            let has_room = live_bytes < COMPACTION_BYTES;
+            live_bytes += usage.live_bytes;
+            has_room
+        };
+        let inputs: Vec<_> = files.filter(|usage| usage.live_bytes < usage.value_bytes).take_while(has_room).collect();
+        if inputs.is_empty() {
+            *erased_file_id = None;
+            return Ok(false);
+        }
+        self.compact_files(Version::clone(&version), &inputs).map(|()| true)
+    }
+
+    fn release_retired_files(&self) -> DiskResult<()> {
         let retired_files = std::mem::take(&mut *self.retired_files.lock());
         let mut unreferenced_files = retired_files.into_iter().filter_map(|usage| Arc::into_inner(usage.file));
-        unreferenced_files.try_for_each(ValueFile::release_gradually)?;
+        unreferenced_files.try_for_each(ValueFile::release_gradually)
+    }
+
+    /// Keys are distinct, and `None` deletes. Calls must not overlap.
+    pub fn write_changes<'a>(&self, changes: impl Iterator<Item = (&'a Bytes, Option<&'a Bytes>)>) -> DiskResult<()> {
+        let _write_guard = self.erased_file_id.lock();
+        self.release_retired_files()?;
         let mut version = Version::clone(&self.get_version());
         let (mut values, mut dead_locations) = (Vec::new(), Vec::new());
         for (key, value) in changes {
@@ -199,7 +236,10 @@ impl ValueMap {
         footer.dead_values = dead_values;
         let file = Arc::new(ValueFile::new(&self.directory, id));
         let size_bytes = file.write(values, &footer, &self.pacer)?;
-        version.files.insert(id, FileUsage { file, size_bytes, live_bytes, dead_values: footer.dead_values.into() });
+        version.files.insert(
+            id,
+            FileUsage { file, size_bytes, live_bytes, value_bytes: live_bytes, dead_values: footer.dead_values.into() },
+        );
         // Dropped after the lock is released.
         let _previous_version = std::mem::replace(&mut *self.current.lock(), Arc::new(version));
         Ok(())

@@ -22,7 +22,7 @@ use self::http_listener::HttpListener;
 use self::identity::KnownCluster;
 pub use self::recovery::recover_store;
 use self::threads::DiskThreads;
-use crate::disk::open_disks;
+use crate::disk::{DiskConfig, open_disks, open_disks_with_config};
 use crate::driver::{Driver, DriverParts};
 use crate::node::{NodeConfig, TICK_MS, format_disks_with_backup};
 use crate::options::{InitOptions, StoreOptions};
@@ -113,9 +113,10 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     let stored_cluster = identity::read_identity(&data_directory, node)?;
     let scheduler = threads.clone();
     let (driver, run) = spawn_blocking(move || {
-        let StoreOptions { data_dir, runtime_dir, peers, tls, .. } = options;
+        let StoreOptions { data_dir, runtime_dir, peers, tls, erasure_interval, .. } = options;
         let transport = Arc::new(TcpTransport::new(&tls)?);
-        let disks = open_disks(&data_dir, &runtime_dir)?;
+        let disks =
+            open_disks_with_config(&data_dir, &runtime_dir, DiskConfig { erasure_interval, ..DiskConfig::default() })?;
         anyhow::Ok(Driver::open(DriverParts {
             config,
             cluster_id: stored_cluster.map(|cluster| cluster.id),

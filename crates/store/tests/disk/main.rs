@@ -4,6 +4,7 @@
 //! inherit the locks and hold them until its `exec`.
 
 mod correction;
+mod erasure;
 mod log_damage;
 
 use std::collections::BTreeMap;
@@ -21,7 +22,11 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::{TempDir, tempdir};
 
 const GROUP: GroupId = GroupId(1);
-const CONFIG: DiskConfig = DiskConfig { log_file_bytes: 16 << 10, log_purge_threshold_bytes: 64 << 10 };
+const CONFIG: DiskConfig = DiskConfig {
+    log_file_bytes: 16 << 10,
+    log_purge_threshold_bytes: 64 << 10,
+    erasure_interval: std::time::Duration::from_secs(3600),
+};
 
 type Model = BTreeMap<Bytes, Bytes>;
 
