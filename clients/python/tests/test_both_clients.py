@@ -18,6 +18,7 @@ import pytest
 
 from quirelog import Client, QuirelogError
 from quirelog.aio import AsyncClient
+from quirelog.files import ImportSource
 
 Servers = list[dict[str, Any]]
 # Runs a method of either client, and collects the items of a listing.
@@ -171,6 +172,36 @@ def test_export_is_imported_again_after_a_delete(session: Any, resolve: Resolve,
     for call in (session.import_database, session.export_database):
         with pytest.raises(FileNotFoundError):
             resolve(call(tmp_path / "missing" / "ledger.db"))
+
+
+@pytest.mark.parametrize("journal_mode", ["wal", "delete"])
+def test_file_that_lacks_one_committed_state_is_not_imported(
+    session: Any, resolve: Resolve, tmp_path: Path, journal_mode: str
+) -> None:
+    path = tmp_path / "ledger.db"
+    with closing(sqlite3.connect(path, isolation_level=None)) as database:
+        database.executescript(f"PRAGMA journal_mode = {journal_mode}; PRAGMA cache_size = 1; CREATE TABLE t (a)")
+        database.executescript("BEGIN; INSERT INTO t VALUES (randomblob(500000))")
+        with pytest.raises(ValueError, match="VACUUM INTO"):
+            resolve(session.import_database(path))
+    assert resolve(session.import_database(path)) == 1
+
+
+def test_file_that_changes_during_its_upload_is_not_imported(
+    session: Any, resolve: Resolve, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    path, read = tmp_path / "ledger.db", ImportSource.read
+    with closing(sqlite3.connect(path)) as database:
+        database.execute("CREATE TABLE t AS SELECT randomblob(3000000)")
+
+    def touch_and_read(source: ImportSource, size: int) -> bytes:
+        os.utime(path, (0, 0))
+        return read(source, size)
+
+    monkeypatch.setattr(ImportSource, "read", touch_and_read)
+    with pytest.raises(ValueError, match="changed during the upload"):
+        resolve(session.import_database(path))
+    assert get_error(resolve, session.get_status)[0] == "not_found"
 
 
 def test_truncated_export_is_retried_and_leaves_the_target_alone(

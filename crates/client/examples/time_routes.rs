@@ -5,7 +5,7 @@
 use std::error::Error;
 use std::time::Instant;
 
-use quirelog_client::{Client, EngineState, Statement};
+use quirelog_client::{Client, EngineState, Statement, build_file_body};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -45,8 +45,9 @@ async fn main() -> Result<()> {
         Ok(())
     };
     time_calls("export of 64 MB", 3, export).await?;
-    let import =
-        async |index| Ok(get_copy(index).import_with(tokio::fs::File::open(&path).await?, EngineState::Drop).await?);
+    let import = async |index| {
+        Ok(get_copy(index).import_with(build_file_body(tokio::fs::File::open(&path).await?), EngineState::Drop).await?)
+    };
     time_calls("import of 64 MB", 3, import).await?;
     for created in (0..3).map(get_copy).chain([session.clone()]) {
         created.delete().await?;

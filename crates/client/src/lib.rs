@@ -34,7 +34,7 @@ pub use client::{Client, ClientOptions, Request};
 pub use error::{Error, Outcome, Problem};
 pub use parameter::IntoParameter;
 pub use reqwest::{Body, Method, Response};
-pub use session::{Session, encode_path_segment};
+pub use session::{Session, build_file_body, encode_path_segment};
 pub use types::{
     EngineState, PastPoint, SessionStatus, SlotMap, Snapshot, SnapshotList, SnapshotStatus, Statement, StatementResult,
     StepReply, Verification, Wait, Workflow,

@@ -6,6 +6,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Body, Method, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio_util::io::ReaderStream;
 
 use crate::parameter::build_statements_body;
 use crate::{
@@ -14,6 +15,13 @@ use crate::{
 };
 
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
+
+const UPLOAD_CHUNK_BYTES: usize = 1 << 20;
+
+/// Streams `file` to [`Session::import`]. `Body::from` reads a file 4 KiB at a time, which takes several times as long.
+pub fn build_file_body(file: tokio::fs::File) -> Body {
+    Body::wrap_stream(ReaderStream::with_capacity(file, UPLOAD_CHUNK_BYTES))
+}
 
 /// Percent-encodes `text` for a path segment or a query value.
 pub fn encode_path_segment(text: &str) -> String {

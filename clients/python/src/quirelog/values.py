@@ -9,7 +9,7 @@ from typing import Any, TypeAlias
 
 import simplejson
 
-from .messages import Response, encode_json
+from .messages import Response
 
 SqlValue: TypeAlias = None | int | float | str | bytes
 Parameter: TypeAlias = SqlValue | Decimal
@@ -18,7 +18,7 @@ Statement: TypeAlias = str | tuple[str, Sequence[Parameter] | Mapping[str, Param
 """SQL text, alone or with its positional or named parameters."""
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, slots=True)
 class Result:
     columns: list[str]
     rows: list[tuple[SqlValue, ...]]
@@ -57,14 +57,20 @@ def encode_payload(payload: Any) -> str:
     return str(simplejson.dumps(payload, ensure_ascii=False, separators=(",", ":"), namedtuple_as_object=False))
 
 
-def encode_value(value: Parameter) -> Any:
-    if not isinstance(value, (bytes, Decimal)):
-        return value
+def encode_parameter(value: object) -> Any:
+    """The JSON encoder calls it only for the types that it lacks, so other values cost no call."""
     if isinstance(value, bytes):
         return {"$base64": base64.b64encode(value).decode()}
+    if not isinstance(value, Decimal):
+        raise TypeError(f"a parameter cannot be of type {type(value).__name__}")
     if not value.is_finite():
         raise ValueError(f"parameter {value!r} is not finite")
     return str(value)
+
+
+_statement_encoder = json.JSONEncoder(
+    ensure_ascii=False, separators=(",", ":"), allow_nan=False, default=encode_parameter
+)
 
 
 def decode_value(value: Any) -> SqlValue:
@@ -76,15 +82,15 @@ def encode_statement(statement: Statement) -> dict[str, Any]:
     if isinstance(statement, str):
         return {"sql": statement}
     sql, parameters = statement
-    if isinstance(parameters, str | bytes):
-        raise TypeError(f"parameters must be a list, tuple or mapping, not {type(parameters).__name__}")
-    if isinstance(parameters, Mapping):
-        return {"sql": sql, "params": {name: encode_value(value) for name, value in parameters.items()}}
-    return {"sql": sql, "params": [encode_value(value) for value in parameters]}
+    if not isinstance(parameters, (list, tuple, dict)):
+        if isinstance(parameters, str | bytes):
+            raise TypeError(f"parameters must be a list, tuple or mapping, not {type(parameters).__name__}")
+        parameters = dict(parameters) if isinstance(parameters, Mapping) else list(parameters)
+    return {"sql": sql, "params": parameters}
 
 
 def encode_statements(statements: Sequence[Statement]) -> str:
-    return encode_json({"statements": [encode_statement(statement) for statement in statements]})
+    return _statement_encoder.encode({"statements": [encode_statement(statement) for statement in statements]})
 
 
 def decode_row(row: list[Any]) -> tuple[SqlValue, ...]:

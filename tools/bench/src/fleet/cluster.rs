@@ -4,18 +4,16 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use quirelog_client::{Client, ClientOptions, Request};
+use quirelog_client::{Client, ClientOptions, Request, build_file_body};
 use quirelog_dev::{DevOptions, LocalCluster, Node, Role};
 use quirelog_testkit::{BulkProbe, FaultSettings, Stats};
 use reqwest::Method;
 use serde_json::Value;
-use tokio_util::io::ReaderStream;
 
 use super::ledger_file::{LedgerFile, LedgerSpec};
 use crate::cluster::{BenchCluster, ClusterOptions};
 
 pub const BYTES_PER_MIB: f64 = (1 << 20) as f64;
-const UPLOAD_CHUNK_BYTES: usize = 1 << 20;
 const BALANCE_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Of an even share.
@@ -108,8 +106,7 @@ impl FleetCluster {
         let session = self.client.session(session_id);
         // The reply is `not_found`, but it names the owner, so that the upload is not forwarded.
         drop(session.get_status().await);
-        let chunks = ReaderStream::with_capacity(tokio::fs::File::open(&file.path).await?, UPLOAD_CHUNK_BYTES);
-        let result = session.import(reqwest::Body::wrap_stream(chunks)).await;
+        let result = session.import(build_file_body(tokio::fs::File::open(&file.path).await?)).await;
         result.map(drop).with_context(|| format!("cannot import {}", file.path.display()))
     }
 
