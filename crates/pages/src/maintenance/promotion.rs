@@ -18,6 +18,8 @@ use crate::{Error, Result, View};
 /// How long a checkpoint that is due waits for the upload of the tail: this, plus the time at the following rate.
 const TAIL_UPLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_TAIL_UPLOAD_BYTES_PER_S: f64 = 16e6;
+/// About half a millisecond of insertions into the memory cache. A long tail has 16,384 pages.
+const CACHED_PAGES_PER_YIELD: usize = 512;
 
 fn list_hot_pack_ids(view: &View) -> Vec<PackId> {
     view.0.packs.manifest().packs.iter().filter(|info| info.tier == Tier::Hot).map(|info| info.id).collect()
@@ -107,9 +109,12 @@ async fn upload_hot_pages(session: &Session, view: &View) -> Result<Vec<BuiltPac
         }
     }
     let mut packs = builder.finish().await?;
-    for pack in packs.iter_mut().rev() {
-        pack.cached_pages =
-            tail_pages.split_off(tail_pages.partition_point(|page| page.number() < pack.info.first_page));
+    for pack in packs.iter().rev() {
+        let pages = tail_pages.split_off(tail_pages.partition_point(|page| page.number() < pack.info.first_page));
+        for slice in pages.chunks(CACHED_PAGES_PER_YIELD) {
+            session.services.pack_store.cache_pages(&pack.info, slice.iter().cloned());
+            tokio::task::yield_now().await;
+        }
     }
     packs.extend(warm_set.build_packs().await?);
     quirelog_faults::reach("promotion.uploaded");
