@@ -9,6 +9,7 @@ import sqlite3
 import threading
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import closing, contextmanager
+from datetime import UTC, datetime
 from decimal import Decimal
 from functools import partial
 from pathlib import Path
@@ -154,6 +155,23 @@ def test_snapshot_outlives_its_session(session: Any, resolve: Resolve) -> None:
     assert resolve(session.query_snapshot(snapshot_id, "SELECT * FROM t")).results[0].rows == [(7,)]
     resolve(session.release_snapshot(snapshot_id))
     assert resolve(session.list_snapshots()) == []
+
+
+def test_past_state_is_read_cloned_and_purged(client: Any, session: Any, resolve: Resolve) -> None:
+    assert resolve(client.set_backup_retention(3600))["retention_ms"] == 3_600_000
+    lsn = resolve(session.transact("CREATE TABLE t AS SELECT 1")).lsn
+    resolve(session.transact("DELETE FROM t"))
+    time_before_delete = datetime.now(UTC)
+    snapshot = resolve(session.create_snapshot(at=time_before_delete))
+    assert snapshot["lsn"] == lsn + 1
+    resolve(session.delete())
+    resolve(session.clone_to(f"{session.id}-copy", lsn=lsn))
+    assert resolve(client.get_session(f"{session.id}-copy").query("SELECT * FROM t")).results[0].rows == [(1,)]
+    resolve(session.purge())
+    assert resolve(session.list_snapshots()) == []
+    resolve(client.release_workflows())
+    resolve(client.set_backup_retention(0))
+    assert resolve(client.get_backup_status())["state"] == "off"
 
 
 def test_export_is_imported_again_after_a_delete(session: Any, resolve: Resolve, tmp_path: Path) -> None:

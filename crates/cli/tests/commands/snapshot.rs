@@ -19,3 +19,24 @@ async fn snapshot_of_a_deleted_session_is_listed_and_released() {
     cli.expect_text(&["snapshot", "release", "acme", &snapshot_id]);
     assert_eq!(cli.expect_json(&["snapshot", "list", "acme"])["snapshots"], json!([]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn past_state_is_queried_cloned_and_purged() {
+    let (_cluster, cli) = start_cluster(1).await;
+    assert!(cli.expect_text(&["cluster", "status"]).contains("\nbackup off\n"));
+    assert!(cli.expect_text(&["backup", "retention", "2days"]).contains("\nretention 2days\n"));
+    cli.expect_text(&["sql", "acme", "CREATE TABLE item AS SELECT 'first' AS name"]);
+    cli.expect_text(&["sql", "acme", "UPDATE item SET name = 'second'"]);
+    cli.expect_text(&["session", "delete", "acme", "--yes"]);
+
+    let snapshot = cli.expect_json(&["snapshot", "create", "acme", "--lsn", "1"]);
+    let snapshot_id = snapshot["snapshot_id"].as_str().unwrap();
+    assert_eq!(cli.expect_text(&["sql", "acme", "--snapshot", snapshot_id, "SELECT * FROM item"]), "name\nfirst");
+    cli.expect_text(&["session", "clone", "acme", "copy", "--lsn", "2"]);
+    assert_eq!(cli.expect_text(&["sql", "copy", "SELECT * FROM item"]), "name\nsecond");
+    cli.expect_error(&["snapshot", "create", "acme", "--at", "yesterday"], "RFC 3339");
+    cli.expect_error(&["backup", "purge", "copy"], "delete it first");
+    cli.expect_text(&["backup", "purge", "acme"]);
+    cli.expect_error(&["sql", "acme", "--snapshot", snapshot_id, "SELECT 1"], "snapshot_expired");
+    assert_eq!(cli.expect_json(&["backup", "status"])["state"], "on");
+}

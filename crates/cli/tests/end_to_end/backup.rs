@@ -39,6 +39,16 @@ fn find_object_files(cluster: &TestCluster, text: &str) -> Vec<PathBuf> {
     find_files(&cluster.directory().join("s3/objects"), text)
 }
 
+/// Damages the file at `text`, or in its middle if it lacks that. Returns its former contents.
+fn flip_bit(path: &Path, text: &str) -> Vec<u8> {
+    let original = std::fs::read(path).unwrap();
+    let mut damaged = original.clone();
+    let text_offset = original.windows(text.len()).position(|window| window == text.as_bytes());
+    damaged[text_offset.unwrap_or(original.len() / 2)] ^= 1;
+    std::fs::write(path, damaged).unwrap();
+    original
+}
+
 fn find_files(directory: &Path, text: &str) -> Vec<PathBuf> {
     let paths = std::fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
     let has_text = |bytes: Vec<u8>| bytes.windows(text.len()).any(|window| window == text.as_bytes());
@@ -203,13 +213,39 @@ async fn verification_finds_a_damaged_segment_and_a_damaged_bulk_pack() {
         find_object_files(&cluster, "\0").into_iter().max_by_key(|path| path.metadata().map_or(0, |file| file.len()));
     let segment_path = find_object_files(&cluster, "text in a segment").remove(0);
     for (path, expected_message) in [(segment_path, "fails the checksum"), (pack_path.unwrap(), "session \"large\"")] {
-        let original = std::fs::read(&path).unwrap();
-        let mut damaged = original.clone();
-        let text_offset = original.windows(7).position(|window| window == b"text in");
-        damaged[text_offset.unwrap_or(original.len() / 2)] ^= 1;
-        std::fs::write(&path, damaged).unwrap();
+        let original = flip_bit(&path, "text in a segment");
         assert_failure(cluster.run_backup_command(&["verify"]).await.unwrap(), expected_message);
         std::fs::write(&path, original).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn interrupted_restore_serves_nothing_and_continues_with_the_same_cut() {
+    let source = TestCluster::start(configure_cluster).await.unwrap();
+    let sessions: Vec<_> = (0..8).map(|index| source.client.session(format!("ledger-{index}"))).collect();
+    for session in &sessions {
+        execute_sql(session, &format!("CREATE TABLE t AS SELECT 'text of {}' AS value", session.id())).await;
+    }
+    source.wait_for_backup().await;
+    let target = source.start_neighbor(configure_cluster).await.unwrap();
+    let restore = async || source.run_backup_command(&["restore", &target.get_stores_option().unwrap()]).await.unwrap();
+    let path = find_object_files(&source, "text of ledger-7").remove(0);
+    let original = flip_bit(&path, "text of ledger-7");
+    assert_failure(restore().await, "the same command continues it");
+    assert_eq!(target.get_backup_status().await.unwrap()["state"], "restoring");
+    for session in &sessions {
+        let session = build_single_attempt_client(&target).session(session.id());
+        let error = session.create_snapshot(TTL).await.unwrap_err();
+        assert!(error.to_string().contains("being restored"), "{error}");
+    }
+
+    std::fs::write(&path, original).unwrap();
+    execute_sql(&sessions[0], "DELETE FROM t").await;
+    source.wait_for_backup().await;
+    assert_success(restore().await);
+    for session in &sessions {
+        let value = query_value(&target.client.session(session.id()), "SELECT value FROM t").await;
+        assert_eq!(value, format!("text of {}", session.id()));
     }
 }
 
