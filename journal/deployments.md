@@ -28,3 +28,9 @@ because many applications never raise theirs.
 A mismatch with the journal already resumed by itself, since a dry run shows whether the code matches. A panic inside a step did not, because a dry run
 runs no step: rolling back a release that panicked left its workflows paused. A pause now stores the release, and any other release tries once. A hang
 still needs `resume`, because each attempt that hangs again costs a thread and reopens the session.
+
+## Result
+
+On 50,000 ledgers, two runs of a rollout, a rollback and a roll forward accepted all 20,561 starts of the new release's workflow, and ran each once. The rollback paused
+50,000 closes. The last had resumed 10.2 s and 12.5 s after the roll forward ended. The starts that waited for their code took about 20 s more, because their backoff
+reaches a minute and no index lists them for a new owner.

@@ -47,3 +47,9 @@ column that now holds mills. So it is allowed, unless the application marks a mi
 
 It is a client: it lists sessions and sends each one request, so the cluster has no job to store, fail over or cancel. Its progress file has one line
 for each finished session. A cursor would be smaller, but it would have to wait for the slowest session before it, and keep the failures separately.
+
+At 50,000 small ledgers on one 8-core machine, it took 100.2 s in both runs, with a serving process and the command itself killed: the default rate of 500 a second
+is what binds. The default is not tuned. It is below one process's default limit on opens, and large ledgers are bounded by the concurrency instead.
+
+A cold 1 GiB ledger built a unique index in 7.1 s. With its owner killed after 3 s and restarted, that took 19.8 s, not the expected 11. The likely cause is that the
+restarted process took its slot back, which starts the migration a third time; that was not confirmed. Rebalancing does not know of a running migration.

@@ -40,6 +40,12 @@ def test_snapshot_is_listed_until_it_is_released(client: Client, servers: list[d
     assert session.list_snapshots() == []
 
 
+def test_session_without_migrations_has_schema_version_zero(client: Client) -> None:
+    session = client.get_session("unmigrated")
+    session.transact("CREATE TABLE t (a)")
+    assert session.migrate() == 0
+
+
 def test_key_returns_first_reply_and_errors_commit_nothing(client: Client) -> None:
     session = client.get_session("keys")
     session.transact("CREATE TABLE t (a)")
