@@ -106,11 +106,15 @@ pub(super) fn create_mismatch_error() -> StoreError {
 #[derive(Clone)]
 pub(super) struct Caller {
     events: mpsc::UnboundedSender<Event>,
+    /// For the lanes that `FlushPacer` paces, so that a call which must wait does not wake the driver.
+    paced_events: mpsc::UnboundedSender<Event>,
 }
 
 impl Caller {
-    pub fn new(events: mpsc::UnboundedSender<Event>) -> Self {
-        Self { events }
+    /// Also returns the receiver of the paced calls.
+    pub fn new(events: mpsc::UnboundedSender<Event>) -> (Self, mpsc::UnboundedReceiver<Event>) {
+        let (paced_events, receiver) = mpsc::unbounded_channel();
+        (Self { events, paced_events }, receiver)
     }
 
     pub fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
@@ -211,8 +215,10 @@ impl Caller {
         create_call: impl FnOnce(ReplySender<T>) -> Call,
     ) -> StoreFuture<T> {
         let (sender, receiver) = oneshot::channel();
+        let is_paced = matches!(kind, LaneKind::Commit | LaneKind::EpochCheck);
+        let events = if is_paced { &self.paced_events } else { &self.events };
         // If the driver has stopped, this drops `sender`, which the receiver reports.
-        let _ = self.events.send(Event::Call(LaneKey { group, kind }, create_call(sender)));
+        let _ = events.send(Event::Call(LaneKey { group, kind }, create_call(sender)));
         Box::pin(async { receiver.await.unwrap_or_else(|_| Err(StoreError::Unavailable("client is closed".into()))) })
     }
 }

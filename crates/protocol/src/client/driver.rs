@@ -5,16 +5,19 @@
 //! of them says that it leads.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use metrics::{Counter, Histogram, counter, histogram};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, MissedTickBehavior};
+use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
 use super::StoreClientConfig;
 use super::call::Call;
 use super::congestion::Congestion;
+use super::flush_pacer::FlushPacer;
 use super::history::Histories;
 use super::lane::{Lane, LaneKey, LaneKind};
 use super::link::{Destination, Link, LinkKey, Purpose, TrafficClass};
@@ -144,18 +147,37 @@ impl Driver {
         }
     }
 
-    pub async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Event>) {
+    pub async fn run(
+        mut self,
+        mut receiver: mpsc::UnboundedReceiver<Event>,
+        mut paced_receiver: mpsc::UnboundedReceiver<Event>,
+    ) {
         let mut ticks = tokio::time::interval(self.config.tick_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut events = Vec::new();
+        let (mut events, mut paced_events, mut now) = (Vec::new(), Vec::new(), Instant::now());
+        let (mut pacer, mut flush_timer) = (FlushPacer::new(self.config.flush_interval, now), pin!(sleep_until(now)));
         loop {
+            // With nothing in flight a wait would gather no more calls from a caller that awaits each reply.
+            let can_flush = now >= pacer.next_flush_at() || self.quorum_lanes.values().all(QuorumLane::is_idle);
+            if !can_flush && flush_timer.deadline() != pacer.next_flush_at() {
+                flush_timer.as_mut().reset(pacer.next_flush_at());
+            }
             tokio::select! {
                 biased;
                 _ = ticks.tick() => self.handle_tick(Instant::now()),
                 _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_TURN) => {}
+                () = &mut flush_timer, if !can_flush => {}
+                1.. = paced_receiver.recv_many(&mut paced_events, MAX_EVENTS_PER_TURN), if can_flush => {}
             }
-            let now = Instant::now();
-            events.drain(..).for_each(|event| self.handle_event(event, now));
+            now = Instant::now();
+            // Other events must not starve a flush that is due.
+            if now >= pacer.next_flush_at() && paced_events.is_empty() {
+                paced_receiver.recv_many(&mut paced_events, MAX_EVENTS_PER_TURN).now_or_never();
+            }
+            if !paced_events.is_empty() {
+                pacer.record_flush(now);
+            }
+            events.drain(..).chain(paced_events.drain(..)).for_each(|event| self.handle_event(event, now));
             while let Some(key) = self.ready_lanes.pop_first() {
                 self.advance_quorum_lane(key, now);
                 self.send_batches(key, now);

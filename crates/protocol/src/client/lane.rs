@@ -227,7 +227,7 @@ impl Lane {
     }
 }
 
-pub(super) fn count_extra_batches(queued_call_count: usize) -> usize {
+fn count_extra_batches(queued_call_count: usize) -> usize {
     (queued_call_count / CALLS_PER_EXTRA_BATCH).min(MAX_EXTRA_BATCH_COUNT)
 }
 

@@ -4,6 +4,7 @@
 mod call;
 mod congestion;
 mod driver;
+mod flush_pacer;
 mod history;
 mod lane;
 mod link;
@@ -44,8 +45,12 @@ pub struct StoreClientConfig {
     pub silence_timeout: Duration,
     /// Bound on the request bytes plus expected reply bytes of a batch. One larger call travels alone.
     pub max_batch_bytes: usize,
-    /// Batches of commits per shard that may await a response, however small. Calls made meanwhile form the next batch.
+    /// Batches of commits per shard that may await the leader, however small. Calls made meanwhile form the next batch.
     pub commit_window: usize,
+    /// The same for batches that await a quorum of votes.
+    pub vote_window: usize,
+    /// The least mean time between two flushes of commits and epoch checks while a batch awaits votes.
+    pub flush_interval: Duration,
     /// Bound on the unanswered calls of one shard and kind. Further calls fail with `StoreError::Unavailable`.
     pub max_queued_bytes: usize,
 }
@@ -61,6 +66,8 @@ impl StoreClientConfig {
             silence_timeout: Duration::from_secs(3),
             max_batch_bytes: 1 << 20,
             commit_window: 2,
+            vote_window: 8,
+            flush_interval: Duration::from_millis(1),
             max_queued_bytes: 128 << 20,
         }
     }
@@ -87,7 +94,7 @@ impl StoreClient {
         let histories = Histories::new(initial_map.settings.shard_count);
         let (map_sender, map) = watch::channel(initial_map);
         let (event_sender, events) = mpsc::unbounded_channel();
-        let caller = Caller::new(event_sender.clone());
+        let (caller, paced_events) = Caller::new(event_sender.clone());
         let driver = Driver::new(
             transport.clone(),
             congestion.clone(),
@@ -97,7 +104,7 @@ impl StoreClient {
             event_sender,
         );
         let mut tasks = JoinSet::new();
-        tasks.spawn(driver.run(events));
+        tasks.spawn(driver.run(events, paced_events));
         tasks.spawn(map_watcher::follow_map(transport.clone(), config.clone(), caller.clone(), map_sender));
         let mut client = Self { caller, transport, congestion, histories, config, map, tasks: vec![Arc::new(tasks)] };
         if quirelog_faults::get_release_offset() > 0 {
@@ -111,9 +118,10 @@ impl StoreClient {
     pub fn fork_client(&self) -> Self {
         let Self { transport, congestion, histories, config, map, .. } = self.clone();
         let (event_sender, events) = mpsc::unbounded_channel();
-        let mut client = Self { caller: Caller::new(event_sender.clone()), ..self.clone() };
+        let (caller, paced_events) = Caller::new(event_sender.clone());
+        let mut client = Self { caller, ..self.clone() };
         let driver = Driver::new(transport, congestion, histories, config, map, event_sender);
-        client.tasks.push(Arc::new(JoinSet::from_iter([driver.run(events)])));
+        client.tasks.push(Arc::new(JoinSet::from_iter([driver.run(events, paced_events)])));
         client
     }
 

@@ -13,7 +13,6 @@ use tokio::time::Instant;
 use super::StoreClientConfig;
 use super::call::Call;
 use super::history::Histories;
-use super::lane::count_extra_batches;
 use crate::control::NodeId;
 use crate::envelope::{CommandBatch, RequestBody};
 use crate::shard::{Query, Quorum, Reply, Votes};
@@ -88,7 +87,7 @@ impl QuorumLane {
 
     pub fn can_send(&self, now: Instant, config: &StoreClientConfig) -> bool {
         now >= self.suspended_until
-            && self.in_flight.len() < config.commit_window + count_extra_batches(self.queue.len())
+            && self.in_flight.len() < config.vote_window
             && self.queue.iter().any(Call::is_votable)
     }
 

@@ -45,6 +45,45 @@ async fn calls_made_while_the_window_is_full_form_growing_batches() {
     assert_eq!(cluster.lock().batch_sizes, [1, 1, 1, 6, 12, 18, 2]);
 }
 
+/// Returns a cluster whose nodes vote after `response_delay`, and a client that is connected to all of them.
+async fn start_voting_cluster(config: StoreClientConfig, response_delay: Duration) -> (MockCluster, StoreClient) {
+    let (cluster, client) = start_cluster(config).await;
+    cluster.lock().vote_batch_sizes = Some(Vec::new());
+    sleep(Duration::from_secs(1)).await;
+    cluster.lock().response_delay = response_delay;
+    (cluster, client)
+}
+
+fn check_epoch(client: &StoreClient) -> StoreFuture<Reply> {
+    client.query(SHARD, Query::CheckEpoch(OWNERSHIP))
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_beyond_a_burst_form_one_batch_per_flush_interval() {
+    let config = StoreClientConfig { flush_interval: Duration::from_millis(10), vote_window: 100, ..create_config() };
+    let (cluster, client) = start_voting_cluster(config, Duration::from_millis(50)).await;
+    let mut replies = Vec::new();
+    for _ in 0..45 {
+        replies.push(check_epoch(&client));
+        sleep(Duration::from_millis(1)).await;
+    }
+    expect_success(replies).await;
+    let sizes = cluster.lock().vote_batch_sizes.take().unwrap();
+    assert_eq!((&sizes[..8], sizes.len(), sizes.iter().sum()), (&[1; 8][..], 8 + 5, 45), "{sizes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn caller_that_awaits_each_reply_never_waits_for_a_flush() {
+    let config = StoreClientConfig { flush_interval: Duration::from_secs(1), ..create_config() };
+    let (cluster, client) = start_voting_cluster(config, Duration::from_millis(1)).await;
+    let started_at = Instant::now();
+    for _ in 0..50 {
+        assert_eq!(check_epoch(&client).await, Ok(Reply::Done));
+    }
+    assert!(started_at.elapsed() < Duration::from_secs(1));
+    assert_eq!(cluster.lock().vote_batch_sizes, Some(vec![1; 50]));
+}
+
 #[tokio::test(start_paused = true)]
 async fn batches_respect_the_byte_limit() {
     let (cluster, client) = start_cluster(StoreClientConfig { max_batch_bytes: 1100, ..create_config() }).await;

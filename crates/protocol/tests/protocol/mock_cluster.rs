@@ -13,7 +13,7 @@ use quirelog_protocol::envelope::{RequestBody, ResponseBody};
 use quirelog_protocol::net::{
     Connection, ConnectionHandler, ConnectionId, Identity, Responder, Stream, Transport, serve_connection,
 };
-use quirelog_protocol::shard::{Command, Query, Rejection, Reply, Votes};
+use quirelog_protocol::shard::{Command, Query, Quorum, Rejection, Reply, Votes};
 use quirelog_protocol::version::BASE_VERSION;
 use quirelog_protocol::{StoreClient, StoreClientConfig};
 use tokio::task::JoinSet;
@@ -46,6 +46,8 @@ pub struct ClusterState {
     /// Commands are accepted only in sequence, like commit records.
     pub accepted_count: u64,
     pub batch_sizes: Vec<usize>,
+    /// If set, the nodes vote for every epoch check, and node 1 appends the size of each batch.
+    pub vote_batch_sizes: Option<Vec<usize>>,
     pub response_delay: Duration,
     pub closed_connection_count: usize,
     connections: BTreeMap<NodeId, JoinSet<io::Result<()>>>,
@@ -163,6 +165,11 @@ impl ClusterState {
         let not_leader = ResponseBody::NotLeader { leader: self.leader };
         let body = match request {
             RequestBody::GetMap => ResponseBody::Map(create_map(self.map_version)),
+            RequestBody::VoteOnEpochs { ownerships, .. } if let Some(sizes) = &mut self.vote_batch_sizes => {
+                sizes.extend((node == NodeId(1)).then_some(ownerships.len()));
+                let quorum = Quorum { ensemble_id: 1, vote_count: 2 };
+                ResponseBody::Votes(Votes::Cast { quorum, is_acknowledged: vec![true; ownerships.len()] })
+            }
             RequestBody::VoteOnCommits { .. } | RequestBody::VoteOnEpochs { .. } => {
                 ResponseBody::Votes(Votes::NoEnsemble)
             }
