@@ -52,6 +52,10 @@ impl ReplyMemory {
         Self { session, permit: Mutex::default() }
     }
 
+    pub fn take_permit_from(&self, other: Self) {
+        *self.permit.lock() = other.permit.into_inner();
+    }
+
     /// A transaction calls it before it commits, so that a refusal leaves nothing behind.
     pub fn reserve_bytes(&self, engine: &Engine, size_bytes: usize) -> Result<()> {
         if size_bytes >= MIN_CHARGED_BYTES {

@@ -56,6 +56,20 @@ impl SessionRequest {
         })
     }
 
+    /// The copy has reserved no memory for its reply.
+    pub(super) fn copy_without_upload(&self) -> Self {
+        Self {
+            session: self.session.clone(),
+            route: self.route,
+            uri: self.uri.clone(),
+            idempotency_key: self.idempotency_key.clone(),
+            body: self.body.clone(),
+            upload: Mutex::default(),
+            bound_sequence: BoundSequence::from_header(Some(self.bound_sequence.get().0)),
+            reply_memory: ReplyMemory::new((&self.session).into()),
+        }
+    }
+
     pub fn decode_parameter(&self, placeholder: &str) -> Result<Cow<'_, str>> {
         self.route.decode_parameter(self.uri.path(), placeholder)
     }

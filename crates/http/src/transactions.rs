@@ -23,10 +23,35 @@ const MAX_PAGE_SIZE: u32 = 10_000;
 
 pub async fn run_transaction(router: &Router, request: &SessionRequest) -> Result<Response> {
     let (engine, list, skips_migrations) = (&router.engine, parse_statements(request)?, skips_migrations(request)?);
-    let (key, request_hash) = (&request.idempotency_key, list.compute_hash());
     let session = engine.open_bound_session(request.get_target(), true).await?;
     let migration = if skips_migrations { Ok(()) } else { session.migrate(&router.registry.migrations).await? };
     session.warm_up_statements(&list.statements).await;
+    if !session.is_busy() {
+        return commit_statements(engine, &session, request, list, migration, skips_migrations).await;
+    }
+    drop(list);
+    let (engine, queued_session, copy) = (engine.clone(), session.clone(), request.copy_without_upload());
+    let step = async move {
+        let result = match copy.parse_body() {
+            Ok(list) => commit_statements(&engine, &queued_session, &copy, list, migration, skips_migrations).await,
+            Err(error) => Err(error),
+        };
+        (result, copy.reply_memory)
+    };
+    let (result, reply_memory) = Box::pin(session.run_in_queue(step)).await;
+    request.reply_memory.take_permit_from(reply_memory);
+    result
+}
+
+async fn commit_statements(
+    engine: &Engine,
+    session: &Arc<Session>,
+    request: &SessionRequest,
+    list: StatementList<'_>,
+    migration: Result<()>,
+    skips_migrations: bool,
+) -> Result<Response> {
+    let (key, request_hash) = (&request.idempotency_key, list.compute_hash());
     let run_statements = |step: &mut Step<'_>| {
         if let Some(recorded) = step.find_keyed_step(key, request_hash)? {
             let mut reply = start_reply(recorded.lsn);
@@ -40,7 +65,7 @@ pub async fn run_transaction(router: &Router, request: &SessionRequest) -> Resul
         step.append_keyed_journal("transaction", key, request_hash, &shorten_results(&reply[results_offset..]))?;
         finish_reply(engine, request, reply)
     };
-    let gated = session.write_with_prefetch(run_statements, Some(&|| start_prefetch(&session, request))).await?;
+    let gated = session.write_with_prefetch(run_statements, Some(&|| start_prefetch(session, request))).await?;
     // The next request reuses this memory while it is still in the CPU's cache.
     drop(list);
     if skips_migrations {

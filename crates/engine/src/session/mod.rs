@@ -13,6 +13,7 @@ mod prefetch;
 mod runner;
 mod step;
 mod step_error;
+mod step_queue;
 mod warm_up;
 mod write_lock;
 
@@ -35,6 +36,7 @@ use runner::Execution;
 pub use runner::{Executor, Runner};
 pub use step::Step;
 pub use step_error::{BodyError, StepError};
+use step_queue::StepQueue;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
@@ -52,6 +54,7 @@ pub struct Session {
     owned: OwnedSession,
     executor: Executor,
     write_lock: Arc<Mutex<()>>,
+    step_queue: StepQueue,
     /// The total time for which holders of the write lock have waited for the page layer to admit them.
     throttled_us: AtomicU64,
     closed: CancellationToken,
@@ -71,6 +74,7 @@ impl Session {
             executor: Executor { journal_tasks: JournalTaskQueue::new(session.clone()), ..executor },
             owned,
             write_lock: Arc::default(),
+            step_queue: StepQueue::default(),
             throttled_us: AtomicU64::new(0),
             closed,
             migration: MigrationState::default(),
@@ -172,6 +176,8 @@ impl Session {
                     drop(lock);
                     execution.prepare_rerun(rerun, view).await.map_err(|error| self.convert_error(error))?;
                     timer.end_stage(Stage::PageFetch);
+                    // A step that `StepQueue` started goes on in its own task, since it may block.
+                    tokio::task::yield_now().await;
                 }
             }
         }

@@ -77,6 +77,31 @@ fn build_counting_query(row_count: i64) -> String {
 }
 
 /// Returns the query routes of the session `a` and of a new snapshot of it.
+#[tokio::test(flavor = "multi_thread")]
+async fn steps_that_queue_behind_slow_and_failing_ones_commit_once_each() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_ledger("a", 0).await;
+    let (api, slow_query) = (cluster.api(0), build_counting_query(300_000));
+    // Each key is sent twice.
+    let send_step = async |index: usize| {
+        let (key_index, key) = (index / 2, format!("key-{}", index / 2));
+        let last_statement = match key_index % 25 {
+            0 => &slow_query,
+            1 => "INSERT INTO missing VALUES (1)",
+            2 => "SELECT zeroblob(20000)",
+            _ => "SELECT 1",
+        };
+        let reply = api.transact_with_key("a", &key, &[INSERT, last_statement]).await;
+        if key_index % 25 == 1 { reply.expect_error(400, "sql_error") } else { reply.expect_ok() }
+    };
+    let replies = futures::future::join_all((0..200).map(send_step)).await;
+    assert!(replies.chunks(2).all(|pair| pair[0] == pair[1]));
+    let mut lsns: Vec<_> = replies.iter().step_by(2).filter_map(|reply| reply["lsn"].as_u64()).collect();
+    lsns.sort_unstable();
+    assert!(lsns.into_iter().eq(2..98));
+    assert_eq!(api.query_value("a", COUNT).await, 96);
+}
+
 async fn create_query_paths(api: &Api) -> [String; 2] {
     let snapshot = api.send("POST", "/v1/sessions/a/snapshots", None, "").await.expect_ok();
     let snapshot_id = snapshot["snapshot_id"].as_str().unwrap();
