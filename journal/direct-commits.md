@@ -128,7 +128,7 @@ change of the release, such as admission and the watchdog.
 | 40,000 | 14.3, 7.2, 8.1 | 5.2, 5.8, 4.7 | 259, 251, 258 | 290, 294, 288 |
 | 60,000 | 30.2, 6.9, 8.2 | 14.5, 9.4, 10.0 | 222, 211, 216 | 242, 247, 242 |
 
-The added CPU time is nearly all in the serving process: 81, 32 and 21 us at the medians. It has not been profiled. On the 8-core machines, the
+The added CPU time is nearly all in the serving process: 81, 32 and 21 us at the medians. [serving-cpu.md](serving-cpu.md) has its cause and cure, and replaces the window of 2. On the 8-core machines, the
 direct path alone added a median of 30 us there at 5,000 steps/s, and of 3 us at 15,000.
 
 ## Left

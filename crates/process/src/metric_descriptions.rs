@@ -80,6 +80,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_page_misses_total", "Pages fetched because they were not in memory"),
     ("quirelog_promotions_total", "Promotions of hot packs to bulk storage"),
     ("quirelog_refused_steps_total", "Steps refused because the hot tier is full"),
+    ("quirelog_suspended_workers", "Worker threads that are suspended because the others keep up"),
     ("quirelog_replaced_workers_total", "Blocked worker threads that the watchdog replaced"),
     ("quirelog_request_duration_seconds", "Duration of HTTP transactions and queries"),
     ("quirelog_request_errors_total", "HTTP error replies"),

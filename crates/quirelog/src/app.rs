@@ -114,6 +114,7 @@ impl App {
             .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
             .enable_all()
             .build()?;
+        workers.spawn(quirelog_watchdog::suspend_spare_workers(options.min_active_threads));
         let result = workers.block_on(async { self.run(options, quirelog_process::wait_for_shutdown_signal()).await });
         // A step that is still on a blocking thread can no longer commit, so the exit does not wait for it.
         workers.shutdown_background();
@@ -121,7 +122,7 @@ impl App {
     }
 
     /// Serves on the caller's multi-threaded tokio runtime until `shutdown_signal` resolves, and then hands the sessions
-    /// over. It reads no argument, handles no signal, installs no logger and ignores `options.threads`.
+    /// over. It reads no argument, handles no signal, installs no logger and ignores the options for threads.
     ///
     /// Dropping the future stops the process's part in the cluster as a crash would.
     pub async fn run(mut self, options: ServeOptions, shutdown_signal: impl Future<Output = ()>) -> anyhow::Result<()> {

@@ -39,6 +39,9 @@ pub struct ServeOptions {
     /// Worker threads [default: the number of cores]
     #[arg(long, env = "QUIRELOG_THREADS", value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,
+    /// Worker threads that are never suspended. The others run only while these cannot keep up, which saves CPU time
+    #[arg(long, env = "QUIRELOG_MIN_ACTIVE_THREADS", value_name = "COUNT", default_value = "1")]
+    pub min_active_threads: NonZeroUsize,
 
     /// Memory for cached pack pages
     #[arg(long, env = "QUIRELOG_MEMORY_CACHE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "96MiB")]

@@ -17,6 +17,7 @@ mod monitor;
 mod pacing;
 mod section;
 mod standby;
+mod suspension;
 #[allow(unsafe_code)]
 mod thread_control;
 
@@ -24,3 +25,4 @@ pub use hang::HangListener;
 pub use section::{
     exclude_from_hang_timeout, extend_hang_timeout, pause_if_due, run_blocking, run_watched, run_with_hang_timeout,
 };
+pub use suspension::{get_suspended_time, suspend_spare_workers};

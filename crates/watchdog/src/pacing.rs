@@ -103,7 +103,7 @@ impl Schedule {
     }
 }
 
-fn read_process_cpu_time() -> Duration {
+pub fn read_process_cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).expect("a process's CPU time is not negative")
 }
 

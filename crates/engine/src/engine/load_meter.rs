@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use quirelog_format::SlotId;
 use quirelog_protocol::control::FULL_LOAD;
+use quirelog_watchdog::get_suspended_time;
 use tokio::runtime::RuntimeMetrics;
 
 pub struct LoadMeter<'a> {
@@ -26,8 +27,8 @@ impl<'a> LoadMeter<'a> {
         let worker_count = self.workers.num_workers();
         let total_busy_time: Duration =
             (0..worker_count).map(|index| self.workers.worker_total_busy_duration(index)).sum();
-        let busy_time =
-            total_busy_time.saturating_sub(std::mem::replace(&mut self.reported_busy_time, total_busy_time));
+        let busy_time = total_busy_time.saturating_sub(get_suspended_time() + self.reported_busy_time);
+        self.reported_busy_time += busy_time;
         let elapsed = std::mem::replace(&mut self.reported_at, Instant::now()).elapsed();
         let busy_share = busy_time.div_duration_f64(elapsed * worker_count as u32).min(1.0);
 
