@@ -90,3 +90,29 @@ next are the kernel's wake-up of the client (10) and SQLite's interpreter (7), a
 A single saturated thread, which never wakes anything, needed 98 us on young ledgers. The stores add 60 to 75 at the highest rates.
 
 Beyond about 13 million steps the cluster saturated near 62,000 steps/s with every variant, with one serving process behind the others. That was not traced.
+
+## Against earlier versions
+
+[docs/benchmarks.md](../docs/benchmarks.md#post-invoice) has the three alternating runs against 0.1.0. That build also had the stores' change to write each record once.
+The serving process alone, in us per step:
+
+| Steps/s | 0.1.0 | Now |
+| --- | --- | --- |
+| 20,000 | 198, 198, 206 | 202, 189, 188 |
+| 40,000 | 188, 187, 194 | 178, 176, 172 |
+| 60,000 | 169, 165, 171 | 178, 182, 186 |
+
+**The regression is gone below 50,000 steps/s, and remains near saturation**, where no worker is spare. Aging in a closed loop took 109, 111 and 111 s against
+97, 91 and 96. So a step also does about a seventh more work than in 0.1.0, which the counts of wake-ups had hidden. No profile of 0.1.0 at saturation was taken.
+
+At 50,000 steps/s the stages' p99 were 0.2 ms for execution, 1.5 to 1.7 for the wait for a flush, and 6.2 for the quorum's round trip, of which a store's queue took 3.9
+and its fsync 2.5. In the run of ten minutes, the p99 of the wait for the session rose from 0.01 to 12.9 ms and 7% of the steps reran after a page miss. Both point at tails that no longer fit in memory.
+
+Commit `044e039`, the first with this benchmark, runs under today's benchmark with `--binary`. On the 8-core machine, with one serving process, 2,500 ledgers aged by 500,000 steps,
+and memory scaled alike, in three alternating runs:
+
+| Version | CPU of all processes at 8,000 steps/s, us | p99, ms | CPU at 12,000 | p99 |
+| --- | --- | --- | --- | --- |
+| `044e039` | 602, 590, 629 | 73, 43, 62 | 434, 453, 463 | 891, 249, 1,191 |
+| 0.1.0 | 396, 402, 380 | 10.1, 6.7, 10.7 | 286, 273, 278 | 13.6, 7.0, 25 |
+| Now | 379, 377, 403 | 10.9, 6.6, 14.9 | 284, 294, 312 | 10.8, 12.7, 29 |
