@@ -92,3 +92,47 @@ Up to 256 MiB of the rest is SQLite's page caches. The small buffers still grow 
 - Without a disk cache of twice the ledger's stored size, unpredictable reads still cost a round trip each.
 - Not built: running SQLite on placeholder leaves, which would find all misses of a single statement in one pass. A lookup
   from an index entry treats a missing row as corruption, and workflow closures would see rows that do not exist.
+
+## On a machine of its own
+
+2 GiB with random keys, stored as 878 MiB, with the whole cluster on a 6-core virtual machine. 70% of the link is 140 MiB/s. The roofline of the last two rows is
+not the link: on a plain file of 300 MiB in memory, SQLite 3.40 takes 1.4 s for `VACUUM INTO` and 5.1 to 6.9 s for `integrity_check`, where 70% of the link
+allows 1.8 s with the upload, and 0.9 s.
+
+| | Bound | Seconds | Link MiB/s |
+| --- | --- | --- | --- |
+| Import | Link: 4.4 s. Compression and its check: an estimated 34 CPU-seconds | 7.8, 5.7, 7.1, 7.6, 6.0, 5.4, 5.8, 5.6 | 113 to 162 |
+| Export | Link: 4.4 s | 5.0, 4.9, 5.3, 4.8, 4.7, 4.7 | 165 to 188 |
+| `count(*)` | Link: 4.4 s | 6.6, 6.3, 6.6, 6.7, 6.5, 6.5, 6.0 | 146 to 163 |
+| 1,000 inserts | 0.6 to 0.9 s; the goal is 3 | 2.6, 1.8, 2.0, 2.7, 1.9, 2.0, 2.1 | |
+| Vacuum | 4.4 + about 10 of SQLite + 4.4, one after another | **27, 31, 30** | 56 to 65 |
+| `integrity_check` | About 40 s of SQLite, scaled from 300 MiB | **193** | 5 |
+
+An import is probably bound by the cores, whose speed varied: its code did not change between those runs. Sixteen compression batches, 32 download requests and ten upload parts in
+flight, instead of 8, 20 and 6, moved the import from 5.7 to 5.6 s and the count from 6.3 to 6.1, so they stayed. About a tenth of the count's traffic is fetched twice; by its stored size alone it uses 66 to 73% of the link.
+
+### Vacuum
+
+| Attempt | 2 GiB, s | 300 MiB |
+| --- | --- | --- |
+| Before | 87 | 8.6, on the shared machine |
+| `VACUUM INTO` a second overlay, which becomes the write set. A plain `VACUUM` wrote the database to a temporary file, the old one to the journal, and the copy to the overlay | 41, 50 | 5.2 |
+| A SQLite cache of 64 MiB instead of 4 | | 5.2 |
+| A transaction keeps its last four blocks of the local copy. It read and hashed a block for each of its 16 pages | 35 with the backup on; 27, 31, 30 | 5.3 |
+
+Before the last change, a quarter of the thread's samples were the kernel allocating pages for the output file, and most of the rest was reading and decompressing the local copy. Once a ledger is local, no read-ahead
+decompresses for it. Uploading while SQLite copies is not possible, because it rewrites interior pages until the end.
+
+### `integrity_check`
+
+It looks up every row in each index. With random keys nearly each lookup decompresses a leaf, at about 20 us, and there are ten million.
+
+| Attempt | 300 MiB, s | 2 GiB |
+| --- | --- | --- |
+| Before | 17.2 | 221 |
+| The walk detector ignores pages that it has seen | 13.3 | |
+| And a SQLite cache of 64 MiB; not kept | 12.4 | |
+| And the last four blocks, instead of that cache | 11.9 | 193 |
+| And `--memory-cache 1GiB` | | 131 |
+
+Even plain SQLite is six times too slow for the goal, so it is missed. `quick_check` skips those lookups, and took 0.7 s on the plain file.

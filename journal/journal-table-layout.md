@@ -43,7 +43,7 @@ without a row is harmless. A session that takes no steps is not pruned.
 
 ## Pruning scanned the whole index
 
-The first run that outlasted the retention, 2,000 steps/s on one ledger, fell to about 80 steps/s at second 600 and never recovered. Steps
+The first run that outlasted the retention, 2,000 steps/s on one ledger, stopped for 50 s at second 600, and then completed at most 345 steps/s. Steps
 completed in groups of 64. The sweep was `DELETE ... WHERE (position, lsn) IN (SELECT ... LIMIT 256)`. SQLite 3.40 runs that as 256
 lookups, and the bundled 3.55 as a scan of the table, so every 64th step read 1.1 million entries twice. On a cold ledger it would
 fetch the whole index. 0.1.0 has the same statement. The test of pruning had 256 keys, and no benchmark ran for ten minutes.

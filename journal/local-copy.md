@@ -129,3 +129,74 @@ them only in memory, so a restart of the stores too loses the match between disk
 - Writes that found the queue full were dropped, so a writer that outran the disk lost half of a pack. An upload now waits, once, for up to 200 ms.
 - tmpfs refuses `RWF_NOWAIT`, so every read from it rolled back. There one thread at a time now reads normally, and a hang of such a file system holds that step.
 - After a restart the filler could download blocks before the directory had been read. A test that failed in a third of its runs showed it.
+
+## On separate machines, with pruning
+
+Three serving processes, three store nodes and bulk storage each had a virtual machine of 2 cores and 8 GiB, with TLS. There were 2,350 small ledgers and 150 large ones, of 300 and 600 MiB and
+one of 6 GiB: 72 GiB in all, and 11 to 12 GiB on each process's disk, beside about 6 GiB of the kernel's cache. 0.1.0 created and aged them. The same data was then upgraded, so every run had rows to prune.
+
+### The whole copy
+
+Consecutive runs at 1,000 steps/s, from a quarter of the copy. Each measured 2 minutes, with reports and batches, except the third: 90 s without.
+
+| Minutes since the start | Small p99, ms | Large p99 | Ratio | GET bytes per step | PUT bytes |
+| --- | --- | --- | --- | --- | --- |
+| 5 to 7 | 497 | 640 | 1.29 | 44,009 | 3,089 |
+| 8 to 10 | 33 | 94 | 2.87 | 31,913 | 4,016 |
+| 12 to 13.5 | 27 | 49 | 1.80 | 9,220 | 2,589 |
+| 14 to 16 | 27 | 40 | 1.48 | 5,411 | 3,159 |
+| 24 to 26, when filling was ending | 27 | 31 | **1.18** | **1,820** | 3,707 |
+
+A tenth of the steps rolled back for a page that was not in memory, and such a fetch took 0.8 ms at the median and 5 ms at p99. In the first run the 2 cores were saturated and 1,628 sessions were
+reopened.
+
+Filling should have taken three minutes. One process ran at 56 MiB/s, one ended at 11, and one stayed at 2 MiB/s for a quarter of an hour. Its fill requests took 65 ms on average, and the
+controller halves the rate above 1.8 times a baseline that may be as low as 25 ms. A first simulation with constant latency showed nothing. One in which the baseline comes from small reads, and 10 ms are added
+later, held the share at a quarter. The fixes were compared on the congested link of `measure_local_copy`:
+
+| Change | Demand reads there, p99 in ms |
+| --- | --- |
+| None | 177 |
+| A factor of 2.5, or 2.2 | 341, 276 |
+| The baseline also grows at up to a quarter of the rate | 454 |
+| **A baseline of at least 35 ms** | 209 |
+
+The last was not run on those machines again. A bucket whose usual latency is near 63 ms may have the same problem.
+
+### A quarter of the disk
+
+`--disk-cache 2300MiB`, from empty caches, minutes 1 to 3. The versions alternated, the second pair on a copy of the same data.
+
+| | 0.1.0 | Now |
+| --- | --- | --- |
+| 400 steps/s: small p99, ms | 510, 157 | 21, 37 |
+| Large p50 | 54, 57 | 9, 14 |
+| Large p99 | 681, 352 | 255, 250 |
+| GETs per step | 0.46, 0.65 | 0.42, 0.48 |
+| GET bytes per step | 23,533, 43,119 | 41,938, 45,921 |
+| 1,000 steps/s: small p99; large p99 | Saturated, with 40,000 failures | 304, 883; 487, 1,109 |
+
+Latency and requests are better, and the bytes are not: the filler first takes the empty disk, and a cold report downloads its ledger. At 1,000 steps/s the 2 cores are nearly saturated. 0.1.0's run at that rate failed its audit,
+with a workflow that was not found; probably it was pruned before the overloaded client could read it. The first run of the new version at these rates passed its ledger audits, and then failed on 0.1.0's stand-in for S3,
+which counts the bucket's marker as an overwritten object.
+
+### A standby copy against refetching
+
+A standby copy was not built, so its best case stands in for it: all three processes restart with their disks. For refetching they restart without. One run each, the first minute at 1,000 steps/s:
+
+| | Small p99, ms | Large p50 | Large p99 | GET bytes per step | Standing cost |
+| --- | --- | --- | --- | --- | --- |
+| The copy is there | 26 | 6.9 | 29 | 0 | Twice the disk, and a GET of every PUT: 3 to 4 KB a step |
+| **Refetching** | 64 | 11.5 | 266 | 62,371 | None |
+
+A standby would spare a failed process's large ledgers, a sixtieth of them, some minutes at a p99 of 270 ms. That does not pay for a second disk.
+
+### An outage
+
+`f3` with a budget of 1.3 times the hot bytes stopped bulk storage for three minutes. Large ledgers committed 33,838 steps and failed 173, with `bulk_unavailable`. All failed reads were on the process that had not finished filling. The
+shards stayed at 67% of their budget by rewriting small ledgers, so the budget stopped nothing. `warm_ledger_commits_in_a_bulk_outage_until_the_hot_tier_is_full` covers that end, on real processes.
+
+### Blocks that looked damaged
+
+`quirelog_disk_cache_invalid_blocks_total` rose during cold starts. A reader read a range of the file, and only then asked which of its blocks were present, so a block written in between failed its hash. It now asks first. This
+was found by reading the code, and has no test, since the race needs a write between two system calls.

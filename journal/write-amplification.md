@@ -64,7 +64,7 @@ yields every 512 KiB.
 | `9903ad0` | Quiet, 32 cores, 25 s | p50 2.6, **p99 17.5 ms**, beside a floor of 6.3 | 12,777 |
 
 The benchmark's steps gain far less than the example's, if these short runs can be compared at all: they end before most compactions. The
-goal is 15 ms on 2 GiB for ten minutes. That size was not run.
+goal is 15 ms on 2 GiB for ten minutes. [busy-large-ledger.md](busy-large-ledger.md) has that size.
 
 `quirelog-bench post-invoice --ledgers 1` on the quiet machine, 3 s for each rate. **The goal of 25,000 steps/s is missed**, and the
 serving process now needs about a quarter more CPU time for a step. Which of the changes since `0b37a27` costs that was not separated.
