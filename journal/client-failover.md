@@ -96,3 +96,18 @@ Python, for `SELECT 1` from one thread. A blocking httpx call cannot be interrup
 
 The guess had been 80 us for starting a thread. A network backend that polls its socket would need no thread, but httpx does
 not expose one.
+
+### Without httpx
+
+The thread could not be made cheap, so the library went. `http.client` sends and receives in separate calls, so the caller polls the socket for
+100 ms and hands over only a late attempt. A new connection, a body above 8 KiB and a reply above 1 KiB also go to another thread, because a
+silent process could block them. For one INSERT from one thread, alternating, at a load average of 17 to 30:
+
+| Client | Microseconds of CPU |
+| --- | --- |
+| 0b37a27: httpx on the calling thread | 1,385, 1,440, 1,338 |
+| httpx on a daemon thread | 1,802, 2,014, 1,494 |
+| Kept: `http.client` | 725, 695, 582 |
+
+The cost is a connection pool of our own, of about 60 lines. With `clients/python/benchmark.py`, one step took 32, 30 and 37 ms after SIGKILL of its
+owner, and 0.72, 0.77 and 0.79 s after SIGSTOP. [failover-timeline.md](failover-timeline.md) continues with the serving processes' part.
