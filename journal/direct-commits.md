@@ -134,6 +134,6 @@ direct path alone added a median of 30 us there at 5,000 steps/s, and of 3 us at
 ## Left
 
 - Packs still pass through the Raft log, and so share the stores' fsync and peer link with the records.
-- The stages of a step are not traced across processes.
-- Device writes rose, and nothing was done about bare ACKs or one-way peer links.
+- [store-writes-and-packets.md](store-writes-and-packets.md) continues with the stages of a step, device writes and packets, and
+  [faulty-store-nodes.md](faulty-store-nodes.md) with the stalls of the fault table.
 - Nothing ran on sixty machines.
