@@ -2,6 +2,7 @@
 //!
 //! Recovery cuts the newest file at its first bad batch. `sync_mark` tells whether that was damage or a torn write.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -51,6 +52,9 @@ pub(super) struct EngineLog {
     is_loss_stored: AtomicBool,
     /// Held by a write, and by an erasure, which could otherwise purge the file of a write that is not indexed yet.
     write_lock: Mutex<()>,
+    /// The last index that recovery found, for each region without an append since. The engine purges the file with a
+    /// truncation but keeps older copies of the entries, so recovery can revive them. It panics at an append after a gap.
+    recovered_last_indexes: Mutex<BTreeMap<u64, u64>>,
     erasure_timer: ErasureTimer,
     /// The most files that the log has, recycled ones included.
     max_file_count: u64,
@@ -87,8 +91,10 @@ impl EngineLog {
             tracing::error!(%path, batch_count, synced_count, is_rewrite_cut, "the log lacks writes that were synced");
         }
         let is_loss_stored = has_lost_writes || engine.get(NODE_REGION, LOSS_KEY).is_some();
+        let find_last_index = |region| Some((region, engine.last_index(region)?));
         let log = Self {
             write_lock: Mutex::default(),
+            recovered_last_indexes: Mutex::new(engine.raft_groups().into_iter().filter_map(find_last_index).collect()),
             erasure_timer,
             max_file_count,
             erased_file_number: engine.file_span(LogQueue::Append).1.into(),
@@ -136,7 +142,6 @@ impl EngineLog {
                 let _write_guard = self.write_lock.lock();
                 manager.must_rewrite_append_queue(None, None);
             }
-            self.file_system.is_erasing.store(false, Ordering::Relaxed);
         }
         manager.must_rewrite_rewrite_queue();
         self.erased_file_number.store(get_newest_number(), Ordering::Relaxed);
@@ -200,10 +205,16 @@ impl LogStorage for EngineLog {
 
     fn write(&self, stamp: WriteStamp, writes: &[LogWrite]) -> DiskResult<()> {
         self.write_batch(|batch| {
+            let mut recovered_last_indexes = self.recovered_last_indexes.lock();
             for write in writes {
                 let region = u64::from(write.group.0);
                 if write.clear {
                     batch.add_command(region, Command::Clean);
+                }
+                if let Some(first) = write.entries.first()
+                    && recovered_last_indexes.remove(&region).is_some_and(|last_index| last_index + 1 < first.index)
+                {
+                    batch.add_command(region, Command::Compact { index: first.index });
                 }
                 batch.add_entries::<EntryCodec>(region, &write.entries)?;
                 if let Some(index) = write.truncate_before {
@@ -222,9 +233,15 @@ impl LogStorage for EngineLog {
         let mut mark_file = self.mark_file.lock();
         let regions = catch_panic(|| self.engine.purge_expired_files().map_err(classify_read_error))?;
         if self.erasure_timer.take_turn() {
-            catch_panic(|| {
+            let result = catch_panic(|| {
                 self.erase_truncated_entries();
                 Ok(())
+            });
+            self.file_system.is_erasing.store(false, Ordering::Relaxed);
+            // The engine's forced rewrites unwrap the error that a purge returns for a damaged entry.
+            result.map_err(|error| match error {
+                DiskError::Io(message) if message.contains("Corruption(") => DiskError::Corrupt(message),
+                error => error,
             })?;
         }
         self.store_mark(&mut mark_file)?;

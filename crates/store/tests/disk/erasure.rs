@@ -90,3 +90,17 @@ fn deleted_value_leaves_a_file_that_is_mostly_live() {
     let view = open_node(root.path()).unwrap().applied.open_view(GROUP);
     assert_eq!(read_all_pairs(&*view, b"").unwrap(), Model::from([(live_key, live_value)]));
 }
+
+#[test]
+fn erasure_reports_a_damaged_entry_as_corrupt() {
+    let root = create_log(40);
+    damage_payload(&list_append_files(&root)[0], 500);
+    let disks = open_erasing_node(root.path());
+    let result = disks.log.reclaim_space();
+    assert!(matches!(result, Err(DiskError::Corrupt(_))), "{result:?}");
+
+    let truncation = LogWrite { truncate_before: Some(40), ..create_append(GROUP, Vec::new()) };
+    disks.log.write(create_stamp(41), &[truncation]).unwrap();
+    disks.log.reclaim_space().unwrap();
+    assert_eq!(disks.log.read_entries(GROUP, 40..41, usize::MAX).unwrap(), [create_entry(40, 1)]);
+}

@@ -192,6 +192,34 @@ fn the_log_matches_a_model_through_overwrites_purges_and_restarts() {
 }
 
 #[test]
+fn idle_group_appends_after_a_restart_although_the_file_with_its_truncation_was_purged() {
+    let (root, busy_group) = (tempdir().unwrap(), GroupId(2));
+    let disks = open_node(root.path()).unwrap();
+    let write_log = |write| disks.log.write(create_stamp(1), &[write]).unwrap();
+    let purge_current_files = |indexes: std::ops::Range<u64>| {
+        for index in indexes {
+            write_log(LogWrite {
+                truncate_before: Some(index),
+                ..create_append(busy_group, vec![create_entry(index, 1)])
+            });
+            disks.log.reclaim_space().unwrap();
+        }
+    };
+    write_log(create_append(GROUP, vec![create_entry(1, 1)]));
+    // This moves entry 1 to a rewrite file, which outlives the file with the truncation.
+    purge_current_files(1..200);
+    write_log(LogWrite { truncate_before: Some(3), ..create_append(GROUP, vec![create_entry(2, 1)]) });
+    purge_current_files(200..400);
+    drop(disks);
+
+    let (disks, expected) = (open_node(root.path()).unwrap(), [3, 4].map(|index| create_entry(index, 1)));
+    disks.log.write(create_stamp(2), &expected.clone().map(|entry| create_append(GROUP, vec![entry]))).unwrap();
+    assert_eq!(disks.log.read_entries(GROUP, 3..5, usize::MAX).unwrap(), expected);
+    drop(disks);
+    assert_eq!(open_node(root.path()).unwrap().log.read_entries(GROUP, 3..5, usize::MAX).unwrap(), expected);
+}
+
+#[test]
 fn padding_of_log_files_is_not_taken_for_damage_after_a_crash() {
     let (root, mut random) = (tempdir().unwrap(), ChaCha8Rng::seed_from_u64(5));
     let (disks, mut expected) = (open_node(root.path()).unwrap(), Vec::new());
