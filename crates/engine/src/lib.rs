@@ -12,4 +12,4 @@ pub mod session;
 pub mod sql;
 pub mod task;
 
-pub use engine::{BackupStatus, BoundSession, Engine, EngineConfig, Limits, PastPoint, SessionWaker};
+pub use engine::{BackupStatus, BoundSession, Engine, EngineConfig, Limits, PastPoint, SessionWaker, claim_bucket};

@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::time::Duration;
 
-use quirelog_testkit::{TestCluster, read_metric, wait_until};
+use quirelog_testkit::{DevOptions, TestCluster, read_metric, wait_until};
 
 use crate::bucket::{delete_objects, list_all_keys, list_object_keys};
 use crate::ledger::Ledger;
@@ -21,6 +21,10 @@ pub async fn assert_start_is_refused(cluster: &mut TestCluster, name: &str, expe
 
 /// Formats the only store node again. The cluster id is the default, which is the same each time.
 async fn recreate_cluster(cluster: &mut TestCluster) {
+    recreate_cluster_with_options(cluster, &[]).await;
+}
+
+async fn recreate_cluster_with_options(cluster: &mut TestCluster, options: &[String]) {
     ["server-0", "store-0"].iter().for_each(|name| cluster.kill_node(name).unwrap());
     let store = cluster.find_node("store-0").unwrap();
     let address = store.command.iter().find_map(|argument| argument.strip_prefix("--listen=")).unwrap();
@@ -29,7 +33,7 @@ async fn recreate_cluster(cluster: &mut TestCluster) {
     remove_witness(cluster, "store-0");
     let mut command = Command::new(env!("CARGO_BIN_EXE_quirelog"));
     command.args(["init-store", "--node-id=1", "--shard-count=1", &format!("--members=1={address}"), "--data-dir"]);
-    let output = command.arg(data_directory).output().unwrap();
+    let output = command.arg(data_directory).args(options).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     cluster.start_node("store-0").unwrap();
     wait_until_node_ready(cluster, "store-0").await;
@@ -53,6 +57,34 @@ async fn second_cluster_with_the_same_id_and_prefix_is_refused() {
     set_option(&mut cluster, "server-0", "bulk-prefix", Some("second"));
     resume_cluster(&mut cluster).await;
     Ledger::create(&cluster.client, "acme", 20).await.promote_packs().await;
+}
+
+#[tokio::test]
+async fn restore_into_a_cluster_with_the_id_of_a_live_one_is_refused() {
+    let configure_cluster = |options: &mut DevOptions| {
+        (options.servers, options.stores, options.shard_count) = (1, Some(1), Some(1));
+        options.promotion_threshold = Some(256 << 10);
+    };
+    let source = start_cluster(1, configure_cluster).await;
+    let mut live_cluster = source.start_neighbor(configure_cluster).await.unwrap();
+    // The first session and packs of every cluster have the same ids.
+    Ledger::create(&source.client, "archived", 20).await.promote_packs().await;
+    let ledger = Ledger::create(&live_cluster.client, "live", 20).await;
+    ledger.promote_packs().await;
+    // A backup that starts now names the bulk pack. An older one would hold the session's records instead.
+    source.client.set_backup_retention(Duration::from_secs(3600)).await.unwrap();
+    source.wait_for_backup().await;
+
+    let live_id = live_cluster.client.get_cluster().await.unwrap()["cluster_id"].take();
+    let live_id = u64::from_str_radix(live_id.as_str().unwrap(), 16).unwrap();
+    let mut target = start_cluster(1, configure_cluster).await;
+    recreate_cluster_with_options(&mut target, &[format!("--cluster-id={live_id}")]).await;
+    let output = source.run_backup_command(&["restore", &target.get_stores_option().unwrap()]).await.unwrap();
+
+    restart_servers(&mut live_cluster).await;
+    ledger.assert_intact().await;
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && message.contains("belongs to another cluster"), "{message}");
 }
 
 #[tokio::test]

@@ -21,6 +21,7 @@ pub use config::{EngineConfig, Limits};
 use futures::StreamExt;
 use futures::{FutureExt, TryFutureExt};
 use history::History;
+pub use history::claim_bucket;
 pub use incarnation::BoundSession;
 use membership::Membership;
 use quirelog_backup::Bucket;

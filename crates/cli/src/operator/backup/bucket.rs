@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use quirelog_backup::{Bucket, RestorePlan, VerifyOptions};
+use quirelog_engine::claim_bucket;
 use quirelog_engine::clock::{format_time, parse_time};
 use quirelog_format::ClusterId;
 use quirelog_pages::bulk::BulkOptions;
@@ -124,6 +125,11 @@ impl RestoreCommand {
         let (bucket, source) = self.source.open_backup(Some(settings.cluster_id)).await?;
         let plan = RestorePlan::create_for_cluster(&bucket, source, self.source.at, &store, settings).await?;
         self.source.check_time(&plan)?;
+        // The copies would overwrite the packs of another cluster with the same id.
+        let claim = claim_bucket(Arc::new(store.clone()), bucket.store.clone(), settings).await;
+        claim.context(
+            "cannot restore here; if another cluster has this id, create the new one with another --cluster-id",
+        )?;
         let progress = start_progress("restoring", Some(plan.get_size_bytes()));
         let result = plan.restore_cluster(&store, settings.cluster_id, &|size_bytes| progress.inc(size_bytes)).await;
         result.context("the restore is incomplete; the same command continues it")?;

@@ -58,6 +58,21 @@ struct ShardStatus {
     is_rolled_back: bool,
 }
 
+/// For a process other than a serving process that writes the cluster's objects. Claims the location if the cluster has
+/// none, and fails unless it is known to be the cluster's.
+pub async fn claim_bucket(
+    store: Arc<dyn Store>,
+    bulk: Arc<dyn BulkStore>,
+    settings: ClusterSettings,
+) -> anyhow::Result<()> {
+    let server = ServerId(quirelog_random::draw_value());
+    let history = History::start(store, bulk, BulkGate::default(), settings, server).await?;
+    if history.status.borrow().marker.is_err() {
+        history.load_marker().await?;
+    }
+    Ok(())
+}
+
 impl History {
     /// Checks the bucket once, and fails if it is not the cluster's. `gate` is closed until a check has passed.
     pub async fn start(
