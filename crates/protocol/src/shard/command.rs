@@ -98,12 +98,31 @@ pub enum Command {
 }
 
 impl Command {
-    /// The cluster version from which the command may be logged.
+    /// The cluster version from which the command may be logged. It has no wildcard, so that a new variant must name its own.
     #[inline]
     pub fn get_required_version(&self) -> u32 {
         match self {
             Self::NextRelease => PROTOCOL_VERSION + 1,
-            _ => BASE_VERSION,
+            Self::Open(_)
+            | Self::Close(_)
+            | Self::Commit(_)
+            | Self::Reserve { .. }
+            | Self::Stage { .. }
+            | Self::Edit(_)
+            | Self::Release { .. }
+            | Self::DeleteWithoutTombstone(_)
+            | Self::Pin { .. }
+            | Self::RenewPin(_)
+            | Self::Unpin(_)
+            | Self::ForgetGarbage(_)
+            | Self::RequestCredit { .. }
+            | Self::Leader(_)
+            | Self::Delete(_)
+            | Self::Snapshot { .. }
+            | Self::ExtendHistory { .. }
+            | Self::CommitBuffered(_)
+            | Self::Ensemble(_)
+            | Self::Archive(_) => BASE_VERSION,
         }
     }
 

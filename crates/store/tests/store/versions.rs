@@ -8,15 +8,18 @@ use quirelog_protocol::shard::{
 };
 use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
 use quirelog_store::disk::open_disks;
-use serde_reflection::{Tracer, TracerConfig};
+use serde_reflection::{ContainerFormat, Format, FormatHolder, Registry, Tracer, TracerConfig};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The protocol version, the directory version and the hash of the commands' schema, oldest first. Never edit a row that
 /// has been released.
 const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[(2, 4, 4497585855658510440), (3, 5, 6399220459056394128)];
 
+/// The number of variants that each logged enum had in release 0.1.0, which is the first row of `SCHEMA_HISTORY`.
+const RELEASED_VARIANT_COUNTS: [(&str, u32); 2] = [("Command", 14), ("ControlCommand", 12)];
+
 /// Covers the name, order and type of every field and variant. A nested enum that is not listed here is an error.
-fn hash_command_schema() -> serde_reflection::Result<u64> {
+fn trace_command_schema() -> serde_reflection::Result<Registry> {
     let mut tracer = Tracer::new(TracerConfig::default().default_string_value("session".to_owned()));
     tracer.trace_simple_type::<Tier>()?;
     tracer.trace_simple_type::<Compression>()?;
@@ -29,7 +32,33 @@ fn hash_command_schema() -> serde_reflection::Result<u64> {
     tracer.trace_simple_type::<ArchiveCommand>()?;
     tracer.trace_simple_type::<Command>()?;
     tracer.trace_simple_type::<ControlCommand>()?;
-    Ok(xxh3_64(&serde_json::to_vec(&tracer.registry()?).unwrap()))
+    tracer.registry()
+}
+
+fn hash_schema(schema: &Registry) -> u64 {
+    xxh3_64(&serde_json::to_vec(schema).unwrap())
+}
+
+#[test]
+fn released_commands_keep_their_encoding() {
+    let mut schema = trace_command_schema().unwrap();
+    for (name, variant_count) in RELEASED_VARIANT_COUNTS {
+        let Some(ContainerFormat::Enum(variants)) = schema.get_mut(name) else { panic!("{name} is not an enum") };
+        variants.retain(|&index, _| index < variant_count);
+        // A name is not encoded.
+        let renamed_variants = variants.values_mut().filter(|variant| variant.name == "DeleteWithoutTombstone");
+        renamed_variants.for_each(|variant| variant.name = "Delete".to_owned());
+    }
+    let (mut released_schema, mut names) = (Registry::new(), RELEASED_VARIANT_COUNTS.map(|(name, _)| name).to_vec());
+    while let Some(name) = names.pop() {
+        released_schema.insert(name.to_owned(), schema[name].clone());
+        let result = schema[name].visit(&mut |format| {
+            names.extend(if let Format::TypeName(name) = format { Some(name.as_str()) } else { None });
+            Ok(())
+        });
+        result.unwrap();
+    }
+    assert_eq!(hash_schema(&released_schema), SCHEMA_HISTORY[0].2, "only append variants to a logged command");
 }
 
 #[test]
@@ -37,7 +66,8 @@ fn changed_commands_have_new_versions() {
     let [data_directory, runtime_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     open_disks(data_directory.path(), runtime_directory.path()).unwrap();
     let directory_version = std::fs::read_to_string(data_directory.path().join("format-version")).unwrap();
-    let current = (PROTOCOL_VERSION, directory_version.trim().parse().unwrap(), hash_command_schema().unwrap());
+    let schema_hash = hash_schema(&trace_command_schema().unwrap());
+    let current = (PROTOCOL_VERSION, directory_version.trim().parse().unwrap(), schema_hash);
     assert_eq!(
         SCHEMA_HISTORY.last(),
         Some(&current),
@@ -48,6 +78,7 @@ fn changed_commands_have_new_versions() {
         let ((old_protocol, old_directory, old_hash), (protocol, directory, hash)) = (rows[0], rows[1]);
         assert!(hash == old_hash || protocol == old_protocol + 1, "{rows:?} must raise the protocol version by one");
         // A release without a cluster version is kept away by the directory's. For a later one that would prevent a rollback.
-        assert_eq!(directory > old_directory, old_protocol < BASE_VERSION, "directory versions of {rows:?}");
+        let expected_directory = old_directory + u32::from(old_protocol < BASE_VERSION);
+        assert_eq!(directory, expected_directory, "directory versions of {rows:?}");
     }
 }
