@@ -62,14 +62,9 @@ impl Overlay {
         self.discard_writes();
     }
 
-    /// An empty file with the same page size.
+    /// An empty file with the same page size and size limit.
     pub fn create_empty(&self) -> Self {
-        Self { page_size: self.page_size, ..Self::default() }
-    }
-
-    /// Replaces the whole file by `other`, which came from `create_empty`.
-    pub fn replace_contents(&mut self, other: Self) {
-        *self = Self { base: self.base, ..other };
+        Self { base: self.base, page_size: self.page_size, ..Self::default() }
     }
 
     pub fn discard_writes(&mut self) {

@@ -26,7 +26,7 @@ impl<'a> Transaction<'a> {
         context.vacuum_output.replace(Some(context.borrow_overlay().create_empty()));
         let result = self.engine().execute_batch("VACUUM INTO 'vacuum-output'");
         let output = context.vacuum_output.take().expect("only this function takes the output");
-        result.map(|()| context.borrow_overlay().replace_contents(output))
+        result.map(|()| *context.borrow_overlay() = output)
     }
 
     /// The same transaction with a shorter lifetime, for a wrapper that holds one by value.

@@ -69,6 +69,17 @@ fn large_transaction_spills_and_vacuum_shrinks_it_at_every_page_size() {
 }
 
 #[test]
+fn vacuum_shrinks_a_database_that_stays_above_the_size_limit() {
+    let mut database = TestDatabase::create(&create_pool(), "CREATE TABLE t (a INTEGER PRIMARY KEY, b)");
+    database.execute(&format!("INSERT INTO t SELECT NULL, randomblob(3000) FROM {}", select_integers(100))).unwrap();
+    database.execute("DELETE FROM t WHERE a > 50").unwrap();
+    database.limits.max_database_size_bytes = 10 * 4096;
+    database.vacuum();
+    assert_eq!(database.snapshot.state.page_count, 52);
+    assert_eq!(database.query::<i64>("SELECT count(*) FROM t"), 50);
+}
+
+#[test]
 fn large_sort_and_index_build_run_within_a_small_memory_limit() {
     let directory = tempfile::tempdir().unwrap();
     let temporary_directory = directory.path().to_owned();
