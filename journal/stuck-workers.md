@@ -1,5 +1,7 @@
 # Code that holds its thread
 
+[isolation-latency.md](isolation-latency.md) has what later replaced the confinement, and the treatment of `json_patch` and `snippet`.
+
 ## The problem
 
 | Input | Result before | Cause |
