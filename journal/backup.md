@@ -94,3 +94,7 @@ indexed yet, so it takes a lock that the writes take too.
 
 The simulator's `backup` suite restores a copy of the bucket about 35 times in each seed. Its workload never overflowed a queue, so the first version of the test ran for
 ten minutes in search of a gap. The auditor now abandons a queue at random, and a test on real processes covers the overflow.
+
+The first run of 1,000 seeds had two failures. In one, a snapshot of a past state returned `corrupt_data`. Its hold protected one base, but a second process searched again
+and chose an image from the base before, which was still listed although its packs had expired. A search now starts at the hold's base. In the other, a late PUT arrived after the
+servers were killed, so the audit now runs the backup's cleanup, as it runs the sweeper.

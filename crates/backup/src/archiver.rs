@@ -55,7 +55,7 @@ impl Archiver {
         let (marks, payload) = (builder.list_marks(), builder.finish(start));
         let (size_bytes, started_at) = (payload.content_length() as u64, Instant::now());
         quirelog_faults::reach("archive.built");
-        let ShardArchive { bucket, layout } = &self.archive;
+        let ShardArchive { bucket, layout, .. } = &self.archive;
         bucket.put_object(&layout.get_segment_path(SegmentKey { start, end }), payload).await?;
         let upload_time = started_at.elapsed();
         quirelog_faults::reach("archive.uploaded");
@@ -175,7 +175,7 @@ impl Archiver {
 
     /// Catalogs go first, so that no reader starts from a base whose segments are partly gone.
     async fn delete_expired_objects(&self, position: u64) -> Result<()> {
-        let ShardArchive { bucket, layout } = &self.archive;
+        let ShardArchive { bucket, layout, .. } = &self.archive;
         let bases = self.archive.list_bases().await?.into_iter().filter(|base| base.position < position);
         let segments = self.archive.list_segments(0..position).await?.into_iter();
         let base_paths: Vec<_> = bases.map(|base| layout.get_base_path(base)).collect();

@@ -26,6 +26,7 @@ const CATALOG_SIZE_HINT_BYTES: u64 = 4 << 20;
 pub struct ShardArchive {
     pub(crate) bucket: Bucket,
     pub(crate) layout: Layout,
+    first_position: u64,
 }
 
 /// Entries in log order, each with its segment.
@@ -111,14 +112,23 @@ impl Chain {
 
 impl ShardArchive {
     pub fn new(bucket: Bucket, cluster: ClusterId, shard: ShardId) -> Self {
-        Self { bucket, layout: Layout { cluster, shard } }
+        Self { bucket, layout: Layout { cluster, shard }, first_position: 0 }
+    }
+
+    /// Ignores the bases before `first_position`. An expired one stays listed for a while after its packs are deleted.
+    pub fn skip_to(self, first_position: u64) -> Self {
+        Self { first_position, ..self }
     }
 
     /// Oldest first.
     pub(crate) async fn list_bases(&self) -> Result<Vec<BaseKey>> {
         let prefix = self.layout.get_base_prefix();
         let objects = self.bucket.list_objects(&prefix, prefix.clone(), |_| true).await?;
-        Ok(objects.iter().filter_map(|(path, _)| parse_base_key(path)).collect())
+        Ok(objects
+            .iter()
+            .filter_map(|(path, _)| parse_base_key(path))
+            .filter(|base| base.position >= self.first_position)
+            .collect())
     }
 
     /// Returns the segments that start in `positions`, with their sizes.

@@ -106,7 +106,9 @@ impl ShardArchive {
                 let Some(state @ PastState { chain, .. }) = &follower.current else { continue };
                 let lsns = chain.first_lsn.max(Lsn(1))..=chain.last_lsn;
                 seen_lsns.extend([*lsns.start(), *lsns.end()].into_iter().filter(|_| !lsns.is_empty()));
-                let is_new = found.as_ref().is_none_or(|found: &PastState| found.chain.uid != chain.uid);
+                // A later image at the same LSN is retained for longer.
+                let get_start = |state: &PastState| (state.chain.uid, state.chain.first_lsn, state.base_position);
+                let is_new = found.as_ref().map(get_start) != Some(get_start(state));
                 if is_new && lsns.contains(&lsn) && uid.is_none_or(|uid| uid == chain.uid) {
                     found = Some(state.clone());
                 }

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
+use quirelog_backup::{Archiver, Bucket, ShardArchive};
 use quirelog_format::{ObjectKey, SessionId, Tier};
 use quirelog_protocol::Store;
 use quirelog_protocol::shard::{Query, Reply, SessionFilter};
 use tokio::time::{Instant, sleep};
 
 use super::check_all_pages;
-use crate::environment::Host;
+use crate::environment::{BulkClient, Host};
 use crate::scenario::Scenario;
 use crate::server::Server;
 use crate::{Check, Suite};
@@ -78,6 +79,11 @@ async fn check_cleanup(auditor: &Server) -> anyhow::Result<()> {
         );
         auditor.pages.pack_store().collect_garbage(shard).await?;
         auditor.pages.pack_store().sweep_objects(shard).await?;
+        if scenario.suite == Suite::Backup {
+            let bucket = Bucket::new(Arc::new(BulkClient { bucket: scenario.bucket.clone(), host: Host::Auditor }));
+            let archive = ShardArchive::new(bucket, scenario.settings.cluster_id, shard);
+            Archiver::new(auditor.store.clone(), archive, RETRY_DELAY).clean_up(0, 0).await?;
+        }
     }
     let keys = scenario.bucket.list_keys();
     ensure!(keys == expected_keys, "bucket holds {keys:?}, expected {expected_keys:?}");

@@ -94,8 +94,10 @@ impl Engine {
     ) -> Result<(PinId, View)> {
         let _permit = self.backup.images.search_permits.acquire().await;
         let shard = self.find_shard(session);
-        let search = Search { engine: self, session, shard, archive: self.get_shard_archive(shard), ttl_ms };
-        if fetch_status(&*self.store, shard).await?.retention_ms == 0 {
+        let status = fetch_status(&*self.store, shard).await?;
+        let archive = self.get_shard_archive(shard).skip_to(status.expired_position);
+        let search = Search { engine: self, session, shard, archive, ttl_ms };
+        if status.retention_ms == 0 {
             let advice = "turn it on with `quirelog backup retention`";
             return Err(Error::invalid_request(format!("no history is retained, because the backup is off; {advice}")));
         }
@@ -107,13 +109,13 @@ impl Engine {
 
     /// Renews the hold `pin` and returns its state. `SnapshotExpired` if it is gone or belongs to another session.
     pub async fn open_past_snapshot(&self, session: &SessionId, pin: PinId) -> Result<View> {
-        let ArchiveHold { uid, lsn, .. } = self.fetch_hold(session, pin).await?;
+        let ArchiveHold { uid, lsn, base_position, .. } = self.fetch_hold(session, pin).await?;
         let lease = self.pages.lease_hold(pin).await?;
         let image = match self.backup.images.find_image(pin) {
             Some(image) => image,
             None => {
                 let _permit = self.backup.images.search_permits.acquire().await;
-                let archive = self.get_shard_archive(pin.shard());
+                let archive = self.get_shard_archive(pin.shard()).skip_to(base_position);
                 let Lookup::Found(state) = archive.find_lsn(session, lsn, Some(uid)).await? else {
                     return Err(Error::new(ErrorCode::BulkUnavailable, format!("the bucket does not list LSN {lsn}")));
                 };
