@@ -148,24 +148,33 @@ async fn long_outage_refuses_no_small_step_and_leaves_a_reported_gap() {
     cluster.wait_for_backup().await;
 
     set_bulk_outage(&cluster, true).await;
-    let mut lost_lsn = None;
+    let (mut overflow_lsn, mut previous_queued_bytes) = (None, 0);
     for _ in 0..250 {
         let update = Statement::new("UPDATE document SET body = randomblob(3000)");
-        lost_lsn = lost_lsn.or(Some(session.transact(&[update]).await.unwrap().lsn));
+        let lsn = session.transact(&[update]).await.unwrap().lsn;
         let status = cluster.client.get_cluster().await.unwrap();
         let largest_hot_bytes =
             status["shards"].as_array().unwrap().iter().map(|shard| shard["hot_bytes"].as_u64()).max();
-        assert!(
-            largest_hot_bytes.flatten().unwrap() + status["backup"]["queued_bytes"].as_u64().unwrap()
-                <= (4 << 20) + (64 << 10)
-        );
+        let queued_bytes = status["backup"]["queued_bytes"].as_u64().unwrap();
+        assert!(largest_hot_bytes.flatten().unwrap() + queued_bytes <= (4 << 20) + (64 << 10));
+        if std::mem::replace(&mut previous_queued_bytes, queued_bytes) > queued_bytes + (1 << 20) {
+            overflow_lsn.get_or_insert(lsn);
+        }
     }
     set_bulk_outage(&cluster, false).await;
     cluster.wait_for_backup().await;
 
     assert_eq!(cluster.get_backup_status().await.unwrap()["gaps"].as_array().unwrap().len(), 1);
-    let error = query_past_value(&session, &PastPoint::Lsn(lost_lsn.unwrap() + 20), COUNT_SQL).await.unwrap_err();
-    assert_eq!(error.code(), Some("not_found"));
+    // The upload that the archiver was retrying can hold earlier steps, and a new image any later one.
+    let mut error_codes = Vec::new();
+    for lsn in overflow_lsn.unwrap() - 1..=overflow_lsn.unwrap() + 1 {
+        match query_past_value(&session, &PastPoint::Lsn(lsn), COUNT_SQL).await {
+            Ok(count) => assert_eq!(count, 8),
+            Err(error) => error_codes.push(error.code().map(String::from)),
+        }
+    }
+    error_codes.dedup();
+    assert_eq!(error_codes, [Some("not_found".into())]);
     for lsn in [first_lsn, session.get_status().await.unwrap().lsn] {
         assert_eq!(query_past_value(&session, &PastPoint::Lsn(lsn), COUNT_SQL).await.unwrap(), 8);
     }
