@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use quirelog_client::{Method, Request};
+use quirelog_client::{Method, Request, SlotMap};
 use quirelog_dev::Signal;
+use quirelog_format::SessionId;
 use quirelog_process::parse_duration;
 use quirelog_testkit::{LinkFault, StoreNetwork};
 use serde_json::json;
@@ -98,7 +99,7 @@ pub async fn run_server_failure(ServerFailureOptions { failure, hang }: ServerFa
 
     let script = async {
         sleep(options.warm_up + options.before / 4).await;
-        let moved_uids = list_owned_ledgers(&fleet, &victim_name).await?;
+        let moved_uids = list_owned_ledgers(&fleet, &victim_name, &cluster.base.urls[0]).await?;
         let moved_ledgers = || moved_uids.keys().map(|&index| &fleet.ledgers[index]);
         let large_count = moved_ledgers().filter(|ledger| ledger.is_large).count();
         let moved_mib = moved_ledgers().map(|ledger| ledger.file.size_bytes as f64).sum::<f64>() / BYTES_PER_MIB;
@@ -184,11 +185,24 @@ fn print_pending_steps(fleet: &Fleet, failed_at_s: f64, includes_ledger: impl Fn
 }
 
 /// Returns the uid of each ledger, by its index.
-async fn list_owned_ledgers(fleet: &Fleet, server_name: &str) -> anyhow::Result<BTreeMap<usize, String>> {
-    let requests = stream::iter(fleet.ledgers.iter())
-        .map(async |ledger| fleet.client.session(&ledger.session_id).get_status().await);
+async fn list_owned_ledgers(
+    fleet: &Fleet,
+    server_name: &str,
+    server_url: &str,
+) -> anyhow::Result<BTreeMap<usize, String>> {
+    let mut indexes: Vec<_> = (0..fleet.ledgers.len()).collect();
+    // The status of every ledger of a whole fleet would take a minute. Release 0.1.0 has no slot map.
+    if let Ok(SlotMap { urls, owners: Some(owners), .. }) = fleet.client.get_slot_map().await {
+        let get_owner = |id: SessionId| owners[usize::from(id.slot().0)];
+        indexes.retain(|&index| {
+            let owner = SessionId::new(&fleet.ledgers[index].session_id).ok().and_then(get_owner);
+            owner.is_some_and(|owner| urls[owner] == server_url)
+        });
+    }
+    let requests = stream::iter(indexes.iter())
+        .map(async |&index| fleet.client.session(&fleet.ledgers[index].session_id).get_status().await);
     let statuses: Vec<_> = requests.buffered(CONCURRENT_STATUS_COUNT).try_collect().await?;
-    let owned = statuses.into_iter().enumerate().filter(|(_, status)| status.owner.as_deref() == Some(server_name));
+    let owned = indexes.into_iter().zip(statuses).filter(|(_, status)| status.owner.as_deref() == Some(server_name));
     Ok(owned.map(|(index, status)| (index, status.uid)).collect())
 }
 
