@@ -71,7 +71,7 @@ The rows marked "no filling" ran with `--fill-rate 0` and empty disks, whose bas
 | Instead a burst of 6, and half the tolerated delay | 2.66, 5.8 | | No |
 | The same, without saving preloaded packs to disk | No filling: 3.19, 2.5 | No filling: 0.56, 2.5 | No |
 | Instead every demand read sent twice at once | | 0.55, 3.9; 0.77, 3.1 | No |
-| Instead a window of 2 MiB in flight | 3.16, 6.0; 2.29 | 0.76, 1.6; 1.40, 4.5 | Yes |
+| Instead a window of 2 MiB in flight | 3.16, 6.0; 2.29, not audited | 0.76, 1.6; 1.40, 4.5; 0.73, 1.8 | Yes |
 
 - **The fixed rate overloaded the survivors.** The other ledgers' median was 500 ms for two seconds, up to 1,500 requests were refused, and
   their `Retry-After` made some take 7 s. With feedback none is refused, and the failover is no longer, because the work is the same.
@@ -95,8 +95,37 @@ On one machine with cores to spare (three processes of 4 threads, 290 to 329 led
 The 1.32 s had a busier baseline, so the pacer probably took the machine's other load for its own. The last row may be the better setting, but was not tried on
 separate machines. A fourth run of the old build is void: every moved ledger failed. Its logs were not kept, the machine's disk was nearly full, and it did not recur.
 
-Not tried: a prefetch that continues past a missing page, which would halve the chain of reads; letting only the first queued step of a
+Not tried: a prefetch that continues past a missing page, which would shorten the chain of reads; letting only the first queued step of a
 session prefetch; and loading a suspected process's sessions during the 0.8 s of silence.
+
+After SIGSTOP, the full fleet took 4.33, 2.98 and 3.75 s before, with ratios of 95, 35 and 20. Now it took 3.67 s with 5.2, and the small fleet
+1.49 s with 1.3. **Neither target is met on these machines.**
+
+## After the opens
+
+- **Bytes before the first commit.** The share above 1% belongs to the scaled-down ledgers. A ledger of 32 MiB fetched up to 20%, counting every step
+  that had queued beside the probe. One of 300 MiB, the real minimum, fetched at most 0.94%.
+- **Moved large ledgers** had a p99 of 365, 69, 21 and 27 ms in the four minutes from 7 s before a kill, against 65, 19, 21 and 26 ms for the moved small
+  ones. They have 8.3 GiB, where a real process has about 90.
+- **The first minute, against 0b37a27.** That build is saturated at 2,000 steps/s on these machines, so both ran at 1,000, once, about 90 s after
+  starting with empty caches. The small and large ledgers' p99 in that minute was 2,072 and 3,830 ms then, and is 71 and 177 ms now. The p99 to the next
+  commit fell from 8.63 to 2.34 s, and the other ledgers' ratio from 67 to 4.2.
+  At half the load, 2.34 s is no faster than at the full load, which suggests that the pacer leaves CPU time unused. A higher `HALF_RATE_DELAY` is the next thing to try.
+- **A restart of every process** with empty caches, at full load, failed no request. But 5,000 opens of 10 ms are 8 s of every spare core, so 11,500 attempts were
+  refused and 159 ended in a transport error after the 10 s of the attempt timeout. The slowest request took 21 s. No remedy was tried.
+
+## A slow or lossy process on a real network
+
+One run each, with the kernel's own delay and loss on everything that one machine sends:
+
+| Fault | Excluded after | Small ledgers' p99 before | From 10 s after it began |
+| --- | --- | --- | --- |
+| 50 ms | 4.3 s | 33 ms in the last 15 s, and 19 ms earlier | 69 ms over 8 s |
+| 5% loss | 18 s | 26 ms | 137 ms over 3 s |
+
+Both miss twice the p99. After the delay, the cost is the failover's own, with 167 cold ledgers on each survivor. The loss took 5 to 6 s to find with the
+[proxy](unhealthy-servers.md#measurements), which holds each lost read for 200 ms. Real TCP probably repairs most losses within the detector's margin of 30 ms, and the
+second's maximum then rarely counts as slow. That was not traced, and no remedy was tried. The kernel's count of retransmissions would be the first.
 
 ## False failovers
 
