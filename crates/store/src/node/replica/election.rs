@@ -93,6 +93,7 @@ impl Replica {
     /// If `peer` is in fact alive, the other voters still hear it and refuse the pre-vote.
     pub fn handle_peer_closed(&mut self, context: &mut Context, peer: NodeId) {
         self.last_contact_ticks.remove(&peer);
+        self.transfers.reset_return_delay();
         if self.is_leader() {
             self.raft.report_unreachable(peer.0);
         } else if self.get_leader() == Some(peer) {

@@ -78,6 +78,12 @@ impl FlushState {
         self.is_running || self.is_requested
     }
 
+    /// The size of the flushed entries after `index` that the log retains, rounded up to whole flushes.
+    pub fn count_bytes_after(&self, index: u64) -> usize {
+        let segments = self.segments.iter().rev().take_while(|segment| segment.last_index > index);
+        segments.map(|segment| segment.size_bytes).sum()
+    }
+
     pub fn count_entry(&mut self, entry: &Entry) {
         self.unflushed_bytes += get_entry_bytes(entry);
     }
@@ -187,10 +193,10 @@ impl Replica {
         self.buffer.release_entries(self.raft.store().record.get_base().index);
     }
 
-    /// The lowest index after which a live follower needs entries.
+    /// The lowest index after which a connected follower needs entries.
     fn find_catch_up_index(&self, context: &Context) -> u64 {
         let followers =
-            self.raft.raft.prs().iter().filter(|(id, _)| self.is_leader() && self.is_follower_live(context, **id));
+            self.raft.raft.prs().iter().filter(|(id, _)| self.is_leader() && self.is_follower_connected(context, **id));
         let base_index = self.raft.store().record.get_base().index;
         let indexes = followers.map(|(_, progress)| match progress.state {
             ProgressState::Replicate => progress.matched,

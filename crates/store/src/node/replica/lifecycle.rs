@@ -149,6 +149,7 @@ impl Replica {
             repair: Repair::new(applied.index),
             download: None,
             leadership: None,
+            transfers: Default::default(),
             buffer,
             collection_request: None,
         };

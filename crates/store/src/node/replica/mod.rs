@@ -21,6 +21,7 @@ mod replication;
 mod requests;
 mod restart;
 mod snapshot;
+mod transfer;
 mod voting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -40,6 +41,7 @@ pub use self::presence::RestrictionStatus;
 use self::repair::{Repair, RepairStatus};
 use self::requests::Leadership;
 use self::snapshot::Download;
+use self::transfer::TransferHistory;
 use super::commit_buffer::CommitBuffer;
 use super::context::Context;
 use super::job::{Completion, Job, JobKind, Outcome};
@@ -87,6 +89,7 @@ pub struct Replica {
     repair: Repair,
     download: Option<Download>,
     leadership: Option<Box<Leadership>>,
+    transfers: TransferHistory,
     buffer: CommitBuffer,
     /// The last request from a leader that this replica has not answered yet.
     collection_request: Option<(NodeId, CollectionRequest)>,

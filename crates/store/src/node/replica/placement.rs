@@ -8,13 +8,12 @@ use raft::ProgressState;
 use raft::eraftpb::{ConfChange, ConfChangeType};
 
 use super::Replica;
+use super::snapshot::TRANSFER_TIMEOUT_TICKS;
 use crate::node::config::to_ticks;
 use crate::node::context::Context;
 
 /// A follower must keep up for this long before it is promoted or made leader.
 const STABLE_TICKS: u64 = to_ticks(500);
-/// A transfer blocks proposals until it ends, so a failed one is not repeated at once.
-const TRANSFER_RETRY_TICKS: u64 = to_ticks(5_000);
 /// A replica's lag score rises by this much with each tick that it spends behind the commit index, and falls by 1 with
 /// any other. Clients wait for the leader, so a slow disk catches up after each fsync and no single sample shows it.
 const LAG_SCORE_INCREMENT: u64 = 4;
@@ -27,6 +26,9 @@ const SLOW_TICKS: u64 = to_ticks(10_000);
 struct Lag {
     score: u64,
     slow_until_tick: u64,
+    matched_index: u64,
+    /// The last tick at which `matched_index` rose.
+    progress_tick: Option<u64>,
 }
 
 /// A leader's view of which replicas, itself included, keep up with the commit index.
@@ -39,21 +41,31 @@ pub struct ProgressMonitor {
     /// The commit index at the previous tick.
     sampled_commit_index: u64,
     lags: BTreeMap<NodeId, Lag>,
-    next_transfer_tick: u64,
 }
 
 impl ProgressMonitor {
-    fn is_stable(&self, node: NodeId, tick: u64) -> bool {
+    pub fn is_stable(&self, node: NodeId, tick: u64) -> bool {
         self.states
             .get(&node)
             .is_some_and(|&(is_keeping_up, since_tick)| is_keeping_up && tick - since_tick >= STABLE_TICKS)
     }
 
-    fn has_no_lag(&self, node: NodeId, tick: u64) -> bool {
+    pub fn count_behind_ticks(&self, node: NodeId, tick: u64) -> u64 {
+        self.states
+            .get(&node)
+            .map_or(0, |&(is_keeping_up, since_tick)| if is_keeping_up { 0 } else { tick - since_tick })
+    }
+
+    pub fn is_advancing(&self, node: NodeId, tick: u64) -> bool {
+        let progress_tick = self.lags.get(&node).and_then(|lag| lag.progress_tick);
+        progress_tick.is_some_and(|progress_tick| tick - progress_tick < TRANSFER_TIMEOUT_TICKS)
+    }
+
+    pub fn has_no_lag(&self, node: NodeId, tick: u64) -> bool {
         self.lags.get(&node).is_some_and(|lag| lag.score == 0) && !self.is_slow(node, tick)
     }
 
-    fn is_slow(&self, node: NodeId, tick: u64) -> bool {
+    pub fn is_slow(&self, node: NodeId, tick: u64) -> bool {
         self.lags.get(&node).is_some_and(|lag| tick < lag.slow_until_tick)
     }
 }
@@ -63,6 +75,11 @@ impl Replica {
         self.last_contact_ticks
             .get(&NodeId(id))
             .is_some_and(|tick| context.tick - tick <= context.config.election_ticks)
+    }
+
+    /// Also holds while a follower is silent because it installs a snapshot, or its link is congested.
+    pub(super) fn is_follower_connected(&self, context: &Context, id: u64) -> bool {
+        self.last_contact_ticks.get(&NodeId(id)).is_some_and(|tick| context.tick - tick < TRANSFER_TIMEOUT_TICKS)
     }
 
     pub(super) fn is_responsive(&self, context: &Context, node: NodeId) -> bool {
@@ -82,6 +99,9 @@ impl Replica {
                 lag.score = lag.score.saturating_sub(1);
             } else {
                 lag.score = (lag.score + LAG_SCORE_INCREMENT).min(SLOW_LAG_SCORE);
+            }
+            if progress.matched > std::mem::replace(&mut lag.matched_index, progress.matched) {
+                lag.progress_tick = Some(context.tick);
             }
             if lag.score == SLOW_LAG_SCORE {
                 lag.slow_until_tick = context.tick + SLOW_TICKS;
@@ -144,27 +164,6 @@ impl Replica {
             }
             return;
         }
-
-        // A leader applies only what its own disk holds, so a slow disk would slow the whole group. So would a slow network.
-        let is_slow = monitor.is_slow(node, context.tick) || self.is_remote(context, node);
-        // A collection that waits may need the one member that only another voter can reach.
-        let waited_ticks = leadership.collector.count_waited_ticks();
-        let reaches_all = |member: NodeId| self.reaches_all_voters(context, member);
-        let is_cut_off = waited_ticks >= context.config.election_ticks && !reaches_all(node);
-        let needs_full_reach = is_cut_off || (waited_ticks > context.config.heartbeat_ticks && reaches_all(node));
-        let mut candidates = (placement.iter().take_while(|member| **member != node || is_slow || is_cut_off))
-            .filter(|member| !needs_full_reach || reaches_all(**member));
-        let is_fast_enough = |member: NodeId| {
-            (monitor.has_no_lag(member, context.tick) && !self.is_remote(context, member)) || !placement.contains(&node)
-        };
-        let successor = candidates
-            .find(|member| membership.voters.contains(member) && is_stable(member) && is_fast_enough(**member))
-            .copied();
-        if let Some(successor) = successor.filter(|_| context.tick >= monitor.next_transfer_tick)
-            && let Some(leadership) = &mut self.leadership
-        {
-            leadership.monitor.next_transfer_tick = context.tick + TRANSFER_RETRY_TICKS;
-            self.raft.transfer_leader(successor.0);
-        }
+        self.transfer_leadership_if_due(context);
     }
 }

@@ -21,12 +21,22 @@ use crate::node::record::{LogRecord, Loss};
 use crate::storage::{AppliedView, DiskError, DiskResult, Disks, Entry, GroupId};
 
 const RETRY_TICKS: u64 = to_ticks(1_000);
-const TRANSFER_TIMEOUT_TICKS: u64 = to_ticks(10_000);
+pub const TRANSFER_TIMEOUT_TICKS: u64 = to_ticks(10_000);
 
 pub struct Upload {
     snapshot: SnapshotId,
     view: Arc<dyn AppliedView>,
     last_request_tick: u64,
+    /// The key after which the last requested chunk starts.
+    requested_key: Option<Bytes>,
+    /// The last tick at which the receiver requested a chunk other than the previous one.
+    progress_tick: Option<u64>,
+}
+
+impl Upload {
+    pub fn is_active(&self, tick: u64) -> bool {
+        self.progress_tick.is_some_and(|progress_tick| tick - progress_tick < TRANSFER_TIMEOUT_TICKS)
+    }
 }
 
 pub struct Download {
@@ -61,7 +71,13 @@ impl Replica {
         let index = self.raft.store().flushed.position.index;
         let snapshot = SnapshotId { term: message.term, index, flush_count: self.flush.completed_count };
         let (_, view) = self.state.as_ref().expect("a leader has a state machine");
-        let upload = Upload { snapshot, view: view.flushed.clone(), last_request_tick: context.tick };
+        let upload = Upload {
+            snapshot,
+            view: view.flushed.clone(),
+            last_request_tick: context.tick,
+            requested_key: None,
+            progress_tick: None,
+        };
         leadership.uploads.insert(NodeId(message.to), upload);
         context.send(NodeId(message.to), self.group, GroupMessage::SnapshotOffer(snapshot));
     }
@@ -98,6 +114,9 @@ impl Replica {
         let upload = self.leadership.as_mut().and_then(|leadership| leadership.uploads.get_mut(&to));
         let Some(upload) = upload.filter(|upload| upload.snapshot == snapshot) else { return };
         upload.last_request_tick = context.tick;
+        if upload.requested_key != after || upload.progress_tick.is_none() {
+            (upload.requested_key, upload.progress_tick) = (after.clone(), Some(context.tick));
+        }
         let (view, max_bytes) = (upload.view.clone(), context.config.max_message_bytes);
         self.spawn_job(context, JobKind::Read, move |_| {
             let pairs = view.scan(&[], after.as_deref(), max_bytes);

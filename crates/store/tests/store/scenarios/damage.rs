@@ -91,11 +91,17 @@ fn get_status(cluster: &Cluster, node: u64) -> ReplicaStatus {
     cluster.get_replica(node, SHARD).unwrap()
 }
 
+/// The connection closes too, or the leader would retain its log for `follower`.
+fn isolate_until_stale(cluster: &mut Cluster, leader: u64, follower: u64) {
+    cluster.isolated_nodes.insert(follower);
+    cluster.send_input(leader, Input::PeerClosed(NodeId(follower)));
+    cluster.commit_records(MANY_RECORDS);
+}
+
 /// Leaves the leader with the only current copy: one follower is stale and the other has an empty disk.
 fn lose_both_followers(cluster: &mut Cluster, damage_leader: impl FnOnce(&mut Cluster, u64)) {
     let [leader, stale_follower, empty_follower] = cluster.get_roles();
-    cluster.isolated_nodes.insert(stale_follower);
-    cluster.commit_records(MANY_RECORDS);
+    isolate_until_stale(cluster, leader, stale_follower);
     damage_leader(cluster, leader);
     cluster.restore_node(empty_follower, DiskImage::default());
     cluster.isolated_nodes.clear();
@@ -104,8 +110,7 @@ fn lose_both_followers(cluster: &mut Cluster, damage_leader: impl FnOnce(&mut Cl
 /// Leaves the only intact copy of record 50 on a stopped follower. Returns the leader, the isolated follower and that one.
 fn stop_only_intact_replica(cluster: &mut Cluster) -> [u64; 3] {
     let [leader, stale_follower, current_follower] = cluster.get_roles();
-    cluster.isolated_nodes.insert(stale_follower);
-    cluster.commit_records(MANY_RECORDS);
+    isolate_until_stale(cluster, leader, stale_follower);
     damage_record(cluster, leader, 50);
     cluster.kill_node(current_follower);
     [leader, stale_follower, current_follower]

@@ -1,5 +1,6 @@
 //! Short scripts, each named for a hazard, over cores with in-memory disks and a manual clock.
 
+mod catch_up;
 mod cluster;
 mod control;
 mod damage;
