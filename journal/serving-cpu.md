@@ -116,3 +116,13 @@ and memory scaled alike, in three alternating runs:
 | `044e039` | 602, 590, 629 | 73, 43, 62 | 434, 453, 463 | 891, 249, 1,191 |
 | 0.1.0 | 396, 402, 380 | 10.1, 6.7, 10.7 | 286, 273, 278 | 13.6, 7.0, 25 |
 | Now | 379, 377, 403 | 10.9, 6.6, 14.9 | 284, 294, 312 | 10.8, 12.7, 29 |
+
+Three more single runs looked for the remaining seventh, on a later commit and another machine:
+
+| Variant | Aging, s | Serving CPU at 20,000, 40,000, 50,000 and 60,000 steps/s, us | p99, ms |
+| --- | --- | --- | --- |
+| `--min-active-threads 5`, so no suspension | 111 | 239, 203, 190, 188 | 7.7, 10.7, 13.1, 33 |
+| `--disk-cache 0`, so no local copy | 110 | 176, 168, 170, 178 | 6.5, 11.2, 12.8, 22 |
+| `--memory-cache 96MiB --tail-memory 256MiB` instead of 192 and 384 | Not finished in 210 | | |
+
+So neither suspension nor the local copy causes it, and suspension does not cost the p99 that the first series suggested. The host took some CPU time from the last run.
