@@ -122,15 +122,20 @@ process, 783 small ledgers and 50 of 300 MiB, on a virtual machine with 4 cores,
 | 384 and 192, with the schema cache limited to 192, for 40 min | 1,000 | 930 to 1,031 from the third minute | 1,150 |
 | 384 and 192, after 16 min | 666 | 1,162 | 1,231 |
 | 256 and 192, after 16 min | 666 | 963 | 1,073 |
-| **256 and 96**, for 20 min | 666 | 836 to 848 from the eleventh minute | 1,027; 999 in samples every 2 s |
+| 256 and 96, for 20 min | 666 | 836 to 848 from the eleventh minute | 1,027; 999 in samples every 2 s |
 
 - The middle rows shared one machine, which was short of CPU from their seventh minute. On 60 machines the old defaults peaked at 1,203.
-- **The goal of 1 GiB is met in the steady state, and the peak missed it by 3 MiB**, at twice the fleet's rate. The peaks last seconds, and their cause was not identified.
+- With 256 and 96 the goal of 1 GiB is met in the steady state, and the peak missed it by 3 MiB, at twice the fleet's rate. The peaks last seconds, and their cause was not identified.
   Twenty minutes are too few to call the last row flat. The first row is.
 - Post invoice on 16,667 ledgers took 248 us in the serving process with the old defaults and 250 with the new, and a million steps took 69.5 and 69.4 s. In a second
   pair 1.5 million took 143 and 170 s, but the host stole 1.5 cores from the latter. The effect on the hot tier's writes and on a slowdown of bulk storage was not measured.
 - The slowest batch of 1,000 rows took 12 s in the last row and 1.5 s in the first. That machine was much slower by then, and the smaller cache and the
   [pacing of long transactions](isolation-latency.md) may each have a part.
+
+**The lower defaults were reverted.** At full size, post invoice did not finish its 10 million aging steps in 210 s with 256 and 96, and took 110 s twice with
+384 and 192 on the same machine (one run, with some stolen CPU time). The scaled-down runs above were too short to fill the tails. Halving the speed of the
+main job is worse than 140 MiB too much, so the goal of 1 GiB is missed. One budget for tails, pages and schemas together would give each workload what it
+needs: post invoice has one schema, and the fleet few tails. It was not built.
 
 ## Known gaps
 

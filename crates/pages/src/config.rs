@@ -58,7 +58,7 @@ impl Default for PagesConfig {
     fn default() -> Self {
         Self {
             read: ReadConfig::default(),
-            tail_memory_bytes: 256 << 20,
+            tail_memory_bytes: 384 << 20,
             preload_bytes: 2 << 20,
             max_opens_per_s: 600,
             window_record_count: 1024,

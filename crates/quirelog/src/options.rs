@@ -44,7 +44,7 @@ pub struct ServeOptions {
     pub min_active_threads: NonZeroUsize,
 
     /// Memory for cached pack pages
-    #[arg(long, env = "QUIRELOG_MEMORY_CACHE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "96MiB")]
+    #[arg(long, env = "QUIRELOG_MEMORY_CACHE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "192MiB")]
     pub memory_cache: u64,
     /// Disk space for the local copy of sessions, under --cache-dir. 0 turns it off [default: four fifths of the free
     /// space, shared with other serving processes on the disk]
@@ -54,7 +54,7 @@ pub struct ServeOptions {
     #[arg(long, env = "QUIRELOG_FILL_RATE", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "512MiB")]
     pub fill_rate: u64,
     /// Memory for the pages that open sessions changed since their last checkpoint
-    #[arg(long, env = "QUIRELOG_TAIL_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "256MiB")]
+    #[arg(long, env = "QUIRELOG_TAIL_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "384MiB")]
     pub tail_memory: u64,
     /// Memory for requests in progress, and as much again for unsent replies; beyond it they get `overloaded`
     #[arg(long, env = "QUIRELOG_REQUEST_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "256MiB")]

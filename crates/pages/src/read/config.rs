@@ -35,7 +35,7 @@ pub struct ReadConfig {
 impl Default for ReadConfig {
     fn default() -> Self {
         Self {
-            memory_cache_bytes: 96 << 20,
+            memory_cache_bytes: 192 << 20,
             disk_cache: None,
             use_blocking_threads: true,
             bulk_block_bytes: quirelog_format::PackOptions::BULK.block_size_bytes,
