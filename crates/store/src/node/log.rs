@@ -155,7 +155,8 @@ impl raft::Storage for GroupLog {
         } else if low >= self.get_first_cached_index() {
             Ok(collect_entries(self.list_entries_after(low - 1), high, max_bytes))
         } else if self.fetched_entries.first().is_some_and(|entry| entry.index == low) {
-            Ok(collect_entries(self.fetched_entries.iter(), high, max_bytes))
+            // The read stopped at the first entry past `max_bytes`. Cutting that off would halve a message of large packs.
+            Ok(collect_entries(self.fetched_entries.iter(), high, u64::MAX))
         } else {
             assert!(context.can_async(), "entry {low} of {} is needed at once but is not cached", self.group);
             self.requested_reads.borrow_mut().push((low, context));
@@ -187,5 +188,25 @@ impl raft::Storage for GroupLog {
         snapshot.mut_metadata().index = flushed.position.index;
         snapshot.mut_metadata().term = flushed.position.term;
         Ok(snapshot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use raft::Storage;
+
+    use super::*;
+    use crate::node::record::Loss;
+
+    #[test]
+    fn append_message_holds_every_fetched_entry() {
+        let position = LogPosition { term: 1, index: 3 };
+        let mut record = LogRecord::create_lost(Loss::Empty);
+        record.last_index = position.index;
+        let applied = AppliedRecord { position, membership: Membership::default() };
+        let mut log = GroupLog::new(GroupId(1), record, applied, Vec::new());
+        let create_pack = |index| Entry { index, data: vec![0; 512 << 10].into(), ..Default::default() };
+        log.fetched_entries = vec![create_pack(1), create_pack(2)];
+        assert_eq!(log.entries(1, 4, 1 << 20, GetEntriesContext::empty(true)).unwrap().len(), 2);
     }
 }

@@ -4,7 +4,7 @@
 //! its record in the same log, so no crash keeps the one without the other. [`ReferencePins`] keeps the buffer's
 //! entries on disk until the Raft entries that refer to them are truncated.
 
-use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use quirelog_format::CommitRecord;
@@ -92,14 +92,18 @@ fn restore_records(log: &dyn LogStorage, group: GroupId, entry: &mut Entry) -> D
     let describe_damage = |reason: &str| DiskError::Corrupt(format!("entry {entry_index} of {group}: {reason}"));
     let stored_commands: Vec<StoredCommand> =
         decode_message(&entry.data).map_err(|error| DiskError::Incompatible(format!("{group}: {error}")))?;
-    let (mut commands, mut records_by_index) = (Vec::with_capacity(stored_commands.len()), BTreeMap::new());
+    // The log reads the whole write that holds an entry, and caches only the last one. So the indexes must ascend.
+    let log_indexes = BTreeSet::from_iter(stored_commands.iter().filter_map(|command| match command {
+        StoredCommand::Inline(_) => None,
+        StoredCommand::Reference(location) => Some(location.log_index),
+    }));
+    let read_records = |index| Ok((index, read_buffer_entry(log, group, index)?));
+    let records_by_index: BTreeMap<_, _> = log_indexes.into_iter().map(read_records).collect::<DiskResult<_>>()?;
+    let mut commands = Vec::with_capacity(stored_commands.len());
     for stored_command in stored_commands {
         commands.push(match stored_command {
             StoredCommand::Inline(command) => command,
             StoredCommand::Reference(RecordLocation { log_index, record_index }) => {
-                if let btree_map::Entry::Vacant(slot) = records_by_index.entry(log_index) {
-                    slot.insert(read_buffer_entry(log, group, log_index)?);
-                }
                 let record = records_by_index[&log_index].get(record_index);
                 Command::CommitBuffered(record.ok_or_else(|| describe_damage("its record is missing"))?.clone())
             }
@@ -143,5 +147,65 @@ impl ReferencePins {
 
     pub fn get_first_buffer_index(&self) -> Option<u64> {
         self.0.front().map(|pin| pin.buffer_index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quirelog_format::{Epoch, SessionUid};
+
+    use super::*;
+    use crate::disk::open_disks;
+    use crate::storage::{LogWrite, WriteStamp};
+
+    fn count_bytes_read_by_thread() -> usize {
+        let counters = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counters.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+    }
+
+    /// Each write holds records and a pack. A leader proposes the records in the order of their sessions.
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn entry_with_references_reads_each_log_write_once() {
+        const WRITE_COUNT: u64 = 10;
+        const RECORDS_PER_WRITE: u64 = 20;
+        const PACK_BYTES: usize = 512 << 10;
+        let (directory, group) = (tempfile::tempdir().unwrap(), GroupId(1));
+        let log = open_disks(&directory.path().join("data"), &directory.path().join("runtime")).unwrap().log;
+        let create_record = |index: u64| CommitRecord {
+            uid: SessionUid(index),
+            epoch: Epoch(1),
+            previous_checksum: Default::default(),
+            state: Default::default(),
+            summary: Default::default(),
+            deltas: vec![1; 500].into(),
+        };
+        let create_entry = |index, data: Vec<u8>| Entry { index, data: data.into(), ..Default::default() };
+        let create_write =
+            |group, entries| LogWrite { group, clear: false, entries, truncate_before: None, record: vec![0].into() };
+        let list_indexes = |write: u64| (1..=RECORDS_PER_WRITE).map(move |offset| write * RECORDS_PER_WRITE + offset);
+        for write in 0..WRITE_COUNT {
+            let records =
+                list_indexes(write).map(|index| create_entry(index, encode_message(&vec![create_record(index)])));
+            let pack = create_entry(write + 1, vec![2; PACK_BYTES]);
+            let writes = [create_write(group.get_buffer_log(), records.collect()), create_write(group, vec![pack])];
+            log.write(WriteStamp { lineage: 1, sequence: write }, &writes).unwrap();
+        }
+        let mut indexes: Vec<_> = (0..WRITE_COUNT).flat_map(list_indexes).collect();
+        indexes.sort_by_key(|index| index % RECORDS_PER_WRITE);
+        let commands: Vec<_> = indexes.into_iter().map(|index| Command::CommitBuffered(create_record(index))).collect();
+        let expected = create_entry(WRITE_COUNT + 1, CommandBatch::encode(&commands).0.into());
+        let mut entry = expected.clone();
+        assert!(replace_records(&mut entry, |record| Some(RecordLocation {
+            log_index: record.uid.0,
+            record_index: 0
+        })));
+        log.write(WriteStamp { lineage: 1, sequence: WRITE_COUNT }, &[create_write(group, vec![entry])]).unwrap();
+
+        let initial_bytes = count_bytes_read_by_thread();
+        let entries = read_whole_entries(&*log, group, expected.index..expected.index + 1, 1 << 20).unwrap();
+        let read_bytes = count_bytes_read_by_thread() - initial_bytes;
+        assert_eq!(entries, [expected]);
+        assert!(read_bytes < 2 * WRITE_COUNT as usize * PACK_BYTES, "read {read_bytes} bytes");
     }
 }

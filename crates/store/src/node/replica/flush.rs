@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 
+use quirelog_protocol::control::NodeId;
 use raft::ProgressState;
 
 use super::Replica;
@@ -16,7 +17,8 @@ use crate::storage::{DiskError, Entry};
 
 /// A replica stops accepting entries once this many times `flush_bytes` wait for a flush.
 const FLUSH_BACKLOG_FACTOR: usize = 4;
-/// A leader keeps up to this many times `retention_bytes` for a follower that is catching up.
+/// A leader keeps up to this many times `retention_bytes` for a follower that is catching up, or the size of its state
+/// if that is larger, since the alternative is a snapshot of that size.
 const CATCH_UP_RETENTION_FACTOR: usize = 8;
 
 pub struct FlushState {
@@ -150,11 +152,7 @@ impl Replica {
         let is_installing = self.is_installing();
         let Some((_, view)) = self.state.as_mut().filter(|_| !is_installing) else { return };
         let previous_view = std::mem::replace(view, StateView::new(context.applied.open_view(self.group)));
-        // Freeing tens of thousands of values, and deleting files, would stall every group of the partition.
-        self.spawn_job(context, JobKind::Read, move |_| {
-            drop(previous_view);
-            Ok(Outcome::Done)
-        });
+        self.drop_in_job(context, previous_view);
         self.raft.mut_store().flushed = applied;
         self.flush.is_running = false;
         self.flush.completed_count += 1;
@@ -169,11 +167,14 @@ impl Replica {
         let needed_index = self.find_catch_up_index(context);
         let retention_bytes = context.config.retention_bytes;
         let mut retained_bytes: usize = self.flush.segments.iter().map(|segment| segment.size_bytes).sum();
+        let usage = if needed_index < flushed_index { self.get_usage() } else { None };
+        let state_bytes = usage.map_or(0, |usage| usage.hot_bytes);
+        let catch_up_bytes = (CATCH_UP_RETENTION_FACTOR * retention_bytes).max(state_bytes as usize);
         let mut truncation_index = 0;
         while let Some(segment) = self.flush.segments.front().filter(|segment| segment.last_index <= flushed_index) {
             retained_bytes -= segment.size_bytes;
             let is_expired = if segment.last_index > needed_index.max(self.flush.damaged_index) {
-                retained_bytes > CATCH_UP_RETENTION_FACTOR * retention_bytes
+                retained_bytes > catch_up_bytes
             } else {
                 retained_bytes >= retention_bytes
                     || context.tick - segment.tick >= context.config.retention_ticks
@@ -193,10 +194,10 @@ impl Replica {
         self.buffer.release_entries(self.raft.store().record.get_base().index);
     }
 
-    /// The lowest index after which a connected follower needs entries.
+    /// The lowest index after which a connected follower, or the receiver of a snapshot, needs entries.
     fn find_catch_up_index(&self, context: &Context) -> u64 {
-        let followers =
-            self.raft.raft.prs().iter().filter(|(id, _)| self.is_leader() && self.is_follower_connected(context, **id));
+        let is_served = |id: u64| self.is_follower_connected(context, id) || self.is_uploading(context, NodeId(id));
+        let followers = self.raft.raft.prs().iter().filter(|(id, _)| self.is_leader() && is_served(**id));
         let base_index = self.raft.store().record.get_base().index;
         let indexes = followers.map(|(_, progress)| match progress.state {
             ProgressState::Replicate => progress.matched,

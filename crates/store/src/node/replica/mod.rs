@@ -282,6 +282,15 @@ impl Replica {
         self.process_readies(context).or_else(|error| self.handle_disk_error(context, error))
     }
 
+    /// For a value that may hold the last view of a map. Freeing tens of thousands of values, and deleting files, would
+    /// stall every group of the partition.
+    fn drop_in_job(&self, context: &mut Context, value: impl Send + 'static) {
+        self.spawn_job(context, JobKind::Read, move |_| {
+            drop(value);
+            Ok(Outcome::Done)
+        });
+    }
+
     fn spawn_job(
         &self,
         context: &mut Context,

@@ -94,6 +94,9 @@ impl Replica {
             return;
         }
         self.buffer.reset_proposals();
+        if let Some(leadership) = self.leadership.take().filter(|leadership| !leadership.uploads.is_empty()) {
+            self.drop_in_job(context, leadership.uploads);
+        }
         self.leadership = term.map(|term| {
             tracing::debug!(group = %self.group, term, "became leader");
             metrics::counter!("quirelog_store_elections_won_total").increment(1);

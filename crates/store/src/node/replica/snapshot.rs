@@ -33,12 +33,6 @@ pub struct Upload {
     progress_tick: Option<u64>,
 }
 
-impl Upload {
-    pub fn is_active(&self, tick: u64) -> bool {
-        self.progress_tick.is_some_and(|progress_tick| tick - progress_tick < TRANSFER_TIMEOUT_TICKS)
-    }
-}
-
 pub struct Download {
     leader: NodeId,
     snapshot: SnapshotId,
@@ -57,6 +51,12 @@ impl Replica {
     /// While this holds, the replica neither applies entries nor takes part in Raft.
     pub(super) fn is_installing(&self) -> bool {
         self.download.as_ref().is_some_and(|download| download.stage == Stage::Installing)
+    }
+
+    /// Whether a snapshot for `to` has made progress recently.
+    pub(super) fn is_uploading(&self, context: &Context, to: NodeId) -> bool {
+        let progress_tick = self.leadership.as_ref().and_then(|leadership| leadership.uploads.get(&to)?.progress_tick);
+        progress_tick.is_some_and(|tick| context.tick - tick < TRANSFER_TIMEOUT_TICKS)
     }
 
     pub(super) fn offer_snapshot(&mut self, context: &mut Context, message: &Message) {
@@ -84,21 +84,25 @@ impl Replica {
 
     pub(super) fn expire_uploads(&mut self, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };
-        leadership.uploads.retain(|&to, upload| {
+        let ended_uploads = leadership.uploads.extract_if(.., |&to, upload| {
             let is_needed = self.raft.raft.prs().get(to.0).is_some_and(|peer| peer.state == ProgressState::Snapshot);
             let idle_ticks = context.tick - upload.last_request_tick;
             if is_needed && idle_ticks >= TRANSFER_TIMEOUT_TICKS {
-                return false;
+                return true;
             }
             if is_needed && idle_ticks >= RETRY_TICKS {
                 context.send(to, self.group, GroupMessage::SnapshotOffer(upload.snapshot));
             }
-            is_needed
+            !is_needed
         });
+        let ended_uploads: Vec<_> = ended_uploads.collect();
         // raft-rs asks again for a snapshot that was delayed, aborted or timed out, and gets the newest flush.
         let peers = self.raft.raft.prs().iter().filter(|(_, peer)| peer.state == ProgressState::Snapshot);
         let waiting_ids: Vec<_> =
             peers.map(|(&id, _)| id).filter(|&id| !leadership.uploads.contains_key(&NodeId(id))).collect();
+        if !ended_uploads.is_empty() {
+            self.drop_in_job(context, ended_uploads);
+        }
         if !waiting_ids.is_empty() && self.may_send_snapshot() {
             waiting_ids.into_iter().for_each(|id| self.raft.report_snapshot(id, SnapshotStatus::Failure));
         }
@@ -225,7 +229,8 @@ impl Replica {
             Vec::new()
         };
         (record.is_discarded, record.retained_log) = (false, None);
-        let buffer = self.take_buffer(context);
+        let (buffer, replaced_state) = (self.take_buffer(context), self.state.take());
+        self.drop_in_job(context, replaced_state);
         *self = Self::create(context, self.group, record, buffer, state, unapplied_entries, true);
         counter!("quirelog_store_snapshots_installed_total").increment(1);
         self.report_commit_index(context, leader, snapshot.term);

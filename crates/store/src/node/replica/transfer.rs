@@ -112,7 +112,7 @@ impl Replica {
     pub(super) fn list_recovering_followers(&self, context: &Context) -> impl Iterator<Item = NodeId> {
         let followers = self.raft.raft.prs().iter().filter(move |&(&id, progress)| {
             let Some(leadership) = &self.leadership else { return false };
-            let is_uploading = leadership.uploads.get(&NodeId(id)).is_some_and(|upload| upload.is_active(context.tick));
+            let is_uploading = self.is_uploading(context, NodeId(id));
             let is_far_behind = self.flush.count_bytes_after(progress.matched) >= context.config.retention_bytes / 2;
             let is_advancing = leadership.monitor.is_advancing(NodeId(id), context.tick);
             self.is_follower_connected(context, id) && (is_uploading || (is_far_behind && is_advancing))

@@ -1,5 +1,8 @@
 //! A follower that is far behind, and the leadership transfers that would make it start again.
 
+use std::sync::Arc;
+
+use quirelog_protocol::control::NodeId;
 use quirelog_store::node::Input;
 
 use super::cluster::{Cluster, SHARD};
@@ -102,4 +105,41 @@ fn fault_that_follows_the_leader_moves_leadership_rarely() {
     }
     let transfer_count = get_term(&cluster, preferred) - term;
     assert!((2..=9).contains(&transfer_count), "{transfer_count} transfers in two minutes");
+}
+
+#[test]
+fn log_is_retained_for_a_follower_while_it_is_smaller_than_a_snapshot() {
+    let mut cluster = Cluster::create(3);
+    let [leader, _, follower] = cluster.get_roles();
+    cluster.commit_records(1_000);
+    cluster.stalled_logs.insert(follower);
+    cluster.commit_records(600);
+    cluster.stalled_logs.clear();
+    cluster.wait_until(|cluster| get_applied_index(cluster, follower) == get_applied_index(cluster, leader));
+    assert_eq!(cluster.snapshot_chunk_count, 0);
+}
+
+#[test]
+fn log_after_a_snapshot_is_retained_while_its_receiver_reconnects() {
+    let (mut cluster, [leader, _, receiver]) = start_snapshot();
+    let first_index = cluster.get_replica(leader, SHARD).unwrap().flushed_index + 1;
+    cluster.isolated_nodes.insert(receiver);
+    cluster.send_input(leader, Input::PeerClosed(NodeId(receiver)));
+    cluster.commit_records(150);
+    assert!(cluster.get_replica(leader, SHARD).unwrap().first_index <= first_index);
+}
+
+/// The last view of a map deletes its files, which takes seconds.
+#[test]
+fn state_that_a_snapshot_replaces_is_released_by_a_job() {
+    let (mut cluster, [_, _, receiver]) = start_snapshot();
+    let replaced_map = Arc::downgrade(&cluster.copy_disk(receiver).maps[&SHARD]);
+    let (index, deadline_tick) = (get_applied_index(&cluster, receiver), cluster.tick + 10_000);
+    while get_applied_index(&cluster, receiver) == index {
+        assert!(cluster.tick < deadline_tick);
+        run_one_job(&mut cluster, receiver);
+    }
+    assert!(replaced_map.strong_count() > 0);
+    cluster.stalled_jobs.clear();
+    cluster.wait_until(|_| replaced_map.strong_count() == 0);
 }
