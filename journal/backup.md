@@ -98,3 +98,22 @@ ten minutes in search of a gap. The auditor now abandons a queue at random, and 
 The first run of 1,000 seeds had two failures. In one, a snapshot of a past state returned `corrupt_data`. Its hold protected one base, but a second process searched again
 and chose an image from the base before, which was still listed although its packs had expired. A search now starts at the hold's base. In the other, a late PUT arrived after the
 servers were killed, so the audit now runs the backup's cleanup, as it runs the sweeper.
+
+A test of the overflow assumed that the first steps of an outage are lost, and failed under load: the upload that the archiver was retrying held them. It now looks at the step that overflowed.
+
+## Measurements
+
+[The figures](../docs/benchmarks.md#backup) are from a fleet scaled down about tenfold in rate and far more in size, on one machine. The steps at risk and the CPU meet their targets there.
+
+**The p99 misses its target of 5%.** In five pairs of runs it was 0.92, 1.51, 1.28, 1.86 and 1.42 times that without a backup. The S3 stand-in syncs its objects to the disk that holds the store's logs, so
+two more pairs ran with all files in memory: 1.11 and 1.17. So the shared disk may explain much of it, but probably not all. No profile was taken and no remedy was tried. The candidates, in order:
+
+- A segment of several MiB is copied and hashed in one piece, on a worker that also runs steps.
+- Reads of the queue and of images share the connection and the store's thread with commits. Hot packs have their own lane and pacer, and these do not.
+- Each cut, once a second, makes the leader collect.
+
+**The five minutes to a first commit are not shown at full size.** 5.5 TiB must be copied first, which at 512 copies in flight needs about 40 MB/s of each. If that is too slow, the next step is to let a restored
+manifest name the source's objects until a background copy has replaced them.
+
+The first `f3` run, with 624 ledgers at 2,000 steps/s and a budget of 1.1 times, ended with most steps refused and the generator out of requests. Its hot tier was still growing by 20% a minute when the budget
+was set, so it may have filled without any backup. It was replaced with the larger population, and not repeated with the backup off.
