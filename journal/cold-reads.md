@@ -106,10 +106,35 @@ allows 1.8 s with the upload, and 0.9 s.
 | `count(*)` | Link: 4.4 s | 6.6, 6.3, 6.6, 6.7, 6.5, 6.5, 6.0 | 146 to 163 |
 | 1,000 inserts | 0.6 to 0.9 s; the goal is 3 | 2.6, 1.8, 2.0, 2.7, 1.9, 2.0, 2.1 | |
 | Vacuum | 4.4 + about 10 of SQLite + 4.4, one after another | **27, 31, 30** | 56 to 65 |
-| `integrity_check` | About 40 s of SQLite, scaled from 300 MiB | **193** | 5 |
+| `integrity_check` | 64 s of plain SQLite, measured below | **193** | 5 |
 
-An import is probably bound by the cores, whose speed varied: its code did not change between those runs. Sixteen compression batches, 32 download requests and ten upload parts in
+The import's code did not change between those runs, and [large-transfers.md](large-transfers.md) has the earlier attempts on it. Sixteen compression batches, 32 download requests and ten upload parts in
 flight, instead of 8, 20 and 6, moved the import from 5.7 to 5.6 s and the count from 6.3 to 6.1, so they stayed. About a tenth of the count's traffic is fetched twice; by its stored size alone it uses 66 to 73% of the link.
+
+### Profiles
+
+CPU seconds from `perf record -a` over `quirelog-bench large-ledger --size 2GiB --keys random`, on a virtual machine of 8 cores, grouped by symbol. One run.
+Plain SQLite is version 3.40 on the same file and machine, with the file in the kernel's cache, and a page cache of 4 MiB for the check, like ours.
+
+| | Import: the serving process | Vacuum: its SQL thread | `integrity_check`: its SQL thread |
+| --- | --- | --- | --- |
+| Elapsed seconds | 6.5, at 134 MiB/s | 40.8 | 190.4 |
+| The same for plain SQLite | | 14.8 for `VACUUM INTO` | 64.1 |
+| CPU seconds | 27.9 | 28.9 | 185.1 |
+| SQLite | 0.3 | 2.8 | 40.6 |
+| Compression | 13.8 | 0.3 | 1.0 |
+| Decompression | 3.6 | 5.5 | 27.5 |
+| Other Rust code, mostly cache and index lookups | 1.2 | 3.1 | 47.4 |
+| Copying and zeroing memory | 0.6 | 0.9 | 20.6 |
+| Hashing | 0.3 | 0.8 | 9.6 |
+| The kernel allocating pages | 3.6 | 7.9 | 0 |
+| The rest of the kernel | 3.2 | 5.3 | 23.3 |
+| No symbol | 1.3 | 2.3 | 15.0 |
+
+- **The import** spends 62% on compressing and checking pages. The stand-in for S3 took another 9.3 s, 7.2 of them in the kernel's page allocation, and the client 1.8. Those 39 s would take 6.5 s on six
+  cores, so there the cores bind. On eight they were three quarters busy. Two more imports on a second such machine reached 176 and 155 MiB/s.
+- **Vacuum** has three phases in sequence: 3.9 s of download, 30 s of its SQL thread, and 7 s of upload. The goal allows 12.5 s in all, less than plain SQLite takes.
+- **`integrity_check`** is one thread that waits for nothing. The goal allows 6.3 s.
 
 ### Vacuum
 
@@ -125,7 +150,8 @@ decompresses for it. Uploading while SQLite copies is not possible, because it r
 
 ### `integrity_check`
 
-It looks up every row in each index. With random keys nearly each lookup decompresses a leaf, at about 20 us, and there are ten million.
+It looks up every row in each index, ten million times, and with random keys those leaves fit in no cache. At 300 MiB, where most fit in the memory cache, it took 8.2 s, and plain SQLite 4.9, 5.2 and 9.1 s.
+At 2 GiB it takes three times as long as plain SQLite. The difference is spread over the path of a page: a read and a hash of the whole block, the decompression, the cache's lookup and eviction, and the copy to SQLite. No function has more than 9%.
 
 | Attempt | 300 MiB, s | 2 GiB |
 | --- | --- | --- |
@@ -134,5 +160,6 @@ It looks up every row in each index. With random keys nearly each lookup decompr
 | And a SQLite cache of 64 MiB; not kept | 12.4 | |
 | And the last four blocks, instead of that cache | 11.9 | 193 |
 | And `--memory-cache 1GiB` | | 131 |
+| Instead a SQLite cache of 64 MiB, to keep the interior pages of 2 GiB; not kept | | 189, beside 175 without it |
 
-Even plain SQLite is six times too slow for the goal, so it is missed. `quick_check` skips those lookups, and took 0.7 s on the plain file.
+Even plain SQLite is ten times too slow for the goal at 2 GiB, so it is missed. `quick_check` skips those lookups, and took 0.7 s on the plain file.

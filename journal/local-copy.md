@@ -176,9 +176,39 @@ The last was not run on those machines again. A bucket whose usual latency is ne
 | GET bytes per step | 23,533, 43,119 | 41,938, 45,921 |
 | 1,000 steps/s: small p99; large p99 | Saturated, with 40,000 failures | 304, 883; 487, 1,109 |
 
-Latency and requests are better, and the bytes are not: the filler first takes the empty disk, and a cold report downloads its ledger. At 1,000 steps/s the 2 cores are nearly saturated. 0.1.0's run at that rate failed its audit,
+Latency and requests are better, and the bytes of those minutes are not; the next section has the cause. At 1,000 steps/s the 2 cores are nearly saturated. 0.1.0's run at that rate failed its audit,
 with a workflow that was not found; probably it was pruned before the overloaded client could read it. The first run of the new version at these rates passed its ledger audits, and then failed on 0.1.0's stand-in for S3,
 which counts the bucket's marker as an overwritten object.
+
+### Where the bytes of a quarter go
+
+The suspects were reports that download their ledger and evict blocks in use, and the filling of the empty disk. `quirelog_bulk_bytes_total` tells them apart by priority.
+The whole cluster ran on one virtual machine of 8 cores, with the same disk size, rate and minutes as above, 600 small ledgers, and 150 of 300 and 600 MiB. One run each, two at a time.
+The counters were sampled every 5 s, so the MiB are approximate.
+
+| | `demand`, MiB in minutes 1 to 3 | `prefetch` | `scan` | GET bytes per step | Large p50, p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 without reports and batches | 650 | 1,360 | 0 | 44,151 | 45, 277 |
+| 0.1.0, which drew 3 reports and 5 batches | 680 | 1,340 | 1,940 | 87,655 | 53, 2,480 |
+| Now, with 1 report and 1 batch | 360 | 0 | 0 | **7,928** | 5.8, 255 |
+| Now, with `--fill-rate 72MiB` and neither | 340 | 2,020 | 0 | 52,560 | 2.8, 249 |
+
+Filling stops at 5.8 GiB, when the three disks are full. At the default rate that took 44 s, before the measurement. At the lower rate it ran into the measurement, and gave a figure like those on the
+separate machines. Their filling was slow, as described above, so that is the likely cause there; their counters were not kept. The cost is at most the disk's size for each empty disk, and it is real: the first three minutes
+took 6.5 GiB in all, and 2.9 GiB on 0.1.0 without reports. It was kept, since the full disk halves the demand bytes. Maintenance read less than 1 MiB.
+
+Reports were the wrong guess. With 48 ledgers of 32 and 128 MiB on one process with a disk of 360 MiB, 34 reports and 28 batches read 1,674 MiB at `scan` priority, and 35 and 30 read 2,296 MiB on 0.1.0. The `demand` bytes of those runs were 476 and 438 MiB.
+That smaller fleet then ran alternately, from second 20 to 60, with a report and a batch for every 4,000 steps. Two `integrity_check` runs shared the machine.
+
+| | 0.1.0 | Now |
+| --- | --- | --- |
+| GET bytes per step | 31,606, 43,210, 35,179 | 29,593, 15,773, 21,321 |
+| GETs per step | 0.48, 0.60, 0.53 | 0.46, 0.42, 0.37 |
+| Small p99, ms | 14.6, 59.9, 15.1 | 5.1, 5.3, 4.5 |
+| Large p50 | 30, 34, 28 | 6, 18, 3 |
+| Large p99 | 282, 14,189, 1,023 | 205, 210, 216 |
+| Reports; batches, which are drawn at random | 4, 3, 3; 8, 9, 5 | 7, 4, 5; 9, 6, 2 |
+| GET bytes per step without either, in one run side by side | 17,564 | 7,765 |
 
 ### A standby copy against refetching
 
