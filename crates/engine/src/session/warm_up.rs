@@ -50,7 +50,7 @@ impl Session {
     /// Call it before a `write` of `statements`. It waits for no page, and leaves every error to that `write`.
     pub async fn warm_up_statements(&self, statements: &[Statement<'_>]) {
         if self.executor.decompression_meter.is_warm_up_worthwhile()
-            && self.is_busy()
+            && self.write_lock.try_lock().is_err()
             && let Ok(view) = self.get_view().await
         {
             metrics::counter!("quirelog_warm_up_runs_total").increment(1);

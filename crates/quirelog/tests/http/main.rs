@@ -20,6 +20,5 @@ mod slow_clients;
 mod snapshots;
 mod stuck_code;
 mod transactions;
-mod warm_up;
 mod workflow_search;
 mod workflows;
