@@ -74,3 +74,15 @@ seconds, a step's pages are evicted again before it gets the lock, so the first 
 That, encoding deltas outside the lock and a direct map from page to pack would be next.
 
 One more ten-minute run is void: the backup was on, which keeps every replaced pack, and 25 KB a step filled the machine's disk within four minutes.
+
+## With the step queue
+
+[The step queue](one-busy-ledger.md) releases the lock between steps, so a step that arrives then is not warmed up, although others are ahead of it. That looked like a regression, and the condition was
+changed to include a waiting queue. Both builds ran alternately on 2 GiB at 2,000 steps/s, for 25 s after 35 s, on 8 cores and without LTO. The second row ran first in the last two pairs.
+
+| A step is warmed up when | Share of the steps, first three runs | p50, ms | p99 | The floor's p99 |
+| --- | --- | --- | --- | --- |
+| **The lock is taken** | 79 to 80% | 8.5, 6.8, 6.5, 4.3, 8.7 | 60, 49, 98, 70, 163 | 16, 17, 19, 16, 22 |
+| The lock is taken, or the queue has steps | 83 to 84% | 7.2, 6.9, 9.7, 4.6, 4.1 | 117, 70, 169, 50, 49 | 14, 18, 22, 11, 15 |
+
+In every pair the later run had the higher p99, whichever build it was. So the queue left the warm-up working, the change showed no gain, and it was reverted.
