@@ -120,6 +120,15 @@ def test_decimals_keep_every_digit(session: Any, resolve: Resolve) -> None:
             resolve(call())
 
 
+def test_script_binds_parameters_as_a_transaction_does(session: Any, resolve: Resolve) -> None:
+    parameters = [Decimal("12345678901234567890.10"), Decimal("19.90"), b"\x00\xff", 0.5]
+    statement = {"sql": "CREATE TABLE bound AS SELECT ? AS a, ? AS b, ? AS c, ? AS d", "params": parameters}
+    resolve(session.start_workflow("w", "sql_script", {"steps": [{"statements": [statement]}]}))
+    assert resolve(session.get_workflow("w", wait_s=60)).status == "completed"
+    rows = resolve(session.query("SELECT * FROM bound")).results[0].rows
+    assert rows == [("12345678901234567890.10", "19.90", b"\x00\xff", 0.5)]
+
+
 def test_listing_continues_over_its_pages(client: Any, resolve: Resolve, servers: Servers) -> None:
     prefix = f"{type(client).__name__} & listed/"
     session_ids = [f"{prefix}{index:04}" for index in range(1_001)]

@@ -12,7 +12,16 @@ from urllib.parse import quote, urlencode
 from .base_transport import BaseTransport
 from .messages import Response, encode_json
 from .operations import Listing, Operation, declare_listing, declare_operation
-from .values import Reply, Statement, Workflow, decode_reply, decode_workflow, encode_payload, encode_statements
+from .values import (
+    Reply,
+    Statement,
+    Workflow,
+    decode_reply,
+    decode_workflow,
+    encode_payload,
+    encode_statements,
+    encode_workflow_start,
+)
 
 
 def generate_key() -> str:
@@ -137,7 +146,7 @@ class SessionRoutes:
     @declare_operation
     def start_workflow(self, workflow_id: str, name: str, workflow_input: Any = None) -> Operation[Workflow]:
         """Starts workflow `name` at most once per `workflow_id`."""
-        body = encode_payload({"name": name, "input": workflow_input})
+        body = encode_workflow_start(name, workflow_input)
         return Operation("PUT", self._build_workflow_path(workflow_id), self._decode_workflow, body)
 
     @declare_operation

@@ -73,6 +73,12 @@ _statement_encoder = json.JSONEncoder(
 )
 
 
+def encode_workflow_start(name: str, workflow_input: Any) -> str:
+    """The values in a `sql_script` are SQL parameters, and the server would bind a JSON number as a float."""
+    encode = _statement_encoder.encode if name == "sql_script" else encode_payload
+    return encode({"name": name, "input": workflow_input})
+
+
 def decode_value(value: Any) -> SqlValue:
     decoded: SqlValue = base64.b64decode(value["$base64"]) if isinstance(value, dict) else value
     return decoded
