@@ -84,7 +84,13 @@ async fn long_step_does_not_hold_the_session_while_it_waits_for_bulk_storage() {
         async || tokio::time::timeout(Duration::from_secs(1), api.transact("other", &[SLOW_SQL])).await.is_err();
     let commit_other_step = async {
         wait_until(is_only_thread_taken).await;
-        api.transact("ledger", &[INCREMENT_SQL]).await.get_first_value()
+        // An attempt that the kernel preempts exceeds the inline budget, and then waits for the only thread too.
+        loop {
+            let attempt = api.transact_with_key("ledger", "increment", &[INCREMENT_SQL]);
+            if let Ok(reply) = tokio::time::timeout(Duration::from_secs(1), attempt).await {
+                break reply.get_first_value();
+            }
+        }
     };
     let cold_statements = [SLOW_SQL, SCAN_SQL];
     tokio::select! {
