@@ -230,3 +230,35 @@ shards stayed at 67% of their budget by rewriting small ledgers, so the budget s
 
 `quirelog_disk_cache_invalid_blocks_total` rose during cold starts. A reader read a range of the file, and only then asked which of its blocks were present, so a block written in between failed its hash. It now asks first. This
 was found by reading the code, and has no test, since the race needs a write between two system calls.
+
+## Sixty empty processes at once
+
+The fleet at 20,000 steps/s on sixty machines, with 3,000 large ledgers of 32 and 96 MiB, about 85 GB in bulk storage. The stand-in is one machine, whose link
+carries about 400 MB/s. Each row is one run on new clones, with every ledger checked. The rates are five times those of twelve of the processes.
+
+| Build | Most demand reads in flight | Their mean time, at worst | Delivered meanwhile, MB/s | Retries by clients | Failed requests |
+| --- | --- | --- | --- | --- | --- |
+| Before | Not sampled | 1.5 s over the first three minutes | | 73,000 | 545 |
+| Before, again | 11,500 | 3.4 s | 130 to 266, and 394 as the queue drained | 77,000 | 0 |
+| With the three changes below | 4,200 | 0.6 s | 236 to 291 | 95,000 | 756 |
+
+**Cause.** The first steps of 3,000 cold ledgers ask for more than the link carries. That cannot be avoided. But every process then had its 192 reads in
+flight, and the stand-in delivered half as much as with 1,000: a congestion collapse. Filling was not the cause. It fell to 1 MB/s within seconds.
+
+| Change | Result |
+| --- | --- |
+| Each read slower than 500 ms lowers the process's limit by one, down to an eighth, and eight faster ones raise it by one | The collapse is gone in the sampled processes |
+| A process's baseline latency is at most 125 ms, so one that starts in the collapse does not take it for normal | Found by reading, and shown only by its test |
+| The key filters, which save a step with a random key its reads of the key index | Not measured apart |
+
+**The goal of no timeout is still missed**, and the last run failed the most requests. The twelve sampled processes had no failed read, so the failures are
+concentrated elsewhere, probably on the owners of the busiest large ledgers, where the lower limit may hurt. That was not checked.
+
+A restart on ledgers that had been in use, and so had warm sets, was harmless: 14 retries and no failure, with reads at 0.1 s. The limit never came into play there.
+
+The copies were complete after about seven minutes. The large ledgers' p99 was 7.7 times the small ones' after 2.5 minutes, 3.8 to 4.9 times after 4.5, and
+1.09 times after 7, in different runs.
+
+**A restart of the stores and the serving processes together makes every copy useless**, because only the control leader's memory knows who had which slots.
+After one, 2,111 requests failed in 70 s, although a store replica was also catching up. Restarting the stores first and the processes 30 s later kept the copies, and no
+request was retried. The former owners belong in the control group's state.

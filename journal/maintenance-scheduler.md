@@ -70,7 +70,7 @@ as a multiple of the baseline, one run for each row. No step of a small ledger f
 | | | 12 ms | 1.53 | 1.60 | 2.10, 1.58 |
 
 The quiet run meets the limit of 2, and its p99 after the cut is 6 ms against 20. The others vary as much without maintenance as with it,
-and decide nothing. At this size the old code shows 2 and not 290, so **the overload on sixty machines is not shown to be gone**.
+and decide nothing. At this size the old code shows 2 and not 290.
 
 ## What went wrong
 
@@ -87,6 +87,34 @@ and decide nothing. At this size the old code shows 2 and not 290, so **the over
   Now the first refusal keeps the listing, and while both last the tail does not count as due. Putting only the rewrite first would not
   do: the shard can refuse that too, and the promotion that follows is not planned for a due tail of a small session, and is aborted for
   an overdue one. The cost is that the checkpoint is retried only after the listed job ends.
+
+## On sixty machines
+
+The whole fleet at 20,000 steps/s, with `f3 --budget-factor 1.1` and phases of about a minute. The figures are the small ledgers' p99 as a multiple of the baseline,
+one run each. Version 0.1.0 had 290 after the cut.
+
+| Build | After the cut | Fault | Recovery, by halves | Failed steps of small, outgrown and large ledgers after the cut |
+| --- | --- | --- | --- | --- |
+| The pacer alone. **Void**, see below | 5.6 | 2.6 | 11.0, 1.6 | 2; 17,752; 4,799 |
+| With the two changes below, and a regression in the store | **43** | 4.3 | 2.5, 1.7 | 0; 914; 1 |
+| The store fixed, on a lighter fleet: younger, and with 600 large ledgers of 32 MiB | 1.9 | 1.35 | 1.2, 1.0 | 0; 2,101; 816 |
+
+The audits of the last two runs passed, and use peaked at 91% of the budget. In the last, no store node sent a snapshot or moved a leadership. It had 21 GiB in the hot tier instead of 33, so it does not
+show that the second run's fleet would now pass. Its slowest small step took 53 s, probably on a ledger that had just outgrown the threshold. The first run's audit found eleven invoices too many in one ledger. The generators of an aborted scenario were
+still sending while this one read its starting totals, which the commit counters show. A generator now stops when its scenario does.
+
+A budget of 1.1 times the hot bytes puts every shard at 91%, so large ledgers are refused until the rewrites have freed 13%. That took 45 s, at 200 rewrites a second.
+
+| Finding | Change | Effect |
+| --- | --- | --- |
+| A refused process asked each shard for credit every 20 ms. By calculation that is up to 29,000 logged commands a second, more than the commits | Back off to 640 ms | At most 8 requests in 2 s in the test. Not measured apart on the fleet |
+| The throttle delays a step by up to 0.8 s under its session's lock, so a ledger with 400 steps/s queued for as long as use was above 66%, although it was falling | No throttle while use falls | Throttled steps fell from 1.8 million to 52,000 |
+| In the second run two followers fell behind the retained log within 35 s, and one then restarted its snapshot for over twelve minutes | See [faulty-store-nodes.md](faulty-store-nodes.md) | The pacer sees only the quorum's latency, so a slow third replica does not slow it |
+
+A wrong guess: the serving processes had logged "the shard is saturated" for small ledgers, which looked like large sessions' commits filling the backlog. Those lines were from the
+aborted scenario too.
+
+Not tried: letting large ledgers commit above 78% while use is falling. It would end the refusals, whose retries reached 21,000 a second, but it changes how a logged command applies.
 
 ## Not done
 

@@ -56,7 +56,7 @@ packets bind, first on the store machines and then, with sixty connections, on t
 | Three shards for each process | With twelve generators: p50 13.8 against 14.7 ms at 84,000 steps/s, and 35 against 42 at 156,000 | `--shards-per-server 3` |
 | One shard for each process | The median of a small cluster, and a fifth more throughput. The p99 stays twice as high, since every generator still depends on the slowest of sixty machines | `--shards-per-server 1` |
 | Rebalancing a saturated process after three rounds instead of ten (`f88c131`) | No gain. The cluster's mean is near saturation by then, so no process is 20% above it | Reverted |
-| Fewer Raft messages for each record | See [the last run](#the-last-run) | The default |
+| Fewer Raft messages, fewer store threads and paced flushes | No gain by default: 19.2 and 78 ms at 108,000 steps/s, and 29.8 and 151 at 132,000. With one shard for each process, p99 147 ms at 180,000 instead of 217. Every ledger was checked | The default, for other reasons |
 
 Alignment is a soft preference. Two processes exchange only idle slots, so a new cluster aligns in a few seconds and a busy ledger never
 moves for it. A dead process's slots still go to all survivors, and return when it does.
@@ -66,3 +66,32 @@ is nothing to batch. And the sessions of a failed process would all open on one 
 
 The first design aligned slots as each process joined. That changes how a logged command applies, and a process that joins alone must take a
 few slots from everybody, so it ends up with every shard anyway.
+
+At a p99 of 100 ms, one cluster passes 108,000 steps/s and the median of the four 45,000, so **the ratio is still 2.4**. The four clusters were not run again on the last build.
+
+## 1,020 serving processes
+
+Seventeen idle processes on each serving machine, started at once. **They did not settle in 85 s.** Version 0.1.0's joined within 40 s, on machines that stayed half busy.
+
+| Machine | Cores | TCP segments a second, tunnel included |
+| --- | --- | --- |
+| Serving, four sampled | 1.6 used and 0.4 stolen, of 2 | 43,000 to 52,000 |
+| Store, in the control group | 2.2 to 2.3 | 87,000 to 149,000 |
+| Store, the other nine | 1.1 to 1.5 | 45,000 to 63,000 |
+
+The serving machines were saturated, so the processes' workers stalled for over a second, and the control group removed them: 377 removals of 136 sampled processes. Each removal
+changes the map for everybody. So this run shows the limit of the machines, and that the cost of a process without load has grown, by an amount and for a cause that were not separated from that churn.
+Among the store nodes, the control group's are again the first limit. A test with one process on each machine was not run.
+
+## Three times the fleet's rate
+
+No `timers` run at 60,000 steps/s gave a figure.
+
+| Run | What happened |
+| --- | --- |
+| First | Small ledgers' p50 was 40 ms, and 59,000 requests failed, none of a small ledger. This build still scanned the key index to prune |
+| Second | The timers were not all created within 30 s |
+| Third | The store nodes' disks filled, because the hot budget was 1 TiB on disks of 18 GB. The nodes exited, as documented, and the cluster was not repaired |
+
+A commit takes 1.2 ms of a serving process's CPU time on these machines, so 69,000 commits a second need 83 of the 120 cores before the tunnel takes its share. A profile at 20,000 steps/s
+is flat: a third in the kernel, about a tenth in page faults, and no function of Quirelog or SQLite above 2.2%.
