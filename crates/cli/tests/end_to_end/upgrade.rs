@@ -118,7 +118,12 @@ async fn node_that_is_too_new_or_too_old_is_refused_and_loses_nothing() {
             std::fs::remove_dir_all(node.data_dir.unwrap()).unwrap();
         }
         restart_as_release(&mut cluster, name, Signal::KILL, 0).await;
-        wait_until_logged(&cluster, name, "this release is too old: it supports protocol versions 3-3").await;
+        // An empty store node may receive a shard's entry of the next release before it learns the cluster version.
+        let is_refused = || {
+            is_logged(&cluster, name, "this release is too old: it supports protocol versions 3-3")
+                || (has_empty_disk && is_logged(&cluster, name, "a command requires protocol version 4"))
+        };
+        wait_until(&format!("{name} is refused as too old"), async || is_refused().then_some(())).await;
         roll_nodes(&mut cluster, &mut loads, &[name], Signal::KILL, 1).await;
     }
     join_all(loads.map(Load::stop)).await;
