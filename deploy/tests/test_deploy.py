@@ -158,7 +158,7 @@ def prepare_kubernetes_node(machine: Machine, role: str, index: int) -> Node:
 
 
 @pytest.mark.parametrize("prepare_node", [prepare_systemd_node, prepare_kubernetes_node])
-def test_cluster_starts_and_survives_restarts(machine: Machine, prepare_node: Callable[..., Node]) -> None:
+def test_deployed_nodes_serve_after_restarts(machine: Machine, prepare_node: Callable[..., Node]) -> None:
     nodes = [prepare_node(machine, role, index) for role in ("store", "server") for index in INDEXES]
     for node in nodes:
         machine.start_process(node.name, node.arguments)
