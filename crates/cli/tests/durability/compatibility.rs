@@ -1,10 +1,11 @@
-//! This release opens the store directory and the bucket in `data/v4`. A change that fails this test breaks existing
-//! clusters: see docs/formats.md, and add a new directory instead of rewriting that one.
+//! This release opens the store directories, buckets and backups in `data/`. A change that fails these tests breaks
+//! existing clusters: see docs/formats.md, and add a new directory instead of rewriting one.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use quirelog_client::Statement;
+use quirelog_client::{PastPoint, Session, Statement};
+use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_testkit::{TestCluster, wait_until};
 use serde_json::json;
 
@@ -20,35 +21,110 @@ const BULK_ROW_COUNT: u64 = 200;
 const STEP_ROW_COUNT: u64 = 20;
 const ROW_COUNT: u64 = BULK_ROW_COUNT + 2 * STEP_ROW_COUNT + 1;
 
-fn get_fixture_directory() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/durability/data/v4")
+/// The LSN of `acme` after its bulk rows, and of `closed` and `erased` before their deletes.
+const FIRST_ROWS_LSN: u64 = 2;
+const BACKUP_RETENTION: Duration = Duration::from_secs(100 * 365 * 86_400);
+
+fn get_fixture_directory(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/durability/data").join(name)
 }
 
 async fn start_small_cluster() -> TestCluster {
     start_cluster(1, |options| {
         options.shard_count = Some(1);
-        options.server_arguments.push("--retention=100years".into());
+        options.server_arguments.extend(["--retention=100years", "--backup-interval=200ms"].map(String::from));
         options.store_arguments.push("--flush-size=8KiB".into());
     })
     .await
 }
 
-#[tokio::test]
-async fn data_of_format_version_4_opens_and_takes_steps() {
+/// Returns a cluster with the data of the fixture, in which only `started_nodes` run.
+async fn load_fixture(fixture_name: &str, started_nodes: &[&str]) -> TestCluster {
     let mut cluster = start_small_cluster().await;
     cluster.kill_all_nodes().unwrap();
     for name in STORED_NODES {
-        replace_directory(&get_fixture_directory().join(name), &get_data_directory(&cluster, name));
+        replace_directory(&get_fixture_directory(fixture_name).join(name), &get_data_directory(&cluster, name));
     }
     remove_witness(&cluster, "store-0");
-    STORED_NODES.iter().for_each(|name| cluster.start_node(name).unwrap());
+    started_nodes.iter().for_each(|name| cluster.start_node(name).unwrap());
     cluster.wait_until_ready().await.unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn data_of_format_version_4_opens_and_takes_steps() {
+    let mut cluster = load_fixture("v4", &STORED_NODES).await;
     // The cluster has no identity yet, and must not claim a prefix that lacks its objects.
     set_option(&mut cluster, "server-0", "bulk-prefix", Some("typo"));
     assert_start_is_refused(&mut cluster, "server-0", "bulk objects, but none is there").await;
     set_option(&mut cluster, "server-0", "bulk-prefix", None);
     resume_cluster(&mut cluster).await;
 
+    let ledger = continue_stored_ledger(&cluster).await;
+    restart_servers(&mut cluster).await;
+    assert_bucket_is_exact(&cluster, &ledger).await;
+}
+
+#[tokio::test]
+async fn data_of_format_version_5_opens_and_keeps_its_backup_across_set_version() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    resume_cluster(&mut cluster).await;
+    assert_eq!(cluster.client.get_cluster().await.unwrap()["cluster_version"], 3);
+    let mut ledger = continue_stored_ledger(&cluster).await;
+    assert_stored_history_is_readable(&cluster).await;
+
+    wait_until("the version is set", async || cluster.client.set_cluster_version(PROTOCOL_VERSION).await.ok()).await;
+    ledger.append_rows(STEP_ROW_COUNT).await;
+    cluster.kill_all_nodes().unwrap();
+    resume_cluster(&mut cluster).await;
+    ledger.assert_intact().await;
+    assert_stored_history_is_readable(&cluster).await;
+}
+
+#[tokio::test]
+async fn backup_of_format_version_1_is_restored_from_the_bucket_alone() {
+    let source = load_fixture("v5", &["s3"]).await;
+    let target =
+        source.start_neighbor(|options| (options.servers, options.stores, options.shard_count) = (1, Some(1), Some(1)));
+    let target = target.await.unwrap();
+    let output = source.run_backup_command(&["restore", &target.get_stores_option().unwrap()]).await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    target.client.release_workflows().await.unwrap();
+
+    Ledger { session: target.client.session("acme"), row_count: ROW_COUNT }.assert_intact().await;
+    finish_stored_workflow(&target.client.session("acme")).await;
+    for id in ["closed", "erased"] {
+        assert_eq!(target.client.session(id).get_status().await.unwrap_err().code(), Some("not_found"));
+    }
+}
+
+async fn assert_stored_history_is_readable(cluster: &TestCluster) {
+    cluster.wait_for_backup().await;
+    let (point, ttl) = (PastPoint::Lsn(FIRST_ROWS_LSN), Duration::from_secs(600));
+    for (id, row_count) in [("acme", BULK_ROW_COUNT), ("closed", STEP_ROW_COUNT)] {
+        let ledger = Ledger { session: cluster.client.session(id), row_count };
+        let snapshot = ledger.session.create_past_snapshot(&point, ttl).await.unwrap();
+        let select = [Statement::new("SELECT number, payload FROM entry ORDER BY rowid")];
+        ledger
+            .assert_rows(&ledger.session.query_snapshot(&snapshot.snapshot_id, &select).await.unwrap().results[0].rows);
+        ledger.session.release_snapshot(&snapshot.snapshot_id).await.unwrap();
+    }
+    let error = cluster.client.session("erased").create_past_snapshot(&point, ttl).await.unwrap_err();
+    assert_eq!(error.code(), Some("not_found"));
+    let output = cluster.run_backup_command(&["verify", "--all-history"]).await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+async fn finish_stored_workflow(session: &Session) {
+    session.signal_workflow("close", "approved", json!(null)).await.unwrap();
+    let workflow = session.wait_for_workflow("close", Duration::from_secs(60)).await.unwrap();
+    assert_eq!(workflow.status, "completed", "{workflow:?}");
+    let reply = session.query(&[Statement::new("SELECT stage FROM closing ORDER BY rowid")]).await.unwrap();
+    assert_eq!(reply.results[0].rows, [[json!("requested")], [json!("approved")]]);
+}
+
+/// Checks the rows, the key and the workflow that each fixture has in `acme`, and then rewrites its packs.
+async fn continue_stored_ledger(cluster: &TestCluster) -> Ledger {
     let mut ledger = Ledger { session: cluster.client.session("acme"), row_count: ROW_COUNT };
     let status = ledger.session.get_status().await.unwrap();
     assert!(status.bulk_bytes > 0 && status.hot_bytes > 0, "{status:?}");
@@ -59,26 +135,31 @@ async fn data_of_format_version_4_opens_and_takes_steps() {
     ledger.append_rows(1).await;
     assert_eq!(ledger.session.get_status().await.unwrap().lsn, status.lsn);
 
-    ledger.session.signal_workflow("close", "approved", json!(null)).await.unwrap();
-    let workflow = ledger.session.wait_for_workflow("close", Duration::from_secs(60)).await.unwrap();
-    assert_eq!(workflow.status, "completed", "{workflow:?}");
-    let reply = ledger.session.query(&[Statement::new("SELECT stage FROM closing ORDER BY rowid")]).await.unwrap();
-    assert_eq!(reply.results[0].rows, [[json!("requested")], [json!("approved")]]);
+    finish_stored_workflow(&ledger.session).await;
 
     ledger.append_rows(STEP_ROW_COUNT).await;
     for operation in ["promote", "compact"] {
         ledger.session.run_maintenance(operation).await.unwrap();
     }
-    restart_servers(&mut cluster).await;
-    assert_bucket_is_exact(&cluster, &ledger).await;
+    ledger
 }
 
 #[tokio::test]
 #[ignore = "writes the fixture of a new format version"]
 async fn write_fixture() {
-    let directory = get_fixture_directory();
+    let directory = get_fixture_directory("v5");
     assert!(!directory.exists(), "{} exists and must not be rewritten", directory.display());
     let mut cluster = start_small_cluster().await;
+    cluster.client.set_backup_retention(BACKUP_RETENTION).await.unwrap();
+    cluster.wait_for_backup().await;
+    for id in ["closed", "erased"] {
+        Ledger::create(&cluster.client, id, STEP_ROW_COUNT).await.session.delete().await.unwrap();
+    }
+    cluster.client.session("erased").purge().await.unwrap();
+    wait_until("the purge is complete", async || {
+        (cluster.get_backup_status().await.unwrap()["pending_purge_count"] == 0).then_some(())
+    })
+    .await;
     let mut ledger = Ledger::create(&cluster.client, "acme", BULK_ROW_COUNT).await;
     let script = json!({"steps": [
         {"statements": [{"sql": "CREATE TABLE closing AS SELECT 'requested' AS stage"}]},
@@ -94,6 +175,7 @@ async fn write_fixture() {
     ledger.session.run_maintenance("checkpoint").await.unwrap();
     ledger.append_rows(STEP_ROW_COUNT).await;
     ledger.append_rows(1).await;
+    cluster.wait_for_backup().await;
     stop_node(&mut cluster, "server-0").await;
     stop_node(&mut cluster, "store-0").await;
 
