@@ -15,7 +15,7 @@ use crate::Store;
 use crate::shard::Command;
 
 /// The newest version of this release.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 /// The first version with negotiation. It is that of every handshake frame, and of a cluster that has stored none.
 pub const BASE_VERSION: u32 = 3;
 

@@ -103,6 +103,7 @@ impl Command {
     pub fn get_required_version(&self) -> u32 {
         match self {
             Self::NextRelease => PROTOCOL_VERSION + 1,
+            Self::Leader(LeaderCommand::SetProtocolVersion(version)) => (*version).max(4),
             Self::Open(_)
             | Self::Close(_)
             | Self::Commit(_)
@@ -181,6 +182,8 @@ pub enum LeaderCommand {
         hot_budget_bytes: u64,
         map_version: u64,
     },
+    /// Passes the cluster version on to the shard. Any other command that requires that version has the same effect.
+    SetProtocolVersion(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -31,6 +31,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use quirelog_format::{PackId, PinId, SessionId, SessionUid, ShardId, SlotId};
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{Command, LeaderCommand, Rejection, Reply, ShardSequence};
+use quirelog_protocol::version::VersionRange;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -82,6 +83,9 @@ impl Header {
 #[derive(Debug, PartialEq, Eq)]
 pub struct ShardMachine {
     header: Header,
+    /// The highest version that a logged command has required. Replicas of an older release may share the log until it
+    /// rises, so a rule or a stored value that such a release lacks applies only from then on.
+    protocol_version: u32,
     history: History,
     direct_commits: DirectCommits,
     /// Includes deleted sessions that still have pins.
@@ -108,12 +112,23 @@ pub struct ShardMachine {
 
 impl ShardMachine {
     pub fn create(shard: ShardId, settings: ClusterSettings) -> Self {
-        Self::from_header(Header { shard, last_sequence: 0, last_pack_sequence: 0, budget: Budget::new(settings) })
+        Self::create_at_version(shard, settings, VersionRange::get_supported().max)
     }
 
-    fn from_header(header: Header) -> Self {
+    /// The shard of a cluster that a release with `protocol_version` has founded.
+    pub fn create_at_version(shard: ShardId, settings: ClusterSettings, protocol_version: u32) -> Self {
+        let header = Header { shard, last_sequence: 0, last_pack_sequence: 0, budget: Budget::new(settings) };
+        Self::from_header(header, protocol_version)
+    }
+
+    pub fn get_protocol_version(&self) -> u32 {
+        self.protocol_version
+    }
+
+    fn from_header(header: Header, protocol_version: u32) -> Self {
         Self {
             header,
+            protocol_version,
             history: History::default(),
             direct_commits: DirectCommits::default(),
             sessions: FxHashMap::default(),
@@ -133,6 +148,7 @@ impl ShardMachine {
 
     /// A log entry may hold any number of commands: epochs come from the machine's own counter.
     pub fn apply(&mut self, command: Command) -> Result<Answer, Rejection> {
+        self.protocol_version = self.protocol_version.max(command.get_required_version());
         let result = self.apply_command(command);
         self.limit_event_queue();
         result
@@ -188,6 +204,7 @@ impl ShardMachine {
                     self.header.budget.observe_usage(self.index.hot_bytes);
                 }
                 LeaderCommand::ExpireEpoch { ownership, sequence } => self.expire_epoch(ownership, sequence),
+                LeaderCommand::SetProtocolVersion(_) => {}
                 LeaderCommand::SetHotBudget { hot_budget_bytes, map_version } => {
                     self.header.budget.resize(hot_budget_bytes, map_version);
                     self.header.budget.observe_usage(self.index.hot_bytes);

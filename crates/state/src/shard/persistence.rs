@@ -9,6 +9,7 @@ use bytes::Bytes;
 use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{CommitRecord, PackId, SessionId, SessionUid, SlotId};
 use quirelog_protocol::shard::ShardSequence;
+use quirelog_protocol::version::BASE_VERSION;
 
 use super::archive::Archive;
 use super::index::IndexEntry;
@@ -56,6 +57,9 @@ impl ShardMachine {
         let mut writes = self.flush_repairs();
         let unflushed = std::mem::take(&mut self.unflushed);
         writes.push(encode_value(keys::HEADER.to_vec(), &(&self.header, self.get_totals())));
+        if self.protocol_version > BASE_VERSION {
+            writes.push(encode_value(keys::PROTOCOL_VERSION.to_vec(), &self.protocol_version));
+        }
         if unflushed.has_removed_epochs {
             writes.push(encode_value(keys::REMOVED_EPOCHS.to_vec(), &self.removed_epochs));
             if has_defect(Defect::FlushForgetsRemovedEpochs) {
@@ -124,7 +128,9 @@ impl ShardMachine {
     ) -> Result<Option<Self>, StorageError> {
         let Some(header) = storage.get(keys::HEADER)? else { return Ok(None) };
         let (header, expected_totals): (_, Totals) = decode_value(keys::HEADER, header)?;
-        let mut machine = Self::from_header(header);
+        let protocol_version = storage.get(keys::PROTOCOL_VERSION)?;
+        let protocol_version = protocol_version.map(|value| decode_value(keys::PROTOCOL_VERSION, value)).transpose()?;
+        let mut machine = Self::from_header(header, protocol_version.unwrap_or(BASE_VERSION));
         if let Some(value) = storage.get(keys::REMOVED_EPOCHS)? {
             machine.removed_epochs = decode_value(keys::REMOVED_EPOCHS, value)?;
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use quirelog_protocol::version::BASE_VERSION;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::ShardMachine;
@@ -12,6 +13,7 @@ impl ShardMachine {
     pub fn compute_state_hash(&self) -> u64 {
         let Self {
             header,
+            protocol_version,
             history,
             direct_commits,
             sessions,
@@ -29,7 +31,7 @@ impl ShardMachine {
         } = self;
         let sessions: BTreeMap<_, _> =
             sessions.iter().map(|(uid, session)| (uid, (session, session.tail.get_entries()))).collect();
-        xxh3_64(&serialize_value(&(
+        let base_hash = xxh3_64(&serialize_value(&(
             header,
             history,
             direct_commits,
@@ -39,6 +41,11 @@ impl ShardMachine {
             tombstones,
             garbage,
             (&archive.state, &archive.retained_packs),
-        )))
+        )));
+        // Replicas of the previous release compute the same hash, so state that it lacks is hashed only below.
+        if *protocol_version == BASE_VERSION {
+            return base_hash;
+        }
+        xxh3_64(&serialize_value(&(base_hash, protocol_version)))
     }
 }

@@ -89,7 +89,10 @@ impl ShardMachine {
                 let hot_budget_bytes = map.settings.hot_budget_bytes;
                 (LeaderCommand::SetHotBudget { hot_budget_bytes, map_version: map.version }, 0)
             });
-        pins.chain(self.archive.iterate_hold_timeouts()).chain(credit).chain(epochs).chain(resize)
+        let upgrade = map
+            .filter(|map| map.cluster_version > self.protocol_version)
+            .map(|map| (LeaderCommand::SetProtocolVersion(map.cluster_version), 0));
+        pins.chain(self.archive.iterate_hold_timeouts()).chain(credit).chain(epochs).chain(resize).chain(upgrade)
     }
 }
 

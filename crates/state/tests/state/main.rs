@@ -12,4 +12,5 @@ mod invariants;
 mod memory_store;
 mod persistence;
 mod pins;
+mod shard_versions;
 mod tombstones;

@@ -13,10 +13,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The protocol version, the directory version and the hash of the commands' schema, oldest first. Never edit a row that
 /// has been released.
-const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[(2, 4, 4497585855658510440), (3, 5, 6399220459056394128)];
+const SCHEMA_HISTORY: &[(u32, u32, u64)] =
+    &[(2, 4, 4497585855658510440), (3, 5, 6399220459056394128), (4, 5, 1411354238158882747)];
 
-/// The number of variants that each logged enum had in release 0.1.0, which is the first row of `SCHEMA_HISTORY`.
-const RELEASED_VARIANT_COUNTS: [(&str, u32); 2] = [("Command", 14), ("ControlCommand", 12)];
+/// For each released row of `SCHEMA_HISTORY`, the number of variants of each logged enum that has grown since, or may.
+const RELEASED_VARIANT_COUNTS: [&[(&str, u32)]; 2] = [
+    &[("Command", 14), ("ControlCommand", 12), ("LeaderCommand", 4)],
+    &[("Command", 21), ("ControlCommand", 15), ("LeaderCommand", 4), ("ArchiveCommand", 10), ("RestoreCommand", 7)],
+];
 
 /// Covers the name, order and type of every field and variant. A nested enum that is not listed here is an error.
 fn trace_command_schema() -> serde_reflection::Result<Registry> {
@@ -41,15 +45,23 @@ fn hash_schema(schema: &Registry) -> u64 {
 
 #[test]
 fn released_commands_keep_their_encoding() {
+    for (variant_counts, &(protocol_version, _, expected_hash)) in RELEASED_VARIANT_COUNTS.iter().zip(SCHEMA_HISTORY) {
+        let hash = hash_schema(&trace_released_schema(protocol_version, variant_counts));
+        assert_eq!(hash, expected_hash, "only append variants to a logged command of version {protocol_version}");
+    }
+}
+
+fn trace_released_schema(protocol_version: u32, variant_counts: &[(&str, u32)]) -> Registry {
     let mut schema = trace_command_schema().unwrap();
-    for (name, variant_count) in RELEASED_VARIANT_COUNTS {
+    for &(name, variant_count) in variant_counts {
         let Some(ContainerFormat::Enum(variants)) = schema.get_mut(name) else { panic!("{name} is not an enum") };
         variants.retain(|&index, _| index < variant_count);
         // A name is not encoded.
-        let renamed_variants = variants.values_mut().filter(|variant| variant.name == "DeleteWithoutTombstone");
+        let renamed_variants =
+            variants.values_mut().filter(|variant| protocol_version == 2 && variant.name == "DeleteWithoutTombstone");
         renamed_variants.for_each(|variant| variant.name = "Delete".to_owned());
     }
-    let (mut released_schema, mut names) = (Registry::new(), RELEASED_VARIANT_COUNTS.map(|(name, _)| name).to_vec());
+    let (mut released_schema, mut names) = (Registry::new(), vec!["Command", "ControlCommand"]);
     while let Some(name) = names.pop() {
         released_schema.insert(name.to_owned(), schema[name].clone());
         let result = schema[name].visit(&mut |format| {
@@ -58,7 +70,7 @@ fn released_commands_keep_their_encoding() {
         });
         result.unwrap();
     }
-    assert_eq!(hash_schema(&released_schema), SCHEMA_HISTORY[0].2, "only append variants to a logged command");
+    released_schema
 }
 
 #[test]
