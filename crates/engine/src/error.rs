@@ -30,12 +30,13 @@ pub enum ErrorCode {
     InternalError,
 }
 
-/// What is known about a write that failed.
+/// What is known about a write that failed. An error that comes from the store or from another process has `Unknown`
+/// unless its source says otherwise, so a caller must state that it has sent nothing yet: see `Error::mark_not_committed`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
-    #[default]
     NotCommitted,
+    #[default]
     Unknown,
 }
 
@@ -59,6 +60,7 @@ pub struct Error {
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 impl Error {
+    /// A refusal by this process, before it has sent a command.
     pub fn new(code: ErrorCode, detail: impl Into<String>) -> Self {
         let outcome = Outcome::NotCommitted;
         Self {
@@ -108,6 +110,11 @@ impl Error {
         Self { outcome, ..self }
     }
 
+    /// For the failure of a lookup or another preparation, which precedes every command that carries the write.
+    pub fn mark_not_committed(self) -> Self {
+        self.with_outcome(Outcome::NotCommitted)
+    }
+
     /// Whether the same request may succeed later.
     pub fn is_retryable(&self) -> bool {
         use ErrorCode::*;
@@ -145,7 +152,8 @@ impl From<quirelog_pages::Error> for Error {
             ShardOverloaded { .. } | PinLimit(_) => ErrorCode::Overloaded,
             HotTierFull => ErrorCode::HotTierFull,
             BulkUnavailable(_) => ErrorCode::BulkUnavailable,
-            StaleView | StoreUnavailable(_) | Input(_) | Interrupted => ErrorCode::Unavailable,
+            StoreUnavailable(_) => return Self::unavailable(error.to_string()).with_outcome(Outcome::Unknown),
+            StaleView | Input(_) | Interrupted => ErrorCode::Unavailable,
             Internal(_) => ErrorCode::InternalError,
             Corrupt(_) => ErrorCode::CorruptData,
         };
@@ -183,6 +191,7 @@ impl From<std::io::Error> for Error {
 impl Error {
     pub fn from_unexpected_reply(request_name: &str) -> Self {
         Self::unavailable(format!("the store answered {request_name} with a reply of another type"))
+            .with_outcome(Outcome::Unknown)
     }
 }
 

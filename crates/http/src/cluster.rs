@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use http::Uri;
 use quirelog_engine::Engine;
-use quirelog_engine::error::{Error, Outcome, Result};
+use quirelog_engine::error::{Error, Result};
 use quirelog_protocol::StoreError;
 use quirelog_protocol::control::{
     ClusterMap, ControlCommand, ControlReply, ControlRequest, NodeId, ServerId, StoreInfo,
@@ -103,7 +103,7 @@ pub async fn change_cluster(engine: &Engine, command: ControlCommand) -> Result<
         Ok(ControlReply::Map(map)) => engine.membership.update_map(map),
         Ok(_) => return Err(Error::from_unexpected_reply("Change")),
         Err(StoreError::Rejected(rejection)) => return Err(Error::invalid_request(rejection.to_string())),
-        Err(error) => return Err(Error::from(error).with_outcome(Outcome::Unknown)),
+        Err(error) => return Err(error.into()),
     }
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quirelog_engine::error::Result;
+use quirelog_engine::error::{Outcome, Result};
 use quirelog_engine::session::Session;
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,14 @@ pub async fn migrate_session(router: &Router, request: &SessionRequest) -> Resul
     request.parse_optional_body::<crate::request::NoFields>()?;
     let session = router.engine.open_bound_session(request.get_target(), false).await?;
     session.reset_migration_state().await;
-    let migration = migrate_existing_session(router, &session).await?;
-    let read = session.read(|step| migration.clone().and_then(|()| step.read_schema_version()));
-    Ok(build_json_response(&MigrationReply { schema_version: read.await?.wait().await??.version }))
+    if !session.exists() {
+        session.require_present().await?;
+    }
+    let migrate = async {
+        let migration = session.migrate(&router.registry.migrations).await?;
+        session.read(|step| migration.clone().and_then(|()| step.read_schema_version())).await?.wait().await?
+    };
+    // Each migration is a step of its own, so those before the error may have committed.
+    let schema = migrate.await.map_err(|error| error.with_outcome(Outcome::Unknown))?;
+    Ok(build_json_response(&MigrationReply { schema_version: schema.version }))
 }

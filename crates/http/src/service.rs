@@ -228,7 +228,9 @@ impl Service {
                 }
                 let response =
                     cluster::handle_request(self.require_router()?, route, &parts.uri, &body, prefix).await?;
-                ReplyMemory::new(SessionKey::PROCESS).attach_to_response(engine, response, &connection.abort_handle)
+                ReplyMemory::new(SessionKey::PROCESS)
+                    .attach_to_response(engine, response, &connection.abort_handle)
+                    .map_err(|error| error.with_outcome(Outcome::Unknown))
             }
         }
     }

@@ -45,7 +45,7 @@ pub async fn fetch_status(engine: &Engine, session: &SessionId) -> Result<Sessio
         Ok(Reply::Status(status)) if status.state.lsn != Lsn(0) => Ok(*status),
         Ok(Reply::Status(_)) | Err(Error { code: ErrorCode::NotFound, .. }) => Err(Error::session_not_found(session)),
         Ok(_) => Err(Error::from_unexpected_reply("GetSession")),
-        Err(error) => Err(error),
+        Err(error) => Err(error.mark_not_committed()),
     }
 }
 
@@ -178,11 +178,13 @@ pub enum Maintenance {
 impl Maintenance {
     async fn run(self, session: Arc<Session>) -> Result<Value> {
         let (mut lsn, pages) = (session.require_present().await?, session.pages());
+        // Each of these sends several commands.
+        let convert_error = |error| Error::from(error).with_outcome(Outcome::Unknown);
         match self {
-            Self::Checkpoint => pages.checkpoint().await?,
-            Self::Promote => pages.promote().await?,
-            Self::Compact => pages.compact().await?,
-            Self::Cleanup => pages.cleanup().await?,
+            Self::Checkpoint => pages.checkpoint().await.map_err(convert_error)?,
+            Self::Promote => pages.promote().await.map_err(convert_error)?,
+            Self::Compact => pages.compact().await.map_err(convert_error)?,
+            Self::Cleanup => pages.cleanup().await.map_err(convert_error)?,
             Self::Vacuum => lsn = session.vacuum().await?,
             Self::Verify => {
                 let result = pages.verify().await?;

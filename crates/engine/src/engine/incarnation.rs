@@ -32,7 +32,7 @@ impl BoundSession<'_> {
 impl Engine {
     /// Like `open_session`, for one incarnation. Every handler of a client's request uses it.
     pub async fn open_bound_session(self: &Arc<Self>, target: BoundSession<'_>, create: bool) -> Result<Arc<Session>> {
-        let session = self.open_session(target.id, create).await?;
+        let session = self.open_session(target.id, create).await.map_err(Error::mark_not_committed)?;
         target.check_incarnation(session.pages().last_delete())?;
         Ok(session)
     }
@@ -40,7 +40,8 @@ impl Engine {
     /// Afterwards this process binds requests to a sequence that covers the tombstone.
     pub async fn fetch_tombstone(&self, session: &SessionId) -> Result<Option<Tombstone>> {
         let shard = self.find_shard(session);
-        let Reply::Tombstone(tombstone) = self.store.query(shard, Query::GetTombstone(session.clone())).await? else {
+        let reply = self.store.query(shard, Query::GetTombstone(session.clone())).await;
+        let Reply::Tombstone(tombstone) = reply.map_err(|error| Error::from(error).mark_not_committed())? else {
             return Err(Error::from_unexpected_reply("GetTombstone"));
         };
         Ok(tombstone.inspect(|tombstone| self.membership.observe_sequence(shard, tombstone.sequence)))

@@ -174,7 +174,7 @@ impl Session {
                 Ok(result) => return Ok(self.gate_on_view(result.map(|(value, ..)| value), &view)),
                 Err(rerun) => {
                     drop(lock);
-                    execution.prepare_rerun(rerun, view).await.map_err(|error| self.convert_error(error))?;
+                    execution.prepare_rerun(rerun, view).await.map_err(|error| self.convert_early_error(error))?;
                     timer.end_stage(Stage::PageFetch);
                     // A step that `StepQueue` started goes on in its own task, since it may block.
                     tokio::task::yield_now().await;
@@ -237,7 +237,7 @@ impl Session {
     /// The wait for the steps ahead in the queue has no timeout, since each has its own. Only the time for which they
     /// were throttled counts, so that a queue of steps on a throttled session fails together.
     async fn admit_and_lock(&self) -> Result<OwnedMutexGuard<()>> {
-        self.owned.admit_step().await.map_err(|error| self.convert_error(error))?;
+        self.owned.admit_step().await.map_err(|error| self.convert_early_error(error))?;
         if let Ok(lock) = self.write_lock.clone().try_lock_owned() {
             return Ok(lock);
         }
@@ -249,7 +249,7 @@ impl Session {
         let admission = timeout(throttle_timeout.saturating_sub(throttled_time), self.owned.admit_step()).await;
         self.throttled_us.fetch_add(started_at.elapsed().as_micros() as u64, Ordering::Relaxed);
         match admission {
-            Ok(admission) => admission.map(|()| lock).map_err(|error| self.convert_error(error)),
+            Ok(admission) => admission.map(|()| lock).map_err(|error| self.convert_early_error(error)),
             Err(_) => {
                 let detail = format!("the session's commits were held back for {throttle_timeout:?}");
                 Err(Error::new(ErrorCode::Overloaded, detail))
@@ -267,7 +267,7 @@ impl Session {
         if self.is_closed() {
             return Err(Error::ownership_lost("the session's epoch has ended"));
         }
-        self.owned.get_view().await.map_err(|error| self.convert_error(error))
+        self.owned.get_view().await.map_err(|error| self.convert_early_error(error))
     }
 
     async fn commit(
@@ -290,6 +290,11 @@ impl Session {
             .await?
         };
         result.map_err(|error: CommitError| self.convert_error(error))
+    }
+
+    /// For an error that precedes the step's commit.
+    fn convert_early_error(&self, error: impl Into<Error>) -> Error {
+        self.convert_error(error).mark_not_committed()
     }
 
     /// Whatever ended the epoch, a new one may succeed.

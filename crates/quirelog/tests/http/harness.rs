@@ -19,7 +19,7 @@ use quirelog::server::{Clock, ClockReading, EngineConfig, Server, SystemClock};
 use quirelog_format::ShardId;
 use quirelog_protocol::control::{ControlReply, ControlRequest, ServerId};
 use quirelog_protocol::shard::{Command, Query, Reply};
-use quirelog_protocol::{Store, StoreFuture};
+use quirelog_protocol::{Store, StoreError, StoreFuture};
 use quirelog_state::MemoryStore;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -39,6 +39,12 @@ pub struct StoreLink {
     pub is_control_cut: watch::Sender<bool>,
     /// While true, lookups of tombstones wait.
     pub are_tombstones_held: watch::Sender<bool>,
+    /// While true, commands that do not only prepare a write are applied, and then fail as after a timeout.
+    pub are_replies_lost: AtomicBool,
+}
+
+fn lose_reply<T: Send + 'static>(reply: StoreFuture<T>) -> StoreFuture<T> {
+    Box::pin(async move { reply.await.and(Err(StoreError::Unavailable("the reply was lost".into()))) })
 }
 
 fn hold_reply<T: Send + 'static>(is_held: &watch::Sender<bool>, reply: StoreFuture<T>) -> StoreFuture<T> {
@@ -53,7 +59,19 @@ fn hold_reply<T: Send + 'static>(is_held: &watch::Sender<bool>, reply: StoreFutu
 impl Store for StoreLink {
     fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
         let is_commit = matches!(command, Command::Commit(_));
+        let is_preparation = matches!(
+            command,
+            Command::Open(_)
+                | Command::RequestCredit { .. }
+                | Command::RenewPin(_)
+                | Command::Reserve { .. }
+                | Command::Stage { .. }
+                | Command::Pin { .. }
+        );
         let reply = self.store.submit(shard, command);
+        if !is_preparation && self.are_replies_lost.load(Ordering::Relaxed) {
+            return lose_reply(reply);
+        }
         if is_commit && self.is_throttled.load(Ordering::Relaxed) {
             let throttle = self.throttle.clone();
             return Box::pin(async move {
@@ -74,6 +92,9 @@ impl Store for StoreLink {
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
         if *self.is_control_cut.borrow() && matches!(request, ControlRequest::Heartbeat { .. }) {
             return Box::pin(std::future::pending());
+        }
+        if matches!(request, ControlRequest::Change(_)) && self.are_replies_lost.load(Ordering::Relaxed) {
+            return lose_reply(self.store.call_control(request));
         }
         hold_reply(&self.is_control_cut, self.store.call_control(request))
     }
@@ -152,6 +173,7 @@ impl Cluster {
             throttle: Arc::default(),
             is_control_cut: watch::Sender::new(false),
             are_tombstones_held: watch::Sender::new(false),
+            are_replies_lost: AtomicBool::new(false),
         });
         let mut server = Server::listen(listener, &config.limits, Security::default()).unwrap();
         let join = server.join_cluster(app, link.clone(), self.bulk.clone(), self.clock.clone(), config);

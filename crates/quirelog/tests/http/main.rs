@@ -22,3 +22,4 @@ mod stuck_code;
 mod transactions;
 mod workflow_search;
 mod workflows;
+mod write_routes;

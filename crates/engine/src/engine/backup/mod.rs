@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Engine;
-use crate::error::{Error, ErrorCode, Result};
+use crate::error::{Error, ErrorCode, Outcome, Result};
 use crate::session::Session;
 
 const MAX_CUT_INTERVAL: Duration = Duration::from_secs(1);
@@ -101,7 +101,8 @@ impl Engine {
                 Err(Error::not_found(format!("session {:?} was never deleted; delete it first", session.as_str())))
             }
             Err(quirelog_backup::Error::Store(StoreError::Rejected(Rejection::Invalid(detail)))) => {
-                Err(Error::new(ErrorCode::Overloaded, detail))
+                // An earlier copy of the command may have been the one that reached the limit.
+                Err(Error::new(ErrorCode::Overloaded, detail).with_outcome(Outcome::Unknown))
             }
             result => Ok(result?),
         }
@@ -121,8 +122,9 @@ impl Engine {
     }
 
     async fn submit_to_all_shards(&self, command: ArchiveCommand) -> Result<()> {
-        try_join_all(self.list_shards().map(|shard| submit_command(&*self.store, shard, command.clone()))).await?;
-        Ok(())
+        let replies = self.list_shards().map(|shard| submit_command(&*self.store, shard, command.clone()));
+        // One shard may apply a command that another rejects.
+        try_join_all(replies).await.map(drop).map_err(|error| Error::from(error).with_outcome(Outcome::Unknown))
     }
 
     fn get_shard_archive(&self, shard: ShardId) -> ShardArchive {
