@@ -4,12 +4,13 @@ The threads are daemons, and their number has no limit: a ThreadPoolExecutor wou
 exit, until an abandoned call has timed out. They are reused, because starting one costs more than a request.
 """
 
-import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from queue import SimpleQueue
 from typing import Any, TypeVar
+
+from .process import ProcessToken, get_process_token
 
 T = TypeVar("T")
 Inbox = SimpleQueue[tuple[Callable[[], Any], Future[Any]]]
@@ -17,28 +18,27 @@ Inbox = SimpleQueue[tuple[Callable[[], Any], Future[Any]]]
 MAX_IDLE_THREAD_COUNT = 64
 
 # One for each idle thread. A forked process has none of the threads.
-_idle_inboxes: list[Inbox] = []
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_idle_inboxes.clear)
+_idle_inboxes: dict[ProcessToken, list[Inbox]] = {}
 
 
 def run_in_background(function: Callable[[], T]) -> Future[T]:
+    idle_inboxes = _idle_inboxes.setdefault(get_process_token(), [])
     try:
-        inbox = _idle_inboxes.pop()
+        inbox = idle_inboxes.pop()
     except IndexError:
         inbox = SimpleQueue()
-        threading.Thread(target=_serve_inbox, args=(inbox,), name="quirelog", daemon=True).start()
+        threading.Thread(target=_serve_inbox, args=(inbox, idle_inboxes), name="quirelog", daemon=True).start()
     future: Future[T] = Future()
     inbox.put((function, future))
     return future
 
 
-def _serve_inbox(inbox: Inbox) -> None:
+def _serve_inbox(inbox: Inbox, idle_inboxes: list[Inbox]) -> None:
     while True:
         _run_function(*inbox.get())
-        if len(_idle_inboxes) >= MAX_IDLE_THREAD_COUNT:
+        if len(idle_inboxes) >= MAX_IDLE_THREAD_COUNT:
             return
-        _idle_inboxes.append(inbox)
+        idle_inboxes.append(inbox)
 
 
 def _run_function(function: Callable[[], T], future: Future[T]) -> None:

@@ -9,12 +9,16 @@ from typing import TYPE_CHECKING
 
 from .endpoint import PROBE_TIMEOUT_S
 from .messages import Request, Response
+from .process import get_process_token
 from .retries import RetryPolicy
 from .router import MAP_FETCH_TIMEOUT_S, BackgroundTasks, Router
 from .values import parse_payload
 
 if TYPE_CHECKING:
     import asyncio
+
+# Kept from the garbage collector, which would remove the parent's sockets from the epoll instance that both share.
+_inherited_states: list[object] = []
 
 
 def has_succeeded(future: "Future[Response] | asyncio.Future[Response]") -> bool:
@@ -32,11 +36,22 @@ class BaseTransport(BackgroundTasks, ABC):
     ) -> None:
         self.parse_payload = partial(parse_payload, uses_decimals=uses_decimals)
         self._policy = policy
-        self._router = Router(self, urls, "authorization" in policy.headers, uses_only_given_urls)
+        self._tls_context = tls_context
+        self._create_router = partial(Router, self, list(urls), "authorization" in policy.headers, uses_only_given_urls)
+        self._router = self._create_router()
         self._create_pool(tls_context)
+        self._process_token = get_process_token()
 
     @abstractmethod
     def _create_pool(self, tls_context: ssl.SSLContext) -> None: ...
+
+    def _reset_if_forked(self) -> None:
+        """A connection that two processes share gives either one the other's reply, and a lock may be inherited held."""
+        if (process_token := get_process_token()) != self._process_token:
+            _inherited_states.append(dict(vars(self)))
+            self._router = self._create_router()
+            self._create_pool(self._tls_context)
+            self._process_token = process_token
 
     def _build_probe_request(self) -> Request:
         return Request("GET", "/healthz", PROBE_TIMEOUT_S, self._policy.headers)

@@ -19,6 +19,14 @@ class QuirelogError(Exception):
         self.outcome = outcome
         self.idempotency_key: str | None = None
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """The default calls the constructor with `args`, which hold only the message."""
+        return _create_error, (type(self), *self.args), vars(self)
+
+
+def _create_error(error_type: type[QuirelogError], *arguments: object) -> QuirelogError:
+    return error_type.__new__(error_type, *arguments)
+
 
 class TransportError(QuirelogError):
     """An attempt that got no response."""

@@ -24,6 +24,7 @@ class Transport(BaseTransport):
         self._pool = ConnectionPool(tls_context)
 
     def run_operation(self, session_id: str | None, operation: Operation[T]) -> T:
+        self._reset_if_forked()
         call = Call(self._policy, session_id, operation)
         endpoint = self._router.choose_endpoint(session_id)
         # The first attempt that stalled can still succeed, so that a wrong suspicion does not restart a slow step.
@@ -53,6 +54,7 @@ class Transport(BaseTransport):
             yield from items
 
     def close(self) -> None:
+        self._reset_if_forked()
         self._pool.close()
 
     def start_probe(self, endpoint: Endpoint) -> None:

@@ -23,6 +23,7 @@ class AsyncTransport(BaseTransport):
         self._tasks: set[asyncio.Task[Any]] = set()
 
     async def run_operation(self, session_id: str | None, operation: Operation[T]) -> T:
+        self._reset_if_forked()
         call = Call(self._policy, session_id, operation)
         endpoint = self._router.choose_endpoint(session_id)
         # The first attempt that stalled can still succeed, so that a wrong suspicion does not restart a slow step.
@@ -57,6 +58,7 @@ class AsyncTransport(BaseTransport):
                 yield item
 
     async def close(self) -> None:
+        self._reset_if_forked()
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
