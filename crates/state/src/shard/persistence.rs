@@ -56,10 +56,11 @@ impl ShardMachine {
     pub fn flush(&mut self) -> StateChanges {
         let mut writes = self.flush_repairs();
         let unflushed = std::mem::take(&mut self.unflushed);
-        writes.push(encode_value(keys::HEADER.to_vec(), &(&self.header, self.get_totals())));
-        if self.protocol_version > BASE_VERSION {
-            writes.push(encode_value(keys::PROTOCOL_VERSION.to_vec(), &self.protocol_version));
-        }
+        // In the header's value, so that the version cannot be lost unnoticed.
+        writes.push(match self.protocol_version {
+            BASE_VERSION => encode_value(keys::HEADER.to_vec(), &(&self.header, self.get_totals())),
+            version => encode_value(keys::HEADER.to_vec(), &(&self.header, self.get_totals(), version)),
+        });
         if unflushed.has_removed_epochs {
             writes.push(encode_value(keys::REMOVED_EPOCHS.to_vec(), &self.removed_epochs));
             if has_defect(Defect::FlushForgetsRemovedEpochs) {
@@ -127,10 +128,9 @@ impl ShardMachine {
         decode_records: SegmentDecoder,
     ) -> Result<Option<Self>, StorageError> {
         let Some(header) = storage.get(keys::HEADER)? else { return Ok(None) };
-        let (header, expected_totals): (_, Totals) = decode_value(keys::HEADER, header)?;
-        let protocol_version = storage.get(keys::PROTOCOL_VERSION)?;
-        let protocol_version = protocol_version.map(|value| decode_value(keys::PROTOCOL_VERSION, value)).transpose()?;
-        let mut machine = Self::from_header(header, protocol_version.unwrap_or(BASE_VERSION));
+        let (header, expected_totals, protocol_version): (_, Totals, _) = decode_value(keys::HEADER, header.clone())
+            .or_else(|_| decode_value(keys::HEADER, header).map(|(header, totals)| (header, totals, BASE_VERSION)))?;
+        let mut machine = Self::from_header(header, protocol_version);
         if let Some(value) = storage.get(keys::REMOVED_EPOCHS)? {
             machine.removed_epochs = decode_value(keys::REMOVED_EPOCHS, value)?;
         }

@@ -77,7 +77,7 @@ impl ShardMachine {
                 self.unflushed.deleted_keys.push(key.to_vec());
                 self.unflushed.has_missing_values = true;
             }
-            // Every flush rewrites the header, the protocol version and the archive's state.
+            // Every flush rewrites the header and the archive's state.
             None => {}
         }
     }
