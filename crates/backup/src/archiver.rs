@@ -28,7 +28,7 @@ const SLOW_UPLOAD_DELAY_FACTOR: u32 = 4;
 pub struct Archiver {
     pub(crate) store: Arc<dyn Store>,
     pub(crate) archive: ShardArchive,
-    shard: ShardId,
+    pub(crate) shard: ShardId,
     interval: Duration,
 }
 
@@ -96,13 +96,12 @@ impl Archiver {
                     }
                     ArchiveEvent::Record(record) => builder.add_record(&record, encoded),
                     ArchiveEvent::Create { session, uid } => builder.add_entry(Entry::Create { session, uid }),
-                    ArchiveEvent::Image { session, uid, .. } => {
-                        let image = images.try_next().await?.flatten();
-                        if image.is_none() {
-                            tracing::error!(%session, "the backup omits a session that is damaged on every store node");
-                        }
-                        builder.add_image(session, uid, image.as_ref());
-                    }
+                    ArchiveEvent::Image { session, uid, pin } => match images.try_next().await?.flatten() {
+                        Some(image) => builder.add_image(session, uid, Some(&image)),
+                        // A rebuild reads only uploaded segments.
+                        None if builder.has_session(uid) => return Ok((builder, position)),
+                        None => self.rebuild_image(&mut builder, start, session, uid, pin).await?,
+                    },
                     ArchiveEvent::Delete { session, uid, tombstone } => {
                         builder.add_entry(Entry::Delete { session, uid, tombstone });
                     }
@@ -186,7 +185,7 @@ impl Archiver {
         Ok(())
     }
 
-    async fn query(&self, query: Query) -> Result<Reply> {
+    pub(crate) async fn query(&self, query: Query) -> Result<Reply> {
         Ok(self.store.query(self.shard, query).await?)
     }
 

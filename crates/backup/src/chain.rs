@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::GetRange;
 use quirelog_format::{ClusterId, Lsn, SessionId, SessionUid, ShardId};
 use quirelog_protocol::codec::decode_message;
-use quirelog_protocol::shard::{ArchiveEvent, Catalog, SessionImage};
+use quirelog_protocol::shard::{ArchiveEvent, Catalog, CutMark, SessionImage};
 
 use crate::layout::{BaseKey, Layout, SegmentKey, parse_base_key, parse_segment_key};
 use crate::segment::{Entry, Extent, Image, decode_checked, get_checked_size, take_event};
@@ -27,6 +27,7 @@ pub struct ShardArchive {
     pub(crate) bucket: Bucket,
     pub(crate) layout: Layout,
     first_position: u64,
+    last_position: u64,
 }
 
 /// Entries in log order, each with its segment.
@@ -34,6 +35,12 @@ pub struct ShardArchive {
 pub(crate) struct Period {
     pub entries: Vec<(SegmentKey, Entry)>,
     pub end_position: u64,
+}
+
+impl Period {
+    pub fn iterate_marks(&self) -> impl Iterator<Item = &CutMark> {
+        self.entries.iter().filter_map(|(_, entry)| if let Entry::Cut(mark) = entry { Some(mark) } else { None })
+    }
 }
 
 /// Where the archive holds a state of a session: an image, unless it starts empty, and the records after it.
@@ -76,7 +83,7 @@ impl Chain {
         let get_bytes = |(segment, extent): &(SegmentKey, Extent)| extents[&(*segment, extent.offset)].clone();
         let image = self.image.as_ref().map(|location| decode_message::<Image>(&get_bytes(location)));
         let mut image = image.transpose().map_err(|error| error.to_string())?.unwrap_or_default();
-        let mut state = image.tail.last().map_or(image.manifest.state, |record| record.state);
+        let mut state = image.get_state();
         for mut bytes in self.records.iter().map(get_bytes) {
             while !bytes.is_empty() && state.lsn < self.last_lsn {
                 let (ArchiveEvent::Record(record), _) = take_event(&mut bytes)? else {
@@ -112,12 +119,17 @@ impl Chain {
 
 impl ShardArchive {
     pub fn new(bucket: Bucket, cluster: ClusterId, shard: ShardId) -> Self {
-        Self { bucket, layout: Layout { cluster, shard }, first_position: 0 }
+        Self { bucket, layout: Layout { cluster, shard }, first_position: 0, last_position: u64::MAX }
     }
 
     /// Ignores the bases before `first_position`. An expired one stays listed for a while after its packs are deleted.
     pub fn skip_to(self, first_position: u64) -> Self {
         Self { first_position, ..self }
+    }
+
+    /// Ignores the bases that start after `last_position`, and the segments that end after it.
+    pub(crate) fn stop_at(self, last_position: u64) -> Self {
+        Self { last_position: last_position.min(self.last_position), ..self }
     }
 
     /// Oldest first.
@@ -127,7 +139,7 @@ impl ShardArchive {
         Ok(objects
             .iter()
             .filter_map(|(path, _)| parse_base_key(path))
-            .filter(|base| base.position >= self.first_position)
+            .filter(|base| (self.first_position..=self.last_position).contains(&base.position))
             .collect())
     }
 
@@ -136,7 +148,8 @@ impl ShardArchive {
         let [after, end] =
             [positions.start, positions.end].map(|start| self.layout.get_segment_path(SegmentKey { start, end: 0 }));
         let objects = self.bucket.list_objects(&self.layout.get_segment_prefix(), after, |path| *path < end).await?;
-        Ok(objects.iter().filter_map(|(path, size_bytes)| Some((parse_segment_key(path)?, *size_bytes))).collect())
+        let segments = objects.iter().filter_map(|(path, size_bytes)| Some((parse_segment_key(path)?, *size_bytes)));
+        Ok(segments.filter(|(key, _)| key.end <= self.last_position).collect())
     }
 
     pub(crate) async fn read_catalog(&self, base: BaseKey) -> Result<Catalog> {

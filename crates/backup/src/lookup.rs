@@ -1,24 +1,14 @@
-//! Finds and loads a past state of one session.
+//! Finds a past state of one session.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{Lsn, SessionId, SessionUid};
-use quirelog_protocol::shard::{Catalog, SessionImage, ShardSequence};
+use quirelog_protocol::shard::{ShardSequence, get_position_generation};
 
-use crate::chain::{Chain, Period, READ_CONCURRENCY};
-use crate::layout::{BaseKey, SegmentKey};
+use crate::history::Follower;
 use crate::segment::Entry;
-use crate::{Error, Result, ShardArchive};
-
-/// A state that the archive holds.
-#[derive(Clone, Debug)]
-pub struct PastState {
-    chain: Chain,
-    /// The state is readable while the base at this position is retained.
-    pub base_position: u64,
-}
+use crate::{Listing, PastState, Result, SessionHistory, ShardArchive};
 
 #[derive(Clone, Debug)]
 pub enum Lookup {
@@ -27,152 +17,240 @@ pub enum Lookup {
     Absent(Option<RangeInclusive<Lsn>>),
 }
 
-impl PastState {
-    pub fn get_uid(&self) -> SessionUid {
-        self.chain.uid
-    }
-
-    pub fn get_lsn(&self) -> Lsn {
-        self.chain.last_lsn
-    }
+/// What one period shows of an incarnation, in a search for one LSN.
+#[derive(Default)]
+struct Incarnation {
+    /// `None` if it was created before the period.
+    first_lsn: Option<Lsn>,
+    last_lsn: Lsn,
+    is_deleted: bool,
+    state: Option<PastState>,
 }
 
-/// What a catalog says of one id. While it is the same but for the LSN, no incarnation was created or deleted.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Listing {
-    uid: Option<SessionUid>,
-    tombstone: Option<ShardSequence>,
-    lsn: Lsn,
+/// A point between two entries of a history.
+pub struct Cursor {
+    period_index: usize,
+    entry_index: usize,
+    follower: Follower,
+    /// The last incarnation and LSN that it has passed.
+    last: Option<(SessionUid, Lsn)>,
 }
 
 impl Listing {
-    fn find(catalog: &Catalog, session: &SessionId) -> Self {
-        let current = catalog.sessions.iter().find(|(id, ..)| id == session);
-        let tombstone = catalog.tombstones.iter().find(|(id, _)| id == session).map(|(_, sequence)| *sequence);
-        Self { uid: current.map(|(_, uid, _)| *uid), tombstone, lsn: current.map_or(Lsn(0), |(.., lsn)| *lsn) }
-    }
-
     /// Whether the session may have been at `lsn` between this catalog and `next`.
     fn may_pass_lsn(self, next: Self, lsn: Lsn) -> bool {
         (self.uid, self.tombstone) != (next.uid, next.tombstone) || (self.lsn..=next.lsn).contains(&lsn)
     }
 }
 
-/// Follows one session through entries in log order.
-#[derive(Default)]
-struct Follower {
-    current: Option<PastState>,
-    /// The last states of the incarnations that were deleted, oldest first.
-    deleted: Vec<PastState>,
-}
-
-impl Follower {
-    fn apply_entry(&mut self, base_position: u64, (segment, entry): &(SegmentKey, Entry)) {
-        match (entry, &mut self.current) {
-            (&Entry::Records { uid, last_lsn, extent }, Some(state)) if state.chain.uid == uid => {
-                state.chain.add_records(*segment, extent, last_lsn);
-            }
-            (Entry::Records { .. } | Entry::Cut(_), _) => {}
-            (Entry::Delete { .. }, _) => self.deleted.extend(self.current.take()),
-            (Entry::Create { .. } | Entry::Image { .. }, _) => {
-                self.current = Chain::start(*segment, entry).map(|chain| PastState { chain, base_position });
-            }
-        }
-    }
-}
-
-impl ShardArchive {
-    /// Finds the newest incarnation of `session` that was at `lsn`, or only that with `uid`.
-    pub async fn find_lsn(&self, session: &SessionId, lsn: Lsn, uid: Option<SessionUid>) -> Result<Lookup> {
-        let bases = self.list_bases().await?;
-        let read_listing =
-            |base| async move { Ok::<_, Error>(Listing::find(&self.read_catalog(base).await?, session)) };
-        let mut listings =
-            stream::iter(bases.clone().into_iter().rev()).map(read_listing).buffered(READ_CONCURRENCY / 4);
-        let (mut next_listing, mut seen_lsns) = (None, BTreeSet::new());
-        for index in (0..bases.len()).rev() {
-            let Some(listing) = listings.try_next().await? else { break };
-            // The oldest period is read for the range in the error.
-            if !next_listing.replace(listing).is_none_or(|next| listing.may_pass_lsn(next, lsn)) && index > 0 {
+impl SessionHistory<'_> {
+    /// Finds the state at `lsn` of the newest incarnation that reached it. `live` is what the shard has now. If a gap
+    /// hides that state, or whether a newer incarnation reached `lsn`, no older incarnation takes its place.
+    pub async fn find_lsn(&mut self, lsn: Lsn, live: Listing) -> Result<Lookup> {
+        let (mut next, mut seen_lsns) = (live, BTreeSet::new());
+        let mut required_uid = None;
+        for index in (0..self.bases.len()).rev() {
+            let listing = self.read_listing(index).await?;
+            let next = std::mem::replace(&mut next, listing);
+            // The first and last period are read for the range in the error.
+            if !listing.may_pass_lsn(next, lsn) && (1..self.bases.len() - 1).contains(&index) {
                 continue;
             }
-            let (mut follower, mut found) = (Follower::default(), None);
-            for (base, entry) in self.read_session_entries(session, &bases, index.saturating_sub(1)..=index).await? {
-                let Some(entry) = entry else {
-                    follower = Follower::default();
-                    continue;
-                };
-                follower.apply_entry(base.position, &entry);
-                let Some(state @ PastState { chain, .. }) = &follower.current else { continue };
-                let lsns = chain.first_lsn.max(Lsn(1))..=chain.last_lsn;
-                seen_lsns.extend([*lsns.start(), *lsns.end()].into_iter().filter(|_| !lsns.is_empty()));
-                // A later image at the same LSN is retained for longer.
-                let get_start = |state: &PastState| (state.chain.uid, state.chain.first_lsn, state.base_position);
-                let is_new = found.as_ref().map(get_start) != Some(get_start(state));
-                if is_new && lsns.contains(&lsn) && uid.is_none_or(|uid| uid == chain.uid) {
-                    found = Some(state.clone());
+            let incarnations = self.list_incarnations(index, lsn, &mut seen_lsns).await?;
+            if next.uid.is_some_and(|uid| !incarnations.contains_key(&uid)) && lsn <= next.lsn {
+                required_uid = required_uid.or(next.uid);
+            }
+            let mut is_hidden = incarnations.values().all(|incarnation| incarnation.is_deleted)
+                && next.tombstone > self.find_last_tombstone(index).await?.max(listing.tombstone);
+            for (uid, incarnation) in incarnations.into_iter().rev() {
+                if is_hidden || required_uid.is_some_and(|required_uid| required_uid != uid) {
+                    break;
+                }
+                if let Some(state) = incarnation.state {
+                    return Ok(Lookup::Found(Box::new(state)));
+                }
+                if incarnation.first_lsn.is_some_and(|first_lsn| lsn < first_lsn) {
+                    required_uid = None;
+                } else if lsn <= incarnation.last_lsn || (next.uid == Some(uid) && lsn <= next.lsn) {
+                    required_uid = Some(uid);
+                } else {
+                    let ends_in_gap = next.tombstone.is_some_and(|tombstone| uid.sequence() < tombstone.0);
+                    is_hidden = ends_in_gap && !incarnation.is_deleted;
                 }
             }
-            if let Some(mut state) = found {
-                state.chain.last_lsn = lsn;
-                return Ok(Lookup::Found(Box::new(state)));
+            if is_hidden {
+                break;
             }
         }
         Ok(Lookup::Absent(seen_lsns.first().zip(seen_lsns.last()).map(|(first, last)| *first..=*last)))
     }
 
-    /// Returns the last state of each incarnation that existed between the cuts around `time_ms`, newest first. Those
-    /// states are a little late, and their journals tell by how much. There is none if the time is not archived.
-    pub async fn find_time(&self, session: &SessionId, time_ms: u64) -> Result<Vec<PastState>> {
-        let bases = self.list_bases().await?;
-        let Some(index) = bases.iter().rposition(|base| base.time_ms <= time_ms) else { return Ok(Vec::new()) };
-        let indexes = index.saturating_sub(1)..=(index + 1).min(bases.len() - 1);
-        let mut follower = Follower::default();
-        for (base, entry) in self.read_session_entries(session, &bases, indexes).await? {
-            match entry {
-                None if base.time_ms > time_ms => break,
-                None => follower = Follower::default(),
-                Some((_, Entry::Cut(mark))) if mark.cut.time_ms >= time_ms => {
-                    return Ok(follower.deleted.into_iter().chain(follower.current).rev().collect());
+    /// Finds the state of the incarnation `uid` at `lsn`.
+    pub async fn find_state(&mut self, uid: SessionUid, lsn: Lsn) -> Result<Option<PastState>> {
+        let mut next_listing = None;
+        for index in (0..self.bases.len()).rev() {
+            let listing = self.read_listing(index).await?;
+            // The oldest period can have the last intact state of a damaged session, which is behind its catalogs.
+            if next_listing.replace(listing).is_none_or(|next| listing.may_pass_lsn(next, lsn)) || index == 0 {
+                let incarnation = self.list_incarnations(index, lsn, &mut BTreeSet::new()).await?.remove(&uid);
+                if let Some(state) = incarnation.and_then(|incarnation| incarnation.state) {
+                    return Ok(Some(state));
                 }
-                Some((_, Entry::Cut(_))) => follower.deleted.clear(),
-                Some(entry) => follower.apply_entry(base.position, &entry),
             }
         }
-        Ok(Vec::new())
+        Ok(None)
     }
 
-    pub async fn load_state(&self, state: &PastState) -> Result<SessionImage> {
-        let images = self.load_images(std::slice::from_ref(&state.chain)).await?;
-        images.into_iter().next().ok_or_else(|| Error::Corrupt("a chain gave no image".into()))
-    }
-
-    /// Returns the cuts and the entries of `session` in some periods, each with its base. `None` marks a gap before a base.
-    async fn read_session_entries(
-        &self,
-        session: &SessionId,
-        bases: &[BaseKey],
-        indexes: RangeInclusive<usize>,
-    ) -> Result<Vec<(BaseKey, Option<(SegmentKey, Entry)>)>> {
-        let (mut uids, mut entries, mut position) = (BTreeSet::new(), Vec::new(), None);
-        let mut is_selected = |entry: &Entry| match entry {
-            Entry::Create { session: id, uid }
-            | Entry::Image { session: id, uid, .. }
-            | Entry::Delete { session: id, uid, .. } => {
-                uids.extend((id == session).then_some(*uid));
-                id == session
+    /// Returns the newest state of the incarnation `uid`, and whether the entries continue it up to `end_position`.
+    pub(crate) async fn find_last_state(
+        &mut self,
+        uid: SessionUid,
+        end_position: u64,
+    ) -> Result<Option<(PastState, bool)>> {
+        for index in (0..self.bases.len()).rev() {
+            let (mut follower, period) = (self.start_follower(index).await?, self.read_period(index).await?);
+            let mut omitted_state = None;
+            for entry in period.entries.iter().filter(|(_, entry)| entry.get_uid() == Some(uid)) {
+                if matches!(entry.1, Entry::Image { extent: None, .. }) {
+                    omitted_state = follower.current.take().or(omitted_state);
+                }
+                follower.apply_entry(self.bases[index].position, entry);
             }
-            Entry::Records { uid, .. } => uids.contains(uid),
-            Entry::Cut(_) => true,
+            let current = follower.current.filter(|state| state.get_uid() == uid);
+            let found = current.map(|state| (state, period.end_position == end_position));
+            let found = found.or(omitted_state.map(|state| (state, false)));
+            if found.is_some() || self.read_listing(index).await?.uid != Some(uid) {
+                return Ok(found);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Moves `cursor` past the next entry that changes the session, and returns the state after it.
+    pub async fn find_next_state(&mut self, cursor: &mut Cursor) -> Result<Option<PastState>> {
+        loop {
+            let (period, base) = (self.read_period(cursor.period_index).await?, self.bases[cursor.period_index]);
+            while let Some(entry) = period.entries.get(cursor.entry_index) {
+                cursor.entry_index += 1;
+                cursor.follower.apply_entry(base.position, entry);
+                let Some(state) = cursor.follower.current.as_ref().filter(|state| state.get_lsn() > Lsn(0)) else {
+                    continue;
+                };
+                if Some((state.get_uid(), state.get_lsn())) > cursor.last {
+                    cursor.last = Some((state.get_uid(), state.get_lsn()));
+                    return Ok(Some(state.clone()));
+                }
+            }
+            let mut index = cursor.period_index + 1;
+            if index == self.bases.len() {
+                return Ok(None);
+            }
+            while index + 1 < self.bases.len() {
+                let listing = self.read_listing(index).await?;
+                if listing.uid.map(|uid| (uid, listing.lsn)) > cursor.last
+                    || listing != self.read_listing(index + 1).await?
+                {
+                    break;
+                }
+                index += 1;
+            }
+            (cursor.period_index, cursor.entry_index, cursor.follower) = (index, 0, self.start_follower(index).await?);
+        }
+    }
+
+    async fn list_incarnations(
+        &mut self,
+        index: usize,
+        lsn: Lsn,
+        seen_lsns: &mut BTreeSet<Lsn>,
+    ) -> Result<BTreeMap<SessionUid, Incarnation>> {
+        let (listing, mut follower) = (self.read_listing(index).await?, self.start_follower(index).await?);
+        let listed = listing.uid.map(|uid| (uid, Incarnation { last_lsn: listing.lsn, ..Incarnation::default() }));
+        let mut incarnations = BTreeMap::from_iter(listed);
+        let period = self.read_period(index).await?;
+        for entry in [None].into_iter().chain(period.entries.iter().map(Some)) {
+            if let Some(entry @ (_, kind)) = entry {
+                let Some(uid) = kind.get_uid() else { continue };
+                follower.apply_entry(self.bases[index].position, entry);
+                let entry_lsn = match *kind {
+                    Entry::Records { last_lsn, .. } | Entry::Image { lsn: last_lsn, .. } => last_lsn,
+                    _ => Lsn(0),
+                };
+                let create = || Incarnation { first_lsn: Some(entry_lsn), ..Incarnation::default() };
+                let incarnation = incarnations.entry(uid).or_insert_with(create);
+                incarnation.last_lsn = incarnation.last_lsn.max(entry_lsn);
+                incarnation.is_deleted |= matches!(kind, Entry::Delete { .. });
+            }
+            let Some(state @ PastState { chain, .. }) = &follower.current else { continue };
+            let lsns = chain.first_lsn.max(Lsn(1))..=chain.last_lsn;
+            seen_lsns.extend([*lsns.start(), *lsns.end()].into_iter().filter(|_| !lsns.is_empty()));
+            let found = &mut incarnations.entry(chain.uid).or_default().state;
+            // A later image at the same LSN is retained for longer.
+            let get_start = |state: &PastState| (state.chain.first_lsn, state.base_position);
+            if lsns.contains(&lsn) && found.as_ref().map(get_start) != Some(get_start(state)) {
+                *found = state.rewind_to(lsn);
+            }
+        }
+        Ok(incarnations)
+    }
+
+    async fn find_last_tombstone(&mut self, index: usize) -> Result<Option<ShardSequence>> {
+        let get_tombstone = |(_, entry): &(_, Entry)| match entry {
+            Entry::Delete { tombstone, .. } => *tombstone,
+            _ => None,
         };
-        for index in indexes {
-            let Period { entries: period_entries, end_position } =
-                self.read_period(bases, index, |entries| entries.retain(&mut is_selected)).await?;
-            if position.replace(end_position).is_some_and(|position| position != bases[index].position) {
-                entries.push((bases[index], None));
+        Ok(self.read_period(index).await?.entries.iter().filter_map(get_tombstone).max())
+    }
+}
+
+impl ShardArchive {
+    /// Returns the history that was current at `time_ms`, and a cursor at its first cut after that time. There is none if
+    /// the time is not archived.
+    ///
+    /// A cut's time can be too late but not too early, so the search starts from the last cut up to `time_ms`.
+    pub async fn find_time<'a>(
+        &'a self,
+        session: &'a SessionId,
+        time_ms: u64,
+    ) -> Result<Option<(SessionHistory<'a>, Cursor)>> {
+        let bases = self.list_bases().await?;
+        let Some(&base) = bases.iter().rfind(|base| base.time_ms <= time_ms) else { return Ok(None) };
+        let mut history = SessionHistory::open(self, session, bases, get_position_generation(base.position)).await?;
+        let first_index = history.bases.partition_point(|other| *other < base);
+        let mut follower = history.start_follower(first_index).await?;
+        // A restored shard that has had no cut starts its first base at time 0.
+        let (mut has_earlier_cut, mut cursor) = (base.time_ms > 0, None);
+        for period_index in first_index..history.bases.len().min(first_index + 2) {
+            if period_index > first_index && !history.is_continuation(period_index).await? {
+                (follower, has_earlier_cut) = (Follower::default(), false);
             }
-            entries.extend(period_entries.into_iter().map(|entry| (bases[index], Some(entry))));
+            for (index, entry) in history.read_period(period_index).await?.entries.iter().enumerate() {
+                match entry.1 {
+                    Entry::Cut(mark) if mark.cut.time_ms <= time_ms => {
+                        (has_earlier_cut, cursor) = (true, None);
+                        follower.deleted.clear();
+                    }
+                    Entry::Cut(_) if has_earlier_cut && cursor.is_none() => {
+                        let last = follower.current.as_ref().map(|state| (state.get_uid(), state.get_lsn()));
+                        cursor = Some(Cursor { period_index, entry_index: index, follower: follower.clone(), last });
+                    }
+                    _ => follower.apply_entry(history.bases[period_index].position, entry),
+                }
+            }
         }
-        Ok(entries)
+        Ok(cursor.map(|cursor| (history, cursor)))
+    }
+}
+
+impl Cursor {
+    /// Returns the last state of each incarnation that existed since the previous cut, newest first. Their journals tell
+    /// how they lie to a time before this cut.
+    pub fn list_states(&self) -> Vec<PastState> {
+        self.follower.deleted.iter().chain(&self.follower.current).rev().cloned().collect()
+    }
+
+    /// Whether the history has had no entry for the state that `live` describes.
+    pub fn is_behind(&self, live: Listing) -> bool {
+        live.uid.map(|uid| (uid, live.lsn)) > self.last
     }
 }

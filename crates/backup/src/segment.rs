@@ -8,9 +8,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use object_store::PutPayload;
-use quirelog_format::{CommitRecord, Lsn, Manifest, PackId, SessionId, SessionUid, WorkflowSummary};
+use quirelog_format::{CommitRecord, DatabaseState, Lsn, Manifest, PackId, SessionId, SessionUid, WorkflowSummary};
 use quirelog_protocol::codec::{decode_message, encode_message};
-use quirelog_protocol::shard::{ArchiveEvent, CutMark, ShardSequence};
+use quirelog_protocol::shard::{ArchiveEvent, CutMark, SessionImage, ShardSequence};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -38,7 +38,8 @@ pub enum Entry {
         session: SessionId,
         uid: SessionUid,
     },
-    /// The extent holds an `Image`. It is `None` if the session was damaged on every store node.
+    /// The extent holds an `Image`. It is `None` if the session was damaged on every store node and the archive lacks
+    /// that state. An entry with the session's last intact state then comes just before, if there is one.
     Image {
         session: SessionId,
         uid: SessionUid,
@@ -65,7 +66,17 @@ pub struct Image {
 
 impl Image {
     pub fn get_lsn(&self) -> Lsn {
-        self.tail.last().map_or(self.manifest.state.lsn, |record| record.state.lsn)
+        self.get_state().lsn
+    }
+
+    pub fn get_state(&self) -> DatabaseState {
+        self.tail.last().map_or(self.manifest.state, |record| record.state)
+    }
+}
+
+impl From<SessionImage> for Image {
+    fn from(SessionImage { manifest, tail, summary, blobs, .. }: SessionImage) -> Self {
+        Self { manifest, tail, summary, blobs }
     }
 }
 
@@ -182,6 +193,10 @@ impl SegmentBuilder {
     fn add_part(&mut self, uid: SessionUid, index: usize, part: Bytes) {
         self.size_bytes += part.len() as u64;
         self.extents.entry((uid, index)).or_default().push(part);
+    }
+
+    pub fn has_session(&self, uid: SessionUid) -> bool {
+        self.entries.iter().any(|entry| entry.get_uid() == Some(uid))
     }
 
     pub fn list_marks(&self) -> Vec<CutMark> {

@@ -1,14 +1,17 @@
 //! Checks that a restore would succeed, with nothing but the bucket.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use quirelog_format::SessionId;
+use quirelog_format::{PackInfo, SessionId, SessionUid, Tier};
 use quirelog_pages::ImageVerifier;
-use quirelog_protocol::shard::SessionImage;
+use quirelog_protocol::codec::decode_message;
+use quirelog_protocol::shard::{CutMark, SessionImage};
 
+use crate::layout::BaseKey;
 use crate::plan::ShardPlan;
 use crate::restore::{check_pack_size, get_pack_path, list_bulk_packs};
+use crate::segment::{Entry, Image};
 use crate::{Error, RestorePlan, Result};
 
 const SHARD_CONCURRENCY: usize = 4;
@@ -18,7 +21,7 @@ const READ_CONCURRENCY: usize = 8;
 pub struct VerifyOptions {
     /// Only checks that the bulk packs exist with their sizes, without reading any page.
     pub skip_pages: bool,
-    /// Also checks the segments before the plan's bases.
+    /// Also checks the catalogs and segments before the plan's bases, and that their bulk packs exist.
     pub include_history: bool,
 }
 
@@ -87,13 +90,70 @@ impl ShardPlan {
             }
             known_starts.insert(key.end);
         }
-        let read_segment =
-            |(key, size_bytes)| async move { self.archive.read_segment(key, size_bytes).await.map(drop) };
+        let mut ends: BTreeSet<_> = segments.iter().map(|(key, _)| key.end).collect();
+        let read_segment = |(key, size_bytes)| async move { (key, self.archive.read_segment(key, size_bytes).await) };
         let mut results = stream::iter(segments).map(read_segment).buffered(READ_CONCURRENCY);
-        while let Some(result) = results.next().await {
-            verification.record_result(None, result)?;
+        let first_position = first_base.unwrap_or_default();
+        let (mut named_bases, mut packs_by_id) = (BTreeSet::new(), BTreeMap::new());
+        while let Some((key, result)) = results.next().await {
+            let Some((bytes, entries)) = verification.record_result(None, result)? else { continue };
+            let base = bases.iter().rfind(|base| base.position <= key.start);
+            for (index, entry) in entries.iter().enumerate() {
+                match entry {
+                    Entry::Cut(mark) => {
+                        named_bases.extend(mark.base_position.filter(|position| *position > first_position));
+                        // Only the first mark after the base gets here with a position that is not yet an end.
+                        if let Some(base) = base.filter(|base| base.position > first_position)
+                            && ends.insert(base.position)
+                            && continues_recording(base, (key.start, index), mark)
+                        {
+                            let path = self.archive.layout.get_base_path(*base);
+                            verification.problems.push(format!("the segment before {path} is missing"));
+                        }
+                    }
+                    Entry::Image { session, uid, extent: Some(extent), .. } if options.include_history => {
+                        let image = extent.extract_bytes(&bytes, 0).ok().and_then(|bytes| decode_message(&bytes).ok());
+                        let packs = image.into_iter().flat_map(|image: Image| image.manifest.packs);
+                        let packs = packs.filter(|info| info.tier == Tier::Bulk);
+                        packs_by_id.extend(packs.map(|info| (info.id, (key.start, session.clone(), *uid, info))));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        // Bases start and expire during the verification.
+        let bases = self.archive.list_bases().await?;
+        let listed_positions: BTreeSet<_> = bases.iter().map(|base| base.position).collect();
+        for position in named_bases.difference(&listed_positions).filter(|base| Some(*base) > listed_positions.first())
+        {
+            let prefix = self.archive.layout.get_base_prefix();
+            verification.problems.push(format!("the catalog {prefix}/{position:016x}-* is missing"));
+        }
+        for base in bases.into_iter().filter(|base| base.position >= first_position) {
+            verification.record_result(None, self.archive.read_catalog(base).await)?;
+        }
+        let mut results =
+            stream::iter(packs_by_id.into_values()).map(|pack| self.verify_old_pack(pack)).buffered(READ_CONCURRENCY);
+        while let Some((session, result)) = results.next().await {
+            verification.record_result(Some(&session), result)?;
         }
         Ok(())
+    }
+
+    /// `position` is that of the last segment that names the pack, which may have expired since it was read.
+    async fn verify_old_pack(
+        &self,
+        (position, session, uid, info): (u64, SessionId, SessionUid, PackInfo),
+    ) -> (SessionId, Result<()>) {
+        let check = async {
+            let path = get_pack_path(self.archive.layout.cluster, uid, &info);
+            let result = check_pack_size(&self.archive.bucket, &path, &info).await;
+            let is_retained =
+                result.is_ok() || self.archive.list_bases().await?.iter().any(|base| base.position <= position);
+            if is_retained { result } else { Ok(()) }
+        };
+        let result = check.await;
+        (session, result)
     }
 
     async fn verify_image(&self, verifier: &ImageVerifier, image: SessionImage, options: VerifyOptions) -> Result<()> {
@@ -109,4 +169,10 @@ impl ShardPlan {
             }),
         }
     }
+}
+
+/// Whether `base` follows earlier events, judged by the first `mark` after it, which is at `location`: a segment's start
+/// and an entry's index. A new recording has no complete base, or starts with the cut whose time its base has.
+fn continues_recording(base: &BaseKey, location: (u64, usize), mark: &CutMark) -> bool {
+    mark.base_position.is_some() && (location, mark.cut.time_ms) != ((base.position, 0), base.time_ms)
 }

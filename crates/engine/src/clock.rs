@@ -45,6 +45,12 @@ pub trait Clock: Send + Sync + 'static {
         ClockReading { now_ms: self.now_ms(), lead_ms: 0 }
     }
 
+    /// Unix time that one wrong clock cannot make too early. It is too late only if no majority of clocks corrects it.
+    fn read_checked_ms(&self) -> u64 {
+        let ClockReading { now_ms, lead_ms } = self.read_time();
+        now_ms.saturating_add_signed(-lead_ms)
+    }
+
     /// Resolves once `now_ms` is at least `time_ms`.
     fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()>;
 }

@@ -3,7 +3,7 @@
 //! The reference time advances with the monotonic clock between two checks, so a step of the system clock shows at once.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -24,12 +24,18 @@ pub struct CheckedClock {
     created_at: Instant,
     /// The reference time at `created_at`, as Unix time.
     origin_ms: AtomicI64,
+    /// Whether the reference time is the median of three clocks.
+    has_majority: AtomicBool,
 }
 
 impl CheckedClock {
+    fn new(origin_ms: i64) -> Self {
+        Self { created_at: Instant::now(), origin_ms: origin_ms.into(), has_majority: false.into() }
+    }
+
     /// Returns after the first check, so that no step uses an unchecked clock while a store node answers.
     pub async fn start(transport: Arc<dyn Transport>, map: watch::Receiver<Arc<ClusterMap>>) -> Arc<Self> {
-        let clock = Arc::new(Self { created_at: Instant::now(), origin_ms: (SystemClock.now_ms() as i64).into() });
+        let clock = Arc::new(Self::new(SystemClock.now_ms() as i64));
         clock.check_against_stores(&*transport, &map).await;
         let weak_clock = Arc::downgrade(&clock);
         tokio::spawn(async move {
@@ -62,6 +68,7 @@ impl CheckedClock {
         }
         if let Some(origin_ms) = choose_reference(self.compute_origin_ms(self.now_ms()), &store_origins_ms) {
             self.origin_ms.store(origin_ms, Ordering::Relaxed);
+            self.has_majority.store(store_origins_ms.len() > 1, Ordering::Relaxed);
         }
         let lead_ms = self.read_time().lead_ms;
         metrics::gauge!("quirelog_clock_lead_seconds").set((lead_ms / 1_000) as f64);
@@ -97,6 +104,14 @@ impl Clock for CheckedClock {
             now_ms,
             lead_ms: if lead_ms.abs() <= TOLERANCE_MS { 0 } else { (lead_ms + 500).div_euclid(1_000) * 1_000 },
         }
+    }
+
+    /// A delayed answer makes the reference time early, so it replaces a later system time only beyond the tolerance.
+    fn read_checked_ms(&self) -> u64 {
+        let now_ms = self.now_ms();
+        let lead_ms = self.compute_origin_ms(now_ms) - self.origin_ms.load(Ordering::Relaxed);
+        let is_wrong = lead_ms < 0 || (lead_ms > TOLERANCE_MS && self.has_majority.load(Ordering::Relaxed));
+        if is_wrong { now_ms.saturating_add_signed(-lead_ms) } else { now_ms }
     }
 
     fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()> {
@@ -138,7 +153,7 @@ mod tests {
         let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &Default::default()).await.unwrap();
         let address = listener.get_local_address().unwrap().to_string();
         tokio::spawn(listener.serve(Arc::new(IdleNode)));
-        let clock = CheckedClock { created_at: Instant::now(), origin_ms: 0.into() };
+        let clock = CheckedClock::new(0);
         assert_ne!(clock.read_time().lead_ms, 0);
         let transport = TcpTransport::new(&Default::default()).unwrap();
         clock.check_against_nodes(&transport, &[&address], Identity::default()).await;
@@ -155,11 +170,23 @@ mod tests {
     }
 
     #[test]
+    fn checked_time_is_never_early_and_follows_a_majority() {
+        const HOUR_MS: i64 = 3_600_000;
+        for (lead_hours, has_majority, expected_hours) in [(-1, false, 1), (-1, true, 1), (1, false, 0), (1, true, -1)]
+        {
+            let now_ms = SystemClock.now_ms() as i64;
+            let clock = CheckedClock::new(now_ms - lead_hours * HOUR_MS);
+            clock.has_majority.store(has_majority, Ordering::Relaxed);
+            assert_eq!((clock.read_checked_ms() as i64 - now_ms + HOUR_MS / 2).div_euclid(HOUR_MS), expected_hours);
+        }
+    }
+
+    #[test]
     fn difference_from_the_reference_widens_the_bounds_of_a_reading() {
         const DAY_MS: i64 = 86_400_000;
         for lead_ms in [-46 * DAY_MS, 46 * DAY_MS] {
             let origin_ms = SystemClock.now_ms() as i64 - lead_ms;
-            let reading = CheckedClock { created_at: Instant::now(), origin_ms: origin_ms.into() }.read_time();
+            let reading = CheckedClock::new(origin_ms).read_time();
             let get_days_from_now = |time_ms: u64| (time_ms as i64 - reading.now_ms as i64) as f64 / DAY_MS as f64;
             let bounds = [reading.earliest_ms(), reading.latest_ms()].map(|time_ms| get_days_from_now(time_ms).round());
             assert_eq!(bounds, if lead_ms < 0 { [0.0, 46.0] } else { [-46.0, 0.0] });

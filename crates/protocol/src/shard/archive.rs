@@ -8,6 +8,18 @@ use serde::{Deserialize, Serialize};
 
 use super::ShardSequence;
 
+/// Positions of a later generation lie above all that a lost history can have used.
+const POSITION_GENERATION_SHIFT: u32 = 56;
+
+/// The position at which the first recording of `generation` starts.
+pub fn get_first_position(generation: u64) -> u64 {
+    (generation << POSITION_GENERATION_SHIFT) + 1
+}
+
+pub fn get_position_generation(position: u64) -> u64 {
+    position >> POSITION_GENERATION_SHIFT
+}
+
 /// A point in the history of all shards. Only `number` orders cuts; `time_ms` lets a user choose one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cut {
@@ -95,6 +107,8 @@ pub enum ArchiveCommand {
         uids: Vec<SessionUid>,
     },
     Restore(RestoreCommand),
+    /// A queued image names these packs, so those that are dead are retained as if they had died now.
+    ExtendRetention(Vec<PackId>),
 }
 
 /// Fills an empty shard from a backup. Applying any of them twice is safe, so an interrupted restore can be repeated.

@@ -104,6 +104,7 @@ impl Command {
         match self {
             Self::NextRelease => PROTOCOL_VERSION + 1,
             Self::Leader(LeaderCommand::SetProtocolVersion(version)) => (*version).max(4),
+            Self::Archive(ArchiveCommand::ExtendRetention(_)) => 4,
             Self::Open(_)
             | Self::Close(_)
             | Self::Commit(_)

@@ -85,7 +85,8 @@ impl Engine {
 
     /// A retention of 0 turns the backup off and deletes it.
     pub async fn configure_backup(&self, retention_ms: u64) -> Result<()> {
-        self.submit_to_all_shards(ArchiveCommand::Configure { retention_ms, time_ms: self.clock.now_ms() }).await
+        self.submit_to_all_shards(ArchiveCommand::Configure { retention_ms, time_ms: self.clock.read_checked_ms() })
+            .await
     }
 
     pub async fn release_workflows(&self) -> Result<()> {
@@ -109,7 +110,7 @@ impl Engine {
     }
 
     pub async fn fetch_backup_status(&self) -> BackupStatus {
-        BackupStatus::summarize(&self.backup.cuts.fetch_statuses().await, self.clock.now_ms())
+        BackupStatus::summarize(&self.backup.cuts.fetch_statuses().await, self.clock.read_checked_ms())
     }
 
     pub(super) fn spawn_backup_tasks(self: &Arc<Self>, runtime: &Handle) {
@@ -153,7 +154,7 @@ async fn create_cuts(engine: Arc<Engine>) {
         engine.backup.images.drop_unused_images();
         if engine.owns_first_slot(ShardId(0)) {
             let statuses = engine.backup.cuts.fetch_statuses().await;
-            let now_ms = engine.clock.now_ms();
+            let now_ms = engine.clock.read_checked_ms();
             status::publish_metrics(Some(&BackupStatus::summarize(&statuses, now_ms)));
             engine.backup.cuts.create_cut(&statuses, now_ms).await;
         } else {

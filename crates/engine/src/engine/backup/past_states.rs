@@ -1,23 +1,24 @@
 //! Snapshots of past states. A hold in the shard keeps one from expiring, and any process loads it from the bucket.
 
+mod by_time;
+
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quirelog_backup::{Lookup, PastState, ShardArchive, fetch_status};
-use quirelog_format::{Epoch, Lsn, PinId, SessionId, SessionUid, ShardId, WorkflowSummary};
+use quirelog_backup::{Listing, Lookup, PastState, ShardArchive, fetch_status};
+use quirelog_format::{Lsn, PinId, SessionId, ShardId};
 use quirelog_pages::View;
 use quirelog_protocol::StoreError;
 use quirelog_protocol::shard::{
     ArchiveCommand, ArchiveHold, ArchiveQuery, ArchiveStatus, Command, Query, Rejection, Reply, SessionImage,
+    get_first_position, get_position_generation,
 };
-use rusqlite::OptionalExtension;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::clock::format_time;
 use crate::engine::Engine;
 use crate::error::{Error, ErrorCode, Result};
-use crate::session::{Executor, Step};
 
 /// Each search holds indexes and an image in memory, outside the pools of admission.
 const MAX_SEARCH_COUNT: usize = 4;
@@ -27,8 +28,6 @@ const MAX_CACHE_IDLE_TIME: Duration = Duration::from_secs(60);
 const MAX_WAIT_INTERVAL_COUNT: u32 = 4;
 const MIN_WAIT_TIME: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The client's clock may be this far ahead.
-const MAX_FUTURE_MS: u64 = 2_000;
 
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub enum PastPoint {
@@ -116,7 +115,8 @@ impl Engine {
             None => {
                 let _permit = self.backup.images.search_permits.acquire().await;
                 let archive = self.get_shard_archive(pin.shard()).skip_to(base_position);
-                let Lookup::Found(state) = archive.find_lsn(session, lsn, Some(uid)).await? else {
+                let mut history = archive.open_history(session, get_position_generation(base_position)).await?;
+                let Some(state) = history.find_state(uid, lsn).await? else {
                     return Err(Error::new(ErrorCode::BulkUnavailable, format!("the bucket does not list LSN {lsn}")));
                 };
                 let image = archive.load_state(&state).await?;
@@ -139,19 +139,18 @@ impl Engine {
 impl Search<'_> {
     /// An id can have had several incarnations at `lsn`. The newest one counts.
     async fn hold_lsn(&self, lsn: Lsn) -> Result<(PinId, View)> {
-        let current_uid = match self.engine.store.query(self.shard, Query::GetSession(self.session.clone())).await {
-            Ok(Reply::Status(status)) => Some(status.uid).filter(|_| lsn <= status.state.lsn),
-            Ok(_) | Err(StoreError::Rejected(Rejection::NotFound)) => None,
-            Err(error) => return Err(error.into()),
-        };
-        let end_position = fetch_status(&*self.engine.store, self.shard).await?.end_position;
-        if current_uid.is_some()
-            && let Lookup::Found(state) = self.archive.find_lsn(self.session, lsn, current_uid).await?
+        let live = self.fetch_listing().await?;
+        let status = fetch_status(&*self.engine.store, self.shard).await?;
+        let find_lsn =
+            async || self.archive.open_history(self.session, status.generation).await?.find_lsn(lsn, live).await;
+        if lsn <= live.lsn
+            && let Lookup::Found(state) = find_lsn().await?
+            && Some(state.get_uid()) == live.uid
         {
             return self.hold_state(&state).await;
         }
-        self.wait_for_archiver(|status| status.start_position >= end_position).await?;
-        match self.archive.find_lsn(self.session, lsn, current_uid).await? {
+        self.wait_for_events(&status).await?;
+        match find_lsn().await? {
             Lookup::Found(state) => self.hold_state(&state).await,
             Lookup::Absent(lsns) => {
                 let range =
@@ -161,31 +160,23 @@ impl Search<'_> {
         }
     }
 
-    /// The state at a time is the one before the first journal entry that was committed later.
-    async fn hold_time(&self, time_ms: u64) -> Result<(PinId, View)> {
-        if time_ms <= self.engine.clock.now_ms() + MAX_FUTURE_MS {
-            self.wait_for_archiver(|status| status.ranges_ms.last().is_some_and(|range| range.1 > time_ms)).await?;
-            for state in self.archive.find_time(self.session, time_ms + 1).await? {
-                let (pin, view) = self.hold_state(&state).await?;
-                let executor = Executor::new(&self.engine.runner, self.session.into(), Epoch::default());
-                let find_lsn = |step: &mut Step<'_>| find_first_lsn_after(step, time_ms);
-                let later_lsn = executor.read(&view, WorkflowSummary::default(), find_lsn, None).await.flatten();
-                let Some(later_lsn) = later_lsn.transpose() else { return Ok((pin, view)) };
-                let earlier_state = async { self.hold_lsn_before(state.get_uid(), later_lsn?).await }.await;
-                self.engine.pages.release_pin(pin).await?;
-                if let Some(snapshot) = earlier_state? {
-                    return Ok(snapshot);
-                }
-            }
-        }
-        Err(self.describe_absence(&format_time(time_ms), "").await)
+    async fn fetch_listing(&self) -> Result<Listing> {
+        let query = |query| self.engine.store.query(self.shard, query);
+        let (uid, lsn) = match query(Query::GetSession(self.session.clone())).await {
+            Ok(Reply::Status(status)) => (Some(status.uid), status.state.lsn),
+            Ok(_) | Err(StoreError::Rejected(Rejection::NotFound)) => (None, Lsn(0)),
+            Err(error) => return Err(error.into()),
+        };
+        let Reply::Tombstone(tombstone) = query(Query::GetTombstone(self.session.clone())).await? else {
+            return Err(Error::from_unexpected_reply("GetTombstone"));
+        };
+        Ok(Listing { uid, lsn, tombstone: tombstone.map(|tombstone| tombstone.sequence) })
     }
 
-    async fn hold_lsn_before(&self, uid: SessionUid, lsn: Lsn) -> Result<Option<(PinId, View)>> {
-        match self.archive.find_lsn(self.session, Lsn(lsn.0.saturating_sub(1)), Some(uid)).await? {
-            Lookup::Found(state) => self.hold_state(&state).await.map(Some),
-            Lookup::Absent(_) => Ok(None),
-        }
+    /// Returns once the bucket has the events that `status` lists, and the start of its generation.
+    async fn wait_for_events(&self, status: &ArchiveStatus) -> Result<()> {
+        let position = status.end_position.max(get_first_position(status.generation) + 1);
+        self.wait_for_archiver(|status| status.start_position >= position).await
     }
 
     async fn hold_state(&self, state: &PastState) -> Result<(PinId, View)> {
@@ -242,15 +233,4 @@ impl Search<'_> {
             "the backup has no state of session {session:?} at {point}. {lsn_range}The retained history covers {ranges}"
         ))
     }
-}
-
-/// Reads backwards, since the entry is among the last.
-fn find_first_lsn_after(step: &Step<'_>, time_ms: u64) -> Result<Option<Lsn>> {
-    if !step.engine().table_exists(None, "_quirelog_journal")? {
-        return Ok(None);
-    }
-    let sql = "SELECT lsn FROM _quirelog_journal WHERE lsn > coalesce(\
-        (SELECT lsn FROM _quirelog_journal WHERE committed_at_ms <= ?1 ORDER BY lsn DESC LIMIT 1), 0) ORDER BY lsn LIMIT 1";
-    let lsn = step.engine().query_row(sql, [time_ms as i64], |row| row.get::<_, i64>(0)).optional()?;
-    Ok(lsn.map(|lsn| Lsn(lsn as u64)))
 }

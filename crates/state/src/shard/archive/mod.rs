@@ -149,6 +149,7 @@ impl ShardMachine {
             ArchiveCommand::Hold(hold) => return self.create_hold(hold).map(Reply::ArchiveHeld),
             ArchiveCommand::RequestPurge(session) => self.request_purge(session)?,
             ArchiveCommand::FinishPurge { purge, uids } => self.finish_purge(&purge, &uids),
+            ArchiveCommand::ExtendRetention(packs) => self.archive.extend_retention(&packs),
             ArchiveCommand::Restore(command) => self.apply_restore_command(command)?,
         }
         Ok(Reply::Done)

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use quirelog_format::{CommitRecord, Lsn, SessionId, SessionUid, get_generation};
-use quirelog_protocol::shard::{ArchiveEvent, Catalog, Cut, CutMark, Rejection, RestoreStage, ShardSequence};
+use quirelog_protocol::shard::{
+    ArchiveEvent, Catalog, Cut, CutMark, Rejection, RestoreStage, ShardSequence, get_first_position,
+};
 
 use super::{Archive, Base, IMAGE_PIN_TTL_MS, ImagePin, Recording};
 use crate::shard::budget::take_percent;
@@ -34,9 +36,6 @@ const MIN_BASES_PER_RETENTION: u64 = 4;
 const MIN_CAPTURE_BYTES: u64 = 2 << 20;
 const MAX_CAPTURE_BYTES: u64 = 16 << 20;
 const MAX_CAPTURE_COUNT: usize = 512;
-
-/// Positions of a later generation lie above all that a lost history can have used.
-const POSITION_GENERATION_SHIFT: u32 = 56;
 
 impl Archive {
     fn push_event(&mut self, event: &ArchiveEvent) {
@@ -99,8 +98,8 @@ impl ShardMachine {
             return;
         }
         // The unused position keeps a reader from taking the new events for the continuation of the old.
-        let generation_start = get_generation(self.header.last_sequence) << POSITION_GENERATION_SHIFT;
-        state.end_position = state.end_position.max(generation_start) + 1;
+        let first_position = get_first_position(get_generation(self.header.last_sequence));
+        state.end_position = (state.end_position + 1).max(first_position);
         state.start_position = state.end_position;
         state.recording = Some(Recording::default());
         self.start_base(time_ms);

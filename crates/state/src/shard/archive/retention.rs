@@ -55,6 +55,15 @@ impl Archive {
         true
     }
 
+    pub(super) fn extend_retention(&mut self, packs: &[PackId]) {
+        for id in packs {
+            if let Some(pack) = self.retained_packs.get_mut(id) {
+                pack.position = self.state.end_position;
+                self.changed_packs.insert(*id);
+            }
+        }
+    }
+
     pub fn iterate_hold_timeouts(&self) -> impl Iterator<Item = (LeaderCommand, u64)> {
         let holds = self.state.holds.iter();
         holds.map(|(&pin, (hold, sequence))| (LeaderCommand::ExpirePin { pin, sequence: *sequence }, hold.ttl_ms))

@@ -1,0 +1,213 @@
+//! Reads what a shard's archive holds of one session id, a period at a time.
+//!
+//! After a forced recovery the bucket also has the lost history, whose LSNs are used again. The first mark of the new
+//! generation names the last cut that the two have in common, so a history is read only up to that cut.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use quirelog_format::{Lsn, SessionId, SessionUid};
+use quirelog_protocol::shard::{Catalog, SessionImage, ShardSequence, get_first_position, get_position_generation};
+
+use crate::chain::{Chain, Period, READ_CONCURRENCY};
+use crate::layout::{BaseKey, SegmentKey};
+use crate::segment::Entry;
+use crate::{Error, Result, ShardArchive};
+
+const CATALOG_CONCURRENCY: usize = READ_CONCURRENCY / 4;
+const MAX_CACHED_PERIOD_COUNT: usize = 4;
+
+/// A state that the archive holds.
+#[derive(Clone, Debug)]
+pub struct PastState {
+    pub(crate) chain: Chain,
+    /// The state is readable while the base at this position is retained.
+    pub base_position: u64,
+}
+
+impl PastState {
+    pub fn get_uid(&self) -> SessionUid {
+        self.chain.uid
+    }
+
+    pub fn get_lsn(&self) -> Lsn {
+        self.chain.last_lsn
+    }
+
+    /// The LSN of the image from which the state is built, or 0 if it is built from the session's creation.
+    pub fn get_image_lsn(&self) -> Lsn {
+        self.chain.first_lsn
+    }
+
+    /// Returns the state at `lsn`, if it is built from the same image.
+    pub fn rewind_to(&self, lsn: Lsn) -> Option<Self> {
+        let mut state = self.clone();
+        state.chain.last_lsn = lsn;
+        (self.chain.first_lsn.max(Lsn(1))..=self.chain.last_lsn).contains(&lsn).then_some(state)
+    }
+}
+
+/// What a catalog or the shard says of one id. While it is the same but for the LSN, no incarnation was created or deleted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Listing {
+    pub uid: Option<SessionUid>,
+    pub tombstone: Option<ShardSequence>,
+    pub lsn: Lsn,
+}
+
+impl Listing {
+    fn find(catalog: &Catalog, session: &SessionId) -> Self {
+        let current = catalog.sessions.iter().find(|(id, ..)| id == session);
+        let tombstone = catalog.tombstones.iter().find(|(id, _)| id == session).map(|(_, sequence)| *sequence);
+        Self { uid: current.map(|(_, uid, _)| *uid), tombstone, lsn: current.map_or(Lsn(0), |(.., lsn)| *lsn) }
+    }
+}
+
+/// Follows one session through entries in log order.
+#[derive(Clone, Default)]
+pub(crate) struct Follower {
+    pub current: Option<PastState>,
+    /// The last states of the incarnations that were deleted, oldest first.
+    pub deleted: Vec<PastState>,
+}
+
+impl Follower {
+    pub fn apply_entry(&mut self, base_position: u64, (segment, entry): &(SegmentKey, Entry)) {
+        match (entry, &mut self.current) {
+            (&Entry::Records { uid, last_lsn, extent }, Some(state)) if state.chain.uid == uid => {
+                state.chain.add_records(*segment, extent, last_lsn);
+            }
+            (Entry::Records { .. } | Entry::Cut(_), _) => {}
+            (Entry::Delete { .. }, _) => self.deleted.extend(self.current.take()),
+            (Entry::Create { .. } | Entry::Image { .. }, _) => {
+                self.current = Chain::start(*segment, entry).map(|chain| PastState { chain, base_position });
+            }
+        }
+    }
+}
+
+/// The periods that led to one generation of the shard.
+pub struct SessionHistory<'a> {
+    archive: &'a ShardArchive,
+    session: &'a SessionId,
+    pub generation: u64,
+    pub(crate) bases: Vec<BaseKey>,
+    /// By base position: the number of the last cut of a period that continues into a lost history.
+    fork_numbers: BTreeMap<u64, u64>,
+    /// By base position.
+    listings: BTreeMap<u64, Listing>,
+    periods: BTreeMap<u64, Arc<Period>>,
+}
+
+impl ShardArchive {
+    pub async fn open_history<'a>(&'a self, session: &'a SessionId, generation: u64) -> Result<SessionHistory<'a>> {
+        SessionHistory::open(self, session, self.list_bases().await?, generation).await
+    }
+
+    pub async fn load_state(&self, state: &PastState) -> Result<SessionImage> {
+        let images = self.load_images(std::slice::from_ref(&state.chain)).await?;
+        images.into_iter().next().ok_or_else(|| Error::Corrupt("a chain gave no image".into()))
+    }
+}
+
+impl<'a> SessionHistory<'a> {
+    pub(crate) async fn open(
+        archive: &'a ShardArchive,
+        session: &'a SessionId,
+        mut bases: Vec<BaseKey>,
+        generation: u64,
+    ) -> Result<Self> {
+        let get_generation = |base: &BaseKey| get_position_generation(base.position);
+        bases.retain(|base| get_generation(base) <= generation);
+        let (fork_numbers, listings, periods) = Default::default();
+        let mut history = Self { archive, session, generation, bases, fork_numbers, listings, periods };
+        let mut generation = generation;
+        while let index @ 1.. = history.bases.partition_point(|base| get_generation(base) < generation) {
+            let index = history.remove_lost_periods(index, generation).await?;
+            generation = history.bases[..index].last().map_or(0, get_generation);
+        }
+        Ok(history)
+    }
+
+    /// `generation` starts at `bases[index]`. Returns the index of that base afterwards.
+    async fn remove_lost_periods(&mut self, mut index: usize, generation: u64) -> Result<usize> {
+        let mut fork_number = 0;
+        if self.bases.get(index).is_some_and(|base| base.position == get_first_position(generation)) {
+            fork_number = self.read_period(index).await?.iterate_marks().next().map_or(0, |mark| mark.previous_number);
+        }
+        let (end, mut is_common) = (index, false);
+        while index > 0 && !is_common {
+            is_common = fork_number > 0
+                && self.read_period(index - 1).await?.iterate_marks().any(|mark| mark.cut.number <= fork_number);
+            index -= usize::from(!is_common);
+        }
+        if let Some(base) = self.bases[..index].last() {
+            self.fork_numbers.insert(base.position, fork_number);
+            self.periods.remove(&base.position);
+        }
+        self.bases.drain(index..end);
+        Ok(index)
+    }
+
+    /// Also reads some catalogs on either side, since a search continues there.
+    pub(crate) async fn read_listing(&mut self, index: usize) -> Result<Listing> {
+        let position = self.bases[index].position;
+        if !self.listings.contains_key(&position) {
+            let radius = self.listings.len().min(CATALOG_CONCURRENCY);
+            let neighbors = self.bases.iter().take(index + radius + 1).skip(index.saturating_sub(radius));
+            let bases: Vec<_> = neighbors.filter(|base| !self.listings.contains_key(&base.position)).copied().collect();
+            let (archive, session) = (self.archive, self.session);
+            let read_listing = |base: BaseKey| async move {
+                Ok::<_, Error>((base.position, Listing::find(&archive.read_catalog(base).await?, session)))
+            };
+            let listings = stream::iter(bases).map(read_listing).buffered(CATALOG_CONCURRENCY);
+            self.listings.extend(listings.try_collect::<Vec<_>>().await?);
+        }
+        Ok(self.listings[&position])
+    }
+
+    /// Returns the cuts and the session's entries.
+    pub(crate) async fn read_period(&mut self, index: usize) -> Result<Arc<Period>> {
+        let position = self.bases[index].position;
+        if let Some(period) = self.periods.get(&position) {
+            return Ok(period.clone());
+        }
+        let mut uids = BTreeSet::from_iter(self.read_listing(index).await?.uid);
+        let mut is_selected = |entry: &Entry| match entry {
+            Entry::Create { session, uid } | Entry::Image { session, uid, .. } | Entry::Delete { session, uid, .. } => {
+                uids.extend((session == self.session).then_some(*uid));
+                session == self.session
+            }
+            Entry::Records { uid, .. } => uids.contains(uid),
+            Entry::Cut(_) => true,
+        };
+        let select_entries = |entries: &mut Vec<Entry>| entries.retain(&mut is_selected);
+        let mut period = self.archive.read_period(&self.bases, index, select_entries).await?;
+        if let Some(&fork_number) = self.fork_numbers.get(&position) {
+            let is_common =
+                |(_, entry): &(_, Entry)| matches!(entry, Entry::Cut(mark) if mark.cut.number <= fork_number);
+            period.entries.truncate(period.entries.iter().rposition(is_common).map_or(0, |index| index + 1));
+        }
+        if self.periods.len() >= MAX_CACHED_PERIOD_COUNT {
+            self.periods.clear();
+        }
+        Ok(self.periods.entry(position).or_insert(Arc::new(period)).clone())
+    }
+
+    /// Whether the period of `bases[index]` follows that before it without a gap.
+    pub(crate) async fn is_continuation(&mut self, index: usize) -> Result<bool> {
+        Ok(index > 0 && self.read_period(index - 1).await?.end_position == self.bases[index].position)
+    }
+
+    /// Returns a follower at the start of the period of `bases[index]`. The period before has an image of each session.
+    pub(crate) async fn start_follower(&mut self, index: usize) -> Result<Follower> {
+        let mut follower = Follower::default();
+        if self.is_continuation(index).await? {
+            let (period, position) = (self.read_period(index - 1).await?, self.bases[index - 1].position);
+            period.entries.iter().for_each(|entry| follower.apply_entry(position, entry));
+            follower.deleted.clear();
+        }
+        Ok(follower)
+    }
+}

@@ -1,0 +1,134 @@
+//! The state at a time: the one before the first journal entry that was committed later.
+//!
+//! The cut after the time only tells where to start. An entry gets its time before its step is durable, so the step can
+//! enter the log any number of cuts later, and the search continues until a journal has a later entry.
+
+use quirelog_backup::{Listing, PastState, SessionHistory, fetch_status};
+use quirelog_format::{Epoch, Lsn, PinId, WorkflowSummary};
+use quirelog_pages::View;
+use rusqlite::OptionalExtension;
+
+use super::Search;
+use crate::clock::format_time;
+use crate::error::{Error, ErrorCode, Result};
+use crate::session::{Executor, Step};
+
+/// The client's clock may be this far ahead.
+const MAX_FUTURE_MS: u64 = 2_000;
+
+enum Selection {
+    Found(PastState),
+    Absent,
+    /// The session has a step that the bucket lacks, and that may be from before the time.
+    Undecided,
+}
+
+/// The journal entries on either side of a time.
+#[derive(Clone, Copy, Default)]
+struct Neighbors {
+    earlier_lsn: Option<Lsn>,
+    later_lsn: Option<Lsn>,
+}
+
+impl Search<'_> {
+    pub(super) async fn hold_time(&self, time_ms: u64) -> Result<(PinId, View)> {
+        let mut selection = Selection::Absent;
+        if time_ms <= self.engine.clock.read_checked_ms() + MAX_FUTURE_MS {
+            let live = self.fetch_listing().await?;
+            let status = fetch_status(&*self.engine.store, self.shard).await?;
+            self.wait_for_archiver(|status| status.ranges_ms.last().is_some_and(|range| range.1 > time_ms)).await?;
+            selection = self.select_state(time_ms, live, status.generation).await?;
+            if matches!(selection, Selection::Undecided) {
+                self.wait_for_events(&status).await?;
+                selection = self.select_state(time_ms, live, status.generation).await?;
+            }
+        }
+        let time = format_time(time_ms);
+        match selection {
+            Selection::Found(state) => self.hold_state(&state).await,
+            Selection::Absent => Err(self.describe_absence(&time, "").await),
+            Selection::Undecided => Err(Error::new(
+                ErrorCode::BulkUnavailable,
+                format!(
+                    "the backup lacks a step that may be from before {time}; retry, or select the state by its LSN"
+                ),
+            )),
+        }
+    }
+
+    /// `live` and `generation` are what the shard had when the request began.
+    async fn select_state(&self, time_ms: u64, live: Listing, generation: u64) -> Result<Selection> {
+        let Some((mut history, mut cursor)) = self.archive.find_time(self.session, time_ms).await? else {
+            return Ok(Selection::Absent);
+        };
+        let (states, mut selected) = (cursor.list_states(), None);
+        for (index, state) in states.iter().cloned().enumerate() {
+            match self.find_neighbors(&state, Lsn(0), time_ms).await?.later_lsn {
+                None if index > 0 => return Ok(Selection::Found(state)),
+                None => {
+                    selected = Some(state);
+                    break;
+                }
+                Some(later_lsn) => match find_exact_state(&mut history, &state, Lsn(later_lsn.0 - 1)).await? {
+                    Selection::Absent if index + 1 < states.len() => {}
+                    selection => return Ok(selection),
+                },
+            }
+        }
+        while selected.as_ref().is_none_or(|state| (Some(state.get_uid()), state.get_lsn()) != (live.uid, live.lsn)) {
+            let Some(state) = history.find_next_state(&mut cursor).await? else {
+                // A forced recovery has ended an earlier generation, so no step is added to it.
+                if history.generation == generation && cursor.is_behind(live) {
+                    return Ok(Selection::Undecided);
+                }
+                break;
+            };
+            let previous_lsn = selected.as_ref().filter(|old| old.get_uid() == state.get_uid()).map(PastState::get_lsn);
+            // An imported journal has entries from before its session existed.
+            let after_lsn = previous_lsn.unwrap_or(Lsn(state.get_image_lsn().0.saturating_sub(1)));
+            let Neighbors { earlier_lsn, later_lsn } = self.find_neighbors(&state, after_lsn, time_ms).await?;
+            match earlier_lsn {
+                Some(lsn) if later_lsn.is_some() => return find_exact_state(&mut history, &state, lsn).await,
+                Some(lsn) => match find_exact_state(&mut history, &state, lsn).await? {
+                    Selection::Found(state) => selected = Some(state),
+                    selection => return Ok(selection),
+                },
+                None if later_lsn.is_some() || previous_lsn.is_none() => break,
+                None => {}
+            }
+        }
+        Ok(selected.map_or(Selection::Absent, Selection::Found))
+    }
+
+    /// Considers only the entries above `after_lsn`.
+    async fn find_neighbors(&self, state: &PastState, after_lsn: Lsn, time_ms: u64) -> Result<Neighbors> {
+        let (pin, view) = self.hold_state(state).await?;
+        let executor = Executor::new(&self.engine.runner, self.session.into(), Epoch::default());
+        let read_journal = |step: &mut Step<'_>| read_neighbors(step, after_lsn, time_ms);
+        let neighbors = executor.read(&view, WorkflowSummary::default(), read_journal, None).await.flatten();
+        self.engine.pages.release_pin(pin).await?;
+        neighbors
+    }
+}
+
+/// Finds the state at `lsn` of the incarnation of `later_state`.
+async fn find_exact_state(history: &mut SessionHistory<'_>, later_state: &PastState, lsn: Lsn) -> Result<Selection> {
+    let state = match later_state.rewind_to(lsn) {
+        None if lsn > Lsn(0) => history.find_state(later_state.get_uid(), lsn).await?,
+        state => state,
+    };
+    Ok(state.map_or(Selection::Absent, Selection::Found))
+}
+
+/// Reads backwards, since the entries are among the last.
+fn read_neighbors(step: &Step<'_>, after_lsn: Lsn, time_ms: u64) -> Result<Neighbors> {
+    if !step.engine().table_exists(None, "_quirelog_journal")? {
+        return Ok(Neighbors::default());
+    }
+    let read_lsn = |row: &rusqlite::Row<'_>| row.get::<_, i64>(0).map(|lsn| Lsn(lsn as u64));
+    let sql = "SELECT lsn FROM _quirelog_journal WHERE lsn > ?1 AND committed_at_ms <= ?2 ORDER BY lsn DESC LIMIT 1";
+    let earlier_lsn = step.engine().query_row(sql, [after_lsn.0 as i64, time_ms as i64], read_lsn).optional()?;
+    let sql = "SELECT lsn FROM _quirelog_journal WHERE lsn > ?1 ORDER BY lsn LIMIT 1";
+    let later_lsn = step.engine().query_row(sql, [earlier_lsn.unwrap_or(after_lsn).0 as i64], read_lsn).optional()?;
+    Ok(Neighbors { earlier_lsn, later_lsn })
+}
