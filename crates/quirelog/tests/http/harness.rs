@@ -18,7 +18,7 @@ use quirelog::security::Security;
 use quirelog::server::{Clock, ClockReading, EngineConfig, Server, SystemClock};
 use quirelog_format::ShardId;
 use quirelog_protocol::control::{ControlReply, ControlRequest, ServerId};
-use quirelog_protocol::shard::{Command, Query, Reply};
+use quirelog_protocol::shard::{Command, Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreError, StoreFuture};
 use quirelog_state::MemoryStore;
 use serde_json::{Value, json};
@@ -39,6 +39,8 @@ pub struct StoreLink {
     pub is_control_cut: watch::Sender<bool>,
     /// While true, lookups of tombstones wait.
     pub are_tombstones_held: watch::Sender<bool>,
+    /// A query for which this returns a rejection does not reach the store.
+    pub reject_query: watch::Sender<fn(&Query) -> Option<Rejection>>,
     /// While true, commands that do not only prepare a write are applied, and then fail as after a timeout.
     pub are_replies_lost: AtomicBool,
 }
@@ -84,6 +86,9 @@ impl Store for StoreLink {
     }
 
     fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
+        if let Some(rejection) = self.reject_query.borrow()(&query) {
+            return Box::pin(std::future::ready(Err(rejection.into())));
+        }
         let is_tombstone = matches!(query, Query::GetTombstone(_));
         let reply = self.store.query(shard, query);
         if is_tombstone { hold_reply(&self.are_tombstones_held, reply) } else { reply }
@@ -173,6 +178,7 @@ impl Cluster {
             throttle: Arc::default(),
             is_control_cut: watch::Sender::new(false),
             are_tombstones_held: watch::Sender::new(false),
+            reject_query: watch::Sender::new(|_| None),
             are_replies_lost: AtomicBool::new(false),
         });
         let mut server = Server::listen(listener, &config.limits, Security::default()).unwrap();

@@ -1,5 +1,6 @@
 //! The HTTP API over real sockets, with several engines that share one in-memory store.
 
+mod backup_fixture;
 mod bad_input;
 mod cluster;
 mod cold_reads;
@@ -13,6 +14,7 @@ mod isolation;
 mod key_filters;
 mod openapi;
 mod overload;
+mod past_states;
 mod request_forms;
 mod restore;
 mod security;

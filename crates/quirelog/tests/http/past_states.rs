@@ -1,0 +1,239 @@
+//! A past state is the one that was asked for, or an error.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use object_store::ObjectStoreExt;
+use quirelog::App;
+use quirelog_engine::clock::parse_time;
+use quirelog_protocol::shard::{Query, Rejection};
+use serde_json::json;
+
+use crate::backup_fixture::{BackupCluster, DAY_MS, LIST_SQL};
+use crate::harness::{build_bulk_insert, wait_until};
+use crate::restore::{export_session, import_session};
+
+const COUNT_SQL: &str = "SELECT count(*) FROM items";
+
+impl BackupCluster {
+    async fn run_with_clock_lead(&self, lead_ms: i64, work: impl Future<Output = ()>) {
+        self.cluster.clock.lead_ms.store(lead_ms, Ordering::Relaxed);
+        work.await;
+        self.wait_for_backup().await;
+        self.cluster.clock.lead_ms.store(0, Ordering::Relaxed);
+    }
+
+    /// Makes the hot packs of every session unreadable for the archiver.
+    fn lose_hot_packs(&self) {
+        self.cluster.nodes[0].link.reject_query.send_replace(|query| {
+            matches!(query, Query::LoadPin { preload_bytes: 1.., .. }).then_some(Rejection::ValueLost)
+        });
+    }
+
+    async fn expire_first_base(&self) {
+        let first_base = self.list_paths("bases").await.remove(0);
+        self.advance_to_next_base(3 * DAY_MS).await;
+        self.advance_to_next_base(9 * DAY_MS).await;
+        wait_until(async || !self.list_paths("bases").await.contains(&first_base)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn times_after_a_fast_clock_select_the_right_step() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.run_with_clock_lead(3_600_000, async {}).await;
+    backup.insert_values(&["2"]).await;
+    let time_ms = backup.take_time_ms().await;
+    backup.insert_values(&["3"]).await;
+    assert_eq!(backup.list_values_at_time(time_ms).await, "1,2");
+}
+
+/// Without a majority of clocks the cuts get the later time.
+#[tokio::test(flavor = "multi_thread")]
+async fn cuts_with_late_times_do_not_hide_later_steps() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.advance_to_next_base(3 * DAY_MS).await;
+    backup.cluster.clock.offset_ms.store(0, Ordering::Relaxed);
+    backup.delete_session().await;
+    backup.insert_values(&["2", "3"]).await;
+    let time_ms = backup.take_time_ms().await;
+    backup.insert_values(&["4"]).await;
+    backup.wait_for_backup().await;
+    assert_eq!(backup.list_values_at_time(time_ms).await, "2,3");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_to_a_time_takes_no_cut_of_a_later_slow_clock() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    backup.cluster.clock.offset_ms.store(60_000, Ordering::Relaxed);
+    let time_ms = backup.take_time_ms().await;
+    backup.wait_for_backup().await;
+    backup.delete_session().await;
+    backup.run_with_clock_lead(-60_000, async {}).await;
+    assert_eq!(backup.plan_restore(time_ms).await.unwrap().count_sessions(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_clock_expires_no_history() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1", "2"]).await;
+    // A gap ends the first span, and another the one whose cuts the slow clock has timed.
+    let start_spans = async {
+        backup.run_in_gap(async {}).await;
+        backup.run_in_gap(async {}).await;
+    };
+    backup.run_with_clock_lead(-9 * DAY_MS as i64, start_spans).await;
+    backup.wait_for_backup().await;
+    let status = backup.fetch_status().await;
+    assert!(status.next_expiry_ms > Some(backup.take_time_ms().await + 7 * DAY_MS), "{status:?}");
+    assert_eq!(backup.list_values_at_lsn(1).await, "1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn time_after_a_slow_commit_selects_it() {
+    let backup = BackupCluster::start().await;
+    // The first is the session's first step.
+    for (index, sql) in ["CREATE TABLE items(value)", "SELECT 1"].into_iter().enumerate() {
+        backup.cluster.bulk.config_mut(|config| config.wait_put_per_call = Duration::from_millis(300));
+        backup.api.transact("a", &[sql, &build_bulk_insert(20_000)]).await.expect_ok();
+        backup.cluster.bulk.config_mut(|config| config.wait_put_per_call = Duration::ZERO);
+        let journal = backup.api.get("/v1/sessions/a/journal").await.expect_ok();
+        let committed_at = journal["entries"][index]["committed_at"].as_str().unwrap();
+        assert_eq!(backup.query_past_value(json!({"at": committed_at}), COUNT_SQL).await, 20_000 * (index + 1));
+        let earlier_time = quirelog_engine::clock::format_time(parse_time(committed_at).unwrap() - 1);
+        let expected_value = if index == 0 { json!("not_found") } else { json!(20_000) };
+        assert_eq!(backup.query_past_value(json!({"at": earlier_time}), COUNT_SQL).await, expected_value);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_export_hides_no_earlier_lsn_and_has_no_earlier_time() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1", "2", "3"]).await;
+    let file = export_session(&backup.api, "a").await;
+    backup.delete_session().await;
+    backup.wait_for_backup().await;
+    let time_ms = backup.take_time_ms().await;
+    backup.wait_for_backup().await;
+    import_session(&backup.api, "a", "?engine_state=keep", file).await.expect_ok();
+    let lsn = backup.insert_values(&["4"]).await;
+    for _ in 0..2 {
+        assert_eq!(backup.list_values_at_lsn(2).await, "1,2");
+        assert_eq!(backup.list_values_at_lsn(lsn).await, "1,2,3,4");
+        assert_eq!(backup.list_values_at_time(time_ms).await, "not_found");
+        backup.advance_to_next_base(3 * DAY_MS).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lsn_in_a_gap_selects_no_older_incarnation() {
+    // The steps of the newer incarnation before the gap, and whether it is deleted in the gap.
+    for (step_count, is_deleted_in_gap) in [(1, false), (0, false), (1, true), (0, true)] {
+        let backup = BackupCluster::start().await;
+        backup.insert_values(&["old"; 5]).await;
+        backup.delete_session().await;
+        backup.insert_values(&["new"; 4][..step_count]).await;
+        let commit = async {
+            backup.insert_values(&["new"; 4][step_count..]).await;
+            if is_deleted_in_gap {
+                backup.delete_session().await;
+            }
+        };
+        backup.run_in_gap(commit).await;
+        if !is_deleted_in_gap {
+            backup.delete_session().await;
+            assert_eq!(backup.list_values_at_lsn(4).await, "new,new,new,new");
+            assert_eq!(backup.list_values_at_lsn(5).await, "old,old,old,old,old");
+        }
+        assert_eq!(backup.list_values_at_lsn(3).await, "not_found", "{step_count} {is_deleted_in_gap}");
+        assert_eq!(backup.list_values_at_lsn(1).await, ["not_found", "new"][step_count]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lsn_after_a_forced_recovery_selects_no_state_of_the_lost_history() {
+    let mut backup = BackupCluster::start().await;
+    backup.insert_values(&["1", "2"]).await;
+    backup.wait_for_backup().await;
+    let survivor = backup.cluster.store.copy_shard(backup.shard);
+    backup.insert_values(&["lost"]).await;
+    let lost_time_ms = backup.take_time_ms().await;
+    backup.insert_values(&["lost", "lost"]).await;
+    backup.wait_for_backup().await;
+    backup.cluster.store.recover_shard(backup.shard, survivor);
+    wait_until(async || backup.api.query("a", LIST_SQL).await.json()["results"][0]["rows"][0][0] == "1,2").await;
+
+    backup.wait_for_backup().await;
+    assert_eq!(backup.list_values_at_lsn(4).await, "not_found");
+    assert_eq!(backup.insert_values(&["3"]).await, 3);
+    assert_eq!(backup.list_values_at_lsn(3).await, "1,2,3");
+    backup.run_in_gap(backup.insert_values(&["4", "5"])).await;
+    assert_eq!(backup.list_values_at_lsn(4).await, "not_found");
+    assert_eq!(backup.list_values_at_lsn(1).await, "1");
+
+    // A time does select it, and its snapshot stays the same for a process that has to search for it again.
+    let point = json!({"at": quirelog_engine::clock::format_time(lost_time_ms)});
+    let snapshot = backup.create_snapshot(point).await.expect_ok();
+    backup.cluster.add_node("other", App::new(), |_| {}).await;
+    backup.cluster.move_session("a", 1).await;
+    let reply = BackupCluster::query_snapshot(&backup.cluster.api(1), &snapshot, LIST_SQL).await;
+    assert_eq!(reply.get_first_value(), "1,2,lost");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_of_a_damaged_session_outlives_its_base() {
+    let backup = BackupCluster::start().await;
+    backup.api.transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(20_000)]).await.expect_ok();
+    let lsn = backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    backup.lose_hot_packs();
+    // The archived manifest now names only dead packs.
+    backup.api.run_maintenance("a", "promote").await;
+    backup.api.run_maintenance("a", "compact").await;
+    backup.expire_first_base().await;
+    backup.expire_first_base().await;
+    assert_eq!(backup.query_past_value(json!({"lsn": lsn}), "SELECT count(value) FROM items").await, 20_001);
+    assert_eq!(backup.list_problems().await, [] as [String; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn last_intact_state_outlives_its_base_if_a_later_one_was_damaged_before_its_upload() {
+    let backup = BackupCluster::start().await;
+    let lsn = backup.insert_values(&["1", "2"]).await;
+    backup.wait_for_backup().await;
+    backup.lose_hot_packs();
+    // So large a step has an image instead of a record.
+    backup.api.transact("a", &[&build_bulk_insert(20_000)]).await.expect_ok();
+    backup.expire_first_base().await;
+    assert_eq!(backup.list_values_at_lsn(lsn).await, "1,2");
+    assert_eq!(backup.list_values_at_lsn(lsn + 1).await, "not_found");
+    assert_eq!(backup.list_problems().await, ["session \"a\" was damaged when it was archived"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verification_of_all_history_misses_no_lost_object() {
+    let backup = BackupCluster::start().await;
+    backup.api.transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(20_000)]).await.expect_ok();
+    let pack = backup.list_all_paths().await.into_iter().find(|path| !path.as_ref().contains("/backup/")).unwrap();
+    backup.advance_to_next_base(5 * DAY_MS / 2).await;
+    backup.delete_session().await;
+    backup.advance_to_next_base(5 * DAY_MS / 2).await;
+    backup.run_in_gap(async {}).await;
+    assert_eq!(backup.list_problems().await, [] as [String; 0]);
+
+    let (bases, segments) = (backup.list_paths("bases").await, backup.list_paths("segments").await);
+    let find_segment_before = |base_index: usize| {
+        let position = &bases[base_index].filename().unwrap()[..16];
+        segments.iter().find(|segment| segment.as_ref().ends_with(position)).unwrap()
+    };
+    for path in [find_segment_before(1), find_segment_before(2), &bases[1], &pack] {
+        let bytes = backup.cluster.bulk.get(path).await.unwrap().bytes().await.unwrap();
+        backup.cluster.bulk.delete(path).await.unwrap();
+        assert_eq!(backup.list_problems().await.len(), 1, "{path}");
+        backup.cluster.bulk.put(path, bytes.into()).await.unwrap();
+    }
+}
