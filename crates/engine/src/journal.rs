@@ -270,13 +270,14 @@ pub fn list_entries(connection: &Connection, after_lsn: i64, limit: u32) -> Resu
     Ok(entries.collect::<rusqlite::Result<_>>()?)
 }
 
-/// Drops the journal and every other `_quirelog_*` object, for a database that starts a new session.
+/// Drops the journal and every other `_quirelog_*` object that describes the session, for a database that starts a new one.
 pub fn drop_engine_tables(connection: &Connection) -> Result<()> {
+    quirelog_sqlite::set_user_actions_enabled(connection, false)?;
     let objects: Vec<(String, String)> = connection
         .prepare("SELECT lower(type), name FROM sqlite_schema WHERE name LIKE '\\_quirelog\\_%' ESCAPE '\\'")?
         .query_map([], |row| row.try_into())?
         .collect::<rusqlite::Result<_>>()?;
-    for (object_type, name) in objects {
+    for (object_type, name) in objects.into_iter().filter(|(_, name)| name != quirelog_sqlite::ORPHAN_TABLE) {
         // The file is untrusted, so its `type` column is never used as SQL.
         let keyword = ["view", "index", "trigger"].into_iter().find(|&keyword| keyword == object_type);
         let name = name.replace('"', "\"\"");

@@ -11,11 +11,11 @@ use quirelog_format::{Checksum, PageSource, WriteSet};
 use crate::capture::{capture_write_set, zero_written_free_pages};
 use crate::context::Context;
 use crate::error::Failure;
-use crate::ffi::{Handle, mark_non_utf8_schema};
+use crate::ffi::{Handle, mark_non_utf8_schema, run_with_allocation_check};
 use crate::memory_budget::{MemoryBudget, get_exceeded_memory_limit};
-use crate::sandbox::count_reserved_objects;
+use crate::sandbox::{count_reserved_objects, has_orphan_table};
 use crate::schema::SchemaFingerprint;
-use crate::transaction::{execute_cached, reset_changes, roll_back_if_open};
+use crate::transaction::{execute_cached, reset_changes, roll_back_if_open, run_restricted};
 use crate::{Error, Limits, PoolOptions, Transaction};
 
 /// With these two, an idle connection holds little memory whatever it last ran.
@@ -59,13 +59,26 @@ pub(crate) struct Request<'a> {
     pub schema: SchemaFingerprint,
 }
 
+/// What the schema held when the connection was opened.
+#[derive(Clone, Copy)]
+pub(crate) struct SchemaProperties {
+    pub reserved_object_count: i64,
+    /// Virtual tables cache table contents in the connection, which the fingerprint does not cover. Such a connection
+    /// serves only its own state.
+    pub is_bound_to_state: bool,
+    pub has_orphan_table: bool,
+}
+
+impl SchemaProperties {
+    pub fn may_have_virtual_table(&self, context: &Context) -> bool {
+        self.is_bound_to_state || context.sandbox.has_compiled_ddl.get()
+    }
+}
+
 pub(crate) struct PooledConnection {
     handle: Handle,
     pub schema: SchemaFingerprint,
-    reserved_object_count: i64,
-    /// Virtual tables cache table contents in the connection, which the fingerprint does not cover. Such a connection
-    /// serves only `state`.
-    is_bound_to_state: bool,
+    properties: SchemaProperties,
     /// The state that the page cache holds pages of.
     state: StateKey,
     /// Allocated by `open`: mostly the parsed schema, and cached pages.
@@ -82,12 +95,11 @@ impl PooledConnection {
         context.attach_source(request.source.clone(), request.limits);
         let mut handle = Handle::open(context)?;
         let result = configure_connection(&mut handle);
-        let (reserved_object_count, is_bound_to_state) = handle.context().resolve_result(result)?;
+        let properties = handle.context().resolve_result(result)?;
         Ok(Self {
             handle,
             schema: request.schema,
-            reserved_object_count,
-            is_bound_to_state,
+            properties,
             state: request.state,
             initial_bytes: budget.get_used_bytes(),
             retained_bytes: 0,
@@ -96,12 +108,12 @@ impl PooledConnection {
     }
 
     pub fn can_serve(&self, request: &Request) -> bool {
-        self.schema == request.schema && (!self.is_bound_to_state || self.state == request.state)
+        self.schema == request.schema && (!self.properties.is_bound_to_state || self.state == request.state)
     }
 
     /// The id of the only database that the connection can serve, if it is bound to a state.
     pub fn get_bound_database(&self) -> Option<u64> {
-        self.is_bound_to_state.then_some(self.state.database_id)
+        self.properties.is_bound_to_state.then_some(self.state.database_id)
     }
 
     /// Frees the page cache, and returns the memory that remains: mostly the parsed schema and cached statements.
@@ -124,8 +136,10 @@ impl PooledConnection {
             handle.reset_page_cache();
         }
         context.attach_source(request.source, request.limits);
-        let result = self.run_body(request.access, body);
-        let result = result.and_then(|value| Ok((value, self.commit(request.access).map_err(Failure::widen)?)));
+        let result = run_with_allocation_check(context, || {
+            let value = self.run_body(request.access, body)?;
+            Ok((value, self.commit(request.access).map_err(Failure::widen)?))
+        });
 
         // A rollback may need memory even when the transaction has exhausted its budget.
         let (used_bytes, has_exhausted_memory) = (budget.get_used_bytes(), get_exceeded_memory_limit().is_some());
@@ -145,12 +159,13 @@ impl PooledConnection {
         self.state = request.state.apply(result.as_ref().ok().and_then(|(_, write_set)| write_set.as_ref()));
         let may_be_inconsistent = match &result {
             Ok(_) | Err(Error::Body(_)) => false,
-            Err(Error::Page(_) | Error::InlineBudgetExceeded) => self.is_bound_to_state,
+            Err(Error::Page(_) | Error::InlineBudgetExceeded) => self.properties.is_bound_to_state,
             Err(_) => true,
         };
         self.is_reusable = is_idle
             && !may_be_inconsistent
             && !has_exhausted_memory
+            && !context.has_refused_allocation.get()
             && request.access != Access::Autocommit
             && request.state.page_count > 0
             && self.retained_bytes <= MAX_RETAINED_BYTES
@@ -180,8 +195,7 @@ impl PooledConnection {
         }
         context.may_commit.set(access == Access::Autocommit);
         context.is_interruptible.set(true);
-        let outcome =
-            catch_unwind(AssertUnwindSafe(|| body(&mut Transaction::new(handle, self.reserved_object_count))));
+        let outcome = catch_unwind(AssertUnwindSafe(|| body(&mut Transaction::new(handle, self.properties))));
         context.is_interruptible.set(false);
         context.sandbox.is_active.set(false);
         handle.set_max_value_size(u32::MAX);
@@ -199,7 +213,12 @@ impl PooledConnection {
         let (handle, context) = (&self.handle, self.handle.context());
         if access != Access::Autocommit {
             context.may_commit.set(true);
-            let result = execute_cached(handle, "COMMIT");
+            // A virtual table may flush now, and so fire a user's triggers.
+            let may_run_user_sql = access == Access::Write && self.properties.may_have_virtual_table(context);
+            let commit = || execute_cached(handle, "COMMIT");
+            context.is_interruptible.set(may_run_user_sql);
+            let result = if may_run_user_sql { run_restricted(handle, commit) } else { commit() };
+            context.is_interruptible.set(false);
             context.may_commit.set(false);
             context.resolve_result(result)?;
         }
@@ -210,8 +229,7 @@ impl PooledConnection {
     }
 }
 
-/// Returns the number of objects with a reserved name, and whether the connection is bound to its state.
-fn configure_connection(handle: &mut Handle) -> rusqlite::Result<(i64, bool)> {
+fn configure_connection(handle: &mut Handle) -> rusqlite::Result<SchemaProperties> {
     let page_size = handle.context().borrow_overlay().page_size;
     let cache_page_count = handle.context().options.cache_size_bytes / u64::from(page_size);
     // Clones and exports copy free pages, so `secure_delete` keeps deleted rows and dropped tables out of them.
@@ -219,7 +237,8 @@ fn configure_connection(handle: &mut Handle) -> rusqlite::Result<(i64, bool)> {
         "PRAGMA page_size = {page_size}; PRAGMA cache_size = {cache_page_count}; PRAGMA synchronous = OFF;
          PRAGMA temp_store = FILE; PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON;"
     ))?;
-    let sql = "SELECT count(*) FILTER (WHERE lower(type) = 'table' AND rootpage < 2), \
+    // SQLite ignores the root page of a virtual table, so an imported file may have any.
+    let sql = "SELECT count(*) FILTER (WHERE lower(type) = 'table' AND (rootpage < 2 OR sql NOT LIKE 'CREATE TABLE%')), \
         coalesce(group_concat(sql), '') FROM sqlite_schema";
     let (is_bound_to_state, is_utf8) =
         handle.engine().query_row(sql, [], |row| Ok((row.get(0)?, row.get_ref(1)?.as_str().is_ok())))?;
@@ -228,5 +247,9 @@ fn configure_connection(handle: &mut Handle) -> rusqlite::Result<(i64, bool)> {
     }
     handle.context().sandbox.has_set_pragma.set(false);
     handle.record_settings()?;
-    Ok((count_reserved_objects(handle.engine(), "main")?, is_bound_to_state))
+    Ok(SchemaProperties {
+        reserved_object_count: count_reserved_objects(handle.engine(), "main")?,
+        is_bound_to_state,
+        has_orphan_table: has_orphan_table(handle.engine())?,
+    })
 }

@@ -5,16 +5,18 @@
 
 use std::any::Any;
 use std::cell::{Cell, RefCell, RefMut};
-use std::fs::File;
+use std::fs::{DirBuilder, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quirelog_format::{Page, PageNumber, PageReadError, PageSource};
 
 use crate::error::Failure;
 use crate::execution_timer::ExecutionTimer;
-use crate::ffi::take_long_pattern_flag;
+use crate::ffi::{postpone_allocation_check, take_long_pattern_flag};
 use crate::memory_budget::get_exceeded_memory_limit;
 use crate::overlay::Overlay;
 use crate::sandbox::Sandbox;
@@ -32,6 +34,8 @@ pub(crate) struct Context {
     pub is_rolled_back: Cell<bool>,
     /// Cleared for statements that must run to completion, such as the final ROLLBACK.
     pub is_interruptible: Cell<bool>,
+    /// SQLite was stopped by a failed allocation, after which the connection is not reused.
+    pub has_refused_allocation: Cell<bool>,
     pub total_changes_at_start: Cell<u64>,
     /// The Unix time that SQL reads in this transaction instead of the system clock.
     pub fixed_time_ms: Cell<Option<u64>>,
@@ -55,6 +59,7 @@ impl Context {
             may_commit: Cell::new(false),
             is_rolled_back: Cell::new(false),
             is_interruptible: Cell::new(false),
+            has_refused_allocation: Cell::new(false),
             total_changes_at_start: Cell::new(0),
             fixed_time_ms: Cell::new(None),
             source_panic: Cell::new(None),
@@ -75,6 +80,12 @@ impl Context {
         self.failure.take();
         self.is_rolled_back.set(false);
         self.timer.replace(ExecutionTimer::start(limits));
+    }
+
+    /// Gives the rest of the transaction `execution_timeout`, whatever it has used so far.
+    pub fn restart_timer(&self, execution_timeout: Duration) {
+        self.limits.update(|limits| Limits { execution_timeout, ..limits });
+        self.timer.replace(ExecutionTimer::start(&self.limits.get()));
     }
 
     /// A context for reading the state that this transaction started from, under the same limits.
@@ -130,7 +141,15 @@ impl Context {
             return Err(Failure::InlineBudgetExceeded);
         }
         metrics::counter!("quirelog_sqlite_temporary_files_total").increment(1);
-        tempfile::tempfile_in(&self.options.temporary_directory).map_err(Failure::Io)
+        let directory = &self.options.temporary_directory;
+        let result = match tempfile::tempfile_in(directory) {
+            // It may be inside a cache directory, which can be deleted at any time.
+            Err(error) if error.kind() == ErrorKind::NotFound => (DirBuilder::new().recursive(true).mode(0o700))
+                .create(directory)
+                .and_then(|()| tempfile::tempfile_in(directory)),
+            result => result,
+        };
+        result.map_err(Failure::Io)
     }
 
     pub fn record_failure(&self, failure: Failure) {
@@ -161,6 +180,7 @@ impl Context {
     }
 
     pub fn should_interrupt(&self) -> bool {
+        postpone_allocation_check();
         if !self.is_interruptible.get() {
             return false;
         }

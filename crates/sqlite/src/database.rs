@@ -9,6 +9,7 @@ use quirelog_format::{PageSource, WriteSet};
 
 use crate::connection::{Access, Request, StateKey};
 use crate::error::Failure;
+use crate::ffi::run_on_sql_stack;
 use crate::schema::SchemaFingerprint;
 use crate::{ConnectionPool, Error, Limits, Transaction};
 
@@ -62,6 +63,16 @@ impl Database {
     }
 
     fn run_transaction<T, E>(
+        &self,
+        source: Arc<dyn PageSource>,
+        limits: &Limits,
+        access: Access,
+        body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<(T, Option<WriteSet>), Error<E>> {
+        run_on_sql_stack(|| self.run_on_connection(source, limits, access, body)).map_err(Error::Io)?
+    }
+
+    fn run_on_connection<T, E>(
         &self,
         source: Arc<dyn PageSource>,
         limits: &Limits,

@@ -51,6 +51,11 @@ pub enum LimitExceeded {
     TemporaryFileSize { limit_bytes: u64 },
     #[error("the transaction exceeded its memory limit of {limit_bytes} bytes")]
     Memory { limit_bytes: u64 },
+    #[error(
+        "the SQL exceeded its stack limit of {limit_bytes} bytes: it nests expressions too deeply through views, CTEs, \
+         triggers or generated columns, or one call prepares thousands of statements"
+    )]
+    Stack { limit_bytes: u64 },
     /// Unlike the others, it depends on the load: the transaction may succeed later.
     #[error("the large transactions of this process together reached their memory limit of {limit_bytes} bytes")]
     ProcessMemory { limit_bytes: u64 },

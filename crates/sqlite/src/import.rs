@@ -1,47 +1,126 @@
 //! Splits an uploaded SQLite file into pages as it arrives, and validates the result.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quirelog_format::{Page, PageNumber, PageSource, WriteSet};
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ffi};
 
 use crate::error::create_sql_error;
 use crate::pool::is_valid_page_size;
-use crate::sandbox::{check_engine_table_dependents, count_reserved_objects, get_lossy_text, quote_identifier};
+use crate::sandbox::{
+    ORPHAN_TABLE, check_engine_table_dependents, count_reserved_objects, get_lossy_text, quote_identifier,
+};
 use crate::schema::{HEADER_SIZE_BYTES, decode_integer};
 use crate::{ConnectionPool, Error, LimitExceeded, Limits, Transaction};
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
+/// The search for orphan rows gets one second more than the execution timeout for each part of this size.
+const MIN_SCANNED_BYTES_PER_SECOND: u64 = 1 << 20;
 
 impl ConnectionPool {
-    /// Validates the schema of the imported database `source`, and runs `body` on it as a write transaction.
+    /// Validates the schema of the imported database `source`, and runs `body` on it as a write transaction, without
+    /// triggers or foreign keys. Each check has the execution timeout of `limits`, also if `body` changes its own.
     pub fn import<T, E>(
         &self,
         source: Arc<dyn PageSource>,
         limits: &Limits,
         body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<(T, Option<WriteSet>), Error<E>> {
+        let (state, timeout) = (source.state(), limits.execution_timeout);
+        let size_bytes = u64::from(state.page_count) * u64::from(state.page_size);
+        let scan_timeout = timeout.saturating_add(Duration::from_secs(size_bytes / MIN_SCANNED_BYTES_PER_SECOND));
         let result = self.create_database().write(source, limits, |transaction| {
+            let has_engine_objects = |transaction: &Transaction<'_>| {
+                count_reserved_objects(transaction.engine(), "main").map(|count| count > 0).map_err(Error::Sqlite)
+            };
+            let check_tables = |transaction: &Transaction<'_>| {
+                transaction.inspect_schema(timeout, check_user_tables).map_err(Error::Sqlite)
+            };
             check_engine_table_dependents(transaction.engine()).map_err(Error::Sqlite)?;
-            check_tables_are_writable(transaction.engine()).map_err(Error::Sqlite)?;
-            body(transaction).map_err(Error::Body)
+            check_root_pages(transaction.engine()).map_err(Error::Sqlite)?;
+            let is_export = has_engine_objects(transaction)?;
+            if !is_export {
+                check_tables(transaction)?;
+            }
+            set_user_actions_enabled(transaction.engine(), false).map_err(Error::Sqlite)?;
+            let drop_sql = format!("DROP TABLE IF EXISTS {ORPHAN_TABLE}");
+            transaction.engine().execute_batch(&drop_sql).map_err(Error::Sqlite)?;
+            let value = body(transaction).map_err(Error::Body)?;
+            // The export of a session can always be restored with its engine tables.
+            if is_export && !has_engine_objects(transaction)? {
+                set_user_actions_enabled(transaction.engine(), true).map_err(Error::Sqlite)?;
+                check_tables(transaction)?;
+            }
+            transaction.record_imported_orphan_rows(scan_timeout).map_err(Error::Sqlite)?;
+            Ok(value)
         });
         result.map_err(|error| match error.replace_body(|inner| inner) {
             Error::Sqlite(error) => Error::InvalidDatabase(error.to_string()),
+            Error::Timeout(timeout) => {
+                Error::InvalidDatabase(format!("checking it exceeded the execution timeout of {timeout:?}"))
+            }
             other => other,
         })
     }
+}
+
+/// Turns triggers and foreign key actions on or off. Dropping a table deletes its statistics, which a schema can attach
+/// them to. The connection is not reused after a change.
+pub fn set_user_actions_enabled(connection: &Connection, is_enabled: bool) -> rusqlite::Result<()> {
+    [DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY]
+        .into_iter()
+        .try_for_each(|option| connection.set_db_config(option, is_enabled).map(drop))
+}
+
+/// Fails if a virtual table has a root page. VACUUM would select its rows, and so run the views that it reads.
+fn check_root_pages(connection: &Connection) -> rusqlite::Result<()> {
+    let mut statement = connection.prepare(
+        "SELECT name FROM sqlite_schema WHERE lower(type) = 'table' AND rootpage != 0 AND sql NOT LIKE 'CREATE TABLE%'",
+    )?;
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let name = get_lossy_text(row, "name")?;
+        connection.pragma(Some("main"), "table_list", &name, |table| match &*table.get::<_, String>("type")? {
+            "virtual" => Err(create_sql_error(ffi::SQLITE_CORRUPT, format!("virtual table {name} has a root page"))),
+            _ => Ok(()),
+        })?;
+    }
+    Ok(())
+}
+
+fn check_user_tables(connection: &Connection) -> rusqlite::Result<()> {
+    check_foreign_key_names(connection).and_then(|()| check_tables_are_writable(connection))
+}
+
+/// Fails if a foreign key involves a name that is not UTF-8, which the engine's own check of the key could not spell.
+fn check_foreign_key_names(connection: &Connection) -> rusqlite::Result<()> {
+    let mut statement = connection
+        .prepare("SELECT name FROM sqlite_schema WHERE lower(type) = 'table' AND instr(lower(sql), 'references')")?;
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let (name, mut is_utf8) = (get_lossy_text(row, "name")?, row.get_ref(0)?.as_str().is_ok());
+        connection.pragma(Some("main"), "foreign_key_list", &name, |key| {
+            for column in ["table", "from", "to"] {
+                is_utf8 &= key.get_ref(column)?.as_str_or_null().is_ok();
+            }
+            Ok(())
+        })?;
+        if !is_utf8 {
+            let message =
+                format!("a foreign key of table {name} uses a table or column name that is not UTF-8; rename it");
+            return Err(create_sql_error(ffi::SQLITE_ERROR, message));
+        }
+    }
+    Ok(())
 }
 
 /// Fails if writing a table needs a collation, function, module or tokenizer that only the file's application has.
 fn check_tables_are_writable(connection: &Connection) -> rusqlite::Result<()> {
     const MISSING_EXTENSION_ERRORS: [&str; 5] =
         ["no such collation sequence", "no such function", "unknown function", "no such module", "no such tokenizer"];
-    // The export of a session can always be restored.
-    if count_reserved_objects(connection, "main")? > 0 {
-        return Ok(());
-    }
     let tables: Vec<_> = connection
         .prepare("SELECT name, rootpage < 2 FROM sqlite_schema WHERE lower(type) = 'table'")?
         .query_map([], |row| Ok((get_lossy_text(row, "name")?, row.get::<_, Option<bool>>(1)? != Some(false))))?
@@ -64,11 +143,14 @@ fn check_tables_are_writable(connection: &Connection) -> rusqlite::Result<()> {
     Ok(())
 }
 
-/// Returns the errors of compiling an INSERT, an UPDATE and a DELETE, with their defaults, indexes, checks and triggers.
+/// Returns the errors of compiling an INSERT, an UPDATE and a DELETE, with their defaults, indexes, checks and triggers,
+/// and a comparison in the collation of each column.
 fn list_write_errors(connection: &Connection, table: &str, is_virtual: bool) -> Vec<rusqlite::Error> {
-    let mut assignments = Vec::new();
+    let (mut assignments, mut comparisons) = (Vec::new(), Vec::new());
     let listing = connection.pragma(None, "table_info", table, |row| {
-        assignments.push(format!("{} = NULL", quote_identifier(&get_lossy_text(row, "name")?)));
+        let column = quote_identifier(&get_lossy_text(row, "name")?);
+        assignments.push(format!("{column} = NULL"));
+        comparisons.push(format!("{column} < 'a'"));
         Ok(())
     });
     let (table, assignments) = (quote_identifier(table), assignments.join(", "));
@@ -76,6 +158,7 @@ fn list_write_errors(connection: &Connection, table: &str, is_virtual: bool) -> 
         format!("INSERT INTO {table} DEFAULT VALUES"),
         format!("UPDATE {table} SET {assignments}"),
         format!("DELETE FROM {table}"),
+        format!("SELECT {} FROM {table}", comparisons.join(", ")),
     ];
     // FTS5 loads its tokenizer only when a statement runs.
     let search_sql = format!("SELECT 1 FROM {table} WHERE {table}.{table} MATCH 'a'");

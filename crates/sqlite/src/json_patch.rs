@@ -46,6 +46,11 @@ pub(crate) fn apply_patch<T>(
     evaluate_expression(&conversion, &[ValueRef::Blob(&document)], visit_result)
 }
 
+/// Whether SQLite's JSON functions read `blob` as JSONB. They read any other blob as text.
+pub(crate) fn is_jsonb(blob: &[u8]) -> rusqlite::Result<bool> {
+    evaluate_expression("json_valid(?, 4)", &[ValueRef::Blob(blob)], |result| result == ValueRef::Integer(1))
+}
+
 fn evaluate_expression<T>(
     expression: &str,
     arguments: &[ValueRef<'_>],

@@ -105,6 +105,14 @@ pub fn reserve_transaction_memory(size_bytes: usize) -> Result<(), LimitExceeded
     get_exceeded_memory_limit().map_or(Ok(()), Err)
 }
 
+/// Fails the transaction that runs on this thread.
+#[cold]
+pub(crate) fn record_exceeded_limit(limit: LimitExceeded) {
+    ACCOUNT.with(|cell| {
+        cell.update(|account| Account { exceeded_limit: account.exceeded_limit.or(Some(limit)), ..account })
+    });
+}
+
 pub(crate) fn get_exceeded_memory_limit() -> Option<LimitExceeded> {
     ACCOUNT.get().exceeded_limit
 }
@@ -123,6 +131,6 @@ pub(crate) fn charge_bytes(size_bytes: i64) {
 fn extend_budget(needed_bytes: i64) -> bool {
     let mut account = ACCOUNT.get();
     let result = account.borrow_bytes(needed_bytes).map(|size_bytes| charge_bytes(-size_bytes));
-    ACCOUNT.set(Account { exceeded_limit: account.exceeded_limit.or(result.err()), ..account });
-    result.is_ok()
+    ACCOUNT.set(account);
+    result.map_err(record_exceeded_limit).is_ok()
 }

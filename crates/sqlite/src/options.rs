@@ -18,7 +18,7 @@ pub struct PoolOptions {
     /// Size above which a transaction's overlay, and each journal or sort file, moves to a temporary file. A
     /// `WrittenPages::Memory` write set never holds more page bytes than this.
     pub spill_threshold_bytes: u64,
-    /// An existing directory for those files. They are unlinked at creation, so a crash leaves nothing behind.
+    /// The directory for those files, created if it is missing. They are unlinked at creation, so a crash leaves nothing behind.
     pub temporary_directory: PathBuf,
 }
 

@@ -5,6 +5,7 @@
 
 mod enforcement;
 mod foreign_keys;
+mod orphan_rows;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -13,6 +14,8 @@ use std::sync::LazyLock;
 
 pub(crate) use enforcement::UncheckedChanges;
 pub(crate) use foreign_keys::check_foreign_keys;
+pub use orphan_rows::ORPHAN_TABLE;
+pub(crate) use orphan_rows::{are_orphan_rows_unchanged, has_orphan_table, record_orphan_rows};
 use rusqlite::{Connection, Row, ffi};
 
 use crate::error::create_sql_error;
@@ -83,7 +86,7 @@ pub(crate) fn initialize_sandbox() {
 
 #[derive(Default)]
 pub(crate) struct Sandbox {
-    /// Set while user code runs. Engine statements are not restricted.
+    /// Set while user code runs, and while virtual tables flush. Otherwise only triggers and views are restricted.
     pub is_active: Cell<bool>,
     /// Set once this connection has compiled a statement that changes a schema, TEMP included. It is never cleared:
     /// such a connection does not return to the pool, so the statement cannot run unnoticed from a cache.
@@ -96,7 +99,7 @@ pub(crate) struct Sandbox {
 
 impl Sandbox {
     /// `action`, `first` and `second` are the arguments of SQLite's authorizer callback.
-    pub fn authorize(&self, action: c_int, first: &str, second: Option<&str>) -> bool {
+    pub fn authorize(&self, action: c_int, first: &str, second: Option<&str>, is_restricted: bool) -> bool {
         if is_schema_change(action, first) {
             self.has_compiled_ddl.set(true);
         }
@@ -106,7 +109,7 @@ impl Sandbox {
         {
             self.has_set_pragma.set(true);
         }
-        let reason = self.is_active.get().then(|| find_denial_reason(action, first, second)).flatten();
+        let reason = is_restricted.then(|| find_denial_reason(action, first, second)).flatten();
         let is_allowed = reason.is_none();
         if !is_allowed {
             self.denial_reason.set(reason);

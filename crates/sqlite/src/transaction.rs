@@ -4,20 +4,41 @@ use std::time::Duration;
 
 use rusqlite::{Connection, ffi};
 
+use crate::connection::SchemaProperties;
 use crate::error::{Failure, create_sql_error};
 use crate::ffi::{Handle, RESET_CHANGES_SQL};
-use crate::sandbox::{UncheckedChanges, check_foreign_keys, check_user_schema, count_reserved_objects};
+use crate::sandbox::{
+    UncheckedChanges, are_orphan_rows_unchanged, check_foreign_keys, check_user_schema, count_reserved_objects,
+    has_orphan_table, record_orphan_rows,
+};
 
 /// The borrow rules keep the two connections apart: no engine statement is reachable while user code runs.
 pub struct Transaction<'a> {
     handle: &'a Handle,
-    /// The number of objects with a reserved name when the transaction began.
-    reserved_object_count: i64,
+    /// As of the start of the transaction.
+    properties: SchemaProperties,
 }
 
 impl<'a> Transaction<'a> {
-    pub(crate) fn new(handle: &'a Handle, reserved_object_count: i64) -> Self {
-        Self { handle, reserved_object_count }
+    pub(crate) fn new(handle: &'a Handle, properties: SchemaProperties) -> Self {
+        Self { handle, properties }
+    }
+
+    /// Runs `inspection`, which may run SQL from the schema, under the sandbox's rules and a new `timeout`.
+    pub(crate) fn inspect_schema(
+        &self,
+        timeout: Duration,
+        inspection: impl FnOnce(&Connection) -> rusqlite::Result<()>,
+    ) -> rusqlite::Result<()> {
+        self.handle.context().restart_timer(timeout);
+        run_restricted(self.handle, || inspection(self.handle.user()))
+    }
+
+    /// Lists the foreign key violations of an imported file, under a new `timeout`.
+    pub(crate) fn record_imported_orphan_rows(&self, timeout: Duration) -> rusqlite::Result<()> {
+        self.handle.context().restart_timer(timeout);
+        // After it has read a malformed page, a connection can no longer commit.
+        self.read_base_state(|base| record_orphan_rows(base, self.engine()))
     }
 
     /// Must run in autocommit mode. A plain `VACUUM` would copy its output back page by page, through a rollback journal.
@@ -103,7 +124,7 @@ impl<'a> Transaction<'a> {
         body: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<T, E> {
         let reserved_object_count = self.require_success(self.enter_sandbox())?;
-        let result = body(self.handle.user());
+        let result = body(self.handle.user()).and_then(|value| Ok(self.flush_virtual_tables().map(|()| value)?));
         self.handle.context().sandbox.is_active.set(false);
         self.handle.set_max_value_size(u32::MAX);
         let unchecked_changes = self.handle.context().sandbox.enforcement.borrow_mut().take_changes();
@@ -114,12 +135,22 @@ impl<'a> Transaction<'a> {
             .and_then(|value| Ok(self.check_user_changes(reserved_object_count, unchecked_changes).map(|()| value)?))
     }
 
+    /// FTS tables buffer their writes until the next savepoint or the commit, and writing them can fire triggers.
+    fn flush_virtual_tables(&self) -> rusqlite::Result<()> {
+        if self.properties.may_have_virtual_table(self.handle.context()) && self.handle.has_written() {
+            self.check_alive()?;
+            execute_cached(self.handle, "SAVEPOINT flush")?;
+            execute_cached(self.handle, "RELEASE flush")?;
+        }
+        Ok(())
+    }
+
     /// Returns the current number of objects with a reserved name.
     fn enter_sandbox(&self) -> rusqlite::Result<i64> {
         let (handle, context) = (self.handle, self.handle.context());
         let reserved_object_count = match context.sandbox.has_compiled_ddl.get() {
             true => count_reserved_objects(handle.engine(), "main")?,
-            false => self.reserved_object_count,
+            false => self.properties.reserved_object_count,
         };
         reset_changes(handle)?;
         handle.reset_last_insert_rowid();
@@ -144,12 +175,19 @@ impl<'a> Transaction<'a> {
     fn check_user_changes(
         &self,
         reserved_object_count: i64,
-        unchecked_changes: Option<UncheckedChanges>,
+        mut unchecked_changes: Option<UncheckedChanges>,
     ) -> rusqlite::Result<()> {
         self.check_alive()?;
         // SQLite takes no lock on the TEMP database, so the VFS cannot refuse that write.
         if self.handle.context().is_read_only.get() && self.handle.has_written() {
             return Err(create_sql_error(ffi::SQLITE_READONLY, "attempt to write a readonly database"));
+        }
+        let has_changed_orphan_rows = self.properties.has_orphan_table
+            && self.handle.has_written()
+            && has_orphan_table(self.engine())?
+            && !are_orphan_rows_unchanged(self.engine())?;
+        if has_changed_orphan_rows {
+            unchecked_changes.get_or_insert_default().affects_all_tables = true;
         }
         if let Some(changes) = unchecked_changes.filter(|_| self.handle.has_written()) {
             self.check_unchecked_changes(changes)?;
@@ -161,23 +199,32 @@ impl<'a> Transaction<'a> {
         if self.handle.context().sandbox.has_compiled_ddl.get() {
             check_user_schema(self.engine(), reserved_object_count)?;
         }
+        if has_changed_orphan_rows {
+            record_orphan_rows(self.engine(), self.engine())?;
+        }
         Ok(())
     }
 
     /// Replaces SQLite's count of deferred violations, which has missed `changes`, with a check of the tables.
     fn check_unchecked_changes(&self, mut changes: UncheckedChanges) -> rusqlite::Result<()> {
-        let context = self.handle.context();
         changes.affects_all_tables |= self.handle.has_deferred_violations();
+        self.read_base_state(|base| check_foreign_keys(base, self.engine(), &changes))?;
+        // Turning the pragma off resets the count.
+        self.engine().execute_batch("PRAGMA defer_foreign_keys = OFF")
+    }
+
+    /// Runs `body` on a second connection, which sees the state that this transaction started from.
+    fn read_base_state(&self, body: impl FnOnce(&Connection) -> rusqlite::Result<()>) -> rusqlite::Result<()> {
+        let context = self.handle.context();
         let result = Handle::open(context.create_base_context()).and_then(|base| {
-            let result = check_foreign_keys(base.engine(), self.engine(), &changes);
+            let result = body(base.engine());
             if let Some(payload) = base.context().source_panic.take() {
                 context.source_panic.set(Some(payload));
             }
             base.context().take_failure().map_or(Ok(result), Err)
         });
         match result {
-            // Turning the pragma off resets the count.
-            Ok(result) => result.and_then(|()| self.engine().execute_batch("PRAGMA defer_foreign_keys = OFF")),
+            Ok(result) => result,
             Err(failure) => {
                 context.record_failure(failure);
                 self.check_alive()
@@ -207,6 +254,17 @@ impl<'a> Transaction<'a> {
             copy
         })
     }
+}
+
+/// Applies the sandbox's rules to `code`, an engine operation that may run SQL from the schema.
+pub(crate) fn run_restricted<T>(handle: &Handle, code: impl FnOnce() -> T) -> T {
+    let context = handle.context();
+    handle.set_max_value_size(context.limits.get().max_value_size_bytes);
+    context.sandbox.is_active.set(true);
+    let value = code();
+    context.sandbox.is_active.set(false);
+    handle.set_max_value_size(u32::MAX);
+    value
 }
 
 /// Makes `changes()` 0. That takes the write lock.

@@ -38,14 +38,30 @@ pub fn import_engine_state(session: &Session, step: &mut Step<'_>, choice: Optio
     }
 }
 
-/// A query fails if the file lacks that table, or has another table of that name.
+/// A query fails if the file lacks that table, or has another table of that name. One that would run SQL from the file,
+/// through a view, a virtual table or a generated column, is skipped: no export has those.
 fn find_live_state(db: &Connection) -> Option<&'static str> {
     let queries = [
-        ("idempotency keys", "SELECT 1 FROM _quirelog_journal WHERE request_hash IS NOT NULL"),
-        ("unfinished workflows", restore::UNFINISHED_WORK_SQL),
+        (
+            "idempotency keys",
+            &["_quirelog_journal"][..],
+            "SELECT 1 FROM _quirelog_journal WHERE request_hash IS NOT NULL",
+        ),
+        ("unfinished workflows", &["_quirelog_workflows", "_quirelog_workflow_outbox"], restore::UNFINISHED_WORK_SQL),
     ];
     let has_rows = |sql| db.prepare(sql).and_then(|mut statement| statement.exists([])).unwrap_or(false);
-    queries.into_iter().find(|(_, sql)| has_rows(sql)).map(|(description, _)| description)
+    let is_plain = |table: &&str| is_plain_table(db, table).unwrap_or(false);
+    let found = queries.into_iter().find(|(_, tables, sql)| tables.iter().all(is_plain) && has_rows(sql));
+    found.map(|(description, ..)| description)
+}
+
+fn is_plain_table(db: &Connection, table: &str) -> rusqlite::Result<bool> {
+    let sql = "SELECT 1 FROM sqlite_schema WHERE name = ? COLLATE NOCASE AND sql LIKE 'CREATE TABLE%'";
+    let mut is_plain = db.prepare(sql)?.exists([table])?;
+    if is_plain {
+        db.pragma(None, "table_xinfo", table, |row| row.get("hidden").map(|hidden: i64| is_plain &= hidden == 0))?;
+    }
+    Ok(is_plain)
 }
 
 fn restore_engine_state(session: &Session, step: &mut Step<'_>) -> Result<Lsn> {

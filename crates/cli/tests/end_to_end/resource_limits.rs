@@ -1,5 +1,7 @@
 //! Runaway queries and requests past each limit, on a serving process whose memory the kernel caps.
 
+mod recursion;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::join_all;
@@ -47,7 +49,7 @@ impl CappedServer {
         let request = self.http.post(format!("{}/v1/sessions/{path}", self.url));
         let response = request.json(&json!({ "statements": statements })).send().await.unwrap();
         let problem: Value = response.json().await.unwrap();
-        println!("{path}: {}", problem["detail"]);
+        println!("{path}: {:.300}", problem["detail"].to_string());
         problem["code"].as_str().unwrap_or("none").into()
     }
 

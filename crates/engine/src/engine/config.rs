@@ -70,6 +70,8 @@ pub struct Limits {
     pub max_blocking_steps: usize,
     /// How long a transaction may occupy an async worker.
     pub inline_budget: Duration,
+    /// The execution timeout of a migration. Its code counts as hung after half as long again.
+    pub migration_timeout: Duration,
     /// How long idempotency keys and finished workflows are kept.
     pub retention: Duration,
     pub sqlite: quirelog_sqlite::Limits,
@@ -88,6 +90,7 @@ impl Default for Limits {
             throttle_timeout: Duration::from_secs(10),
             max_blocking_steps: 512,
             inline_budget: Duration::from_millis(5),
+            migration_timeout: Duration::from_secs(3_600),
             retention: Duration::from_secs(45 * 86_400),
             sqlite: quirelog_sqlite::Limits::default(),
         }

@@ -17,8 +17,8 @@ use super::{Session, Step};
 use crate::error::{Error, ErrorCode, Outcome, Result};
 use crate::journal::drop_engine_tables;
 
-/// Execution timeout of an import, a clone, a vacuum and a migration, whose work grows with the database.
-pub(super) const REBUILD_TIMEOUT: Duration = Duration::from_secs(3_600);
+/// Execution timeout of an import, a clone and a vacuum, whose work grows with the database.
+const REBUILD_TIMEOUT: Duration = Duration::from_secs(3_600);
 /// The permit of an import's request covers this much of its file.
 pub const SMALL_IMPORT_BYTES: usize = 2 << 20;
 /// The most that an import buffers, whatever the size of its file.
@@ -75,7 +75,10 @@ impl Session {
             let pages = pages.clone();
             move |session: &Self, limits: &Limits| {
                 let pool = &session.executor.runner.pool;
-                pool.import(pages, limits, |transaction| {
+                // The checks run SQL from the file, and `prepare_tables` runs only the engine's.
+                let execution_timeout = session.executor.runner.limits.sqlite.execution_timeout;
+                pool.import(pages, &Limits { execution_timeout, ..*limits }, |transaction| {
+                    transaction.set_execution_timeout(limits.execution_timeout);
                     let mut step =
                         Step::new(transaction.reborrow(), &session.executor, Lsn(0), WorkflowSummary::default());
                     prepare_tables(session, &mut step).map(|lsn| (lsn, step.summary()))
@@ -87,6 +90,7 @@ impl Session {
                 ErrorCode::SqlError => Error { code: ErrorCode::InvalidDatabase, ..error },
                 _ => error,
             })?;
+        let _migration_lock = self.reset_and_lock_migrations().await?;
         let _lock = self.admit_and_lock().await?;
         self.require_absent().await?;
         let result = self.owned.commit_import(import.with_lsn(lsn), write_set, summary).await;
@@ -105,6 +109,7 @@ impl Session {
             }
         };
         let ((), write_set) = self.run_blocking(&pages, reset_tables).await?;
+        let _migration_lock = self.reset_and_lock_migrations().await?;
         let _lock = self.admit_and_lock().await?;
         self.require_absent().await?;
         let result = self.owned.commit_clone(source, write_set, WorkflowSummary::default()).await;

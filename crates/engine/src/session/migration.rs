@@ -9,9 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use metrics::counter;
 use rusqlite::Connection;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, MutexGuard};
 
-use super::lifecycle::REBUILD_TIMEOUT;
 use super::{Session, Step, StepError};
 use crate::error::{Error, ErrorCode, Outcome, Result};
 use crate::task::{describe_panic, run_to_completion};
@@ -76,24 +75,31 @@ impl Session {
     ///
     /// The inner error says why application SQL must not run. Return it from a transaction, whose gate then covers it.
     pub async fn migrate(self: &Arc<Self>, migrations: &Migrations) -> Result<Result<()>> {
-        if migrations.is_empty() || self.migration.is_current.load(Ordering::Acquire) {
+        if self.migration.is_current.load(Ordering::Acquire) {
             return Ok(Ok(()));
         }
         let (session, migrations) = (self.clone(), migrations.clone());
         // A long migration must outlast the clients that time out on it.
-        let result = Box::pin(run_to_completion(async move { session.run_migrations(&migrations).await })).await;
-        result.flatten().map_err(|error| error.with_outcome(Outcome::NotCommitted))
+        let task = Box::pin(run_to_completion(async move { session.run_migrations(&migrations).await }));
+        self.run_until_closed(task).await.flatten().flatten().map_err(|error| error.with_outcome(Outcome::NotCommitted))
     }
 
     /// Makes the next `migrate` read the version again, and repeat a migration that failed.
     pub async fn reset_migration_state(&self) {
-        let mut failure = self.migration.failure.lock().await;
-        *failure = None;
-        self.migration.is_current.store(false, Ordering::Release);
+        // A closed session runs no migration again.
+        drop(self.reset_and_lock_migrations().await);
     }
 
-    async fn run_migrations(&self, migrations: &[Migration]) -> Result<Result<()>> {
-        let mut failure = self.migration.failure.lock().await;
+    /// As `reset_migration_state`, and `migrate` waits until the guard is dropped.
+    pub(super) async fn reset_and_lock_migrations(&self) -> Result<MutexGuard<'_, Option<Error>>> {
+        let mut failure = self.run_until_closed(self.migration.failure.lock()).await?;
+        *failure = None;
+        self.migration.is_current.store(false, Ordering::Release);
+        Ok(failure)
+    }
+
+    async fn run_migrations(self: &Arc<Self>, migrations: &[Migration]) -> Result<Result<()>> {
+        let mut failure = self.run_until_closed(self.migration.failure.lock()).await?;
         while failure.is_none() && !self.migration.is_current.load(Ordering::Acquire) {
             match self.run_next_migration(migrations).await? {
                 Ok(is_current) => self.migration.is_current.store(is_current, Ordering::Release),
@@ -104,11 +110,13 @@ impl Session {
     }
 
     /// Returns whether the session is now current. A session that needs no migration is only read.
-    async fn run_next_migration(&self, migrations: &[Migration]) -> Result<Result<bool>> {
+    async fn run_next_migration(self: &Arc<Self>, migrations: &[Migration]) -> Result<Result<bool>> {
         let latest_version = migrations.len() as u32;
         let read = self.read_ungated(|step| Ok(step.read_schema_version()));
         let schema = match if self.exists() { read.await? } else { Ok(SchemaVersion::default()) } {
             Ok(schema) => schema,
+            // An application without migrations may have an object of its own with the view's name.
+            Err(_) if migrations.is_empty() => SchemaVersion::default(),
             Err(error) => return Ok(Err(error)),
         };
         if schema.min_version > latest_version {
@@ -119,7 +127,11 @@ impl Session {
         }
         let Some(migration) = migrations.get(schema.version as usize) else { return Ok(Ok(true)) };
         let version = schema.version + 1;
-        match self.write(|step| apply_migration(step, version, migration)).await?.into_ungated() {
+        let result = match self.has_hung_migration() {
+            true => Err(Rollback::Migration("it hung: its code computed or blocked past the timeout".into())),
+            false => self.write(|step| apply_migration(self, step, version, migration)).await?.into_ungated(),
+        };
+        match result {
             Ok(is_applied) => {
                 counter!("quirelog_migrations_total").increment(is_applied.into());
                 Ok(Ok(is_applied && version == latest_version))
@@ -135,15 +147,20 @@ impl Session {
 }
 
 /// Returns false if an import or a client has changed the version since it was read.
-fn apply_migration(step: &mut Step<'_>, version: u32, migration: &Migration) -> Result<bool, Rollback> {
+fn apply_migration(
+    session: &Arc<Session>,
+    step: &mut Step<'_>,
+    version: u32,
+    migration: &Migration,
+) -> Result<bool, Rollback> {
     let previous = step.read_schema_version()?;
     if previous.version != version - 1 {
         return Ok(false);
     }
     let min_version = if migration.is_breaking { version } else { previous.min_version };
-    step.set_execution_timeout(REBUILD_TIMEOUT);
+    step.set_execution_timeout(session.executor.runner.limits.migration_timeout);
     let result = step.user(|connection| {
-        let result = catch_unwind(AssertUnwindSafe(|| (migration.body)(connection)));
+        let result = session.run_migration_code(|| catch_unwind(AssertUnwindSafe(|| (migration.body)(connection))));
         result.unwrap_or_else(|payload| Err(describe_panic(payload))).map_err(Rollback::Migration)?;
         Ok(connection.execute_batch(&format!(
             "DROP VIEW IF EXISTS {VERSION_VIEW};

@@ -9,6 +9,7 @@ mod gate;
 mod journal_tasks;
 mod lifecycle;
 mod migration;
+mod migration_hang;
 mod prefetch;
 mod runner;
 mod step;
@@ -259,8 +260,12 @@ impl Session {
 
     /// Ends with the epoch, because a workflow that has hung in its transaction never releases the lock.
     async fn wait_for_write_lock(&self) -> Result<OwnedMutexGuard<()>> {
-        let lock = self.closed.run_until_cancelled(self.write_lock.clone().lock_owned()).await;
-        lock.ok_or_else(|| Error::ownership_lost("the session's epoch has ended"))
+        self.run_until_closed(self.write_lock.clone().lock_owned()).await
+    }
+
+    async fn run_until_closed<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        let value = self.closed.run_until_cancelled(future).await;
+        value.ok_or_else(|| Error::ownership_lost("the session's epoch has ended"))
     }
 
     async fn get_view(&self) -> Result<View> {

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::blocking_pages::BlockingPages;
 use super::journal_tasks::JournalTaskQueue;
+use super::migration_hang::HungMigrations;
 use super::step_error::{Attempt, BodyError, Rerun, classify_result};
 use super::warm_up::DecompressionMeter;
 use super::write_lock::ReleasableLock;
@@ -48,6 +49,7 @@ pub struct Runner {
     /// Steps since the last heartbeat, by slot.
     pub step_counts: Box<[AtomicU32]>,
     pub(super) pool: ConnectionPool,
+    pub(super) hung_migrations: HungMigrations,
     /// False on a current-thread runtime.
     can_block: bool,
     miss_counter: Counter,
@@ -62,6 +64,7 @@ impl Runner {
             clock,
             step_counts: (0..SLOT_COUNT).map(|_| AtomicU32::new(0)).collect(),
             pool,
+            hung_migrations: HungMigrations::default(),
             admission: Admission::new(&AdmissionLimits {
                 request_memory_bytes: limits.request_memory_bytes,
                 work_memory_bytes: limits.work_memory_bytes,

@@ -5,8 +5,10 @@ use std::sync::LazyLock;
 use memchr::memmem::Finder;
 use quirelog_sqlite::{reserve_transaction_memory, visit_column_names};
 use rusqlite::Connection;
+use rusqlite::types::ValueRef;
 
 use super::Statement;
+use super::text::{is_cacheable, is_row_change, prepare_single_statement};
 use super::value::{get_min_json_size, write_json, write_value};
 use crate::error::{Error, ErrorCode, Result};
 
@@ -68,18 +70,28 @@ fn execute_statement(
     if statement.sql.contains('\0') {
         return Err(Error::new(ErrorCode::SqlError, "sql holds a NUL character"));
     }
-    let mut prepared = connection.prepare_cached(&statement.sql)?;
-    statement.bind_parameters(&mut prepared)?;
+    let (mut cached, mut uncached);
+    let prepared = if is_cacheable(&statement.sql) {
+        cached = connection.prepare_cached(&statement.sql)?;
+        &mut *cached
+    } else {
+        uncached = prepare_single_statement(connection, &statement.sql)?;
+        &mut uncached
+    };
+    statement.bind_parameters(prepared)?;
     let previous_total_changes = connection.total_changes();
 
     // Columns are read after the first step, because that step recompiles a cached statement whose schema changed.
     let mut column_count = None;
     let mut rows = prepared.raw_query();
     while let Some(row) = rows.next()? {
-        if column_count.is_some() {
-            output.push(b',');
-        }
-        let column_count = *column_count.get_or_insert_with(|| write_columns(connection, row.as_ref(), output));
+        let column_count = match column_count {
+            Some(column_count) => {
+                output.push(b',');
+                column_count
+            }
+            None => *column_count.insert(write_columns(connection, row.as_ref(), max_result_bytes, output)?),
+        };
         output.push(b'[');
         for column_index in 0..column_count {
             if column_index > 0 {
@@ -94,11 +106,13 @@ fn execute_statement(
     }
     drop(rows);
     if column_count.is_none() {
-        write_columns(connection, &prepared, output);
+        write_columns(connection, prepared, max_result_bytes, output)?;
     }
 
-    // `changes` keeps the count of the last INSERT, UPDATE or DELETE across other statements.
-    let has_changed_rows = connection.total_changes() != previous_total_changes && !prepared.readonly();
+    // `changes` keeps the count of the last INSERT, UPDATE or DELETE across other statements, and a virtual table runs
+    // those by itself during any statement.
+    let has_changed_rows =
+        connection.total_changes() != previous_total_changes && !prepared.readonly() && is_row_change(&statement.sql);
     output.extend_from_slice(br#"],"changes":"#);
     write_json(&if has_changed_rows { connection.changes() } else { 0 }, output);
     output.push(b'}');
@@ -106,17 +120,27 @@ fn execute_statement(
 }
 
 /// Writes a result up to its first row, and returns the number of columns.
-fn write_columns(connection: &Connection, prepared: &rusqlite::Statement<'_>, output: &mut Vec<u8>) -> usize {
+fn write_columns(
+    connection: &Connection,
+    prepared: &rusqlite::Statement<'_>,
+    max_result_bytes: usize,
+    output: &mut Vec<u8>,
+) -> Result<usize> {
     output.extend_from_slice(br#"{"columns":["#);
-    let first_name_offset = output.len();
+    let (first_name_offset, mut result) = (output.len(), Ok(()));
     visit_column_names(connection, prepared, |name| {
-        if output.len() > first_name_offset {
-            output.push(b',');
+        if result.is_ok() {
+            result = reserve_output(output, get_min_json_size(ValueRef::Text(name.as_bytes())), max_result_bytes);
         }
-        write_json(&name, output);
+        if result.is_ok() {
+            if output.len() > first_name_offset {
+                output.push(b',');
+            }
+            write_json(&name, output);
+        }
     });
     output.extend_from_slice(br#"],"rows":["#);
-    prepared.column_count()
+    result.map(|()| prepared.column_count())
 }
 
 /// Grows `output` ahead of a value, so that the limits are checked before the memory is taken.

@@ -2,6 +2,7 @@
 
 mod execute;
 mod statement;
+mod text;
 mod value;
 
 pub use execute::{execute_statements, restore_results, shorten_results};

@@ -20,6 +20,7 @@ mod restore;
 mod security;
 mod slow_clients;
 mod snapshots;
+mod sql_edge_cases;
 mod stuck_code;
 mod transactions;
 mod workflow_search;

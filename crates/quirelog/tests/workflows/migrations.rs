@@ -132,6 +132,25 @@ async fn previous_release_runs_on_a_newer_schema_unless_a_migration_is_breaking(
     Ok(())
 }
 
+#[tokio::test]
+async fn release_without_migrations_obeys_a_breaking_one() -> Result<()> {
+    let create_breaking_app = || create_app(0).migration(1, Migration::from_sql(MIGRATIONS[0]).mark_breaking());
+    let mut engine = TestEngine::start(create_breaking_app()).await?;
+    start_main(&mut engine).await?;
+    engine.run_until_idle().await?;
+    engine.deploy(create_app(0));
+    engine.advance_clock(DAY).await?;
+    assert_eq!(get_wait_kind(&mut engine).await?, WaitKind::Code);
+    for route in ["transactions", "query"] {
+        assert_eq!(get_error_code(send_sql(&mut engine, route, "", "new", "SELECT 1").await), ErrorCode::Unavailable);
+    }
+
+    engine.deploy(create_breaking_app());
+    engine.advance_clock(DAY).await?;
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["migration 1", "lock", "close"]);
+    Ok(())
+}
+
 #[test]
 #[should_panic(expected = "migration 3 is out of order: expected 2")]
 fn gap_in_the_numbers_is_refused() {

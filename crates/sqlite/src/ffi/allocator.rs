@@ -9,6 +9,7 @@ use std::sync::Once;
 use libmimalloc_sys::{mi_collect, mi_free, mi_malloc, mi_realloc, mi_usable_size};
 use rusqlite::ffi;
 
+use super::allocation_check::may_allocate;
 use crate::memory_budget::{self, admit_growth};
 
 /// Pages that each page cache allocates in one block and recycles. It covers a typical step.
@@ -47,7 +48,10 @@ pub fn initialize_sqlite() {
             ]
         };
         if codes != [ffi::SQLITE_OK; 5] {
-            tracing::warn!(?codes, "SQLite was used before initialize_sqlite(): the SQL memory limit is not enforced");
+            tracing::warn!(
+                ?codes,
+                "SQLite was used before initialize_sqlite(): the SQL memory and stack limits are not enforced"
+            );
         }
     });
 }
@@ -63,7 +67,7 @@ fn charge_bytes(size_bytes: c_int) {
 }
 
 unsafe extern "C" fn allocate(size_bytes: c_int) -> *mut c_void {
-    if !admit_growth(size_bytes.into()) {
+    if !may_allocate(size_bytes as usize) || !admit_growth(size_bytes.into()) {
         return ptr::null_mut();
     }
     // SAFETY: SQLite passes a positive multiple of 8, and `get_size` accepts what mimalloc returns, null included.
@@ -86,7 +90,7 @@ unsafe extern "C" fn reallocate(block: *mut c_void, size_bytes: c_int) -> *mut c
     // SAFETY: `block` is a live result of `allocate` or `reallocate`, and stays live if null is returned.
     unsafe {
         let old_size_bytes = get_size(block);
-        if !admit_growth((size_bytes - old_size_bytes).into()) {
+        if !may_allocate(size_bytes as usize) || !admit_growth((size_bytes - old_size_bytes).into()) {
             return ptr::null_mut();
         }
         let new_block = mi_realloc(block, size_bytes as usize);

@@ -61,7 +61,7 @@ unsafe extern "C" fn authorize_action(
     first: *const c_char,
     second: *const c_char,
     _database_name: *const c_char,
-    _trigger_name: *const c_char,
+    trigger_name: *const c_char,
 ) -> c_int {
     // SAFETY: `install_hooks` registered a live authorizer and context.
     let (database, context) = unsafe {
@@ -74,7 +74,11 @@ unsafe extern "C" fn authorize_action(
     // A series of short unprepared statements never reaches the progress handler, so each also checks the clock here.
     let starts_statement = !matches!(action, ffi::SQLITE_READ | ffi::SQLITE_FUNCTION);
     let (sandbox, first, second) = (&context.sandbox, first.as_deref().unwrap_or_default(), second.as_deref());
-    if (starts_statement && context.should_interrupt()) || !sandbox.authorize(action, first, second) {
+    // The engine has no triggers, so a trigger's action is a user's even if an engine statement fires it. The engine's
+    // COMMIT runs in the sandbox, because virtual tables then run statements of their own.
+    let is_engine_commit = action == ffi::SQLITE_TRANSACTION && context.may_commit.get();
+    let is_restricted = (sandbox.is_active.get() && !is_engine_commit) || !trigger_name.is_null();
+    if (starts_statement && context.should_interrupt()) || !sandbox.authorize(action, first, second, is_restricted) {
         return ffi::SQLITE_DENY;
     }
     // Statistics from the time when an engine table was small would make SQLite scan it ever after.

@@ -1,5 +1,6 @@
 //! Everything that touches SQLite's C interface. The callbacks here only translate; the decisions are in safe code.
 
+mod allocation_check;
 mod allocator;
 mod call;
 mod column_names;
@@ -10,6 +11,7 @@ mod hooks;
 mod long_patterns;
 mod math;
 mod random_blob;
+mod stack;
 mod text_functions;
 mod vfs;
 
@@ -17,6 +19,7 @@ use std::ffi::{CStr, c_int};
 
 use rusqlite::ffi;
 
+pub(crate) use allocation_check::{postpone_allocation_check, run_with_allocation_check};
 pub use allocator::{initialize_sqlite, release_free_memory};
 pub(crate) use column_names::mark_non_utf8_schema;
 pub use column_names::visit_column_names;
@@ -24,6 +27,7 @@ pub(crate) use counters::RESET_CHANGES_SQL;
 pub(crate) use handle::Handle;
 pub(crate) use long_patterns::take_long_pattern_flag;
 pub(crate) use math::list_math_function_names;
+pub(crate) use stack::run_on_sql_stack;
 
 type ScalarFunction = unsafe extern "C" fn(*mut ffi::sqlite3_context, c_int, *mut *mut ffi::sqlite3_value);
 

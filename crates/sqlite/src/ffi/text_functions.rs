@@ -9,7 +9,7 @@ use super::call::{Call, CallError, CallResult, Value};
 use super::long_patterns::{LONG_PATTERN_MESSAGE, MAX_BUILT_IN_PATTERN_BYTES};
 use super::{ScalarFunction, create_function};
 use crate::context::Context;
-use crate::json_patch::apply_patch;
+use crate::json_patch::{apply_patch, is_jsonb};
 use crate::pattern::Pattern;
 use crate::text_search;
 
@@ -153,8 +153,21 @@ fn trim_text<const TRIMS_START: bool, const TRIMS_END: bool>(call: &Call) -> Cal
     call.set_text(text)
 }
 
+/// Converts a blob that is not JSONB from the database's text encoding to UTF-8.
+fn decode_text_blob(value: &Value) -> Result<Option<Vec<u8>>, CallError> {
+    if value.get_type() != ffi::SQLITE_BLOB || is_jsonb(value.get_blob()?).map_err(|_| CallError(ffi::SQLITE_NOMEM))? {
+        return Ok(None);
+    }
+    value.visit_copy(|copy| Ok(Some(copy.get_text().ok_or(CallError(ffi::SQLITE_NOMEM))?.to_vec())))
+}
+
 fn patch_json(call: &Call, function_name: &str) -> CallResult {
-    let arguments = [call.arguments[0].to_reference()?, call.arguments[1].to_reference()?];
+    let texts = [decode_text_blob(&call.arguments[0])?, decode_text_blob(&call.arguments[1])?];
+    let get_argument = |index: usize| match &texts[index] {
+        Some(text) => Ok(ValueRef::Text(text)),
+        None => call.arguments[index].to_reference(),
+    };
+    let arguments = [get_argument(0)?, get_argument(1)?];
     let set_result = |result: ValueRef<'_>| match result {
         ValueRef::Text(text) => call.set_json_text(text),
         ValueRef::Blob(blob) => call.set_blob(blob),

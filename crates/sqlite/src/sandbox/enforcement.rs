@@ -17,6 +17,7 @@ pub(crate) struct UncheckedChanges {
     pub has_disabled_enforcement: bool,
     /// Any table may hold a violation, for example because SQLite's count of them was not zero when it became unreliable.
     pub affects_all_tables: bool,
+    pub has_altered_table: bool,
     /// Written, altered or dropped since the first unchecked change.
     pub changed_tables: BTreeSet<String>,
     pub dropped_tables: BTreeSet<String>,
@@ -73,7 +74,10 @@ impl Enforcement {
                 self.start_recording(true);
             }
             (ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE, _) => self.record_change(first),
-            (ffi::SQLITE_ALTER_TABLE, Some(table)) => self.record_change(table),
+            (ffi::SQLITE_ALTER_TABLE, Some(table)) => {
+                self.start_recording(false).has_altered_table = true;
+                self.record_change(table);
+            }
             _ => {}
         }
         (self.is_enabled() != was_enabled).then_some(!was_enabled)

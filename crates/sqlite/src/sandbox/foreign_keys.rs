@@ -22,13 +22,19 @@ pub(crate) fn check_foreign_keys(
     let (before, after) = (Schema::read(before)?, Schema::read(after)?);
     let has_dropped_parent =
         before.keys.iter().chain(&after.keys).any(|key| changes.dropped_tables.contains(&key.parent));
-    if !(has_dropped_parent || changes.has_disabled_enforcement || changes.affects_all_tables) {
-        return Ok(());
-    }
+    // A table that the step renamed may have been a parent under a name that neither schema has.
+    let may_have_dropped_parent =
+        has_dropped_parent || (changes.has_altered_table && !changes.dropped_tables.is_empty());
+    let has_escaped_enforcement =
+        may_have_dropped_parent || changes.has_disabled_enforcement || changes.affects_all_tables;
     check_skipped_actions(&before, &after, changes)?;
     let comparison = Comparison { before: &before, after: &after, changes };
     let mut old_violations = None;
     for key in after.keys.iter().filter(|key| comparison.is_affected(key)) {
+        // SQLite does not check the existing rows when ALTER TABLE adds a generated column with a foreign key.
+        if !has_escaped_enforcement && (before.keys.contains(key) || !after.has_generated_column(key)?) {
+            continue;
+        }
         let new_violation = after.scan_violations(key, |values| {
             let old_violations = match &mut old_violations {
                 Some(old_violations) => old_violations,
@@ -110,8 +116,9 @@ impl<'a> Comparison<'a> {
 }
 
 /// All names are in lower case.
-struct ForeignKey {
-    child: String,
+#[derive(PartialEq)]
+pub(super) struct ForeignKey {
+    pub child: String,
     parent: String,
     child_columns: Vec<String>,
     /// Empty if the key refers to the parent's primary key.
@@ -120,30 +127,41 @@ struct ForeignKey {
 }
 
 impl ForeignKey {
-    /// Selects the key values, as one text, of the child rows that need a parent row.
-    fn build_reference_query(&self) -> String {
+    /// Identifies the key within its schema.
+    pub fn describe(&self) -> String {
+        let join = |names: &[String]| names.iter().map(|name| quote_identifier(name)).collect::<Vec<_>>().join(", ");
+        let [child, parent] = [&self.child, &self.parent].map(|name| quote_identifier(name));
+        format!("{child}({}) REFERENCES {parent}({})", join(&self.child_columns), join(&self.parent_columns))
+    }
+
+    /// Selects the key values, as one text, and `extra_column` of the child rows that need a parent row.
+    fn build_reference_query(&self, extra_column: &str) -> String {
         let columns = self.child_columns.iter().map(|column| format!("child.{}", quote_identifier(column)));
         let values = columns.clone().map(|column| format!("CAST({column} AS TEXT)")).collect::<Vec<_>>();
         let conditions = columns.map(|column| format!("{column} IS NOT NULL")).collect::<Vec<_>>();
         let (values, child) = (values.join(" || ', ' || "), quote_identifier(&self.child));
-        format!("SELECT {values} FROM main.{child} AS child WHERE {}", conditions.join(" AND "))
+        format!("SELECT {values}, {extra_column} FROM main.{child} AS child WHERE {}", conditions.join(" AND "))
     }
 }
 
-struct Schema<'a> {
+pub(super) struct Schema<'a> {
     connection: &'a Connection,
     tables: BTreeSet<String>,
-    keys: Vec<ForeignKey>,
+    pub keys: Vec<ForeignKey>,
 }
 
 impl<'a> Schema<'a> {
-    fn read(connection: &'a Connection) -> rusqlite::Result<Self> {
+    pub fn read(connection: &'a Connection) -> rusqlite::Result<Self> {
+        Self::read_keys_of(connection, |_| true)
+    }
+
+    pub fn read_keys_of(connection: &'a Connection, is_selected: impl Fn(&str) -> bool) -> rusqlite::Result<Self> {
         let tables: BTreeSet<_> = connection
             .prepare("SELECT name FROM main.sqlite_schema WHERE lower(type) = 'table'")?
             .query_map([], |row| Ok(get_lossy_text(row, "name")?.to_ascii_lowercase()))?
             .collect::<rusqlite::Result<_>>()?;
         let mut keys = Vec::new();
-        for table in &tables {
+        for table in tables.iter().filter(|table| is_selected(table)) {
             connection.pragma(Some("main"), "foreign_key_list", table, |row| {
                 let get_name = |column| get_lossy_text(row, column).map(|name| name.to_ascii_lowercase());
                 if row.get::<_, i64>("seq")? == 0 {
@@ -166,7 +184,17 @@ impl<'a> Schema<'a> {
     }
 
     fn has_references(&self, key: &ForeignKey) -> rusqlite::Result<bool> {
-        self.connection.prepare(&key.build_reference_query())?.exists([])
+        self.connection.prepare(&key.build_reference_query("NULL"))?.exists([])
+    }
+
+    fn has_generated_column(&self, key: &ForeignKey) -> rusqlite::Result<bool> {
+        let mut is_found = false;
+        self.connection.pragma(Some("main"), "table_xinfo", &key.child, |row| {
+            let name = get_lossy_text(row, "name")?.to_ascii_lowercase();
+            is_found |= row.get::<_, i64>("hidden")? != 0 && key.child_columns.contains(&name);
+            Ok(())
+        })?;
+        Ok(is_found)
     }
 
     /// Calls `visit` with the key values of each child row that has no parent row, until it returns `Break`.
@@ -175,7 +203,19 @@ impl<'a> Schema<'a> {
         key: &ForeignKey,
         mut visit: impl FnMut(&[u8]) -> rusqlite::Result<ControlFlow<T>>,
     ) -> rusqlite::Result<Option<T>> {
-        let mut sql = key.build_reference_query();
+        let mut statement = self.connection.prepare(&self.build_violation_query(key, "NULL")?)?;
+        let mut rows = statement.query([])?;
+        while let Some(row) = rows.next()? {
+            if let ControlFlow::Break(value) = visit(row.get_ref(0)?.as_bytes().unwrap_or_default())? {
+                return Ok(Some(value));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Like `ForeignKey::build_reference_query`, for the child rows that have no parent row.
+    pub fn build_violation_query(&self, key: &ForeignKey, extra_column: &str) -> rusqlite::Result<String> {
+        let mut sql = key.build_reference_query(extra_column);
         if let Some(parent_columns) = self.resolve_parent_columns(key)? {
             // The operand order and the unary plus select the parent's collation and affinity, as SQLite's check does.
             let conditions = parent_columns.iter().zip(&key.child_columns).map(|(parent, child)| {
@@ -184,14 +224,7 @@ impl<'a> Schema<'a> {
             let (parent, condition) = (quote_identifier(&key.parent), conditions.collect::<Vec<_>>().join(" AND "));
             sql += &format!(" AND NOT EXISTS (SELECT 1 FROM main.{parent} AS parent WHERE {condition})");
         }
-        let mut statement = self.connection.prepare(&sql)?;
-        let mut rows = statement.query([])?;
-        while let Some(row) = rows.next()? {
-            if let ControlFlow::Break(value) = visit(row.get_ref(0)?.as_bytes().unwrap_or_default())? {
-                return Ok(Some(value));
-            }
-        }
-        Ok(None)
+        Ok(sql)
     }
 
     /// Returns `None` if the parent table or its key does not exist.

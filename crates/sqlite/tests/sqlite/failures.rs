@@ -278,3 +278,16 @@ fn a_large_value_is_not_built_inline() {
     database.limits.inline_budget = None;
     database.execute(sql).unwrap();
 }
+
+#[test]
+fn deleted_temporary_directory_is_created_again() {
+    let parent = tempfile::tempdir().unwrap();
+    let temporary_directory = parent.path().join("cache/sql");
+    let pool = quirelog_sqlite::ConnectionPool::new(quirelog_sqlite::PoolOptions {
+        temporary_directory: temporary_directory.clone(),
+        ..Default::default()
+    });
+    let database = TestDatabase::create(&pool, "CREATE TABLE t AS SELECT randomblob(3000000) AS a");
+    assert_eq!(database.query::<i64>("SELECT length(a) FROM t"), 3_000_000);
+    assert_eq!(std::os::unix::fs::MetadataExt::mode(&temporary_directory.metadata().unwrap()) & 0o777, 0o700);
+}

@@ -205,3 +205,68 @@ fn check_reads_only_the_tables_that_the_step_could_affect() {
     let result = database.execute(&format!("{OFF} DELETE FROM line WHERE id = 4"));
     assert!(matches!(result, Err(quirelog_sqlite::Error::Page(_))), "{result:?}");
 }
+
+#[test]
+fn parent_that_is_rebuilt_under_a_temporary_name_is_checked() {
+    let rebuild = build_rebuild("draft", "id INTEGER PRIMARY KEY, memo", "WHERE id = 2");
+    for final_name in ["invoice", "receipt"] {
+        let script =
+            format!("ALTER TABLE invoice RENAME TO draft; {rebuild} ALTER TABLE draft RENAME TO {final_name};");
+        expect_sql_error(create_ledger("").execute(&script), "FOREIGN KEY");
+        let mut empty_database = TestDatabase::create(&create_pool(), "CREATE TABLE other (a)");
+        expect_sql_error(empty_database.execute(&(build_schema("") + &script)), "FOREIGN KEY");
+        create_ledger("").execute(&script.replace("WHERE id = 2", "")).unwrap();
+    }
+}
+
+#[test]
+fn added_generated_column_with_a_foreign_key_is_checked() {
+    let mut database = create_ledger("");
+    expect_sql_error(database.execute("ALTER TABLE tax ADD COLUMN b AS (line + 5) REFERENCES line"), "FOREIGN KEY");
+    database.execute("ALTER TABLE tax ADD COLUMN b AS (line + 1) REFERENCES line").unwrap();
+}
+
+fn import_ledger_with_orphans(action: &str, table_option: &str) -> TestDatabase {
+    let file = create_file(&format!(
+        "{OFF} CREATE TABLE invoice (id INTEGER PRIMARY KEY); INSERT INTO invoice VALUES (1);
+         CREATE TABLE line (id INTEGER PRIMARY KEY, invoice REFERENCES invoice {action}) {table_option};
+         INSERT INTO line VALUES (1, 1), (2, 70), (3, 80);"
+    ));
+    import_file(&create_pool(), &file, &Limits::default()).unwrap()
+}
+
+#[test]
+fn repair_of_an_imported_violation_does_not_hide_a_new_one() {
+    for (action, sql) in [
+        (DEFERRED, "INSERT INTO line VALUES (9, 90); DELETE FROM line WHERE id = 2"),
+        (DEFERRED, "INSERT INTO line VALUES (9, 90); INSERT INTO invoice VALUES (70)"),
+        (DEFERRED, "DELETE FROM invoice; UPDATE line SET invoice = NULL WHERE id = 2"),
+        ("", "UPDATE line SET invoice = iif(id = 1, 90, 1) WHERE id < 3"),
+    ] {
+        for table_option in ["", "WITHOUT ROWID"] {
+            for earlier_sql in
+                ["", "DELETE FROM line WHERE id = 3", "ALTER TABLE line RENAME TO a; ALTER TABLE a RENAME TO Line"]
+            {
+                let mut database = import_ledger_with_orphans(action, table_option);
+                database.execute(earlier_sql).unwrap();
+                expect_sql_error(database.execute(sql), "FOREIGN KEY");
+            }
+        }
+    }
+}
+
+#[test]
+fn imported_violations_are_tracked_across_renames_until_the_last_is_repaired() {
+    let mut database = import_ledger_with_orphans(DEFERRED, "");
+    database.execute("INSERT INTO line VALUES (4, 2); INSERT INTO invoice VALUES (2)").unwrap();
+    database.execute("ALTER TABLE line RENAME TO item; UPDATE item SET id = id + 10").unwrap();
+    database.vacuum();
+    expect_sql_error(
+        database.execute("INSERT INTO item VALUES (9, 90); DELETE FROM item WHERE id = 12"),
+        "FOREIGN KEY",
+    );
+    database.execute("INSERT INTO invoice VALUES (70)").unwrap();
+    assert_eq!(database.query::<String>("SELECT key_values FROM _quirelog_orphan_rows"), "80");
+    database.execute("DELETE FROM item WHERE invoice = 80").unwrap();
+    assert_eq!(database.query::<i64>("SELECT count(*) FROM sqlite_schema WHERE name = '_quirelog_orphan_rows'"), 0);
+}

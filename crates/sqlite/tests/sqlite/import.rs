@@ -171,3 +171,36 @@ fn column_name_that_is_not_utf8_is_readable() {
     result.unwrap();
     assert_eq!(names, ["id", "amount\u{fffd}"]);
 }
+
+#[test]
+fn file_with_a_foreign_key_whose_names_are_not_utf8_is_refused() {
+    for schema in [
+        "CREATE TABLE p_X (id PRIMARY KEY); CREATE TABLE c (a REFERENCES p_X)",
+        "CREATE TABLE p (id PRIMARY KEY); CREATE TABLE c_X (a REFERENCES p)",
+        "CREATE TABLE p (id PRIMARY KEY); CREATE TABLE c (a_X REFERENCES p)",
+    ] {
+        let mut file = create_file(schema);
+        for index in memchr::memmem::find_iter(&file.clone(), "_X") {
+            file[index + 1] = 0xe5;
+        }
+        let error = import_file(&create_pool(), &file, &Limits::default()).err();
+        assert!(matches!(&error, Some(Error::InvalidDatabase(reason)) if reason.contains("UTF-8")), "{error:?}");
+    }
+}
+
+#[test]
+fn column_with_an_unknown_collation_is_refused() {
+    let file = create_edited_file("CREATE TABLE t (a COLLATE nocase)", "sql", "nocase", "'custom'");
+    let error = import_file(&create_pool(), &file, &Limits::default()).err();
+    assert!(matches!(&error, Some(Error::InvalidDatabase(reason)) if reason.contains("custom")), "{error:?}");
+}
+
+#[test]
+fn json_patch_reads_a_blob_in_the_encoding_of_the_database() {
+    for encoding in ["UTF-8", "UTF-16le", "UTF-16be"] {
+        let file = create_file(&format!("PRAGMA encoding = '{encoding}'; CREATE TABLE t (a)"));
+        let database = import_file(&create_pool(), &file, &Limits::default()).unwrap();
+        let sql = r#"SELECT json_patch(CAST('{"a":1}' AS BLOB), jsonb('{"b":2}'))"#;
+        assert_eq!(database.query::<String>(sql), r#"{"a":1,"b":2}"#);
+    }
+}

@@ -1,4 +1,5 @@
 mod capture;
+mod commit_time;
 mod distinct_schemas;
 mod failures;
 mod fixture;
