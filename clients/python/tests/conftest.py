@@ -14,8 +14,17 @@ BINARY = os.environ.get("QUIRELOG_BINARY", str(Path(__file__).parents[3] / "targ
 
 @pytest.fixture(scope="module")
 def servers(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[dict[str, Any]]]:
-    directory = tmp_path_factory.mktemp("cluster")
-    command = [BINARY, "dev", "--data-dir", str(directory), "--port", "0"]
+    yield from run_cluster(tmp_path_factory.mktemp("cluster"))
+
+
+@pytest.fixture(scope="module")
+def other_cluster_url(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
+    for nodes in run_cluster(tmp_path_factory.mktemp("other"), "--servers", "1", "--stores", "1"):
+        yield nodes[0]["url"]
+
+
+def run_cluster(directory: Path, *options: str) -> Iterator[list[dict[str, Any]]]:
+    command = [BINARY, "dev", "--data-dir", str(directory), "--port", "0", *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout is not None

@@ -20,6 +20,7 @@ import pytest
 from quirelog import Client, QuirelogError
 from quirelog.aio import AsyncClient
 from quirelog.files import ImportSource
+from quirelog.router import Router
 
 Servers = list[dict[str, Any]]
 # Runs a method of either client, and collects the items of a listing.
@@ -241,6 +242,89 @@ def test_truncated_export_is_retried_and_leaves_the_target_alone(
         assert get_error(resolve, lambda: session.export_database(path))[0] == "transport"
     assert len(requests) > 1
     assert [file.read_bytes() for file in tmp_path.iterdir()] == [b"previous"]
+
+
+@pytest.mark.parametrize(
+    "reply",
+    [
+        b"HTTP/1.1 200 OK\r\nQuirelog-L",
+        b"HTTP/1.1 200 OK\r\nQuirelog-Lsn: 1\r\n\r\nSQL",
+        b"HTTP/1.1 200 OK\r\nQuirelog-Lsn: 1\r\nQuirelog-Size-Bytes: 9\r\n\r\nSQL",
+        b"HTTP/1.1 200 OK\r\nQuirelog-Lsn: 1\r\nQuirelog-Size-Bytes: 9\r\nContent-Length: 3\r\n\r\nSQL",
+        b"HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nContent-Length: 5\r\n\r\nlogin",
+        b"HTTP/1.1 204 No Content\r\n\r\n",
+        b"HTTP/1.1 429 Too Many Requests\r\nContent-Type: application/problem+json\r\nRetry",
+        b'HTTP/1.1 504 Gateway Timeout\r\nContent-Type: application/problem+json\r\n\r\n{"title": "Timeout"}',
+    ],
+)
+def test_partial_reply_or_that_of_a_proxy_is_retried_and_is_no_success(
+    connect: Callable[..., Any], resolve: Resolve, tmp_path: Path, reply: bytes
+) -> None:
+    path = tmp_path / "ledger.db"
+    path.write_bytes(b"previous")
+    with serve_fixed_reply(reply) as (url, _):
+        session = connect(url, retry_timeout_s=0.05).get_session("a")
+        for call in (
+            lambda: session.export_database(path),
+            lambda: session.transact("SELECT 1"),
+            lambda: session.signal_workflow("w", "go"),
+            session.delete,
+        ):
+            with pytest.raises(QuirelogError) as failure:
+                resolve(call())
+            assert (failure.value.code, failure.value.outcome, failure.value.retryable) == (
+                "transport",
+                "unknown",
+                True,
+            )
+    assert [file.read_bytes() for file in tmp_path.iterdir()] == [b"previous"]
+
+
+@pytest.mark.parametrize("suffix", ["-wal", "-journal"])
+def test_export_is_refused_beside_the_log_of_an_earlier_file(
+    session: Any, resolve: Resolve, tmp_path: Path, suffix: str
+) -> None:
+    path, log_path = tmp_path / "ledger.db", tmp_path / f"ledger.db{suffix}"
+    resolve(session.transact("SELECT 1"))
+    log_path.write_bytes(b"pages")
+    with pytest.raises(ValueError, match=suffix):
+        resolve(session.export_database(path))
+    assert list(tmp_path.iterdir()) == [log_path]
+    log_path.write_bytes(b"")
+    assert resolve(session.export_database(path)) == 1
+
+
+def test_export_syncs_its_file_before_the_rename_and_its_directory_after(
+    session: Any, resolve: Resolve, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    path, syncs = tmp_path / "ledger.db", []
+    resolve(session.transact("SELECT 1"))
+    monkeypatch.setattr(os, "fsync", lambda descriptor: syncs.append((os.fstat(descriptor), path.exists())))
+    resolve(session.export_database(path))
+    expected = [(path.stat(), False), (tmp_path.stat(), True)]
+    assert [(status.st_ino, status.st_size, is_renamed) for status, is_renamed in syncs] == [
+        (status.st_ino, status.st_size, is_renamed) for status, is_renamed in expected
+    ]
+
+
+@pytest.mark.parametrize("is_given", [False, True])
+def test_no_step_goes_to_a_url_of_another_cluster(
+    connect: Callable[..., Any],
+    resolve: Resolve,
+    servers: Servers,
+    other_cluster_url: str,
+    monkeypatch: pytest.MonkeyPatch,
+    is_given: bool,
+) -> None:
+    find_endpoint = Router._find_or_create_endpoint
+    # Every advertised URL leads to the other cluster.
+    monkeypatch.setattr(
+        Router, "_find_or_create_endpoint", lambda router, source, _: find_endpoint(router, source, other_cluster_url)
+    )
+    client = connect([servers[0]["url"], other_cluster_url] if is_given else servers[0]["url"])
+    session = client.get_session(f"{type(client).__name__}-{is_given}")
+    assert [resolve(session.transact("SELECT 1")).lsn for _ in range(100)] == list(range(1, 101))
+    assert resolve(connect(other_cluster_url).list_sessions()) == []
 
 
 def test_write_without_a_key_is_not_repeated_after_a_lost_reply(connect: Callable[..., Any], resolve: Resolve) -> None:

@@ -1,5 +1,6 @@
 //! Sending one request: its attempts, and what is known about their outcome.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -10,11 +11,12 @@ use quick_cache::sync::Cache;
 use quirelog_random::Backoff;
 use reqwest::header::{CONTENT_TYPE, HeaderName, RETRY_AFTER};
 use reqwest::{Body, Method, RequestBuilder, Response, StatusCode};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::endpoint::Endpoint;
+use crate::export::check_export;
 use crate::router::Router;
 use crate::throttle::Throttle;
 use crate::{Error, Outcome, Problem, Session, SlotMap};
@@ -70,7 +72,7 @@ pub struct Request {
     pub raw_body: Option<Box<RawValue>>,
     /// Whether the request may be sent again after an attempt with an unknown outcome.
     pub is_idempotent: bool,
-    /// Disables the attempt timeout, for requests whose duration grows with the database.
+    /// For requests whose duration grows with the database: an attempt times out only while its process is silent.
     pub is_long_running: bool,
 }
 
@@ -134,8 +136,8 @@ struct Failure {
     current_sequence: Option<u64>,
 }
 
-impl From<reqwest::Error> for Failure {
-    fn from(error: reqwest::Error) -> Self {
+impl<E: Into<Error>> From<E> for Failure {
+    fn from(error: E) -> Self {
         Self { error: error.into(), retry_after: Duration::ZERO, current_sequence: None }
     }
 }
@@ -185,7 +187,7 @@ impl Client {
 
     /// Lets the workflows of a restored cluster run.
     pub async fn release_workflows(&self) -> Result<(), Error> {
-        self.send(Request::new(Method::POST, "/v1/cluster/release_workflows")).await.map(drop)
+        self.call_without_result(Request::new(Method::POST, "/v1/cluster/release_workflows")).await
     }
 
     pub async fn get_slot_map(&self) -> Result<SlotMap, Error> {
@@ -197,19 +199,37 @@ impl Client {
         self.send_with_retries(request, Response::json).await
     }
 
-    /// Sends `request`, with retries, and returns the successful response with its body unread.
+    /// Only a whole JSON object shows that the success is the server's, and not the page of a proxy.
+    pub(crate) async fn call_without_result(&self, request: Request) -> Result<(), Error> {
+        self.call::<BTreeMap<String, IgnoredAny>>(request).await.map(drop)
+    }
+
+    pub(crate) async fn download(&self, request: Request) -> Result<Response, Error> {
+        let check_response = |response| std::future::ready(check_export(response, self.0.options.attempt_timeout));
+        self.send_with_retries(request, check_response).await
+    }
+
+    /// Sends `request`, with retries, and returns the successful response with its body unread. A proxy can send such
+    /// a response too, so use `call` for a write.
     pub async fn send(&self, request: Request) -> Result<Response, Error> {
-        self.send_with_retries(request, |response| std::future::ready(Ok(response))).await
+        self.send_with_retries(request, |response| std::future::ready(Ok::<_, Error>(response))).await
     }
 
     /// Sends a streamed body, once: a stream cannot be read again.
-    pub(crate) async fn upload(&self, request: Request, content_type: &str, body: Body) -> Result<Response, Error> {
+    pub(crate) async fn upload<T: DeserializeOwned>(
+        &self,
+        request: Request,
+        content_type: &str,
+        body: Body,
+    ) -> Result<T, Error> {
         let attach_body = |builder: RequestBuilder| builder.header(CONTENT_TYPE, content_type).body(body);
         let endpoint = self.0.router.choose_endpoint(request.session.as_deref());
-        self.send_attempt(&request, &endpoint, None, false, attach_body).await.map_err(|failure| failure.error)
+        let attempt =
+            async { Ok(self.send_attempt(&request, &endpoint, None, false, attach_body).await?.json().await?) };
+        fail_on_silence(&endpoint, self.0.options.attempt_timeout, attempt).await.map_err(|failure| failure.error)
     }
 
-    async fn send_with_retries<T, F: Future<Output = reqwest::Result<T>>>(
+    async fn send_with_retries<T, E: Into<Error>, F: Future<Output = Result<T, E>>>(
         &self,
         mut request: Request,
         read_response: impl Fn(Response) -> F,
@@ -226,9 +246,21 @@ impl Client {
             let set_timeout =
                 move |builder: RequestBuilder| if request.is_long_running { builder } else { builder.timeout(timeout) };
             Box::pin(async move {
-                let response = self.send_attempt(request, &endpoint, bound_sequence, is_retry, set_timeout).await?;
-                Ok::<_, Failure>(read_response(response).await?)
+                let attempt = async {
+                    let response = self.send_attempt(request, &endpoint, bound_sequence, is_retry, set_timeout).await?;
+                    Ok(read_response(response).await?)
+                };
+                if request.is_long_running {
+                    fail_on_silence(&endpoint, self.0.options.attempt_timeout, attempt).await
+                } else {
+                    attempt.await
+                }
             })
+        };
+        // A long-running attempt can stall at any age.
+        let may_copy = || match request.is_long_running {
+            true => request.is_idempotent && !self.0.options.retry_timeout.is_zero(),
+            false => request.is_idempotent && has_time_for(Duration::ZERO),
         };
         let mut attempt_timeout = self.0.options.attempt_timeout;
         let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF);
@@ -240,6 +272,11 @@ impl Client {
         loop {
             let mut attempt = run_attempt(endpoint.clone(), bound_sequence, attempt_timeout, is_retry);
             let wait_for_stall = router.wait_for_stall(&endpoint, session, stalled_attempt.is_some());
+            // A load balancer answers the probes also if it has sent the attempt to a process that is silent.
+            let wait_for_balancer = async {
+                tokio::time::sleep(attempt_timeout).await;
+                endpoint.may_be_load_balancer() && !endpoint.is_suspected()
+            };
             let Failure { error, retry_after, current_sequence } = tokio::select! {
                 biased;
                 Some(Ok(value)) = OptionFuture::from(stalled_attempt.as_mut()) => return Ok(value),
@@ -247,11 +284,15 @@ impl Client {
                     Ok(value) => return Ok(value),
                     Err(failure) => failure,
                 },
-                Some(other) = wait_for_stall.map(|other| has_time_for(Duration::ZERO).then_some(other)),
-                    if request.is_idempotent && has_time_for(Duration::ZERO) =>
-                {
+                Some(other) = wait_for_stall.map(|other| may_copy().then_some(other)), if may_copy() => {
                     stalled_attempt.get_or_insert(attempt.fuse());
                     (endpoint, may_have_committed) = (other, true);
+                    self.0.retry_count.fetch_add(1, Ordering::Relaxed);
+                    continue;
+                }
+                true = wait_for_balancer, if request.is_long_running && may_copy() => {
+                    stalled_attempt.get_or_insert(attempt.fuse());
+                    (attempt_timeout, may_have_committed) = (attempt_timeout.saturating_mul(2), true);
                     self.0.retry_count.fetch_add(1, Ordering::Relaxed);
                     continue;
                 }
@@ -286,7 +327,8 @@ impl Client {
     }
 
     fn build_attempt(&self, request: &Request, pool: &reqwest::Client, url: &str) -> RequestBuilder {
-        let mut builder = self.0.router.add_token(pool.request(request.method.clone(), [url, &request.path].concat()));
+        let mut builder =
+            self.0.router.add_headers(pool.request(request.method.clone(), [url, &request.path].concat()));
         if let Some(key) = &request.idempotency_key {
             // The conversion from a string refuses everything beyond ASCII.
             builder = builder.header(IDEMPOTENCY_KEY, key.as_bytes());
@@ -336,6 +378,12 @@ impl Client {
                 endpoint.mark_suspected();
             }
         })?;
+        if !state.router.verify_reply(endpoint, &response) {
+            let detail =
+                format!("{url} leads to another cluster than this client's; a replaced cluster needs a new client");
+            let outcome = response.json::<Problem>().await.ok().and_then(|problem| problem.outcome);
+            return Err(Error::create_unavailable(detail, outcome.unwrap_or(Outcome::Unknown)).into());
+        }
         endpoint.record_reply();
         let get_header = |name: HeaderName| response.headers().get(name).and_then(|value| value.to_str().ok());
         if let Some((session_permit, url_permit)) = permits {
@@ -359,5 +407,20 @@ impl Client {
         let error =
             response.json().await.map_or_else(Error::from, |problem| Error::Problem(Problem { status, ..problem }));
         Err(Failure { error, retry_after, current_sequence })
+    }
+}
+
+async fn fail_on_silence<T>(
+    endpoint: &Arc<Endpoint>,
+    timeout: Duration,
+    attempt: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    tokio::select! {
+        biased;
+        result = attempt => result,
+        () = endpoint.wait_for_silence(timeout) => {
+            let detail = format!("{} has answered neither the request nor a health check for {timeout:?}", endpoint.url);
+            Err(Error::create_unavailable(detail, Outcome::Unknown).into())
+        }
     }
 }

@@ -12,6 +12,7 @@ use quirelog_random::Backoff;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
+use crate::cluster_identity::ClusterIdentity;
 use crate::pools::Pools;
 
 /// A request is late, and a process is probed, after this long without a reply.
@@ -24,6 +25,7 @@ const PROBE_TICK: Duration = Duration::from_millis(45);
 const ROUND_TRIP_HALF_LIFE: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(10);
+const SILENCE_CHECK_COUNT: u32 = 10;
 const SHARED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,6 +42,7 @@ pub(crate) struct Endpoint {
     pub url: String,
     pub origin: Origin,
     pools: Arc<Pools>,
+    cluster: Arc<ClusterIdentity>,
     state: Mutex<State>,
 }
 
@@ -69,7 +72,7 @@ impl State {
 
 impl Endpoint {
     /// A URL that is not given starts as suspected, because it may be unreachable from here.
-    pub fn new(url: String, origin: Origin, pools: Arc<Pools>) -> Arc<Self> {
+    pub fn new(url: String, origin: Origin, pools: Arc<Pools>, cluster: Arc<ClusterIdentity>) -> Arc<Self> {
         let state = State {
             is_suspected: origin != Origin::Given,
             is_serving_process: origin != Origin::Given,
@@ -81,7 +84,7 @@ impl Endpoint {
             reply_count: 0,
             handshake: Arc::default(),
         };
-        Arc::new(Self { url, origin, pools, state: state.into() })
+        Arc::new(Self { url, origin, pools, cluster, state: state.into() })
     }
 
     pub fn is_suspected(&self) -> bool {
@@ -139,6 +142,19 @@ impl Endpoint {
         pool
     }
 
+    /// Resolves once the endpoint has been suspected, and has sent no reply to a probe or a request, for `timeout`.
+    pub async fn wait_for_silence(self: &Arc<Self>, timeout: Duration) {
+        // A pause of the client counts as one check.
+        let (mut silent_check_count, mut last_reply_count) = (0, self.state.lock().reply_count);
+        while silent_check_count < SILENCE_CHECK_COUNT {
+            sleep(timeout.max(PROBE_TIMEOUT) / SILENCE_CHECK_COUNT).await;
+            self.start_probe_if_due();
+            let State { is_suspected, reply_count, .. } = *self.state.lock();
+            let has_replied = std::mem::replace(&mut last_reply_count, reply_count) != reply_count;
+            silent_check_count = if is_suspected && !has_replied { silent_check_count + 1 } else { 0 };
+        }
+    }
+
     /// Does nothing while a probe runs, or within `LATE_REPLY_DELAY` of a reply.
     pub fn start_probe_if_due(self: &Arc<Self>) {
         let mut state = self.state.lock();
@@ -155,7 +171,7 @@ impl Endpoint {
         pool: &reqwest::Client,
         timeout: Duration,
     ) -> impl Future<Output = reqwest::Result<reqwest::Response>> {
-        pool.get(format!("{}/healthz", self.url)).timeout(timeout).send()
+        self.cluster.add_header(pool.get(format!("{}/healthz", self.url))).timeout(timeout).send()
     }
 }
 
@@ -175,7 +191,8 @@ impl Probe {
             let started_at = Instant::now();
             let response = endpoint.send_health_check(&pool, PROBE_TIMEOUT).await.ok()?;
             // A load balancer need not route `/healthz`, but a named URL may lead to another service from here.
-            let is_valid = endpoint.origin == Origin::Given || response.status().is_success();
+            let is_valid = (endpoint.origin == Origin::Given || response.status().is_success())
+                && !endpoint.cluster.is_foreign(endpoint.origin, &response);
             // A connection returns to the pool only once its reply is read.
             (response.bytes().await.is_ok() && is_valid).then(|| started_at.elapsed())
         };

@@ -73,6 +73,12 @@ impl Error {
         })
     }
 
+    /// An attempt that got no usable reply, although its connection did not fail.
+    pub(crate) fn create_unavailable(detail: String, outcome: Outcome) -> Self {
+        let (code, outcome) = ("unavailable".into(), Some(outcome));
+        Self::Problem(Problem { status: 503, code, detail, retryable: true, outcome, statement_index: None })
+    }
+
     /// Records that an earlier attempt may have committed.
     pub(crate) fn with_unknown_outcome(mut self) -> Self {
         match &mut self {

@@ -19,8 +19,10 @@
 //! ```
 
 mod client;
+mod cluster_identity;
 mod endpoint;
 mod error;
+mod export;
 mod parameter;
 mod pools;
 mod resolver;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use reqwest::redirect::Policy;
 use reqwest::{Certificate, ClientBuilder};
 
 use crate::resolver::SharedResolver;
@@ -52,8 +53,9 @@ impl Pools {
 
 impl Settings {
     fn create_builder(&self) -> ClientBuilder {
-        let builder =
-            reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).dns_resolver(self.resolver.clone()).no_proxy();
+        // The API never redirects, so the reply of a redirect's target says nothing about the request.
+        let builder = reqwest::Client::builder().redirect(Policy::none());
+        let builder = builder.connect_timeout(CONNECT_TIMEOUT).dns_resolver(self.resolver.clone()).no_proxy();
         match &self.root_certificates {
             Some(certificates) => builder.tls_certs_only(certificates.clone()),
             None => builder,

@@ -10,9 +10,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
-use reqwest::{RequestBuilder, Url};
+use reqwest::{RequestBuilder, Response, Url};
 use tokio::time::sleep;
 
+use crate::cluster_identity::ClusterIdentity;
 use crate::endpoint::{Endpoint, LATE_REPLY_DELAY, Origin};
 use crate::pools::Pools;
 use crate::{ClientOptions, Error, SlotMap};
@@ -26,6 +27,7 @@ const MAX_STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Router {
     pub pools: Arc<Pools>,
+    cluster: Arc<ClusterIdentity>,
     token: Option<String>,
     uses_only_given_urls: bool,
     given_endpoints: Vec<Arc<Endpoint>>,
@@ -55,18 +57,40 @@ impl Router {
         }
         let uses_tls = urls.iter().any(|url| url.starts_with("https://"));
         let pools = Arc::new(Pools::new(options.ca_certificates.as_deref(), uses_tls)?);
+        let cluster = Arc::<ClusterIdentity>::default();
+        let create_endpoint = |url| Endpoint::new(url, Origin::Given, pools.clone(), cluster.clone());
         Ok(Arc::new(Self {
             token: options.token.as_ref().map(|token| token.trim_start_matches('\u{feff}').trim().into()),
             uses_only_given_urls: options.uses_only_given_urls,
-            given_endpoints: urls.into_iter().map(|url| Endpoint::new(url, Origin::Given, pools.clone())).collect(),
+            given_endpoints: urls.into_iter().map(create_endpoint).collect(),
             pools,
+            cluster,
             next_endpoint_index: 0.into(),
             table: Table { map_version: 0, members: HashMap::new(), owners: vec![None; SLOT_COUNT] }.into(),
             next_map_fetch_at: Instant::now().into(),
         }))
     }
 
-    pub fn add_token(&self, builder: RequestBuilder) -> RequestBuilder {
+    /// Returns whether `response` from `source` is the cluster's. Otherwise `source` is suspected.
+    pub fn verify_reply(&self, source: &Endpoint, response: &Response) -> bool {
+        if source.origin == Origin::Given && self.cluster.adopt_first(response) {
+            let table = self.table.read();
+            table
+                .members
+                .values()
+                .filter(|member| member.origin != Origin::Given)
+                .for_each(|member| member.mark_suspected());
+        }
+        let is_foreign = self.cluster.is_foreign(source.origin, response);
+        if is_foreign {
+            source.mark_suspected();
+        }
+        !is_foreign
+    }
+
+    /// Adds the token and the cluster's identity.
+    pub fn add_headers(&self, builder: RequestBuilder) -> RequestBuilder {
+        let builder = self.cluster.add_header(builder);
         match &self.token {
             Some(token) => builder.bearer_auth(token),
             None => builder,
@@ -146,7 +170,8 @@ impl Router {
         let has_same_scheme = url.split(':').next() == source.url.split(':').next();
         let is_allowed =
             !self.uses_only_given_urls && has_same_scheme && (self.token.is_none() || is_confidential(url));
-        Endpoint::new(url.into(), if is_allowed { Origin::Named } else { Origin::Forbidden }, self.pools.clone())
+        let origin = if is_allowed { Origin::Named } else { Origin::Forbidden };
+        Endpoint::new(url.into(), origin, self.pools.clone(), self.cluster.clone())
     }
 
     /// Fetches may overlap, because a load balancer may have sent the previous one to a process that does not reply.
@@ -160,10 +185,11 @@ impl Router {
         }
     }
 
-    async fn fetch_map(&self, source: &Endpoint) -> reqwest::Result<SlotMap> {
+    async fn fetch_map(&self, source: &Endpoint) -> Option<SlotMap> {
         let pool = if source.is_suspected() { self.pools.exclusive.clone() } else { source.get_shared_pool().await };
         let url = format!("{}/v1/slots?known_version={}", source.url, self.table.read().map_version);
-        self.add_token(pool.get(url)).timeout(MAP_FETCH_TIMEOUT).send().await?.error_for_status()?.json().await
+        let response = self.add_headers(pool.get(url)).timeout(MAP_FETCH_TIMEOUT).send().await.ok()?;
+        self.verify_reply(source, &response).then_some(response)?.error_for_status().ok()?.json().await.ok()
     }
 
     fn install_map(&self, source: &Endpoint, map: SlotMap) {

@@ -87,7 +87,9 @@ impl Session {
 
     /// Not retried after an unknown outcome, because a retry could delete a re-created session.
     pub async fn delete(&self) -> Result<(), Error> {
-        self.client.send(Request { is_idempotent: false, ..self.build_request(Method::DELETE, "")? }).await.map(drop)
+        self.client
+            .call_without_result(Request { is_idempotent: false, ..self.build_request(Method::DELETE, "")? })
+            .await
     }
 
     /// Runs the application's migrations that the session lacks, and returns its schema version.
@@ -107,12 +109,12 @@ impl Session {
     /// `operation` is `checkpoint`, `promote`, `compact`, `cleanup` or `vacuum`.
     pub async fn run_maintenance(&self, operation: &str) -> Result<(), Error> {
         let request = self.build_request(Method::POST, &format!("/{}", encode_id(operation)?))?;
-        self.client.send(request.without_timeout()).await.map(drop)
+        self.client.call_without_result(request.without_timeout()).await
     }
 
     pub async fn move_to(&self, server_name: &str) -> Result<(), Error> {
         let request = self.build_request(Method::POST, "/move")?.with_body(json!({ "server": server_name }));
-        self.client.send(request).await.map(drop)
+        self.client.call_without_result(request).await
     }
 
     /// Creates the session `target_id` as a copy of this one and returns its LSN.
@@ -127,7 +129,7 @@ impl Session {
 
     /// Starts to erase the deleted session from the backup. `Client::get_cluster` counts the purges that are pending.
     pub async fn purge(&self) -> Result<(), Error> {
-        self.client.send(self.build_request(Method::POST, "/purge")?).await.map(drop)
+        self.client.call_without_result(self.build_request(Method::POST, "/purge")?).await
     }
 
     async fn send_clone(&self, body: Value) -> Result<u64, Error> {
@@ -150,9 +152,9 @@ impl Session {
         self.upload_database(path, database.into()).await
     }
 
-    /// The response's body is a SQLite file.
+    /// The response's body is a SQLite file. Reading it fails unless it is complete.
     pub async fn export(&self) -> Result<Response, Error> {
-        self.client.send(self.build_request(Method::GET, "/database")?.without_timeout()).await
+        self.client.download(self.build_request(Method::GET, "/database")?.without_timeout()).await
     }
 
     pub async fn create_snapshot(&self, ttl: Duration) -> Result<Snapshot, Error> {
@@ -177,7 +179,7 @@ impl Session {
 
     pub async fn release_snapshot(&self, snapshot_id: &str) -> Result<(), Error> {
         let request = self.build_request(Method::DELETE, &format!("/snapshots/{}", encode_id(snapshot_id)?))?;
-        self.client.send(request).await.map(drop)
+        self.client.call_without_result(request).await
     }
 
     /// Starts workflow `name` at most once per `workflow_id`.
@@ -200,7 +202,7 @@ impl Session {
     pub async fn signal_workflow(&self, workflow_id: &str, signal_name: &str, payload: Value) -> Result<(), Error> {
         let path = format!("/signals/{}", encode_id(signal_name)?);
         let request = self.build_workflow_request(Method::POST, workflow_id, &path)?;
-        self.client.send(request.with_body(payload)).await.map(drop)
+        self.client.call_without_result(request.with_body(payload)).await
     }
 
     pub async fn cancel_workflow(&self, workflow_id: &str) -> Result<Workflow, Error> {
@@ -222,8 +224,7 @@ impl Session {
 
     async fn upload_database(&self, path: &str, database: Body) -> Result<u64, Error> {
         let request = self.build_request(Method::PUT, path)?.without_timeout();
-        let response = self.client.upload(request, "application/vnd.sqlite3", database).await?;
-        Ok(response.json::<LsnReply>().await?.lsn)
+        Ok(self.client.upload::<LsnReply>(request, "application/vnd.sqlite3", database).await?.lsn)
     }
 
     async fn query_path(&self, path: &str, statements: &[Statement]) -> Result<StepReply, Error> {

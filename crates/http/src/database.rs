@@ -94,6 +94,8 @@ pub async fn export_database(engine: &Arc<Engine>, request: &SessionRequest) -> 
     let headers = response.headers_mut();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/vnd.sqlite3"));
     headers.insert(CONTENT_LENGTH, state.size_bytes().into());
+    // A proxy may remove or recompute `Content-Length`.
+    headers.insert("quirelog-size-bytes", state.size_bytes().into());
     headers.insert("quirelog-lsn", state.lsn.0.into());
     Ok(response)
 }

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody, to_bytes};
+use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, TRANSFER_ENCODING};
 use http::{HeaderMap, HeaderName, HeaderValue, Request};
 use metrics::{Counter, counter};
 use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Outcome, Result};
 use quirelog_engine::idempotency_key::encode_forwarded_key;
 use quirelog_protocol::version::VersionRange;
+use serde::de::IgnoredAny;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Response, SessionRequest, Transport, TransportError};
@@ -102,7 +104,18 @@ impl Forwarder {
         if !parts.status.is_success() {
             return Err(serde_json::from_slice(&body).unwrap_or_else(|error| fail(&error, Outcome::Unknown)));
         }
-        parts.headers.remove(http::header::CONNECTION);
+        // A proxy may answer by itself, or mark the end of a body only by closing the connection.
+        if parts
+            .headers
+            .get(CONTENT_TYPE)
+            .is_none_or(|content_type| !content_type.as_bytes().starts_with(b"application/json"))
+            || !parts.headers.contains_key(CONTENT_LENGTH)
+        {
+            serde_json::from_slice::<IgnoredAny>(&body).map_err(|error| fail(&error, Outcome::Unknown))?;
+        }
+        for name in [CONNECTION, TRANSFER_ENCODING] {
+            parts.headers.remove(name);
+        }
         Ok(Response::from_parts(parts, body.into()))
     }
 }

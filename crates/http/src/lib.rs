@@ -6,6 +6,7 @@
 
 mod body;
 mod cluster;
+mod cluster_identity;
 mod database;
 mod forward;
 mod incarnation;

@@ -15,6 +15,7 @@ use quirelog_random::Backoff;
 use quirelog_workflow::{Registry, Runtime};
 use tokio::time::{Instant, timeout};
 
+use super::cluster_identity::{ClusterTransport, IdentityHeader};
 use super::peers::Peers;
 use super::sessions::Maintenance;
 use super::{
@@ -38,17 +39,21 @@ pub struct Router {
     pub(crate) workflows: Arc<Runtime>,
     pub(crate) registry: Arc<Registry>,
     pub(crate) peers: Arc<Peers>,
+    pub(crate) identity: Arc<IdentityHeader>,
     forwarder: Forwarder,
 }
 
 impl Router {
     /// Starts `engine`, and returns once the process has joined the cluster. Workflows run while the result exists.
     pub async fn start(engine: Arc<Engine>, registry: Arc<Registry>, transport: Arc<dyn Transport>) -> Arc<Self> {
+        let identity = IdentityHeader::new(engine.clone());
+        let transport = Arc::new(ClusterTransport { transport, identity: identity.clone() });
         let router = Arc::new_cyclic(|router: &Weak<Self>| Self {
             workflows: Arc::new(Runtime::new(engine.clone(), registry.clone(), router.clone())),
             peers: Peers::new(engine.clone(), registry.clone(), transport.clone()),
             registry,
             engine,
+            identity,
             forwarder: Forwarder::new(transport),
         });
         router.engine.start(Arc::<Runtime>::downgrade(&router.workflows)).await;

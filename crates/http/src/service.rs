@@ -23,6 +23,7 @@ use quirelog_workflow::MAX_BATCH_BYTES;
 use serde_json::json;
 
 use super::body::{discard_body, read_body, reserve_parsed_memory, reserve_unread_body, skip_body};
+use super::cluster_identity::CLUSTER_IDENTITY;
 use super::forward::{ASSIGNMENT_VERSION, BOUND_SEQUENCE, IDEMPOTENCY_KEY, negotiate_version};
 use super::incarnation::BoundSequence;
 use super::openapi::build_document;
@@ -72,11 +73,34 @@ impl Service {
         connection: &Connection,
     ) -> impl Future<Output = Response> {
         let is_head = request.method() == http::Method::HEAD;
-        self.serve_request(request, connection)
-            .map(move |response| if is_head { remove_body(response) } else { response })
+        let expected_identity = request.headers().get(CLUSTER_IDENTITY).cloned();
+        let cluster_check = expected_identity.as_ref().map_or(Ok(()), |identity| self.check_cluster(identity));
+        // The sender compares for equality, also if only one side knows the second part of the value.
+        let accepted_identity = expected_identity.filter(|_| cluster_check.is_ok());
+        self.serve_request(request, connection, cluster_check).map(move |mut response| {
+            if let Some(identity) = accepted_identity.or_else(|| Some(self.router.get()?.identity.get_value())) {
+                response.headers_mut().insert(CLUSTER_IDENTITY, identity);
+            }
+            if is_head { remove_body(response) } else { response }
+        })
     }
 
-    async fn serve_request(&self, request: Request<Incoming>, connection: &Connection) -> Response {
+    fn check_cluster(&self, expected_identity: &HeaderValue) -> Result<()> {
+        let identity = &self.require_router()?.identity;
+        identity.matches(expected_identity).then_some(()).ok_or_else(|| {
+            let own_identity = identity.get_value();
+            Error::unavailable(format!(
+                "the request is for cluster {expected_identity:?}, but this is {own_identity:?}"
+            ))
+        })
+    }
+
+    async fn serve_request(
+        &self,
+        request: Request<Incoming>,
+        connection: &Connection,
+        cluster_check: Result<()>,
+    ) -> Response {
         let (parts, body) = request.into_parts();
         let is_forwarded = parts.headers.contains_key(ASSIGNMENT_VERSION);
         let route = Route::resolve(&parts.method, parts.uri.path());
@@ -86,7 +110,8 @@ impl Service {
             error.is_ownership_lost &= is_forwarded;
             build_problem_response(&error, is_write)
         };
-        let grant = self.security.authorize_request(route, &parts, connection.has_node_certificate);
+        let grant = cluster_check
+            .and_then(|()| self.security.authorize_request(route, &parts, connection.has_node_certificate));
         let (route, prefix) = match grant.and_then(|grant| check_query_names(grant.0, &parts.uri).map(|()| grant)) {
             Ok(grant) => grant,
             Err(error) => {

@@ -39,7 +39,7 @@ pub trait Transport: Send + Sync + 'static {
 
 #[derive(Debug, thiserror::Error)]
 pub enum TransportError {
-    /// No connection was established, so the other process did not receive the request.
+    /// No connection was established, or the process belongs to another cluster, so the request has no effect.
     #[error("{0}")]
     NotSent(String),
     #[error("{0}")]

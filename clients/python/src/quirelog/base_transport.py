@@ -7,6 +7,7 @@ from concurrent.futures import Future
 from functools import partial
 from typing import TYPE_CHECKING
 
+from .cluster_identity import ClusterIdentity
 from .endpoint import PROBE_TIMEOUT_S
 from .messages import Request, Response
 from .process import get_process_token
@@ -37,7 +38,9 @@ class BaseTransport(BackgroundTasks, ABC):
         self.parse_payload = partial(parse_payload, uses_decimals=uses_decimals)
         self._policy = policy
         self._tls_context = tls_context
-        self._create_router = partial(Router, self, list(urls), "authorization" in policy.headers, uses_only_given_urls)
+        self._cluster = ClusterIdentity()
+        has_token = "authorization" in policy.headers
+        self._create_router = partial(Router, self, self._cluster, list(urls), has_token, uses_only_given_urls)
         self._router = self._create_router()
         self._create_pool(tls_context)
         self._process_token = get_process_token()
@@ -54,7 +57,7 @@ class BaseTransport(BackgroundTasks, ABC):
             self._process_token = process_token
 
     def _build_probe_request(self) -> Request:
-        return Request("GET", "/healthz", PROBE_TIMEOUT_S, self._policy.headers)
+        return self._cluster.add_header(Request("GET", "/healthz", PROBE_TIMEOUT_S, self._policy.headers))
 
     def _build_map_request(self, path: str) -> Request:
-        return Request("GET", path, MAP_FETCH_TIMEOUT_S, self._policy.headers)
+        return self._cluster.add_header(Request("GET", path, MAP_FETCH_TIMEOUT_S, self._policy.headers))

@@ -16,7 +16,7 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnec
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from .files import CHUNK_BYTES, open_body, replace_file
+from .files import CHUNK_BYTES, create_export_file, open_body, replace_file, sync_export_file
 from .messages import Request, Response, TransportError
 
 CONNECT_TIMEOUT_S = 2.0
@@ -32,6 +32,10 @@ Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
 Continuation = Callable[[], Response]
 """The rest of an exchange. It may block until the request's timeout."""
+
+
+def get_headers(head: HTTPResponse) -> dict[str, str]:
+    return {name.lower(): value for name, value in head.getheaders()}
 
 
 class Connection:
@@ -58,12 +62,14 @@ class Connection:
             self.http.request(request.method, self._path_prefix + request.path, body, headers)
 
     def download_body(self, head: HTTPResponse, path: Path) -> None:
-        with replace_file(path) as file:
+        with create_export_file(path) as file:
             while not head.isclosed():
                 with self.close_on_error():
                     if not (chunk := head.read(CHUNK_BYTES)) and head.length:
                         raise IncompleteRead(b"", head.length)
                 file.write(chunk)
+            sync_export_file(file, self.url, get_headers(head))
+            replace_file(file, path)
 
     @contextmanager
     def close_on_error(self) -> Iterator[None]:
@@ -126,7 +132,11 @@ class ConnectionPool:
     def _read_response(self, connection: Connection, head: HTTPResponse | None = None) -> Response:
         with connection.close_on_error():
             head = head or connection.http.getresponse()
-            response = Response(head.status, {name.lower(): value for name, value in head.getheaders()}, head.read())
+            is_delimited = head.length is not None or head.chunked or head.isclosed()
+            response = Response(head.status, get_headers(head), head.read())
+            # http.client takes the end of the connection for the end of the headers.
+            if not is_delimited and not response.body:
+                raise IncompleteRead(b"")
         with self._lock:
             if head.will_close or self._is_closed:
                 connection.http.close()

@@ -13,6 +13,7 @@ from contextlib import contextmanager
 from typing import Literal
 
 from .backoff import Backoff
+from .cluster_identity import ClusterIdentity
 from .messages import Response, TransportError
 
 # "given" by the application, "named" by a serving process, or named but "forbidden" to the client.
@@ -31,8 +32,9 @@ MAX_PROBE_DELAY_S = 5.0
 
 
 class Endpoint:
-    def __init__(self, url: str, origin: Origin) -> None:
+    def __init__(self, url: str, origin: Origin, cluster: ClusterIdentity) -> None:
         self.url = url
+        self.is_given = origin == "given"
         # A URL that is not given may be unreachable from here.
         self.is_suspected = origin != "given"
         # True until a serving process has named the URL.
@@ -40,6 +42,7 @@ class Endpoint:
         # The number of processes at or behind the URL that have left the cluster.
         self.departure_count = 0
         self._origin = origin
+        self._cluster = cluster
         self._probe_lock = threading.Lock()
         self._probe_backoff = Backoff(LATE_REPLY_DELAY_S, MAX_PROBE_DELAY_S)
         self._next_probe_at = self._probe_started_at = time.monotonic()
@@ -79,7 +82,11 @@ class Endpoint:
     def finish_probe(self, response: Response | None) -> None:
         now = time.monotonic()
         # A load balancer need not route /healthz, but a named URL may lead to another service from here.
-        if response and (self._origin == "given" or response.is_success):
+        if (
+            response
+            and (self.is_given or response.is_success)
+            and not self._cluster.is_foreign(self.is_given, response)
+        ):
             self.record_reply()
             self._slowest_probe = (max(now - self._probe_started_at, self._estimate_round_trip_s()), now)
         else:

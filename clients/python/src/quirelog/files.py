@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from io import BytesIO, FileIO
 from pathlib import Path
-from typing import BinaryIO
+from typing import IO, BinaryIO
 
 from .messages import Request, TransportError
 
@@ -81,12 +81,44 @@ def _open_import_source(path: Path, headers: dict[str, bytes]) -> Iterator[Conte
 
 
 @contextmanager
-def replace_file(path: Path) -> Iterator[BinaryIO]:
-    """Yields a temporary file, which replaces `path` unless the block raises an exception."""
-    descriptor, temporary_name = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
-    try:
-        with open(descriptor, "wb") as file:
+def create_export_file(path: Path) -> Iterator[IO[bytes]]:
+    """Yields a temporary file, which is removed unless the block passes it to `replace_file`."""
+    _check_no_log_files(path)
+    with tempfile.NamedTemporaryFile(prefix=f".{path.name}.", dir=path.parent, delete=False) as file:
+        try:
             yield file
-        os.replace(temporary_name, path)
-    finally:
-        Path(temporary_name).unlink(missing_ok=True)
+        finally:
+            file.close()
+            Path(file.name).unlink(missing_ok=True)
+
+
+def sync_export_file(file: IO[bytes], url: str, headers: dict[str, str]) -> None:
+    """Fails unless `file` is complete. A proxy may end a truncated body like a complete one."""
+    announced_size = headers.get("quirelog-size-bytes", headers.get("content-length"))
+    if not headers.get("quirelog-lsn", "").isdecimal() or announced_size != str(file.tell()):
+        cause = ValueError(f"the reply is no complete export: it has {file.tell()} of {announced_size} bytes")
+        raise TransportError(url, cause, was_connected=True)
+    file.flush()
+    os.fsync(file.fileno())
+
+
+def replace_file(file: IO[bytes], path: Path) -> None:
+    file.close()
+    _check_no_log_files(path)
+    os.replace(file.name, path)
+    # Windows cannot open a directory.
+    if os.name == "posix":
+        descriptor = os.open(path.parent, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def _check_no_log_files(database_path: Path) -> None:
+    for path in (Path(f"{database_path}-wal"), Path(f"{database_path}-journal")):
+        if path.exists() and path.stat().st_size:
+            raise ValueError(
+                f"{path} belongs to an earlier database, and SQLite would apply it to the export; "
+                "remove it, or use another path"
+            )

@@ -1,11 +1,15 @@
 """HTTP requests, responses and errors, independent of how they are transmitted."""
 
 import json
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
 
 Outcome = Literal["not_committed", "unknown"]
+
+# What decoding raises for a body that is truncated or has another shape.
+DECODING_ERRORS = (json.JSONDecodeError, UnicodeDecodeError, LookupError, TypeError, AttributeError)
 
 
 class QuirelogError(Exception):
@@ -61,15 +65,17 @@ class Response:
 
     @property
     def is_success(self) -> bool:
-        return 200 <= self.status < 300
+        return self.status == 200
 
     def parse_json(self) -> Any:
         return json.loads(self.body)
 
     def parse_problem(self) -> QuirelogError:
-        if not self.headers.get("content-type", "").startswith("application/problem+json"):
-            # A proxy's reply says nothing about whether the request reached the owner.
-            return QuirelogError("transport", f"HTTP {self.status}", self.status >= 500, "unknown")
-        problem = self.parse_json()
-        outcome: Outcome = "unknown" if problem.get("outcome") == "unknown" else "not_committed"
-        return QuirelogError(problem["code"], problem["detail"], problem["retryable"], outcome)
+        if self.headers.get("content-type", "").startswith("application/problem+json"):
+            with suppress(*DECODING_ERRORS):
+                problem = self.parse_json()
+                outcome: Outcome = "unknown" if problem.get("outcome") == "unknown" else "not_committed"
+                return QuirelogError(problem["code"], problem["detail"], problem["retryable"], outcome)
+        # A proxy's reply, or part of one, says nothing about whether the request reached the owner.
+        is_retryable = self.status >= 500 or self.status == 429 or self.status < 300
+        return QuirelogError("transport", f"HTTP {self.status}", is_retryable, "unknown")

@@ -66,8 +66,12 @@ class Call:
         return is_allowed
 
     def handle_refusal(self, response: Response) -> float:
-        """As `handle_error`, for a response that is not a success."""
-        if self.session_id is not None and (sequence := response.headers.get(BOUND_SEQUENCE_HEADER, "").encode()):
+        """As `handle_error`, for a response that is not a success or does not decode."""
+        if (
+            self.session_id is not None
+            and not response.is_success
+            and (sequence := response.headers.get(BOUND_SEQUENCE_HEADER, "").encode())
+        ):
             self._policy.store_bound_sequence(self.session_id, sequence)
             if not self.may_have_committed:
                 self.request.headers[BOUND_SEQUENCE_HEADER] = sequence

@@ -14,8 +14,9 @@ from urllib.parse import urlsplit
 
 import xxhash
 
+from .cluster_identity import ClusterIdentity
 from .endpoint import LATE_REPLY_DELAY_S, Endpoint
-from .messages import Response
+from .messages import Response, TransportError
 
 SLOT_COUNT = 16_384
 MAP_FETCH_INTERVAL_S = 0.2
@@ -71,7 +72,12 @@ class Attempt:
 
 class Router:
     def __init__(
-        self, tasks: BackgroundTasks, urls: Sequence[str], has_token: bool, uses_only_given_urls: bool
+        self,
+        tasks: BackgroundTasks,
+        cluster: ClusterIdentity,
+        urls: Sequence[str],
+        has_token: bool,
+        uses_only_given_urls: bool,
     ) -> None:
         self._has_token = has_token
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
@@ -79,8 +85,9 @@ class Router:
         if self._has_token and not all(map(is_confidential, urls)):
             raise ValueError(f"urls {urls!r} would send the token unencrypted; use https://")
         self._tasks = tasks
+        self._cluster = cluster
         self._uses_only_given_urls = uses_only_given_urls
-        self._given_endpoints = [Endpoint(url.rstrip("/"), "given") for url in urls]
+        self._given_endpoints = [Endpoint(url.rstrip("/"), "given", cluster) for url in urls]
         self._turns = itertools.count()
         # Held to change the fields below.
         self._lock = threading.Lock()
@@ -97,7 +104,14 @@ class Router:
         return self._find_usable_endpoint(session_id, turn) or rotate(self._given_endpoints, turn)[0]
 
     def record_response(self, attempt: Attempt, response: Response) -> None:
+        """Raises `TransportError` for a response of another cluster."""
         source = attempt.endpoint
+        if not self._verify_response(source, response):
+            cause = ValueError(
+                "the URL leads to another cluster than this client's; a replaced cluster needs a new client"
+            )
+            may_have_run = response.is_success or response.parse_problem().outcome == "unknown"
+            raise TransportError(source.url, cause, was_connected=may_have_run)
         source.record_reply()
         if attempt.session_id is None or not (owner_url := response.headers.get("quirelog-owner")):
             return
@@ -125,7 +139,7 @@ class Router:
         return None
 
     def install_map(self, source: Endpoint, response: Response) -> None:
-        if not response.is_success:
+        if not self._verify_response(source, response) or not response.is_success:
             return
         slot_map = response.parse_json()
         with self._lock:
@@ -141,6 +155,15 @@ class Router:
             if departed:
                 for endpoint in departed + [e for e in self._given_endpoints if e.may_be_load_balancer]:
                     endpoint.departure_count += 1
+
+    def _verify_response(self, source: Endpoint, response: Response) -> bool:
+        """Returns whether `response` is the cluster's. Otherwise `source` is suspected."""
+        if source.is_given and self._cluster.adopt_first(response):
+            for member in list(self._members.values()):
+                member.is_suspected |= not member.is_given
+        if is_foreign := self._cluster.is_foreign(source.is_given, response):
+            source.is_suspected = True
+        return not is_foreign
 
     def _check_usable(self, endpoint: Endpoint) -> bool:
         """Returns whether a new request may go to `endpoint`. A suspected one is probed in the background."""
@@ -172,7 +195,7 @@ class Router:
         is_allowed = (
             not self._uses_only_given_urls and has_same_scheme and (not self._has_token or is_confidential(url))
         )
-        return Endpoint(url, "named" if is_allowed else "forbidden")
+        return Endpoint(url, "named" if is_allowed else "forbidden", self._cluster)
 
     def _start_map_fetch_if_due(self, source: Endpoint) -> None:
         """Fetches may overlap, because a load balancer may have sent the previous one to a silent process."""

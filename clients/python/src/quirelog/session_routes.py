@@ -1,5 +1,6 @@
 """The routes of one session, for both clients."""
 
+import json
 import os
 import secrets
 import time
@@ -49,7 +50,9 @@ def decode_lsn(response: Response) -> int:
 
 
 def ignore_reply(response: Response) -> None:
-    pass
+    """Only a whole JSON object shows that the success is the server's, and not the page of a proxy."""
+    if not isinstance(json.loads(response.body, parse_int=str), dict):
+        raise TypeError("the body is not a JSON object")
 
 
 class SessionRoutes:

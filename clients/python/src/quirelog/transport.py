@@ -4,6 +4,7 @@ import ssl
 import time
 from collections.abc import Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, wait
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -11,7 +12,7 @@ from .background import run_in_background
 from .base_transport import BaseTransport, has_succeeded
 from .connections import ConnectionPool, Continuation
 from .endpoint import LATE_REPLY_DELAY_S, PROBE_TICK_COUNT, Endpoint
-from .messages import Request, Response, TransportError
+from .messages import DECODING_ERRORS, Request, Response, TransportError
 from .operations import Listing, Operation
 from .retries import Call
 from .router import Attempt
@@ -32,7 +33,7 @@ class Transport(BaseTransport):
         while True:
             attempt = Attempt(endpoint, session_id, is_copy=stalled_future is not None)
             try:
-                result = self._start_attempt(call.request, attempt)
+                result = self._start_attempt(self._cluster.add_header(call.request), attempt)
                 if isinstance(result, Future):
                     if other := self._wait_for_reply_or_stall(result, stalled_future, attempt, call):
                         stalled_future, endpoint = stalled_future or result, other
@@ -42,7 +43,9 @@ class Transport(BaseTransport):
                 delay_s = call.handle_error(error)
             else:
                 if result.is_success:
-                    return operation.decode(result)
+                    with suppress(*DECODING_ERRORS):
+                        return operation.decode(result)
+                    stalled_future = None
                 delay_s = call.handle_refusal(result)
             time.sleep(delay_s)
             endpoint = self._router.choose_endpoint(session_id)

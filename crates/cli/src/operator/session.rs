@@ -3,6 +3,7 @@
 mod fleet;
 mod import_source;
 
+use std::fs::File;
 use std::io::{IsTerminal, Write};
 use std::path::{Path, PathBuf};
 
@@ -195,6 +196,7 @@ async fn import_file(session: &Session, path: &Path, engine_state: Option<Engine
 /// The file gets its name only once it is complete.
 async fn export_file(session: &Session, path: &Path) -> anyhow::Result<u64> {
     ensure!(!path.exists(), "{} already exists", path.display());
+    check_no_log_files(path)?;
     let describe_failure = || format!("cannot write {}", path.display());
     let directory = path.parent().with_context(describe_failure)?;
     let mut file = tempfile::NamedTempFile::new_in(directory).with_context(describe_failure)?;
@@ -207,8 +209,26 @@ async fn export_file(session: &Session, path: &Path) -> anyhow::Result<u64> {
         progress.inc(chunk.len() as u64);
     }
     file.as_file().sync_all().with_context(describe_failure)?;
+    check_no_log_files(path)?;
     file.persist_noclobber(path).with_context(describe_failure)?;
+    // An empty parent stands for the working directory.
+    File::open(Path::new(".").join(directory))
+        .and_then(|directory| directory.sync_all())
+        .with_context(describe_failure)?;
     Ok(lsn)
+}
+
+fn check_no_log_files(database_path: &Path) -> anyhow::Result<()> {
+    for suffix in ["-wal", "-journal"] {
+        let mut path = database_path.to_owned();
+        path.as_mut_os_string().push(suffix);
+        ensure!(
+            !path.metadata().is_ok_and(|metadata| metadata.len() > 0),
+            "{} belongs to an earlier database, and SQLite would apply it to the export; remove it, or use another path",
+            path.display()
+        );
+    }
+    Ok(())
 }
 
 fn confirm_delete(session: &str) -> anyhow::Result<()> {

@@ -68,3 +68,17 @@ async fn an_export_is_imported_with_or_without_its_keys() {
         assert_eq!(cli.expect_text(&["sql", engine_state, "SELECT count(*) FROM item"]), expected_table);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_is_refused_beside_the_log_of_an_earlier_file() {
+    let (cluster, cli) = start_cluster(1).await;
+    cli.expect_text(&["sql", "books", "CREATE TABLE item(value)"]);
+    for (file_name, suffix) in [("first.db", "-wal"), ("second.db", "-journal")] {
+        let (log_name, directory) = (format!("{file_name}{suffix}"), cluster.directory());
+        std::fs::write(directory.join(&log_name), "pages").unwrap();
+        cli.expect_error(&["session", "export", "books", file_name], &log_name);
+        assert!(!directory.join(file_name).exists());
+        std::fs::write(directory.join(&log_name), "").unwrap();
+        cli.expect_text(&["session", "export", "books", file_name]);
+    }
+}

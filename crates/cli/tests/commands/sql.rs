@@ -96,3 +96,35 @@ async fn a_pragma_that_writes_creates_the_session() {
         assert_eq!(cli.expect_text(&["sql", session, "PRAGMA user_version"]), "user_version\n2");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_script_whose_transactions_are_not_paired_in_order_is_refused() {
+    let (_cluster, cli) = start_cluster(1).await;
+    cli.expect_error(&["sql", "books", "COMMIT; BEGIN; CREATE TABLE item(value)"], "COMMIT has no BEGIN");
+    cli.expect_error(
+        &["sql", "books", "BEGIN; BEGIN; CREATE TABLE item(value); COMMIT; COMMIT"],
+        "BEGIN has no COMMIT",
+    );
+    cli.expect_text(&["sql", "books", "BEGIN; CREATE TABLE item(value); COMMIT; BEGIN; DELETE FROM item; END"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dump_loads_although_its_last_autoincrement_table_was_dropped() {
+    let (_cluster, cli) = start_cluster(1).await;
+    let dump = "PRAGMA foreign_keys=OFF; BEGIN TRANSACTION; CREATE TABLE item(value); INSERT INTO item VALUES(7);
+                DELETE FROM sqlite_sequence; COMMIT;";
+    cli.expect_text(&["sql", "books", dump]);
+    assert_eq!(cli.expect_text(&["sql", "books", "SELECT value FROM item"]), "value\n7");
+
+    cli.expect_text(&[
+        "sql",
+        "books",
+        "CREATE TABLE line(id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO line VALUES(9)",
+    ]);
+    cli.expect_text(&[
+        "sql",
+        "books",
+        "PRAGMA foreign_keys=OFF; BEGIN; DELETE FROM line; DELETE FROM sqlite_sequence; COMMIT;",
+    ]);
+    assert_eq!(cli.expect_text(&["sql", "books", "INSERT INTO line DEFAULT VALUES RETURNING id"]), "id\n1");
+}

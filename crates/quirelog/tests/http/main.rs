@@ -13,6 +13,7 @@ mod incarnations;
 mod isolation;
 mod key_filters;
 mod openapi;
+mod other_cluster;
 mod overload;
 mod past_states;
 mod request_forms;

@@ -8,7 +8,7 @@ import aiohttp
 from yarl import URL
 
 from ..connections import CONNECT_TIMEOUT_S, IDLE_TIMEOUT_S
-from ..files import CHUNK_BYTES, open_body, replace_file
+from ..files import CHUNK_BYTES, create_export_file, open_body, replace_file, sync_export_file
 from ..messages import Request, Response, TransportError
 
 CONNECT_ERRORS = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError, aiohttp.InvalidURL)
@@ -55,7 +55,7 @@ class AsyncConnectionPool:
                     timeout=timeout,
                     allow_redirects=False,
                 ) as head:
-                    return await read_response(head, request)
+                    return await read_response(url, head, request)
             except (aiohttp.ClientError, TimeoutError) as cause:
                 raise TransportError(url, cause, was_connected=not isinstance(cause, CONNECT_ERRORS)) from cause
 
@@ -63,11 +63,14 @@ class AsyncConnectionPool:
         await self._http.close()
 
 
-async def read_response(head: aiohttp.ClientResponse, request: Request) -> Response:
+async def read_response(url: str, head: aiohttp.ClientResponse, request: Request) -> Response:
     headers = {name.lower(): value for name, value in head.headers.items()}
     if request.download is None or head.status != 200:
         return Response(head.status, headers, await head.read())
-    with replace_file(request.download) as file:
+    with create_export_file(request.download) as file:
         async for chunk in head.content.iter_chunked(CHUNK_BYTES):
             await asyncio.to_thread(file.write, chunk)
+        await asyncio.to_thread(sync_export_file, file, url, headers)
+        # On this thread, so that a cancelled call cannot replace the file afterwards.
+        replace_file(file, request.download)
     return Response(head.status, headers, b"")

@@ -3,11 +3,12 @@
 import asyncio
 import ssl
 from collections.abc import AsyncIterator, Coroutine
+from contextlib import suppress
 from typing import Any, TypeVar
 
 from ..base_transport import BaseTransport, has_succeeded
 from ..endpoint import PROBE_TICK_COUNT, Endpoint
-from ..messages import Request, Response, TransportError
+from ..messages import DECODING_ERRORS, Request, Response, TransportError
 from ..operations import Listing, Operation
 from ..retries import Call
 from ..router import Attempt
@@ -32,7 +33,9 @@ class AsyncTransport(BaseTransport):
         try:
             while True:
                 attempt = Attempt(endpoint, session_id, is_copy=stalled_task is not None)
-                tasks.append(task := self._spawn_task(self._run_attempt(call.request, attempt)))
+                tasks.append(
+                    task := self._spawn_task(self._run_attempt(self._cluster.add_header(call.request), attempt))
+                )
                 if other := await self._wait_for_reply_or_stall(task, stalled_task, attempt, call):
                     stalled_task, endpoint = stalled_task or task, other
                     continue
@@ -42,7 +45,9 @@ class AsyncTransport(BaseTransport):
                     delay_s = call.handle_error(error)
                 else:
                     if response.is_success:
-                        return operation.decode(response)
+                        with suppress(*DECODING_ERRORS):
+                            return operation.decode(response)
+                        stalled_task = None
                     delay_s = call.handle_refusal(response)
                 await asyncio.sleep(delay_s)
                 endpoint = self._router.choose_endpoint(session_id)

@@ -5,6 +5,12 @@ use anyhow::{bail, ensure};
 use super::tokens::{Token, Tokens};
 
 pub const IMPORT_REMEDY: &str = "load the script into a file with `sqlite3`, and run `quirelog session import`";
+const MISSING_COMMIT: &str = "BEGIN has no COMMIT in the same input, which may be truncated; nothing was run";
+/// Only SQLite itself may create `sqlite_sequence`.
+const CREATE_SEQUENCE_TABLE: [&str; 2] = [
+    "CREATE TABLE quirelog_sequence_placeholder(id INTEGER PRIMARY KEY AUTOINCREMENT)",
+    "DROP TABLE quirelog_sequence_placeholder",
+];
 
 pub struct ScriptStatement<'a> {
     pub sql: &'a str,
@@ -20,28 +26,34 @@ pub fn parse_script(script: &str) -> anyhow::Result<Vec<ScriptStatement<'_>>> {
         script.contains('\n') || !(script.trim_end().contains('\r') && script.contains("--")),
         "lines end with CR alone; convert the line endings to LF or CRLF"
     );
-    let (mut statements, mut begin_count, mut commit_count) = (Vec::new(), 0, 0);
+    let (mut statements, mut is_in_transaction) = (Vec::<ScriptStatement<'_>>::new(), false);
+    let mut lacks_sequence_table = None;
     let mut script_tokens = Tokens::new(script);
     while let Some(tokens) = read_statement(&mut script_tokens) {
         let (offset, last) = (tokens[0].offset, tokens[tokens.len() - 1]);
         if is_transaction_control(&tokens, &["BEGIN"]) {
-            begin_count += 1;
+            ensure!(!is_in_transaction, MISSING_COMMIT);
+            is_in_transaction = true;
         } else if is_transaction_control(&tokens, &["COMMIT", "END"]) {
-            commit_count += 1;
+            ensure!(is_in_transaction, "COMMIT has no BEGIN before it in the same input; nothing was run");
+            is_in_transaction = false;
         } else if ["sqlite_schema", "sqlite_master"].iter().any(|name| has_prefix(&tokens, &["INSERT", "INTO", name])) {
             let line = get_line_number(script, offset);
             bail!("line {line} writes the schema table, as the dump of a virtual table does; {IMPORT_REMEDY}");
         } else if !is_redundant(&tokens) {
+            // A dump starts with this pragma, and clears `sqlite_sequence` even if the last table that used it is gone.
+            let is_dump = || has_prefix(&tokens, &["PRAGMA", "foreign_keys", "=", "OFF"]);
+            let lacks_sequence_table = lacks_sequence_table.get_or_insert_with(is_dump);
+            *lacks_sequence_table &= !tokens.iter().any(|token| token.matches("AUTOINCREMENT"));
+            if *lacks_sequence_table && has_prefix(&tokens, &["DELETE", "FROM", "sqlite_sequence"]) {
+                statements.extend(CREATE_SEQUENCE_TABLE.map(|sql| ScriptStatement { sql, offset, is_query: false }));
+            }
             let sql = &script[offset..last.offset + last.text.len()];
             statements.push(ScriptStatement { sql, offset, is_query: is_query(&tokens) });
         }
     }
     // SQLite would roll such a script back.
-    ensure!(
-        begin_count <= commit_count,
-        "BEGIN has no COMMIT in the same input, which may be truncated; nothing was run"
-    );
-    ensure!(commit_count <= begin_count, "COMMIT has no BEGIN in the same input; nothing was run");
+    ensure!(!is_in_transaction, MISSING_COMMIT);
     Ok(statements)
 }
 

@@ -5,7 +5,7 @@ use quirelog_client::{Client, FoundWorkflow, Method, WorkflowFilter};
 use serde_json::json;
 
 use crate::operator::connection::Connection;
-use crate::operator::output::{format_items, start_progress};
+use crate::operator::output::{RawObject, format_items, start_progress};
 
 const REQUEST_CONCURRENCY: usize = 16;
 
@@ -72,5 +72,5 @@ async fn send_action(client: &Client, action: Action, found: &FoundWorkflow) -> 
         Action::Cancel { force } => format!("/cancel?force={force}&wait_ms=0"),
     };
     let request = client.session(&found.session).build_workflow_request(Method::POST, &found.workflow.id, &path)?;
-    client.send(request).await.map(drop)
+    client.call::<RawObject>(request).await.map(drop)
 }

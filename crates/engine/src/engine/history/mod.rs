@@ -117,6 +117,11 @@ impl History {
         Ok(history)
     }
 
+    /// `None` until the first process of a new cluster has reached the bucket.
+    pub fn get_identity(&self) -> Option<ClusterIdentity> {
+        self.identity.get().copied()
+    }
+
     /// Returns why this process should get no requests, if there is a reason.
     pub fn check_readiness(&self) -> Result<()> {
         if let Err(error @ BucketError::Mismatch(_)) = &self.status.borrow().marker {
