@@ -85,9 +85,13 @@ async fn owner_serves_forwarded_requests_only_from_adjacent_releases() {
     cluster.create_ledger("a", 0).await;
     let reply = cluster.nodes[0].link.call_control(ControlRequest::WatchMap { known_version: 0 }).await;
     let Ok(ControlReply::Map(map)) = reply else { panic!("expected a map: {reply:?}") };
-    for (versions, expected_status, expected_text) in
-        [("3-4", 200, "rows"), ("4-5", 503, "too new"), ("1-2", 503, "too old"), ("4-3", 400, "not a range")]
-    {
+    for (versions, expected_status, expected_text) in [
+        ("3-4", 200, "rows"),
+        ("4-5", 200, "rows"),
+        ("5-6", 503, "too new"),
+        ("1-2", 503, "too old"),
+        ("4-3", 400, "not a range"),
+    ] {
         let request = http::Request::post(format!("{}/v1/sessions/a/query", api.url))
             .header("Quirelog-Assignment-Version", map.slots[0].version)
             .header("Quirelog-Protocol-Versions", versions)

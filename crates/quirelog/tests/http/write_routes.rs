@@ -7,7 +7,7 @@ use bytes::Bytes;
 use quirelog::{App, Migration};
 use serde_json::{Value, json};
 
-use crate::harness::{Api, Cluster, build_statements};
+use crate::harness::{Api, Cluster, build_statements, wait_until};
 
 const SESSION_PATH: &str = "/v1/sessions/a";
 const WORKFLOW_PATH: &str = "/v1/sessions/a/workflows/w";
@@ -76,6 +76,7 @@ async fn prepare_write(api: &Api, route: &WriteRoute) -> (String, Bytes) {
         "start_workflow" => build_start(json!({"signal": "approval"})),
         "signal_workflow" | "cancel_workflow" | "resume_workflow" => {
             put(api, WORKFLOW_PATH, build_start(json!({"signal": "approval"}))).await;
+            wait_until(async || api.get(WORKFLOW_PATH).await.json()["status"] == "waiting").await;
             Value::Null
         }
         "retry_workflow" => {
