@@ -24,7 +24,7 @@ pub struct CheckedClock {
     created_at: Instant,
     /// The reference time at `created_at`, as Unix time.
     origin_ms: AtomicI64,
-    /// Whether the reference time is the median of three clocks.
+    /// Whether the reference time is that of a majority of several store nodes.
     has_majority: AtomicBool,
 }
 
@@ -59,16 +59,19 @@ impl CheckedClock {
         let mut fetches: FuturesUnordered<_> =
             addresses.iter().map(|address| fetch_node_time_ms(transport, address, identity)).collect();
         let mut store_origins_ms = Vec::new();
-        while store_origins_ms.len() < 2
+        while find_majority_time(&store_origins_ms, addresses.len()).is_none()
             && let Some(result) = fetches.next().await
         {
             // A test's offset stands for time that has passed on every machine.
             let time_ms = result.map(|time_ms| time_ms + quirelog_faults::get_clock_offset_ms());
             store_origins_ms.extend(time_ms.map(|time_ms| self.compute_origin_ms(time_ms)));
         }
-        if let Some(origin_ms) = choose_reference(self.compute_origin_ms(self.now_ms()), &store_origins_ms) {
+        if let Some(origin_ms) =
+            choose_reference(self.compute_origin_ms(self.now_ms()), &store_origins_ms, addresses.len())
+        {
             self.origin_ms.store(origin_ms, Ordering::Relaxed);
-            self.has_majority.store(store_origins_ms.len() > 1, Ordering::Relaxed);
+            let has_majority = addresses.len() > 1 && find_majority_time(&store_origins_ms, addresses.len()).is_some();
+            self.has_majority.store(has_majority, Ordering::Relaxed);
         }
         let lead_ms = self.read_time().lead_ms;
         metrics::gauge!("quirelog_clock_lead_seconds").set((lead_ms / 1_000) as f64);
@@ -82,13 +85,20 @@ impl CheckedClock {
     }
 }
 
-/// With two store nodes it is the median of three clocks, which one wrong clock cannot move.
-fn choose_reference(local_ms: i64, store_times_ms: &[i64]) -> Option<i64> {
-    match *store_times_ms {
-        [] => None,
-        [only] => Some(only),
-        [first, second, ..] => Some(local_ms.clamp(first.min(second), first.max(second))),
-    }
+/// The local clock has no vote, because a store node may share its machine. Without a majority, the answer that differs
+/// most from it leaves the right time within the bounds of a reading, whichever machine is wrong.
+fn choose_reference(local_ms: i64, store_times_ms: &[i64], node_count: usize) -> Option<i64> {
+    find_majority_time(store_times_ms, node_count)
+        .or_else(|| store_times_ms.iter().copied().max_by_key(|time_ms| time_ms.abs_diff(local_ms)))
+}
+
+/// The median of the answers of a majority of `node_count` nodes that agree within `TOLERANCE_MS`.
+fn find_majority_time(store_times_ms: &[i64], node_count: usize) -> Option<i64> {
+    let mut times_ms = store_times_ms.to_vec();
+    times_ms.sort_unstable();
+    let majority =
+        times_ms.windows(node_count / 2 + 1).find(|window| window[window.len() - 1] - window[0] <= TOLERANCE_MS)?;
+    Some(majority[majority.len() / 2])
 }
 
 impl Clock for CheckedClock {
@@ -162,10 +172,19 @@ mod tests {
 
     #[test]
     fn one_wrong_clock_of_three_does_not_move_the_reference() {
-        for wrong_ms in [0, 9_000] {
-            assert_eq!(choose_reference(wrong_ms, &[100, 100]), Some(100));
-            assert_eq!(choose_reference(100, &[wrong_ms, 100]), Some(100));
-            assert_eq!(choose_reference(100, &[100, wrong_ms]), Some(100));
+        for wrong_ms in [-9_000, 0, 9_000] {
+            assert_eq!(choose_reference(wrong_ms, &[100, 100], 3), Some(100));
+            assert_eq!(choose_reference(100, &[wrong_ms, 100, 100], 3), Some(100));
+            assert_eq!(choose_reference(100, &[100, wrong_ms, 100], 3), Some(100));
+        }
+    }
+
+    #[test]
+    fn store_node_on_the_same_wrong_machine_does_not_confirm_the_local_clock() {
+        for wrong_ms in [-9_000, 9_000] {
+            assert_eq!(find_majority_time(&[wrong_ms, 100], 3), None);
+            assert_eq!(choose_reference(wrong_ms, &[wrong_ms, 100, 100], 3), Some(100));
+            assert_eq!(choose_reference(wrong_ms, &[wrong_ms, 100], 3), Some(100));
         }
     }
 
