@@ -5,6 +5,7 @@ mod bucket;
 mod compatibility;
 mod corruption;
 mod descriptors;
+mod erasure;
 mod exposure;
 mod files;
 mod forced_recovery;

@@ -269,6 +269,12 @@ async fn purge_erases_a_deleted_session_from_the_bucket_and_the_disks_and_keeps_
     let [customer, other] = ["customer", "other"].map(|id| cluster.client.session(id));
     for session in [&customer, &other] {
         execute_sql(session, &format!("CREATE TABLE note AS SELECT 'secret of {}' AS text", session.id())).await;
+        // Checked while the row exists, since an erasure may remove it at any time afterwards.
+        let text = format!("secret of {}", session.id());
+        wait_until("a store's files hold the row", async || {
+            find_files(&cluster.directory().join("store-0"), &text).pop()
+        })
+        .await;
         execute_sql(session, "UPDATE note SET text = 'replaced'").await;
     }
     customer.transact(&build_document_insert(1000)).await.unwrap();
@@ -278,7 +284,6 @@ async fn purge_erases_a_deleted_session_from_the_bucket_and_the_disks_and_keeps_
     customer.delete().await.unwrap();
     execute_sql(&customer, "CREATE TABLE note AS SELECT 'successor' AS text").await;
     assert!(!find_object_files(&cluster, "secret of customer").is_empty());
-    assert!(!find_files(&cluster.directory().join("store-0"), "secret of customer").is_empty());
 
     customer.purge().await.unwrap();
     let is_purged =

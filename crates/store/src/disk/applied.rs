@@ -61,13 +61,13 @@ impl FileStorage {
             }
         }
         Ok(Self {
+            erasure_timer: ErasureTimer::open(path.with_file_name("applied-erased"), erasure_interval)?,
             path,
             pacer,
             current: current.into(),
             staged: Maps::default(),
             next_generation,
             scrub_cursor: Mutex::default(),
-            erasure_timer: ErasureTimer::new(erasure_interval),
             _directory: directory,
         })
     }
@@ -137,7 +137,7 @@ impl AppliedStorage for FileStorage {
                 result => return result.map(drop),
             }
         }
-        Ok(())
+        if maps.values().any(|map| map.may_be_erasing()) { Ok(()) } else { self.erasure_timer.record_completion() }
     }
 
     fn scrub_next_range(&self) -> Option<(GroupId, DiskError)> {

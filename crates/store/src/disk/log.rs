@@ -3,8 +3,9 @@
 //! Recovery cuts the newest file at its first bad batch. `sync_mark` tells whether that was damage or a torn write.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -60,12 +61,14 @@ pub(super) struct EngineLog {
     max_file_count: u64,
     /// The number of the newest file at the last erasure.
     erased_file_number: AtomicU64,
+    /// For the next erasure: the files that the engine found before a gap in the file numbers, and never deletes.
+    ignored_paths: Mutex<Vec<PathBuf>>,
     _directory: Arc<DataDirectory>,
 }
 
 impl EngineLog {
     pub fn open(path: &Path, config: DiskConfig, directory: Arc<DataDirectory>) -> DiskResult<Self> {
-        let erasure_timer = ErasureTimer::new(config.erasure_interval);
+        let erasure_timer = ErasureTimer::open(path.with_file_name("log-erased"), config.erasure_interval)?;
         let max_file_count = 2 * config.log_purge_threshold_bytes.div_ceil(config.log_file_bytes);
         let config = Config {
             dir: path.to_str().ok_or_else(|| describe_io_error(path, "path is not UTF-8"))?.to_owned(),
@@ -98,6 +101,9 @@ impl EngineLog {
             erasure_timer,
             max_file_count,
             erased_file_number: engine.file_span(LogQueue::Append).1.into(),
+            ignored_paths: Mutex::new(
+                list_ignored_files(path, &engine).map_err(|error| describe_io_error(path, error))?,
+            ),
             engine,
             file_system,
             write_failure: OnceLock::new(),
@@ -243,11 +249,32 @@ impl LogStorage for EngineLog {
                 DiskError::Io(message) if message.contains("Corruption(") => DiskError::Corrupt(message),
                 error => error,
             })?;
+            for path in std::mem::take(&mut *self.ignored_paths.lock()) {
+                fs::remove_file(&path).map_err(|error| describe_io_error(&path, error))?;
+            }
+            self.erasure_timer.record_completion()?;
         }
         self.store_mark(&mut mark_file)?;
         metrics::gauge!("quirelog_store_log_disk_bytes").set(self.engine.get_used_size() as f64);
         Ok(regions.into_iter().filter_map(convert_region).collect())
     }
+}
+
+/// Call it right after the open, when the engine has no recycled files.
+fn list_ignored_files(directory: &Path, engine: &Engine<DirectFileSystem>) -> std::io::Result<Vec<PathBuf>> {
+    let is_ignored = |name: &str| {
+        let (number, extension) = name.split_once('.')?;
+        let first_number = match extension {
+            "raftlog" => engine.file_span(LogQueue::Append).0,
+            "rewrite" => engine.file_span(LogQueue::Rewrite).0,
+            "raftlog.reserved" => u64::MAX,
+            _ => return None,
+        };
+        Some(number.parse::<u64>().ok()? < first_number)
+    };
+    let mut entries = fs::read_dir(directory)?.collect::<std::io::Result<Vec<_>>>()?;
+    entries.retain(|entry| entry.file_name().to_str().and_then(is_ignored) == Some(true));
+    Ok(entries.iter().map(fs::DirEntry::path).collect())
 }
 
 fn convert_region(region: u64) -> Option<GroupId> {

@@ -3,7 +3,12 @@
 //! An fdatasync then costs one device write and one flush: no page is read or allocated in the cache, and no metadata
 //! changes. A file that is not a recycled one is extended with zeros, well ahead of its data. Reads use the page cache.
 //!
+//! Recovery verifies the entries of only the last batch of a file, so no batch is written before the previous one is synced.
+//!
 //! The engine sees only the payload of a file's sectors, and its offsets and sizes count only that.
+
+#[cfg(test)]
+mod power_loss_tests;
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -50,9 +55,15 @@ pub(super) struct LogFile {
     file: File,
     path: PathBuf,
     damage: DamageFlag,
+    /// Initially set, because a killed process may have left such a write.
+    has_unsynced_write: AtomicBool,
 }
 
 impl LogFile {
+    fn new(file: File, path: &Path) -> Self {
+        Self { file, path: path.to_owned(), damage: DamageFlag::default(), has_unsynced_write: true.into() }
+    }
+
     fn read_payload(&self, offset: usize, size_bytes: usize) -> io::Result<Vec<u8>> {
         read_payload(&self.file, offset, size_bytes, |index, sector| {
             // The sectors after the last write fail their CRC too, so only a correction shows damage.
@@ -83,12 +94,12 @@ impl FileSystem for DirectFileSystem {
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
-        Ok(LogFile { file, path: path.as_ref().to_owned(), damage: DamageFlag::default() })
+        Ok(LogFile::new(file, path.as_ref()))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
         let file = File::options().read(true).write(permission == Permission::ReadWrite).open(&path)?;
-        Ok(LogFile { file, path: path.as_ref().to_owned(), damage: DamageFlag::default() })
+        Ok(LogFile::new(file, path.as_ref()))
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -147,7 +158,9 @@ impl Handle for LogFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        #[cfg(test)]
+        power_loss_tests::record_sync(&self.path);
+        self.file.sync_data().inspect(|()| self.has_unsynced_write.store(false, Ordering::Relaxed))
     }
 }
 
@@ -201,6 +214,11 @@ impl LogFileWriter {
 
 impl Write for LogFileWriter {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        // Only the engine's rewrites write several batches before a sync. A torn one would replace the synced copy.
+        if self.rewrite_end.is_some() && self.offset > 0 && self.handle.has_unsynced_write.load(Ordering::Relaxed) {
+            self.handle.sync()?;
+        }
+        self.handle.has_unsynced_write.store(true, Ordering::Relaxed);
         let data = &data[..data.len().min(MAX_WRITE_BYTES)];
         let (start, data_end) = (self.offset - self.partial_block.len(), self.offset + data.len());
         let extension_bytes = if data_end > self.size_bytes { EXTENSION_BYTES } else { 0 };

@@ -1,7 +1,8 @@
 //! The `storage` traits on files.
 //!
-//! A data directory holds `format-version`, `lock`, `log/`, `log-mark` and `applied/`. A store that is too corrupt to open is
-//! renamed to `*.corrupt` and replaced with an empty one, which the node refills from its peers. The other stores stay.
+//! A data directory holds `format-version`, `lock`, `log/`, `log-mark`, `applied/` and the times of their erasures.
+//! A store that is too corrupt to open is renamed to `*.corrupt` and replaced with an empty one, which the node refills from its
+//! peers. The other stores stay.
 
 mod applied;
 mod damage;

@@ -143,6 +143,10 @@ impl ValueMap {
         *self.erased_file_id.lock() = self.get_version().files.keys().last().copied();
     }
 
+    pub fn may_be_erasing(&self) -> bool {
+        self.erased_file_id.try_lock().is_none_or(|erased_file_id| erased_file_id.is_some())
+    }
+
     /// Does one compaction of a running erasure. Returns false if there was none.
     pub fn continue_erasure(&self) -> DiskResult<bool> {
         let Some(mut erased_file_id) = self.erased_file_id.try_lock() else { return Ok(false) };

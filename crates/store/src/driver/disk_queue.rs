@@ -2,7 +2,7 @@
 //!
 //! Log writes that arrive during an fsync, from any group and partition, share the next one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -19,6 +19,8 @@ use crate::storage::{DiskError, DiskResult, Disks, GroupId, LogWrite};
 
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 const SCRUB_INTERVAL: Duration = Duration::from_millis(250);
+/// A batch of this size takes no more writes. The log refuses one above 2 GiB, which a long stall could otherwise collect.
+const FULL_BATCH_BYTES: usize = 128 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DiskQueue {
@@ -42,7 +44,8 @@ pub struct DiskQueues {
     scheduler: Arc<dyn DiskScheduler>,
     /// `None` after a failed write: a later fsync could succeed without having saved the earlier data.
     writer: Mutex<Option<LogWriter>>,
-    next_batch: Mutex<LogBatch>,
+    /// Each has a scheduled task.
+    queued_batches: Mutex<VecDeque<LogBatch>>,
     events: Vec<mpsc::UnboundedSender<DiskResult<Input>>>,
     /// For metrics only: the latest log write of each partition.
     write_intervals: Mutex<BTreeMap<usize, Range<Instant>>>,
@@ -54,6 +57,7 @@ pub struct DiskQueues {
 #[derive(Default)]
 struct LogBatch {
     writes: Vec<LogWrite>,
+    size_bytes: usize,
     /// The last sequence number of each partition that has writes.
     sequences: BTreeMap<usize, u64>,
 }
@@ -69,7 +73,7 @@ impl DiskQueues {
             disks,
             scheduler,
             writer: Mutex::new(Some(writer)),
-            next_batch: Mutex::default(),
+            queued_batches: Mutex::default(),
             events,
             write_intervals: Mutex::default(),
             write_duration: histogram!("quirelog_store_log_write_seconds"),
@@ -96,18 +100,22 @@ impl DiskQueues {
     }
 
     pub fn write_log(self: &Arc<Self>, partition: usize, writes: Vec<LogWrite>, sequence: u64) {
-        let mut batch = self.next_batch.lock();
-        let is_scheduled = !batch.writes.is_empty();
+        let mut batches = self.queued_batches.lock();
+        let open_batch = batches.pop_back_if(|batch| batch.size_bytes < FULL_BATCH_BYTES);
+        let is_scheduled = open_batch.is_some();
+        let mut batch = open_batch.unwrap_or_default();
+        batch.size_bytes += writes.iter().flat_map(|write| &write.entries).map(|entry| entry.data.len()).sum::<usize>();
         batch.writes.extend(writes);
         batch.sequences.insert(partition, sequence);
-        drop(batch);
+        batches.push_back(batch);
+        drop(batches);
         if !is_scheduled {
             self.schedule_task(DiskQueue::Log, Self::write_next_batch);
         }
     }
 
     fn write_next_batch(&self) -> DiskResult<()> {
-        let batch = std::mem::take(&mut *self.next_batch.lock());
+        let Some(batch) = self.queued_batches.lock().pop_front() else { return Ok(()) };
         let mut writer_slot = self.writer.lock();
         let Some(mut writer) = writer_slot.take() else { return Ok(()) };
         let start = Instant::now();
@@ -178,6 +186,40 @@ impl DiskQueues {
             {
                 self.send_event(config.get_partition(group), Ok(Input::Damaged(group, error)));
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::memory::MemoryDisk;
+    use crate::storage::Entry;
+
+    impl DiskScheduler for Mutex<Vec<DiskTask>> {
+        fn schedule(&self, _queue: DiskQueue, task: DiskTask) {
+            self.lock().push(task);
+        }
+    }
+
+    #[test]
+    fn writes_that_wait_for_a_stalled_disk_form_batches_of_bounded_size() {
+        let (disks, tasks) = (Arc::new(MemoryDisk::default()).to_disks(), Arc::new(Mutex::new(Vec::<DiskTask>::new())));
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let writer = LogWriter::open(disks.clone(), 1).unwrap();
+        let queues = Arc::new(DiskQueues::new(disks, writer, tasks.clone(), vec![sender]));
+        let data = Bytes::from(vec![0; FULL_BATCH_BYTES / 2]);
+        for index in 1..=5 {
+            let entries = vec![Entry { index, data: data.clone(), ..Entry::default() }];
+            let write =
+                LogWrite { group: GroupId(1), clear: false, entries, truncate_before: None, record: Bytes::new() };
+            queues.write_log(0, vec![write], index);
+        }
+        tasks.lock().drain(..).for_each(|task| task());
+        for expected_sequence in [2, 4, 5] {
+            assert!(matches!(receiver.try_recv(), Ok(Ok(Input::Persisted(sequence))) if sequence == expected_sequence));
         }
     }
 }

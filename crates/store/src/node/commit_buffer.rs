@@ -131,6 +131,12 @@ impl CommitBuffer {
         Ok(Some((buffer, is_intact)))
     }
 
+    /// Call it after `load`. Recovery can revive truncated entries, which every erasure would then copy.
+    pub fn truncate_recovered_entries(&mut self, context: &mut Context) {
+        self.stored_record = Some(BufferRecord { retained_index: 0, ..self.record });
+        self.write_log(context, Vec::new());
+    }
+
     pub fn get_id(&self) -> BufferId {
         self.record.id
     }

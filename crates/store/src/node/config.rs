@@ -1,5 +1,7 @@
 //! The settings of a store node's core. Durations are counted in ticks of [`TICK_MS`].
 
+use std::time::Duration;
+
 use quirelog_protocol::control::{NodeId, StoreInfo};
 use quirelog_state::SupervisorConfig;
 
@@ -12,6 +14,9 @@ pub const TICK_MS: u64 = 20;
 pub(super) const fn to_ticks(duration_ms: u64) -> u64 {
     duration_ms / TICK_MS
 }
+
+/// A log write or a flush that takes longer counts as a stalled disk.
+pub(super) const DISK_STALL_TICKS: u64 = to_ticks(5_000);
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -31,7 +36,7 @@ pub struct NodeConfig {
     /// How long a shard that may have been restored holds requests; see `replica::restart`. A serving process needs up to
     /// 3 s to notice a silent shard, and then about 1 s to pass its receipts to the others through the bucket.
     pub restart_hold_ticks: u64,
-    /// Per group: the size of unanswered commands above which new ones are refused.
+    /// Per group: the size of unanswered commands, or of a follower's unsynced entries, above which more are refused.
     pub max_proposal_bytes: usize,
     /// Per group: the number of unanswered requests above which new ones are refused.
     pub max_request_count: usize,
@@ -74,6 +79,13 @@ impl NodeConfig {
             has_direct_commits: true,
             supervisor: SupervisorConfig::default(),
         }
+    }
+
+    /// An erasure removes only truncated entries, so every entry must be truncated well within `erasure_interval`.
+    pub fn limit_log_age(&mut self, erasure_interval: Duration) {
+        let max_ticks = to_ticks(u64::try_from(erasure_interval.as_millis() / 4).unwrap_or(u64::MAX));
+        self.flush_ticks = self.flush_ticks.min(max_ticks);
+        self.retention_ticks = self.retention_ticks.min(max_ticks);
     }
 
     /// A node that has been silent for longer is no longer assumed to run.

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::Responder;
-use super::config::{NodeConfig, TICK_MS};
+use super::config::{DISK_STALL_TICKS, NodeConfig, TICK_MS};
 use super::job::Job;
 use super::message::{GroupMessage, PeerMessage};
 use crate::storage::{AppliedStorage, GroupId, LogWrite};
@@ -46,6 +46,8 @@ pub struct Context {
     pub applied_command_count: u64,
     pub persisted_sequence: u64,
     last_sequence: u64,
+    /// The tick of the last completed log write, or of the first write that was queued since then.
+    log_progress_tick: u64,
     /// Messages by the log sequence number that they wait for.
     held_messages: BTreeMap<u64, Vec<(NodeId, PeerMessage)>>,
     /// Responses with the log sequence number that each waits for, in ascending order.
@@ -69,6 +71,7 @@ impl Context {
             applied_command_count: 0,
             persisted_sequence: 0,
             last_sequence: 0,
+            log_progress_tick: 0,
             held_messages: BTreeMap::new(),
             held_responses: VecDeque::new(),
             random,
@@ -133,13 +136,21 @@ impl Context {
 
     /// Queues `write` and returns its sequence number.
     pub fn write_log(&mut self, write: LogWrite) -> u64 {
+        if self.persisted_sequence == self.last_sequence {
+            self.log_progress_tick = self.tick;
+        }
         self.last_sequence += 1;
         self.outputs.log_writes.push(write);
         self.outputs.log_sequence = self.last_sequence;
         self.last_sequence
     }
 
+    pub fn is_log_stalled(&self) -> bool {
+        self.persisted_sequence < self.last_sequence && self.tick - self.log_progress_tick >= DISK_STALL_TICKS
+    }
+
     pub fn release_messages(&mut self, persisted_sequence: u64) {
+        self.log_progress_tick = self.tick;
         self.persisted_sequence = self.persisted_sequence.max(persisted_sequence);
         while let Some((_, responder, response)) =
             self.held_responses.pop_front_if(|(sequence, ..)| *sequence <= self.persisted_sequence)

@@ -95,7 +95,7 @@ pub fn get_request_group(request: &RequestBody) -> GroupId {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct NodeStatus {
     /// Whether every replica that the map places here is a caught-up voter with a leader, and awaits no copy
-    /// of a value and no overdue commit buffer.
+    /// of a value, no overdue commit buffer and no stalled disk.
     pub is_ready: bool,
     /// Whether, after [`Input::PrepareStop`], a restart without the witness would need only the nodes that answer now.
     #[serde(skip)]
@@ -192,6 +192,8 @@ impl Node {
                 && status.stalled_collection_cause.is_none()
                 && status.membership.voters.contains(&config.node)
                 && status.repair.missing_value_count == 0
+                && !replica.is_flush_stalled(&self.context)
+                && !self.context.is_log_stalled()
         };
         let is_ready = map.as_ref().is_some_and(|map| {
             let mut groups = (0..=u32::from(map.settings.shard_count)).map(GroupId).filter(|&group| {

@@ -50,7 +50,8 @@ async fn check_readiness(State(driver): State<Arc<Driver>>) -> (StatusCode, &'st
     } else {
         (
             StatusCode::SERVICE_UNAVAILABLE,
-            "a replica has no leader, has not caught up, waits for a commit buffer or is being repaired; see /status\n",
+            "a replica has no leader, has not caught up, waits for a commit buffer or a stalled disk, or is being \
+             repaired; see /status\n",
         )
     }
 }

@@ -108,6 +108,7 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
     config.has_direct_commits = options.commit_path == crate::options::CommitPath::Direct;
     config.supervisor.shards_per_server = options.shards_per_server;
     config.flush_bytes = options.flush_bytes as usize;
+    config.limit_log_age(options.erasure_interval);
 
     let (data_directory, threads) = (options.data_dir.clone(), Arc::new(DiskThreads::start()?));
     let stored_cluster = identity::read_identity(&data_directory, node)?;

@@ -1,6 +1,6 @@
 //! Deleted data leaves an idle node's files, and nothing else does.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::*;
 
@@ -103,4 +103,51 @@ fn erasure_reports_a_damaged_entry_as_corrupt() {
     disks.log.write(create_stamp(41), &[truncation]).unwrap();
     disks.log.reclaim_space().unwrap();
     assert_eq!(disks.log.read_entries(GROUP, 40..41, usize::MAX).unwrap(), [create_entry(40, 1)]);
+}
+
+#[test]
+fn node_that_restarts_more_often_than_the_interval_erases() {
+    let root = tempdir().unwrap();
+    let config = DiskConfig { erasure_interval: Duration::from_secs(4), ..CONFIG };
+    let open_disks =
+        || open_disks_with_config(&root.path().join("data"), &root.path().join("runtime"), config).unwrap();
+    let disks = open_disks();
+    let (secret, secret_key) = (Bytes::from(SECRET.repeat(50)), Bytes::from_static(b"secret"));
+    let entry = Entry { data: secret.clone(), ..create_entry(1, 1) };
+    disks.log.write(create_stamp(1), &[create_append(GROUP, vec![entry])]).unwrap();
+    disks
+        .log
+        .write(create_stamp(2), &[LogWrite { truncate_before: Some(2), ..create_append(GROUP, Vec::new()) }])
+        .unwrap();
+    let live_pair = (Bytes::from_static(b"live"), Some(Bytes::from(vec![7; 1 << 20])));
+    disks.applied.write(GROUP, &[live_pair, (secret_key.clone(), Some(secret))]).unwrap();
+    disks.applied.write(GROUP, &[(secret_key, None)]).unwrap();
+    assert_eq!(count_files_with_secret(&root), 2);
+    drop(disks);
+
+    let deadline = Instant::now() + 15 * config.erasure_interval;
+    while count_files_with_secret(&root) > 0 {
+        assert!(Instant::now() < deadline, "no start has erased the secret");
+        std::thread::sleep(config.erasure_interval / 20);
+        let disks = open_disks();
+        disks.log.reclaim_space().unwrap();
+        disks.applied.erase_dead_values().unwrap();
+    }
+}
+
+/// A kill while the engine deletes or renames its unused files leaves such a gap.
+#[test]
+fn log_files_before_a_gap_in_the_file_numbers_are_erased() {
+    let root = create_log(1);
+    let disks = open_erasing_node(root.path());
+    disks.log.reclaim_space().unwrap();
+    drop(disks);
+    let first_path = root.path().join("data/log/0000000000000001.raftlog");
+    assert!(list_append_files(&root)[0] > first_path.with_file_name("0000000000000002.raftlog"));
+    fs::write(first_path, SECRET).unwrap();
+
+    let disks = open_erasing_node(root.path());
+    disks.log.reclaim_space().unwrap();
+    assert_eq!(count_files_with_secret(&root), 0);
+    assert_eq!(disks.log.read_entries(GROUP, 1..2, usize::MAX).unwrap(), [create_entry(1, 1)]);
 }

@@ -8,6 +8,7 @@ use quirelog_protocol::control::NodeId;
 use raft::ProgressState;
 
 use super::Replica;
+use crate::node::config::DISK_STALL_TICKS;
 use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
 use crate::node::log::get_entry_bytes;
@@ -98,6 +99,12 @@ fn pick_threshold_percent(context: &mut Context) -> u64 {
 impl Replica {
     pub(super) fn is_flush_overdue(&self, context: &Context) -> bool {
         self.flush.is_running && self.flush.unflushed_bytes > FLUSH_BACKLOG_FACTOR * context.config.flush_bytes
+    }
+
+    /// Whether the replica accepts no entries because of a flush that takes far too long.
+    pub fn is_flush_stalled(&self, context: &Context) -> bool {
+        let has_timed_out = |segment: &Segment| context.tick - segment.tick >= DISK_STALL_TICKS;
+        self.is_flush_overdue(context) && self.flush.segments.back().is_some_and(has_timed_out)
     }
 
     /// Flushes and truncates soon, because this group's oldest entries keep a shared log file alive.

@@ -32,9 +32,11 @@ impl Replica {
         }
         record.resume_log();
         let mut buffer = match CommitBuffer::load(disks, group, record.last_index)? {
-            Some((buffer, true)) => buffer,
-            Some((mut buffer, false)) => {
-                buffer.replace_id(context, true);
+            Some((mut buffer, is_intact)) => {
+                buffer.truncate_recovered_entries(context);
+                if !is_intact {
+                    buffer.replace_id(context, true);
+                }
                 buffer
             }
             None => CommitBuffer::create(context, group),
@@ -105,8 +107,13 @@ impl Replica {
         if record.vote_floor.is_none() || !buffer.is_stored() {
             buffer.replace_id(context, record.loss.is_some());
         }
-        let write_sequence =
-            if is_stored { context.write_log(LogWrite { clear, ..record.to_write(group) }) } else { 0 };
+        // Recovery can revive truncated entries, which every erasure would then copy.
+        let truncate_before = Some(record.get_base().index + 1);
+        let write_sequence = if is_stored {
+            context.write_log(LogWrite { clear, truncate_before, ..record.to_write(group) })
+        } else {
+            0
+        };
         let config = raft::Config {
             id: context.config.node.0,
             applied: applied.index,
@@ -135,6 +142,7 @@ impl Replica {
             term_write_sequence: write_sequence,
             record_write_sequence: write_sequence,
             unpersisted_readies: Default::default(),
+            unpersisted_bytes: 0,
             acknowledged: LogPosition::default(),
             log_reads: Default::default(),
             last_log_read_tick: 0,

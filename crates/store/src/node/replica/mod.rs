@@ -68,8 +68,10 @@ pub struct Replica {
     term_write_sequence: u64,
     /// Likewise, of the last one that changed an incarnation.
     record_write_sequence: u64,
-    /// The log sequence number that each unpersisted `Ready` waits for, and its own number.
-    unpersisted_readies: VecDeque<(u64, u64)>,
+    /// The log sequence number that each unpersisted `Ready` waits for, its own number, and the size of its entries.
+    unpersisted_readies: VecDeque<(u64, u64, usize)>,
+    /// The sum of those sizes.
+    unpersisted_bytes: usize,
     /// The highest index that this generation has acknowledged, and the term in which it did.
     acknowledged: LogPosition,
     /// First indexes of the log reads in progress.

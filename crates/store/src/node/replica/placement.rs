@@ -130,6 +130,9 @@ impl Replica {
 
     pub(super) fn reconcile_placement(&mut self, context: &Context) {
         self.update_monitor(context);
+        if self.raft.raft.lead_transferee.is_none() {
+            self.transfer_leadership_if_urgent(context);
+        }
         let (raft, Some(leadership)) = (&self.raft.raft, &self.leadership) else { return };
         let placement = context.get_placement(self.group);
         // A membership change would enter the log ahead of the queued entries, whose indexes have been predicted.

@@ -10,6 +10,7 @@ use super::Replica;
 use crate::node::commit_buffer::read_whole_entries;
 use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
+use crate::node::log::get_entry_bytes;
 use crate::node::message::{MemberMessage, RaftMessage};
 use crate::node::record::{LogPosition, Membership};
 use crate::storage::{DiskError, DiskResult, Entry};
@@ -31,9 +32,11 @@ impl Replica {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
                 LogPosition { term: message.log_term, index: message.index } >= vote_floor
             }
-            MessageType::MsgTimeoutNow => self.is_caught_up(),
+            MessageType::MsgTimeoutNow => self.is_caught_up() && !self.is_flush_stalled(context),
             // The leader sends the entries again after the next heartbeat.
-            MessageType::MsgAppend => !self.is_flush_overdue(context),
+            MessageType::MsgAppend => {
+                !self.is_flush_overdue(context) && self.unpersisted_bytes < context.config.max_proposal_bytes
+            }
             MessageType::MsgHeartbeat => {
                 self.check_heartbeat_commit(context, &mut message);
                 true
@@ -86,8 +89,9 @@ impl Replica {
 
     /// Tells raft-rs which of its `Ready`s are durable.
     pub fn handle_persisted(&mut self, context: &Context) {
-        let is_persisted = |(sequence, _): &mut (u64, u64)| *sequence <= context.persisted_sequence;
-        if let Some((_, number)) = std::iter::from_fn(|| self.unpersisted_readies.pop_front_if(is_persisted)).last() {
+        let is_persisted = |(sequence, ..): &mut (u64, u64, usize)| *sequence <= context.persisted_sequence;
+        let readies = std::iter::from_fn(|| self.unpersisted_readies.pop_front_if(is_persisted));
+        if let Some((_, number, _)) = readies.inspect(|(.., size_bytes)| self.unpersisted_bytes -= size_bytes).last() {
             self.raft.on_persist_ready(number);
         }
     }
@@ -115,6 +119,7 @@ impl Replica {
 
     fn process_ready(&mut self, context: &mut Context) -> DiskResult<()> {
         let mut ready = self.raft.ready();
+        let size_bytes = ready.entries().iter().map(get_entry_bytes).sum();
         // A change of the commit index alone is not worth a write: the leader repeats it.
         if ready.must_sync() {
             let hard_state = self.raft.raft.hard_state();
@@ -133,7 +138,8 @@ impl Replica {
             self.send_raft_message(context, message);
         }
         let (committed_entries, read_states) = (ready.take_committed_entries(), ready.take_read_states());
-        self.unpersisted_readies.push_back((self.write_sequence, ready.number()));
+        self.unpersisted_readies.push_back((self.write_sequence, ready.number(), size_bytes));
+        self.unpersisted_bytes += size_bytes;
         self.raft.advance_append_async(ready);
         if has_defect(Defect::AcknowledgeBeforeFsync) {
             context.release_messages(self.write_sequence);

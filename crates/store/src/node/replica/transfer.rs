@@ -21,7 +21,7 @@ const REPEAT_TICKS: u64 = to_ticks(30_000);
 enum TransferReason {
     /// A collection waits, and may need the one member that only another voter can reach.
     UnreachableVoter,
-    /// A leader applies only what its own disk holds.
+    /// A leader applies only what its own disk holds, and proposes nothing while its flush is overdue.
     StalledDisk,
     SlowDisk,
     SlowOrLossyNetwork,
@@ -57,6 +57,13 @@ impl TransferHistory {
 }
 
 impl Replica {
+    /// Such a transfer cannot wait for queued entries or a membership change, which its reason may block for good.
+    pub(super) fn transfer_leadership_if_urgent(&mut self, context: &Context) {
+        if self.choose_successor(context).is_some_and(|(_, reason)| reason.is_urgent()) {
+            self.transfer_leadership_if_due(context);
+        }
+    }
+
     pub(super) fn transfer_leadership_if_due(&mut self, context: &Context) {
         let Some((successor, reason)) = self.choose_successor(context) else { return };
         let term = self.raft.raft.term;
@@ -100,6 +107,8 @@ impl Replica {
         };
         if is_cut_off && self.get_newest_membership().voters.iter().any(is_unreachable) {
             Some(TransferReason::UnreachableVoter)
+        } else if self.is_flush_stalled(context) {
+            Some(TransferReason::StalledDisk)
         } else if monitor.is_slow(node, context.tick) {
             let is_stalled = monitor.count_behind_ticks(node, context.tick) >= context.config.election_ticks;
             Some(if is_stalled { TransferReason::StalledDisk } else { TransferReason::SlowDisk })

@@ -4,7 +4,7 @@ use quirelog_protocol::envelope::ResponseBody;
 use quirelog_store::node::Input;
 use quirelog_store::storage::DiskError;
 
-use super::cluster::{Cluster, PendingResponse, SHARD};
+use super::cluster::{Cluster, LONG_WAIT_TICKS, PendingResponse, SHARD};
 
 #[test]
 fn failed_write_stops_the_node_and_acknowledges_nothing() {
@@ -147,4 +147,26 @@ fn leadership_leaves_only_a_node_that_loses_far_more_packets_than_the_others() {
         cluster.send_input(roles[0], Input::PacketLoss { permille: 0 });
         cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(roles[0]));
     }
+}
+
+/// The log's files may keep truncated entries after the truncation itself is purged, and recovery then returns them.
+#[test]
+fn start_truncates_entries_that_recovery_has_revived() {
+    let mut cluster = Cluster::create(3);
+    let [_, follower, _] = cluster.get_roles();
+    cluster.commit_records(5);
+    let old_entries = cluster.copy_disk(follower).entries[&SHARD].clone();
+    let old_entry = old_entries.values().next().unwrap().clone();
+    cluster.run_ticks(10 * LONG_WAIT_TICKS);
+    let mut image = cluster.copy_disk(follower);
+    assert!(!image.entries[&SHARD].contains_key(&old_entry.index));
+    image.entries.get_mut(&SHARD).unwrap().extend(old_entries);
+    // The entries of a commit buffer start at index 1.
+    image.entries.entry(SHARD.get_buffer_log()).or_default().insert(0, old_entry.clone());
+
+    cluster.restore_node(follower, image);
+    cluster.run_ticks(1);
+    let image = cluster.copy_disk(follower);
+    assert!(!image.entries[&SHARD].contains_key(&old_entry.index));
+    assert!(image.entries[&SHARD.get_buffer_log()].is_empty());
 }

@@ -19,3 +19,4 @@ mod record_references;
 mod replication;
 mod restarts_beside_absent_voter;
 mod restored_cluster;
+mod stalled_disks;

@@ -1,0 +1,52 @@
+//! A disk that stops completing writes, on one node of three.
+
+use quirelog_protocol::control::{ControlCommand, NodeId};
+use quirelog_store::storage::GroupId;
+
+use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD};
+
+#[test]
+fn leadership_leaves_a_stalled_flush_and_returns_after_it_ends() {
+    let mut cluster = Cluster::create(3);
+    let [leader, ..] = cluster.get_roles();
+    cluster.stalled_jobs.insert(leader);
+    cluster.commit_records(300);
+    let successor = cluster.find_leader(SHARD).unwrap();
+    cluster.run_ticks(10 * LONG_WAIT_TICKS);
+    assert_ne!(successor, leader);
+    assert_eq!(cluster.find_leader(SHARD), Some(successor));
+    assert!(!cluster.get_node_status(leader).unwrap().is_ready);
+
+    cluster.stalled_jobs.clear();
+    cluster.assert_replica_complete(leader);
+}
+
+#[test]
+fn leadership_leaves_a_stalled_log_during_a_membership_change() {
+    let mut cluster = Cluster::create(3);
+    let [leader, _, drained] = cluster.get_roles();
+    cluster.start_node(4);
+    cluster.wait_until(|cluster| cluster.get_map(leader).stores.contains_key(&NodeId(4)));
+    cluster.change_cluster(ControlCommand::DrainStore(NodeId(drained)));
+    cluster.stalled_logs.insert(leader);
+    cluster.run_ticks(2 * LONG_WAIT_TICKS);
+    for group in [SHARD, GroupId::CONTROL] {
+        assert!(cluster.find_leader(group).is_some_and(|successor| successor != leader), "leader of {group}");
+    }
+    assert!(!cluster.get_node_status(leader).unwrap().is_ready);
+    cluster.assert_nothing_lost();
+}
+
+#[test]
+fn follower_with_a_stalled_log_queues_a_bounded_number_of_entries() {
+    let mut cluster = Cluster::create_on_leader_path(3, None);
+    let [_, follower, _] = cluster.get_roles();
+    cluster.stalled_logs.insert(follower);
+    cluster.commit_records(300);
+    let entry_count = cluster.count_queued_entries(follower);
+    cluster.commit_records(300);
+    assert_eq!(cluster.count_queued_entries(follower), entry_count);
+
+    cluster.stalled_logs.clear();
+    cluster.assert_replica_complete(follower);
+}
