@@ -8,18 +8,21 @@ import socket
 import sqlite3
 import threading
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from datetime import UTC, datetime
 from decimal import Decimal
 from functools import partial
 from pathlib import Path
 from typing import Any
 
+import httpx
 import pytest
 
 from quirelog import Client, QuirelogError
 from quirelog.aio import AsyncClient
 from quirelog.files import ImportSource
+from quirelog.messages import Request
+from quirelog.retries import Call
 from quirelog.router import Router
 
 Servers = list[dict[str, Any]]
@@ -325,6 +328,71 @@ def test_no_step_goes_to_a_url_of_another_cluster(
     session = client.get_session(f"{type(client).__name__}-{is_given}")
     assert [resolve(session.transact("SELECT 1")).lsn for _ in range(100)] == list(range(1, 101))
     assert resolve(connect(other_cluster_url).list_sessions()) == []
+
+
+@pytest.fixture
+def requests(monkeypatch: pytest.MonkeyPatch) -> list[Request]:
+    """The request of each call, other than those for sequences."""
+    recorded: list[Request] = []
+    initialize = Call.__init__
+
+    def initialize_and_record(call: Call, *arguments: Any) -> None:
+        initialize(call, *arguments)
+        recorded.extend([] if call.request.path.endswith("/sequence") else [call.request])
+
+    monkeypatch.setattr(Call, "__init__", initialize_and_record)
+    return recorded
+
+
+def send_copy(url: str, request: Request) -> httpx.Response:
+    content = request.upload if isinstance(request.upload, bytes) else request.body
+    headers = {name.encode(): value for name, value in request.headers.items()}
+    return httpx.request(request.method, url + request.path, headers=headers, content=content, timeout=60)
+
+
+def test_late_copy_of_any_write_is_refused_by_a_later_incarnation(
+    client: Any, resolve: Resolve, servers: Servers, requests: list[Request]
+) -> None:
+    session, source = (client.get_session(f"{type(client).__name__}-{name}") for name in ("late", "late-source"))
+    with closing(sqlite3.connect(":memory:")) as database:
+        file = database.execute("CREATE TABLE t (a)").connection.serialize()
+    resolve(source.transact("SELECT 1"))
+    writes = {
+        "transact": lambda: session.transact("SELECT 1"),
+        "migrate": session.migrate,
+        "delete": session.delete,
+        "purge": session.purge,
+        "import_database": lambda: session.import_database(file),
+        "clone_to": lambda: source.clone_to(session.id),
+        "create_snapshot": session.create_snapshot,
+        "start_workflow": lambda: session.start_workflow("w", "sql_script", {"steps": []}),
+        "signal_workflow": lambda: session.signal_workflow("w", "go"),
+        "cancel_workflow": lambda: session.cancel_workflow("w"),
+        "resume_workflow": lambda: session.resume_workflow("w"),
+        "retry_workflow": lambda: session.retry_workflow("w"),
+    }
+    # A snapshot's id is never used again, so its release needs no protection.
+    other_prefixes = ("_", "get_", "list_", "query", "export_", "release_snapshot")
+    assert {name for name in dir(type(session)) if not name.startswith(other_prefixes)} == set(writes)
+    error_codes = {}
+    for name, write in writes.items():
+        with suppress(QuirelogError):
+            resolve(write())
+        request = requests[-1]
+        for call in (writes["transact"], session.delete, writes["transact"]):
+            resolve(call())
+        error_codes[name] = send_copy(servers[0]["url"], request).json().get("code")
+    assert error_codes == dict.fromkeys(writes, "session_deleted")
+
+
+def test_late_copy_of_a_retention_change_does_not_undo_a_later_one(
+    client: Any, resolve: Resolve, servers: Servers, requests: list[Request]
+) -> None:
+    for retention_s in (0, 60):
+        resolve(client.set_backup_retention(retention_s))
+    assert [send_copy(servers[0]["url"], request).status_code for request in requests[:2]] == [409, 200]
+    assert resolve(client.get_backup_status())["retention_ms"] == 60_000
+    resolve(client.set_backup_retention(0))
 
 
 def test_write_without_a_key_is_not_repeated_after_a_lost_reply(connect: Callable[..., Any], resolve: Resolve) -> None:

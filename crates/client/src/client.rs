@@ -15,6 +15,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::binding::{BOUND_SEQUENCE, Binding, SequenceReply};
 use crate::endpoint::Endpoint;
 use crate::export::check_export;
 use crate::router::Router;
@@ -22,7 +23,6 @@ use crate::throttle::Throttle;
 use crate::{Error, Outcome, Problem, Session, SlotMap};
 
 const SESSION_CACHE_CAPACITY: usize = 100_000;
-const BOUND_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-bound-sequence");
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const OVERLOAD_SCOPE: HeaderName = HeaderName::from_static("quirelog-overload-scope");
 const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
@@ -222,10 +222,12 @@ impl Client {
         content_type: &str,
         body: Body,
     ) -> Result<T, Error> {
-        let attach_body = |builder: RequestBuilder| builder.header(CONTENT_TYPE, content_type).body(body);
+        let binding = Binding::choose(&request);
+        let sequence = self.find_sequence(&binding).await?;
+        let attach_body = |builder| binding.add_header(builder, sequence).header(CONTENT_TYPE, content_type).body(body);
         let endpoint = self.0.router.choose_endpoint(request.session.as_deref());
         let attempt =
-            async { Ok(self.send_attempt(&request, &endpoint, None, false, attach_body).await?.json().await?) };
+            async { Ok(self.send_attempt(&request, &endpoint, &binding, false, attach_body).await?.json().await?) };
         fail_on_silence(&endpoint, self.0.options.attempt_timeout, attempt).await.map_err(|failure| failure.error)
     }
 
@@ -238,16 +240,31 @@ impl Client {
             // The server indexes version 7 UUIDs by time, so checking a new key never reads bulk storage.
             request.idempotency_key = Some(uuid::Uuid::now_v7().to_string());
         }
+        let binding = Binding::choose(&request);
+        let sequence = self.find_sequence(&binding).await?;
+        request.is_idempotent &= binding.allows_copies(&request, sequence);
+        self.send_bound(request, &binding, sequence, read_response).await
+    }
+
+    async fn send_bound<T, E: Into<Error>, F: Future<Output = Result<T, E>>>(
+        &self,
+        request: Request,
+        binding: &Binding,
+        mut bound_sequence: Option<u64>,
+        read_response: impl Fn(Response) -> F,
+    ) -> Result<T, Error> {
         let (router, session) = (&self.0.router, request.session.as_deref());
         let started_at = Instant::now();
         let has_time_for = |delay| started_at.elapsed() + delay < self.0.options.retry_timeout;
         let run_attempt = |endpoint: Arc<Endpoint>, bound_sequence, timeout, is_retry| {
             let (request, read_response) = (&request, &read_response);
-            let set_timeout =
-                move |builder: RequestBuilder| if request.is_long_running { builder } else { builder.timeout(timeout) };
+            let configure = move |builder| {
+                let builder = binding.add_header(builder, bound_sequence);
+                if request.is_long_running { builder } else { builder.timeout(timeout) }
+            };
             Box::pin(async move {
                 let attempt = async {
-                    let response = self.send_attempt(request, &endpoint, bound_sequence, is_retry, set_timeout).await?;
+                    let response = self.send_attempt(request, &endpoint, binding, is_retry, configure).await?;
                     Ok(read_response(response).await?)
                 };
                 if request.is_long_running {
@@ -265,7 +282,6 @@ impl Client {
         let mut attempt_timeout = self.0.options.attempt_timeout;
         let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF);
         let (mut may_have_committed, mut is_retry) = (false, false);
-        let mut bound_sequence = self.find_bound_sequence(&request);
         let mut endpoint = router.choose_endpoint(session);
         // The first attempt that stalled stays in progress, so that a wrong suspicion does not restart a slow step.
         let mut stalled_attempt = None;
@@ -309,7 +325,7 @@ impl Client {
             let delay = backoff.draw_delay().max(retry_after.mul_f64(rand::random_range(1.0..2.0)));
             let is_retry_safe = request.is_idempotent || !may_have_committed;
             if !error.is_retryable() || !is_retry_safe || !has_time_for(delay) {
-                return Err(if may_have_committed { error.with_unknown_outcome() } else { error });
+                return Err(if may_have_committed { error.with_outcome(Outcome::Unknown) } else { error });
             }
             tokio::time::sleep(delay).await;
             is_retry = true;
@@ -318,12 +334,16 @@ impl Client {
         }
     }
 
-    /// All attempts of a write carry one sequence, so that none runs in a session that was deleted after another.
-    /// A delete carries one too: it can arrive after its caller has given up, deleted the session and created it again.
-    fn find_bound_sequence(&self, request: &Request) -> Option<u64> {
-        let is_write = request.idempotency_key.is_some() || matches!(request.method, Method::PUT | Method::DELETE);
-        let session = request.session.as_ref().filter(|_| is_write)?;
-        Some(self.0.bound_sequences.get(session).unwrap_or(0))
+    /// Returns the sequence for all attempts of a call. A cluster that has not finished its upgrade may have none.
+    async fn find_sequence(&self, binding: &Binding) -> Result<Option<u64>, Error> {
+        let Some(lookup) = binding.build_lookup() else {
+            return Ok(binding.get_session().map(|session| self.0.bound_sequences.get(session).unwrap_or(0)));
+        };
+        match self.send_bound(lookup, &Binding::None, None, Response::json::<SequenceReply>).boxed().await {
+            Ok(reply) => Ok(reply.sequence),
+            Err(error) if error.code() == Some("not_found") => Ok(None),
+            Err(error) => Err(error.with_outcome(Outcome::NotCommitted)),
+        }
     }
 
     fn build_attempt(&self, request: &Request, pool: &reqwest::Client, url: &str) -> RequestBuilder {
@@ -344,7 +364,7 @@ impl Client {
         &self,
         request: &Request,
         endpoint: &Arc<Endpoint>,
-        bound_sequence: Option<u64>,
+        binding: &Binding,
         is_retry: bool,
         configure: impl FnOnce(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response, Failure> {
@@ -368,10 +388,7 @@ impl Client {
         // A long poll or a transfer would occupy the window without loading the server.
         let permits =
             request.session.as_deref().filter(|_| !request.is_long_running).map(acquire_permits).transpose()?;
-        let mut builder = configure(self.build_attempt(request, &pool, url));
-        if let Some(sequence) = bound_sequence {
-            builder = builder.header(BOUND_SEQUENCE, sequence);
-        }
+        let builder = configure(self.build_attempt(request, &pool, url));
         let response = builder.send().await.inspect_err(|error| {
             // A step that is slower than the attempt's timeout says nothing about the process.
             if error.is_connect() || !(error.is_timeout() || error.is_builder()) {
@@ -399,7 +416,7 @@ impl Client {
         }
         let parse_header = |name| get_header(name).and_then(|text| text.parse().ok());
         let current_sequence = parse_header(BOUND_SEQUENCE);
-        if let (Some(session), Some(sequence)) = (&request.session, current_sequence) {
+        if let (Some(session), Some(sequence)) = (binding.get_session(), current_sequence) {
             state.bound_sequences.insert(session.clone(), sequence);
         }
         let retry_after = Duration::from_secs(parse_header(RETRY_AFTER).unwrap_or(0));

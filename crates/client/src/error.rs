@@ -79,11 +79,11 @@ impl Error {
         Self::Problem(Problem { status: 503, code, detail, retryable: true, outcome, statement_index: None })
     }
 
-    /// Records that an earlier attempt may have committed.
-    pub(crate) fn with_unknown_outcome(mut self) -> Self {
+    /// Replaces the outcome of one attempt with that of the whole call.
+    pub(crate) fn with_outcome(mut self, call_outcome: Outcome) -> Self {
         match &mut self {
-            Self::Problem(problem) => problem.outcome = Some(Outcome::Unknown),
-            Self::Transport { outcome, .. } => *outcome = Outcome::Unknown,
+            Self::Problem(problem) => problem.outcome = Some(call_outcome),
+            Self::Transport { outcome, .. } => *outcome = call_outcome,
             Self::InvalidArgument(_) => {}
         }
         self

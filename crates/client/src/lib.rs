@@ -18,6 +18,7 @@
 //! # }
 //! ```
 
+mod binding;
 mod client;
 mod cluster_identity;
 mod endpoint;

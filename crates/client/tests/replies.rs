@@ -105,3 +105,27 @@ async fn long_running_request_is_copied_if_a_load_balancer_sent_it_to_a_silent_p
     let request = client.session("a").build_request(Method::POST, "/query").unwrap().without_timeout();
     timeout(TIMEOUT, client.call::<Value>(request)).await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn write_that_the_cluster_cannot_deduplicate_is_sent_once() {
+    let write_count = std::sync::Arc::new(std::sync::atomic::AtomicUsize::new(0));
+    let counter = write_count.clone();
+    let url = start_server(move |head| {
+        if head.contains("/sequence ") || head.starts_with("GET") {
+            // As the previous release, which lacks the routes for sequences.
+            return "HTTP/1.1 404 Not Found\r\n\r\n{\"code\":\"not_found\",\"detail\":\"\",\"retryable\":false}".into();
+        }
+        counter.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        "HTTP/1.1 504 Gateway Timeout\r\n\r\n".into()
+    });
+    let client = create_client(url.await, TIMEOUT, Duration::from_secs(1));
+    let session = client.session("a");
+    for result in [
+        session.run_maintenance("vacuum").await,
+        session.purge().await,
+        client.set_backup_retention(TIMEOUT).await.map(drop),
+    ] {
+        assert_eq!(result.unwrap_err().outcome(), Outcome::Unknown);
+    }
+    assert_eq!(write_count.load(std::sync::atomic::Ordering::Relaxed), 3);
+}

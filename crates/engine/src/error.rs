@@ -2,7 +2,7 @@
 
 use quirelog_format::SessionId;
 use quirelog_protocol::StoreError;
-use quirelog_protocol::shard::ShardSequence;
+use quirelog_protocol::shard::{Rejection, ShardSequence};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
@@ -18,6 +18,7 @@ pub enum ErrorCode {
     MethodNotAllowed,
     AlreadyExists,
     IdempotencyConflict,
+    Superseded,
     MigrationFailed,
     SnapshotExpired,
     LimitExceeded,
@@ -178,7 +179,13 @@ impl From<quirelog_admission::PoolExhausted> for Error {
 
 impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
-        quirelog_pages::Error::from(error).into()
+        match error {
+            // An earlier copy of the command may have preceded that change.
+            StoreError::Rejected(rejection @ Rejection::Superseded) => {
+                Self::new(ErrorCode::Superseded, rejection.to_string()).with_outcome(Outcome::Unknown)
+            }
+            error => quirelog_pages::Error::from(error).into(),
+        }
     }
 }
 

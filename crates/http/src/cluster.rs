@@ -8,13 +8,14 @@ use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Result};
 use quirelog_protocol::StoreError;
 use quirelog_protocol::control::{
-    ClusterMap, ControlCommand, ControlReply, ControlRequest, NodeId, ServerId, StoreInfo,
+    ChangeSubject, ClusterMap, ControlCommand, ControlReply, ControlRequest, NodeId, ServerId, StoreInfo,
 };
-use quirelog_protocol::shard::{Query, Reply, ShardUsage};
+use quirelog_protocol::shard::{Precondition, Query, Rejection, Reply, RetentionChange, ShardUsage};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
+use super::change_sequence::{change_in_sequence, resolve_sequence, serve_allocation};
 use super::node_status::{merge_probes, probe_nodes};
 use super::request::parse_body;
 use super::{Response, Route, Router, build_json_response, sessions, slot_map, workflow_search, workflows};
@@ -57,10 +58,12 @@ pub async fn handle_request(
     uri: &Uri,
     body: &[u8],
     prefix: SessionPrefix,
+    change_sequence: Option<u64>,
 ) -> Result<Response> {
     let engine = &*router.engine;
-    let decode_name = || route.decode_parameter(uri.path(), "{name}");
-    let command = match route {
+    let decode_name = || route.decode_parameter(uri.path(), "{name}").map(String::from);
+    let describe_result = || build_json_response(&describe_map(&engine.membership.get_routes().map));
+    let (subject, command) = match route {
         Route::ListSessions => return sessions::list_sessions(engine, uri, prefix).await,
         Route::SearchWorkflows => return workflow_search::search_workflows(router, uri, prefix).await,
         Route::GetSlotMap => return slot_map::get_slot_map(engine, uri),
@@ -69,43 +72,61 @@ pub async fn handle_request(
         Route::ValidateStart => return workflows::validate_start(router, body),
         Route::GetStore => return get_store_status(engine, &decode_name()?).await,
         Route::ConfigureBackup => {
-            engine.configure_backup(parse_body::<BackupSettings>(body)?.retention_ms).await?;
+            let BackupSettings { retention_ms } = parse_body(body)?;
+            let sequence = resolve_sequence(engine, change_sequence).await?;
+            let precondition = sequence
+                .map(|sequence| Precondition::NoLaterRetentionChange(RetentionChange { sequence, retention_ms }));
+            engine.configure_backup(retention_ms, precondition).await?;
             return Ok(build_json_response(&json!(engine.fetch_backup_status().await)));
         }
         Route::ReleaseWorkflows => {
             engine.release_workflows().await?;
             return Ok(build_json_response(&json!({})));
         }
+        Route::AllocateChangeSequence => return serve_allocation(engine).await,
         Route::SetHotBudget => {
-            ControlCommand::SetHotBudget { hot_budget_bytes: parse_body::<HotBudget>(body)?.hot_budget_bytes.get() }
+            let hot_budget_bytes = parse_body::<HotBudget>(body)?.hot_budget_bytes.get();
+            (ChangeSubject::HotBudget, ControlCommand::SetHotBudget { hot_budget_bytes })
         }
+        // The version never falls, so a late copy changes nothing.
         Route::SetClusterVersion => {
-            ControlCommand::SetClusterVersion(parse_body::<ClusterVersion>(body)?.cluster_version)
+            let command = ControlCommand::SetClusterVersion(parse_body::<ClusterVersion>(body)?.cluster_version);
+            return change_cluster(engine, command).await.map(|_| describe_result());
         }
         Route::AddStore => {
             let NewStore { id, address, zone } = parse_body(body)?;
-            let info = StoreInfo { name: decode_name()?.into_owned(), address, zone, is_draining: false };
-            ControlCommand::AddStore { node: NodeId(id.get()), info }
+            let info = StoreInfo { name: decode_name()?, address, zone, is_draining: false };
+            (ChangeSubject::Store(decode_name()?), ControlCommand::AddStore { node: NodeId(id.get()), info })
         }
-        Route::DrainStore => ControlCommand::DrainStore(find_store(engine, &decode_name()?)?),
-        Route::RemoveStore => ControlCommand::RemoveStore(find_store(engine, &decode_name()?)?),
-        Route::DrainServer => ControlCommand::DrainServer(find_server(engine, &decode_name()?)?),
-        Route::RemoveServer => ControlCommand::RemoveServer(find_server(engine, &decode_name()?)?),
+        Route::DrainStore | Route::RemoveStore => {
+            let build_command =
+                if route == Route::DrainStore { ControlCommand::DrainStore } else { ControlCommand::RemoveStore };
+            (ChangeSubject::Store(decode_name()?), build_command(find_store(engine, &decode_name()?)?))
+        }
+        Route::DrainServer | Route::RemoveServer => {
+            let build_command =
+                if route == Route::DrainServer { ControlCommand::DrainServer } else { ControlCommand::RemoveServer };
+            (ChangeSubject::Server(decode_name()?), build_command(find_server(engine, &decode_name()?)?))
+        }
         _ => return Err(route.reject_dispatch()),
     };
-    change_cluster(engine, command).await?;
-    Ok(build_json_response(&describe_map(&engine.membership.get_routes().map)))
+    change_in_sequence(engine, subject, change_sequence, command).await?;
+    Ok(describe_result())
 }
 
-/// On return, this process routes by the resulting map.
-pub async fn change_cluster(engine: &Engine, command: ControlCommand) -> Result<()> {
+/// Returns the version of the resulting map, by which this process then routes.
+pub async fn change_cluster(engine: &Engine, command: ControlCommand) -> Result<u64> {
     match engine.store.call_control(ControlRequest::Change(command)).await {
-        Ok(ControlReply::Map(map)) => engine.membership.update_map(map),
-        Ok(_) => return Err(Error::from_unexpected_reply("Change")),
-        Err(StoreError::Rejected(rejection)) => return Err(Error::invalid_request(rejection.to_string())),
-        Err(error) => return Err(error.into()),
+        Ok(ControlReply::Map(map)) => {
+            engine.membership.update_map(map.clone());
+            Ok(map.version)
+        }
+        Ok(_) => Err(Error::from_unexpected_reply("Change")),
+        Err(StoreError::Rejected(rejection)) if rejection != Rejection::Superseded => {
+            Err(Error::invalid_request(rejection.to_string()))
+        }
+        Err(error) => Err(error.into()),
     }
-    Ok(())
 }
 
 pub fn find_server(engine: &Engine, name: &str) -> Result<ServerId> {

@@ -18,6 +18,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::body::{check_body_size, discard_body, read_chunk};
+use super::incarnation::BoundSequence;
 use super::request::parse_session_id;
 use super::snapshots::{TemporaryPin, parse_past_point};
 use super::transfer::TransferTimer;
@@ -140,7 +141,8 @@ pub fn build_copy_request(clone: &SessionRequest) -> Result<SessionRequest> {
     let CloneOptions { target, at, lsn } = clone.parse_body()?;
     let target = parse_session_id(&target)?;
     let source = json!((&clone.session, parse_past_point(at.as_deref(), lsn)?)).to_string().into();
-    SessionRequest::new(target, Method::PUT, &["_copy"], clone.idempotency_key.clone(), source)
+    let copy = SessionRequest::new(target, Method::PUT, &["_copy"], clone.idempotency_key.clone(), source)?;
+    Ok(SessionRequest { bound_sequence: BoundSequence::from_header(clone.bound_sequence.get_fixed()), ..copy })
 }
 
 pub async fn copy_database(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {

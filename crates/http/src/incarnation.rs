@@ -7,11 +7,12 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use quirelog_engine::BoundSession;
 use quirelog_engine::error::{Error, Outcome, Result};
+use quirelog_engine::{BoundSession, Engine};
 use quirelog_protocol::shard::ShardSequence;
+use serde_json::json;
 
-use super::{Router, SessionRequest};
+use super::{Response, Router, SessionRequest, build_json_response};
 
 /// The sequence that a request is bound to.
 #[derive(Default)]
@@ -30,6 +31,11 @@ impl BoundSequence {
         ShardSequence(self.sequence.load(Ordering::Relaxed))
     }
 
+    /// The sequence, if the sender chose it.
+    pub fn get_fixed(&self) -> Option<u64> {
+        self.is_fixed.then(|| self.get().0)
+    }
+
     fn set(&self, sequence: ShardSequence) {
         if !self.is_fixed {
             self.sequence.store(sequence.0, Ordering::Relaxed);
@@ -43,6 +49,21 @@ impl SessionRequest {
         let sequence = if self.route.is_write() { self.bound_sequence.get() } else { ShardSequence(u64::MAX) };
         BoundSession { id: &self.session, sequence }
     }
+}
+
+pub async fn get_sequence(engine: &Engine, request: &SessionRequest) -> Result<Response> {
+    let sequence = engine.fetch_tombstone(&request.session).await?.map(|tombstone| tombstone.sequence);
+    Ok(build_json_response(&json!({"sequence": sequence.unwrap_or_default()})))
+}
+
+/// For a write that no owner serves. Returns the sequence of the last delete, unless that came after the sender's sequence.
+pub async fn check_last_delete(engine: &Engine, request: &SessionRequest) -> Result<Option<ShardSequence>> {
+    let last_delete = engine.fetch_tombstone(&request.session).await?.map(|tombstone| tombstone.sequence);
+    if request.bound_sequence.is_fixed {
+        let check = request.get_target().check_incarnation(last_delete);
+        check.map_err(|refusal| Error { current_sequence: last_delete, ..refusal })?;
+    }
+    Ok(last_delete)
 }
 
 impl Router {

@@ -5,6 +5,7 @@
 #![recursion_limit = "256"]
 
 mod body;
+mod change_sequence;
 mod cluster;
 mod cluster_identity;
 mod database;

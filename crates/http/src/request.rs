@@ -33,6 +33,7 @@ pub struct SessionRequest {
     /// The streamed body of an import. The attempt that takes it is the last.
     pub upload: Mutex<Option<Body>>,
     pub(super) bound_sequence: BoundSequence,
+    pub(super) change_sequence: Option<u64>,
     pub(super) reply_memory: ReplyMemory,
 }
 
@@ -53,6 +54,7 @@ impl SessionRequest {
             body,
             upload: Mutex::default(),
             bound_sequence: BoundSequence::default(),
+            change_sequence: None,
         })
     }
 
@@ -66,6 +68,7 @@ impl SessionRequest {
             body: self.body.clone(),
             upload: Mutex::default(),
             bound_sequence: BoundSequence::from_header(Some(self.bound_sequence.get().0)),
+            change_sequence: self.change_sequence,
             reply_memory: ReplyMemory::new((&self.session).into()),
         }
     }

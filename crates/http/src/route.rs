@@ -50,6 +50,7 @@ declare_routes! {
     ResumeWorkflow: POST "/v1/sessions/{session}/workflows/{id}/resume", Session(Write);
     RetryWorkflow: POST "/v1/sessions/{session}/workflows/{id}/retry", Session(Write);
     ListJournal: GET "/v1/sessions/{session}/journal", Session(Read);
+    GetSequence: GET "/v1/sessions/{session}/sequence", Session(Read);
     CreateSnapshot: POST "/v1/sessions/{session}/snapshots", Session(Read);
     ListSnapshots: GET "/v1/sessions/{session}/snapshots", Session(Read);
     QuerySnapshot: POST "/v1/sessions/{session}/snapshots/{snapshot_id}/query", Session(Read);
@@ -75,6 +76,7 @@ declare_routes! {
     SearchWorkflows: GET "/v1/workflows", AnyToken;
     GetSlotMap: GET "/v1/slots", AnyToken;
     GetCluster: GET "/v1/cluster", Cluster(Read);
+    AllocateChangeSequence: POST "/v1/cluster/sequence", Cluster(Admin);
     SetHotBudget: PUT "/v1/cluster/hot_budget", Cluster(Admin);
     SetClusterVersion: PUT "/v1/cluster/version", Cluster(Admin);
     ConfigureBackup: PUT "/v1/cluster/backup", Cluster(Admin);
@@ -133,6 +135,27 @@ impl Route {
 
     pub fn is_write(self) -> bool {
         self.method() != Method::GET && !matches!(self, Self::Query | Self::QuerySnapshot)
+    }
+
+    /// Whether the route takes `Quirelog-Change-Sequence`.
+    pub fn is_sequenced_change(self) -> bool {
+        use Route::*;
+        matches!(
+            self,
+            MoveSession
+                | SetHotBudget
+                | ConfigureBackup
+                | AddStore
+                | DrainStore
+                | RemoveStore
+                | DrainServer
+                | RemoveServer
+        )
+    }
+
+    /// Whether the route takes `Quirelog-Bound-Sequence`.
+    pub fn is_bound_write(self) -> bool {
+        self.is_session_route() && self.is_write() && !matches!(self, Self::MoveSession | Self::ReleaseSnapshot)
     }
 
     /// Returns the segment of `path` that stands for `placeholder`, such as `{id}`.

@@ -19,8 +19,8 @@ use super::cluster_identity::{ClusterTransport, IdentityHeader};
 use super::peers::Peers;
 use super::sessions::Maintenance;
 use super::{
-    Forwarder, Response, Route, SessionRequest, Transport, database, migrations, sessions, snapshots, transactions,
-    workflows,
+    Forwarder, Response, Route, SessionRequest, Transport, database, incarnation, migrations, sessions, snapshots,
+    transactions, workflows,
 };
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_millis(200));
@@ -67,6 +67,7 @@ impl Router {
         // These routes read the shard or a pin, which any process can do.
         match request.route {
             Route::GetSession => self.route_status(request).boxed().await,
+            Route::GetSequence => incarnation::get_sequence(&self.engine, request).boxed().await,
             Route::ExportDatabase => database::export_database(&self.engine, request).boxed().await,
             Route::MoveSession => sessions::move_session(&self.engine, request).boxed().await,
             Route::CloneSession => self.route_to_owner(&database::build_copy_request(request)?).boxed().await,

@@ -23,6 +23,7 @@ use quirelog_workflow::MAX_BATCH_BYTES;
 use serde_json::json;
 
 use super::body::{discard_body, read_body, reserve_parsed_memory, reserve_unread_body, skip_body};
+use super::change_sequence::CHANGE_SEQUENCE;
 use super::cluster_identity::CLUSTER_IDENTITY;
 use super::forward::{ASSIGNMENT_VERSION, BOUND_SEQUENCE, IDEMPOTENCY_KEY, negotiate_version};
 use super::incarnation::BoundSequence;
@@ -184,6 +185,7 @@ impl Service {
             upload: Mutex::default(),
             reply_memory: ReplyMemory::new(key),
             bound_sequence: BoundSequence::from_header(read_integer_header(&parts.headers, BOUND_SEQUENCE)?),
+            change_sequence: read_integer_header(&parts.headers, CHANGE_SEQUENCE)?,
         };
         if route == Route::ImportDatabase {
             if let Err(error) = database::authorize_import(&request, &prefix) {
@@ -251,8 +253,10 @@ impl Service {
                     quirelog_faults::arm_points(parse_body(&body)?);
                     return Ok(build_json_response(&json!({})));
                 }
+                let change_sequence = read_integer_header(&parts.headers, CHANGE_SEQUENCE)?;
                 let response =
-                    cluster::handle_request(self.require_router()?, route, &parts.uri, &body, prefix).await?;
+                    cluster::handle_request(self.require_router()?, route, &parts.uri, &body, prefix, change_sequence)
+                        .await?;
                 ReplyMemory::new(SessionKey::PROCESS)
                     .attach_to_response(engine, response, &connection.abort_handle)
                     .map_err(|error| error.with_outcome(Outcome::Unknown))

@@ -12,12 +12,14 @@ use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
 use quirelog_engine::session::Session;
 use quirelog_engine::task::run_to_completion;
 use quirelog_format::{Lsn, SessionId, Tier};
-use quirelog_protocol::control::ControlCommand;
-use quirelog_protocol::shard::{Command, Ownership, Query, Reply, SessionFilter, SessionStatus};
+use quirelog_protocol::control::{ChangeSubject, ControlCommand};
+use quirelog_protocol::shard::{Command, Ownership, Precondition, Query, Reply, SessionFilter, SessionStatus};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::cluster::{change_cluster, find_server};
+use super::change_sequence::{change_in_sequence, supports_sequences};
+use super::cluster::find_server;
+use super::incarnation::check_last_delete;
 use super::request::{NoFields, parse_query};
 use super::transactions::{truncate_page, validate_page_size};
 use super::{Response, SessionRequest, build_json_response};
@@ -161,7 +163,9 @@ pub async fn move_session(engine: &Engine, request: &SessionRequest) -> Result<R
     let MoveOptions { server: server_name } = request.parse_body()?;
     find_server(engine, &server_name)?;
     let status = fetch_status(engine, &request.session).await?;
-    change_cluster(engine, ControlCommand::MoveSlot { slot: request.session.slot(), server_name }).await?;
+    let slot = request.session.slot();
+    let command = ControlCommand::MoveSlot { slot, server_name };
+    change_in_sequence(engine, ChangeSubject::Slot(slot), request.change_sequence, command).await?;
     Ok(build_status_response(engine, &status))
 }
 
@@ -207,6 +211,8 @@ pub async fn run_maintenance(
 
 /// Returns once the shard has recorded the purge. The cluster's status counts it until it is complete.
 pub async fn purge_session(engine: &Engine, request: &SessionRequest) -> Result<Response> {
-    engine.request_purge(&request.session).await?;
+    let sequence = check_last_delete(engine, request).await?.unwrap_or_default();
+    let precondition = Precondition::NoLaterDelete { session: request.session.clone(), sequence };
+    engine.request_purge(&request.session, supports_sequences(engine).then_some(precondition)).await?;
     Ok(build_json_response(&json!({})))
 }

@@ -13,6 +13,7 @@ use quirelog_protocol::shard::{PinStatus, Query, Reply};
 use serde::Deserialize;
 use serde_json::json;
 
+use super::incarnation::check_last_delete;
 use super::transactions::{execute_query, parse_statements};
 use super::{Response, SessionRequest, build_json_response};
 
@@ -46,6 +47,9 @@ pub async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Resul
     let (ttl_ms, point) = (ttl_ms.unwrap_or(DEFAULT_TTL_MS), parse_past_point(at.as_deref(), lsn)?);
     if !(1..=MAX_TTL_MS).contains(&ttl_ms) {
         return Err(Error::invalid_request(format!("ttl_ms must be 1 to {MAX_TTL_MS}, but is {ttl_ms}")));
+    }
+    if request.bound_sequence.get_fixed().is_some() {
+        check_last_delete(engine, request).await?;
     }
     let (pin, lsn) = match point {
         Some(point) => {

@@ -98,6 +98,23 @@ pub enum ControlCommand {
     },
     /// Never lowers it. The leader proposes a higher one only if every member supports it.
     SetClusterVersion(u32),
+    /// Requires cluster version 4. Raises the map's version, which the caller then uses as the sequence of one change.
+    AllocateSequence,
+    /// Requires cluster version 4. Applies `command` once, unless a change of `subject` with a higher sequence was applied.
+    Sequenced {
+        subject: ChangeSubject,
+        sequence: u64,
+        command: Box<ControlCommand>,
+    },
+}
+
+/// What an operator's change concerns. Nodes go by name, which outlasts a restart and a replacement.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ChangeSubject {
+    HotBudget,
+    Slot(SlotId),
+    Store(String),
+    Server(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

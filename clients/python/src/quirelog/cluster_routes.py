@@ -66,7 +66,7 @@ class ClusterRoutes(Generic[TransportT]):
     def set_backup_retention(self, retention_s: float) -> Operation[dict[str, Any]]:
         """Returns the backup's status. A retention of 0 turns the backup off and deletes it."""
         body = encode_json({"retention_ms": round(retention_s * 1000)})
-        return Operation("PUT", "/v1/cluster/backup", Response.parse_json, body)
+        return Operation("PUT", "/v1/cluster/backup", Response.parse_json, body, is_cluster_change=True)
 
     @declare_operation
     def release_workflows(self) -> Operation[None]:

@@ -5,13 +5,20 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Concatenate, Generic, ParamSpec, Protocol, TypeVar, cast, overload
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 from .messages import Response
 
 P = ParamSpec("P")
 T = TypeVar("T")
 T_co = TypeVar("T_co", covariant=True)
+
+
+def encode_id(identifier: str) -> str:
+    if not identifier:
+        raise ValueError("an id must not be empty")
+    # URL normalization would remove the segments "." and "..".
+    return quote(identifier, safe="").replace(".", "%2E")
 
 
 @dataclass(slots=True)
@@ -31,6 +38,14 @@ class Operation(Generic[T]):
     upload: Path | bytes | None = None
     # The file that receives the body of a success.
     download: Path | None = None
+    # Every request other than a GET is a write, unless this is set.
+    is_query: bool = False
+    # The session that the write concerns, if it is not the one in the path.
+    target_id: str | None = None
+    # Reads the session's sequence first. A refusal would come too late for an upload, or for copies without a key.
+    reads_sequence: bool = False
+    # A change of the cluster, which allocates a sequence first so that a late copy cannot undo a later change.
+    is_cluster_change: bool = False
 
 
 @dataclass(slots=True)

@@ -5,13 +5,19 @@ from typing import Any
 
 from .backoff import Backoff
 from .messages import QuirelogError, Request, Response
-from .operations import Operation
+from .operations import Operation, encode_id
 
 INITIAL_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 1.0
 LONG_RUNNING_TIMEOUT_S = 3600
 SESSION_CACHE_CAPACITY = 100_000
 BOUND_SEQUENCE_HEADER = "quirelog-bound-sequence"
+CHANGE_SEQUENCE_HEADER = "quirelog-change-sequence"
+
+
+def decode_sequence(response: Response) -> int | None:
+    sequence: int | None = response.parse_json()["sequence"]
+    return sequence
 
 
 class RetryPolicy:
@@ -45,8 +51,16 @@ class Call:
         if key is not None:
             headers["idempotency-key"] = key.encode()
         # All attempts of a write carry one sequence, so that none runs in a session that was deleted after another.
-        if session_id is not None and operation.is_idempotent and (key is not None or operation.method == "PUT"):
-            headers[BOUND_SEQUENCE_HEADER] = policy.bound_sequences.get(session_id, b"0")
+        is_write = operation.method != "GET" and not operation.is_query
+        self._bound_id = (operation.target_id or session_id) if is_write else None
+        # The transport runs it before the first attempt, and passes the result to `set_sequence`.
+        self.lookup: Operation[int | None] | None = None
+        if operation.is_cluster_change:
+            self.lookup = Operation("POST", "/v1/cluster/sequence", decode_sequence)
+        elif self._bound_id is not None and operation.reads_sequence:
+            self.lookup = Operation("GET", f"/v1/sessions/{encode_id(self._bound_id)}/sequence", decode_sequence)
+        elif self._bound_id is not None:
+            headers[BOUND_SEQUENCE_HEADER] = policy.bound_sequences.get(self._bound_id, b"0")
         body = None if operation.body is None else operation.body.encode()
         timeout_s = LONG_RUNNING_TIMEOUT_S if operation.is_long_running else policy.timeout_s + wait_s
         upload, download = operation.upload, operation.download
@@ -59,6 +73,19 @@ class Call:
         self._key = key
         self._backoff = Backoff(INITIAL_BACKOFF_S, MAX_BACKOFF_S)
 
+    def set_sequence(self, sequence: int | None) -> None:
+        """A cluster that has not finished its upgrade may have none, and then could not refuse a late copy."""
+        if sequence is None:
+            self._is_idempotent = False
+        else:
+            self.request.headers[BOUND_SEQUENCE_HEADER if self._bound_id else CHANGE_SEQUENCE_HEADER] = b"%d" % sequence
+
+    def handle_lookup_error(self, error: QuirelogError) -> None:
+        if error.code != "not_found":
+            error.outcome = "not_committed"
+            raise error
+        self.set_sequence(None)
+
     def try_start_copy(self) -> bool:
         """Returns whether another attempt may run beside a stalled one. Two downloads would both replace the file."""
         is_allowed = self._is_idempotent and self.request.download is None and time.monotonic() < self.deadline
@@ -68,11 +95,11 @@ class Call:
     def handle_refusal(self, response: Response) -> float:
         """As `handle_error`, for a response that is not a success or does not decode."""
         if (
-            self.session_id is not None
+            self._bound_id is not None
             and not response.is_success
             and (sequence := response.headers.get(BOUND_SEQUENCE_HEADER, "").encode())
         ):
-            self._policy.store_bound_sequence(self.session_id, sequence)
+            self._policy.store_bound_sequence(self._bound_id, sequence)
             if not self.may_have_committed:
                 self.request.headers[BOUND_SEQUENCE_HEADER] = sequence
                 return 0

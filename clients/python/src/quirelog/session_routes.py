@@ -8,11 +8,11 @@ import uuid
 from datetime import datetime
 from pathlib import Path
 from typing import Any, Literal
-from urllib.parse import quote, urlencode
+from urllib.parse import urlencode
 
 from .base_transport import BaseTransport
 from .messages import Response, encode_json
-from .operations import Listing, Operation, declare_listing, declare_operation
+from .operations import Listing, Operation, declare_listing, declare_operation, encode_id
 from .values import (
     Reply,
     Statement,
@@ -30,13 +30,6 @@ def generate_key() -> str:
     unix_time_ms = time.time_ns() // 1_000_000
     bits = unix_time_ms << 80 | 0x7 << 76 | secrets.randbits(12) << 64 | 0b10 << 62 | secrets.randbits(62)
     return str(uuid.UUID(int=bits))
-
-
-def encode_id(identifier: str) -> str:
-    if not identifier:
-        raise ValueError("an id must not be empty")
-    # URL normalization would remove the segments "." and "..".
-    return quote(identifier, safe="").replace(".", "%2E")
 
 
 def encode_past_point(at: datetime | str | None, lsn: int | None) -> dict[str, Any]:
@@ -69,7 +62,7 @@ class SessionRoutes:
 
     @declare_operation
     def query(self, *statements: Statement) -> Operation[Reply]:
-        return Operation("POST", f"{self._path}/query", decode_reply, encode_statements(statements))
+        return Operation("POST", f"{self._path}/query", decode_reply, encode_statements(statements), is_query=True)
 
     @declare_operation
     def get_status(self) -> Operation[dict[str, Any]]:
@@ -94,7 +87,7 @@ class SessionRoutes:
     @declare_operation
     def purge(self) -> Operation[None]:
         """Starts to erase the deleted session from the backup."""
-        return Operation("POST", f"{self._path}/purge", ignore_reply)
+        return Operation("POST", f"{self._path}/purge", ignore_reply, reads_sequence=True)
 
     @declare_operation
     def import_database(
@@ -107,7 +100,9 @@ class SessionRoutes:
         """
         path = f"{self._path}/database?{urlencode({'engine_state': engine_state} if engine_state else {})}"
         upload = source if isinstance(source, bytes) else Path(source)
-        return Operation("PUT", path, decode_lsn, upload=upload, is_long_running=True, is_idempotent=False)
+        return Operation(
+            "PUT", path, decode_lsn, upload=upload, is_long_running=True, is_idempotent=False, reads_sequence=True
+        )
 
     @declare_operation
     def export_database(self, target: str | os.PathLike[str]) -> Operation[int]:
@@ -122,7 +117,16 @@ class SessionRoutes:
         Not retried after an unknown outcome.
         """
         body = encode_json({"target": target_id, **encode_past_point(at, lsn)})
-        return Operation("POST", f"{self._path}/clone", decode_lsn, body, is_long_running=True, is_idempotent=False)
+        return Operation(
+            "POST",
+            f"{self._path}/clone",
+            decode_lsn,
+            body,
+            is_long_running=True,
+            is_idempotent=False,
+            target_id=target_id,
+            reads_sequence=True,
+        )
 
     @declare_operation
     def create_snapshot(
@@ -130,12 +134,12 @@ class SessionRoutes:
     ) -> Operation[dict[str, Any]]:
         """Pins the current state, or the one at a past time or LSN, and returns its `snapshot_id` and `lsn`."""
         body = encode_json({"ttl_ms": round(ttl_s * 1000), **encode_past_point(at, lsn)})
-        return Operation("POST", f"{self._path}/snapshots", Response.parse_json, body)
+        return Operation("POST", f"{self._path}/snapshots", Response.parse_json, body, reads_sequence=True)
 
     @declare_operation
     def query_snapshot(self, snapshot_id: str, *statements: Statement) -> Operation[Reply]:
         path = f"{self._path}/snapshots/{encode_id(snapshot_id)}/query"
-        return Operation("POST", path, decode_reply, encode_statements(statements))
+        return Operation("POST", path, decode_reply, encode_statements(statements), is_query=True)
 
     @declare_operation
     def list_snapshots(self) -> Operation[list[dict[str, Any]]]:
@@ -194,7 +198,6 @@ class SessionRoutes:
         return f"{self._path}/workflows/{encode_id(workflow_id)}"
 
     def _build_workflow_action(self, workflow_id: str, action: str) -> Operation[Workflow]:
-        # The key binds all attempts to one incarnation of the session.
         path = f"{self._build_workflow_path(workflow_id)}/{action}"
         return Operation("POST", path, self._decode_workflow, key=generate_key())
 

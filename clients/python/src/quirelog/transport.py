@@ -12,7 +12,7 @@ from .background import run_in_background
 from .base_transport import BaseTransport, has_succeeded
 from .connections import ConnectionPool, Continuation
 from .endpoint import LATE_REPLY_DELAY_S, PROBE_TICK_COUNT, Endpoint
-from .messages import DECODING_ERRORS, Request, Response, TransportError
+from .messages import DECODING_ERRORS, QuirelogError, Request, Response, TransportError
 from .operations import Listing, Operation
 from .retries import Call
 from .router import Attempt
@@ -27,6 +27,11 @@ class Transport(BaseTransport):
     def run_operation(self, session_id: str | None, operation: Operation[T]) -> T:
         self._reset_if_forked()
         call = Call(self._policy, session_id, operation)
+        if call.lookup:
+            try:
+                call.set_sequence(self.run_operation(None, call.lookup))
+            except QuirelogError as error:
+                call.handle_lookup_error(error)
         endpoint = self._router.choose_endpoint(session_id)
         # The first attempt that stalled can still succeed, so that a wrong suspicion does not restart a slow step.
         stalled_future: Future[Response] | None = None

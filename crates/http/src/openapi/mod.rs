@@ -59,7 +59,8 @@ fn describe_operation(route: Route, operation: &Operation, generator: &mut Schem
 }
 
 fn list_parameters(route: Route, operation: &Operation, generator: &mut SchemaGenerator) -> Vec<Value> {
-    let id_schema = json!({"type": "string", "minLength": 1, "maxLength": 256});
+    let id_schema =
+        json!({"type": "string", "minLength": 1, "maxLength": 256, "description": "At most 256 bytes of UTF-8"});
     let path_names = route.path().split('/').filter_map(|segment| segment.strip_prefix('{')?.strip_suffix('}'));
     let mut parameters: Vec<_> =
         path_names.map(|name| json!({"name": name, "in": "path", "required": true, "schema": id_schema})).collect();
@@ -73,8 +74,13 @@ fn list_parameters(route: Route, operation: &Operation, generator: &mut SchemaGe
     }
     if operation.has_idempotency_key {
         parameters.push(json!({"name": "Idempotency-Key", "in": "header", "schema": id_schema}));
-        let sequence_schema = json!({"type": "integer", "minimum": 0, "maximum": i64::MAX});
+    }
+    let sequence_schema = json!({"type": "integer", "minimum": 0, "maximum": i64::MAX});
+    if route.is_bound_write() {
         parameters.push(json!({"name": "Quirelog-Bound-Sequence", "in": "header", "schema": sequence_schema}));
+    }
+    if route.is_sequenced_change() {
+        parameters.push(json!({"name": "Quirelog-Change-Sequence", "in": "header", "schema": sequence_schema}));
     }
     parameters
 }

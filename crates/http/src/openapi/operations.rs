@@ -63,6 +63,7 @@ fn refer_to<T: JsonSchema>() -> Body {
 }
 
 const LSN: Body = Body::Json(|_| describe_object(json!({"lsn": "integer"})));
+const SEQUENCE: Body = Body::Json(|_| describe_object(json!({"sequence": ["integer", "null"]})));
 const EMPTY: Body = Body::Json(|_| describe_object(json!({})));
 const RESULTS: Body = Body::Json(describe_results);
 const STATUS: Body = Body::Json(|_| describe_status());
@@ -106,6 +107,7 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::MigrateSession => define_operation("Run the migrations that it lacks", refer_to::<MigrationReply>()),
         Route::ListJournal => define_operation("List the committed steps", JOURNAL)
             .with_query::<JournalQuery>(&["cursor", "limit"]),
+        Route::GetSequence => define_operation("Get the value for Quirelog-Bound-Sequence", SEQUENCE),
         Route::CreateSnapshot => define_operation("Pin the current state, or a past one", SNAPSHOT)
             .with_optional_body(SchemaGenerator::subschema_for::<SnapshotOptions>),
         Route::ListSnapshots => define_operation("List the live snapshots, also of a deleted session", SNAPSHOTS),
@@ -150,6 +152,7 @@ pub fn get_operation(route: Route) -> Option<Operation> {
         Route::GetSlotMap => define_operation("Get the owner of each slot", refer_to::<SlotMap>())
             .with_query::<SlotMapQuery>(&["known_version"]),
         Route::GetCluster => define_operation("Get the nodes and the use of both tiers", USAGE),
+        Route::AllocateChangeSequence => define_operation("Allocate a value for Quirelog-Change-Sequence", SEQUENCE),
         Route::SetHotBudget => define_operation("Change the hot tier's budget", MAP)
             .with_body::<HotBudget>(),
         Route::SetClusterVersion => define_operation("End an upgrade, after which no node can be rolled back", MAP)

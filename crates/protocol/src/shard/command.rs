@@ -6,7 +6,7 @@ use quirelog_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ArchiveCommand, CreditClass, EnsembleCommand, KnownHistory, WriterId};
+use super::{ArchiveCommand, CreditClass, EnsembleCommand, KnownHistory, Precondition, WriterId};
 use crate::control::ServerId;
 use crate::version::{BASE_VERSION, PROTOCOL_VERSION};
 
@@ -95,6 +95,12 @@ pub enum Command {
     Archive(ArchiveCommand),
     /// The new command of the next release that test builds can act as. No other process decodes it. Replies `Done`.
     NextRelease,
+    /// As `Archive`, for a command whose late copy could undo a later one. Rejected with `Superseded` unless `precondition`
+    /// holds.
+    ConditionalArchive {
+        precondition: Precondition,
+        command: ArchiveCommand,
+    },
 }
 
 impl Command {
@@ -103,6 +109,7 @@ impl Command {
     pub fn get_required_version(&self) -> u32 {
         match self {
             Self::NextRelease => PROTOCOL_VERSION + 1,
+            Self::ConditionalArchive { .. } => 4,
             Self::Leader(LeaderCommand::SetProtocolVersion(version)) => (*version).max(4),
             Self::Archive(ArchiveCommand::ExtendRetention(_)) => 4,
             Self::Open(_)
@@ -142,7 +149,9 @@ impl Command {
             | Self::Snapshot { .. }
             | Self::RequestCredit { .. }
             | Self::DeleteWithoutTombstone(_) => true,
-            Self::Archive(command) => matches!(command, ArchiveCommand::MarkCut(_)),
+            Self::Archive(command) | Self::ConditionalArchive { command, .. } => {
+                matches!(command, ArchiveCommand::MarkCut(_))
+            }
             Self::Open(_)
             | Self::Close(_)
             | Self::Delete(_)

@@ -5,6 +5,7 @@ mod command;
 mod credit;
 mod ensemble;
 mod history;
+mod precondition;
 mod query;
 mod reply;
 mod tombstone;
@@ -17,6 +18,7 @@ pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPac
 pub use credit::{CREDIT_VALIDITY_MS, CreditClass, get_reclaimable_bytes, get_record_charge};
 pub use ensemble::{BufferId, Ensemble, EnsembleCommand, MIN_MEMBER_COUNT, Members, Quorum, Votes};
 pub use history::{KnownHistory, Receipt, RecordId, WriterId};
+pub use precondition::{Precondition, RetentionChange};
 pub use query::{Query, SessionFilter};
 pub use reply::{
     CreditGrant, DueSession, GarbageObject, PackStatus, PinList, PinStatus, Rejection, Reply, SessionImage,

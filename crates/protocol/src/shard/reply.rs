@@ -84,6 +84,8 @@ pub enum Rejection {
     RolledBack,
     #[error("the cluster is being restored from a backup")]
     Restoring,
+    #[error("a later change has taken effect")]
+    Superseded,
 }
 
 /// One complete state of a session.

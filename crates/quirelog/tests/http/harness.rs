@@ -13,12 +13,13 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use parking_lot::Mutex;
 use quirelog::App;
 use quirelog::security::Security;
 use quirelog::server::{Clock, ClockReading, EngineConfig, Server, SystemClock};
 use quirelog_format::ShardId;
-use quirelog_protocol::control::{ControlReply, ControlRequest, ServerId};
-use quirelog_protocol::shard::{Command, Query, Rejection, Reply};
+use quirelog_protocol::control::{ControlCommand, ControlReply, ControlRequest, ServerId};
+use quirelog_protocol::shard::{ArchiveCommand, Command, Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreError, StoreFuture};
 use quirelog_state::MemoryStore;
 use serde_json::{Value, json};
@@ -26,6 +27,12 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone)]
+pub enum OperatorCommand {
+    Shard(ShardId, Command),
+    Control(ControlRequest),
+}
 
 /// One server's link to the store.
 pub struct StoreLink {
@@ -43,6 +50,8 @@ pub struct StoreLink {
     pub reject_query: watch::Sender<fn(&Query) -> Option<Rejection>>,
     /// While true, commands that do not only prepare a write are applied, and then fail as after a timeout.
     pub are_replies_lost: AtomicBool,
+    /// The commands for the control group, and those that change the backup's retention or request a purge.
+    pub operator_commands: Mutex<Vec<OperatorCommand>>,
 }
 
 fn lose_reply<T: Send + 'static>(reply: StoreFuture<T>) -> StoreFuture<T> {
@@ -70,6 +79,13 @@ impl Store for StoreLink {
                 | Command::Stage { .. }
                 | Command::Pin { .. }
         );
+        if matches!(
+            command,
+            Command::ConditionalArchive { .. }
+                | Command::Archive(ArchiveCommand::Configure { .. } | ArchiveCommand::RequestPurge(_))
+        ) {
+            self.operator_commands.lock().push(OperatorCommand::Shard(shard, command.clone()));
+        }
         let reply = self.store.submit(shard, command);
         if !is_preparation && self.are_replies_lost.load(Ordering::Relaxed) {
             return lose_reply(reply);
@@ -98,8 +114,13 @@ impl Store for StoreLink {
         if *self.is_control_cut.borrow() && matches!(request, ControlRequest::Heartbeat { .. }) {
             return Box::pin(std::future::pending());
         }
-        if matches!(request, ControlRequest::Change(_)) && self.are_replies_lost.load(Ordering::Relaxed) {
-            return lose_reply(self.store.call_control(request));
+        if let ControlRequest::Change(command) = &request
+            && *command != ControlCommand::AllocateSequence
+        {
+            self.operator_commands.lock().push(OperatorCommand::Control(request.clone()));
+            if self.are_replies_lost.load(Ordering::Relaxed) {
+                return lose_reply(self.store.call_control(request));
+            }
         }
         hold_reply(&self.is_control_cut, self.store.call_control(request))
     }
@@ -180,6 +201,7 @@ impl Cluster {
             are_tombstones_held: watch::Sender::new(false),
             reject_query: watch::Sender::new(|_| None),
             are_replies_lost: AtomicBool::new(false),
+            operator_commands: Mutex::default(),
         });
         let mut server = Server::listen(listener, &config.limits, Security::default()).unwrap();
         let join = server.join_cluster(app, link.clone(), self.bulk.clone(), self.clock.clone(), config);

@@ -1,13 +1,19 @@
 //! Properties of every write route in the OpenAPI document. A route without a case in `prepare_write` fails the tests.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quirelog::{App, Migration};
+use quirelog_client::{Client, ClientOptions, EngineState, Request};
+use quirelog_protocol::Store;
 use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 
-use crate::harness::{Api, Cluster, build_statements, wait_until};
+use crate::harness::{Api, Cluster, OperatorCommand, build_statements, wait_until};
 
 const SESSION_PATH: &str = "/v1/sessions/a";
 const WORKFLOW_PATH: &str = "/v1/sessions/a/workflows/w";
@@ -60,6 +66,13 @@ async fn put(api: &Api, path: &str, body: Value) -> Value {
     api.send("PUT", path, None, body.to_string()).await.expect_ok()
 }
 
+/// A store node can be removed only if every group has three others.
+async fn add_stores(api: &Api) {
+    for id in 101..104 {
+        put(api, &format!("{STORE_PATH}-{id}"), build_store(id)).await;
+    }
+}
+
 /// Brings the cluster into a state in which `route` has an effect, and returns the request's path and body.
 async fn prepare_write(api: &Api, route: &WriteRoute) -> (String, Bytes) {
     let name = match route.operation_id.as_str() {
@@ -108,17 +121,28 @@ async fn prepare_write(api: &Api, route: &WriteRoute) -> (String, Bytes) {
         "set_hot_budget" => json!({"hot_budget_bytes": 1 << 28}),
         "set_cluster_version" => json!({"cluster_version": api.get("/v1/cluster").await.json()["cluster_version"]}),
         "configure_backup" => json!({"retention_ms": 60_000}),
-        "add_store" => build_store(100),
+        "add_store" => {
+            add_stores(api).await;
+            build_store(100)
+        }
         "drain_store" | "remove_store" => {
-            for id in 101..104 {
-                put(api, &format!("{STORE_PATH}-{id}"), build_store(id)).await;
-            }
+            add_stores(api).await;
             put(api, STORE_PATH, build_store(100)).await;
             Value::Null
         }
-        "create_snapshot" | "migrate_session" | "vacuum_session" | "verify_session" | "checkpoint_session"
-        | "promote_session" | "compact_session" | "clean_up_session" | "delete_session" | "release_workflows"
-        | "drain_server" | "remove_server" => Value::Null,
+        "create_snapshot"
+        | "migrate_session"
+        | "vacuum_session"
+        | "verify_session"
+        | "checkpoint_session"
+        | "promote_session"
+        | "compact_session"
+        | "clean_up_session"
+        | "delete_session"
+        | "release_workflows"
+        | "drain_server"
+        | "remove_server"
+        | "allocate_change_sequence" => Value::Null,
         operation_id => panic!("the write route {operation_id} has no test case"),
     };
     (path, if body.is_null() { Bytes::new() } else { body.to_string().into() })
@@ -135,6 +159,160 @@ async fn no_route_reports_not_committed_after_the_store_applied_its_command() {
         if reply.status != 200 && (reply.status, &reply.json()["outcome"]) != (503, &json!("unknown")) {
             wrong_replies.push((route.operation_id, reply.body));
         }
+    }
+    assert_eq!(wrong_replies, []);
+}
+
+/// The bytes of one call's write, and the commands that its serving process sent to the store.
+struct RecordedWrite {
+    request: Vec<u8>,
+    commands: Vec<OperatorCommand>,
+}
+
+async fn connect(api: &Api) -> TcpStream {
+    TcpStream::connect(api.url.trim_start_matches("http://")).await.unwrap()
+}
+
+/// Returns the URL of a proxy for `api`, which stores the last request that is not a GET in `last_write`.
+async fn start_recording_proxy(api: Api, last_write: Arc<Mutex<Vec<u8>>>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let (client_reader, mut client_writer) = client.into_split();
+            let (mut server_reader, mut server_writer) = connect(&api).await.into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut server_reader, &mut client_writer).await });
+            let (mut reader, last_write) = (BufReader::new(client_reader), last_write.clone());
+            tokio::spawn(async move {
+                let mut head = String::new();
+                while reader.read_line(&mut head).await? > 0 {
+                    if head.ends_with("\r\n\r\n") {
+                        let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+                        let mut body = vec![0; length.map_or(0, |length| length.parse().unwrap())];
+                        reader.read_exact(&mut body).await?;
+                        let request = [std::mem::take(&mut head).into_bytes(), body].concat();
+                        if !request.starts_with(b"GET") {
+                            last_write.lock().clone_from(&request);
+                        }
+                        server_writer.write_all(&request).await?;
+                    }
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    url
+}
+
+impl RecordedWrite {
+    /// Calls `route` through the Rust client.
+    async fn send(cluster: &Cluster, route: &WriteRoute) -> Self {
+        let (path, body) = prepare_write(&cluster.api(0), route).await;
+        let last_write = Arc::<Mutex<Vec<u8>>>::default();
+        let url = start_recording_proxy(cluster.api(0), last_write.clone()).await;
+        let options = ClientOptions { uses_only_given_urls: true, ..ClientOptions::default() };
+        let client = Client::with_options([url], options).unwrap();
+        cluster.nodes[0].link.operator_commands.lock().clear();
+        if route.operation_id == "import_database" {
+            client.session("a").import_with(body, EngineState::Drop).await.unwrap();
+        } else {
+            let request = Request {
+                session: path.strip_prefix("/v1/sessions/").and_then(|path| path.split('/').next()).map(str::to_owned),
+                body: serde_json::from_slice(&body).ok(),
+                ..Request::new(route.method.parse().unwrap(), &path)
+            };
+            client.call::<Value>(request).await.expect(&route.operation_id);
+        }
+        Self { request: last_write.lock().clone(), commands: cluster.nodes[0].link.operator_commands.lock().clone() }
+    }
+
+    /// Delivers copies of the request and of its commands. Returns the request's status and whether the state changed.
+    async fn replay(&self, cluster: &Cluster) -> (u16, bool) {
+        let state = read_state(&cluster.api(0)).await;
+        for command in self.commands.clone() {
+            match command {
+                OperatorCommand::Shard(shard, command) => _ = cluster.store.submit(shard, command).await,
+                OperatorCommand::Control(request) => _ = cluster.store.call_control(request).await,
+            }
+        }
+        let mut stream = connect(&cluster.api(0)).await;
+        stream.write_all(&self.request).await.unwrap();
+        let status_line = BufReader::new(stream).lines().next_line().await.unwrap().unwrap();
+        (status_line[9..12].parse().unwrap(), read_state(&cluster.api(0)).await != state)
+    }
+}
+
+async fn read_state(api: &Api) -> Value {
+    wait_until(async || api.get(WORKFLOW_PATH).await.json()["status"] != "running").await;
+    // Its reply brings this process's map up to date.
+    api.post("/v1/cluster/sequence", json!({})).await;
+    let (cluster, session) = (api.get("/v1/cluster").await.json(), api.get(SESSION_PATH).await.json());
+    let nodes = cluster["nodes"].as_array().unwrap().iter().map(|node| [&node["name"], &node["is_draining"]]);
+    let snapshots = api.get("/v1/sessions/a/snapshots").await.json();
+    json!({
+        "nodes": nodes.collect::<Vec<_>>(),
+        "hot_budget_bytes": cluster["hot_budget_bytes"],
+        "retention_ms": cluster["backup"]["retention_ms"],
+        "session": [session["uid"], session["owner"]],
+        "journal": api.get("/v1/sessions/a/journal").await.json()["entries"],
+        "snapshot_count": snapshots["snapshots"].as_array().unwrap().len(),
+    })
+}
+
+/// Reverts the effect of `route`, if another call can.
+async fn revert_write(cluster: &mut Cluster, route: &WriteRoute) {
+    let api = cluster.api(0);
+    match route.operation_id.as_str() {
+        "move_session" => cluster.move_session("a", 0).await,
+        "set_hot_budget" => _ = put(&api, "/v1/cluster/hot_budget", json!({"hot_budget_bytes": 1 << 29})).await,
+        "configure_backup" => _ = put(&api, "/v1/cluster/backup", json!({"retention_ms": 120_000})).await,
+        "add_store" => _ = api.send("DELETE", STORE_PATH, None, "").await.expect_ok(),
+        "drain_store" | "remove_store" => {
+            api.send("DELETE", STORE_PATH, None, "").await;
+            put(&api, STORE_PATH, build_store(100)).await;
+        }
+        "drain_server" | "remove_server" => {
+            cluster.crash_node(1);
+            cluster.add_node("server-1", App::new(), |_| {}).await;
+        }
+        _ => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_copy_of_a_write_changes_nothing_after_its_call_has_succeeded() {
+    let mut operation_ids = Vec::new();
+    // No client sends a vacuum twice. The copy of a snapshot's creation has a test of its own.
+    let is_tested = |route: &WriteRoute| !matches!(route.operation_id.as_str(), "vacuum_session" | "create_snapshot");
+    for route in list_write_routes().await.into_iter().filter(is_tested) {
+        let mut cluster = start_cluster().await;
+        let write = RecordedWrite::send(&cluster, &route).await;
+        revert_write(&mut cluster, &route).await;
+        let (_, has_effect) = write.replay(&cluster).await;
+        operation_ids.extend(has_effect.then_some(route.operation_id));
+    }
+    assert_eq!(operation_ids, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_copy_of_a_write_is_refused_by_a_later_incarnation() {
+    let mut wrong_replies = Vec::new();
+    // A move concerns a slot, and a snapshot's id is never used again.
+    let is_tested = |route: &WriteRoute| {
+        route.path_template.contains("{session}")
+            && !matches!(route.operation_id.as_str(), "move_session" | "release_snapshot")
+    };
+    for route in list_write_routes().await.into_iter().filter(is_tested) {
+        let cluster = start_cluster().await;
+        let (api, write) = (cluster.api(0), RecordedWrite::send(&cluster, &route).await);
+        api.transact("a", &[CREATE]).await.expect_ok();
+        // A purge would release it.
+        api.run_maintenance("a", "snapshots").await;
+        api.send("DELETE", SESSION_PATH, None, "").await.expect_ok();
+        let while_deleted = write.replay(&cluster).await;
+        put(&api, WORKFLOW_PATH, build_start(json!({"signal": "approval"}))).await;
+        let replies = [while_deleted, write.replay(&cluster).await];
+        wrong_replies.extend((replies != [(404, false); 2]).then_some((route.operation_id, replies)));
     }
     assert_eq!(wrong_replies, []);
 }

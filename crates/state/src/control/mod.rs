@@ -9,6 +9,7 @@ mod health;
 mod load;
 mod placement;
 mod returning;
+mod sequenced;
 mod slots;
 mod supervisor;
 mod versions;
@@ -26,6 +27,7 @@ use quirelog_protocol::version::{BASE_VERSION, VersionRange};
 use serde::{Deserialize, Serialize};
 
 use self::placement::{REPLICA_COUNT, place_replicas};
+use self::sequenced::LastChanges;
 use self::slots::{assign_slot, is_accepting_slots, plan_count_moves, reassign_orphaned_slots};
 pub use self::supervisor::{ControlSupervisor, SupervisorConfig};
 pub use self::versions::{Member, MemberVersions};
@@ -36,6 +38,7 @@ const STATE_KEY: &[u8] = b"c";
 const IDENTITY_KEY: &[u8] = b"i";
 /// Absent at `BASE_VERSION`.
 const CLUSTER_VERSION_KEY: &[u8] = b"p";
+const LAST_CHANGES_KEY: &[u8] = b"o";
 const MIN_SHARD_BUDGET_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +54,9 @@ pub struct ControlMachine {
     /// Stored under its own key, which directory version 4 lacks.
     #[serde(skip)]
     identity: Option<ClusterIdentity>,
+    /// Stored under its own key, from cluster version 4 on.
+    #[serde(skip)]
+    last_changes: LastChanges,
     #[serde(skip)]
     is_dirty: bool,
 }
@@ -76,6 +82,7 @@ impl ControlMachine {
             lost_stores,
             is_starting: true,
             identity: None,
+            last_changes: LastChanges::new(),
             is_dirty: true,
         }
     }
@@ -87,6 +94,9 @@ impl ControlMachine {
         let mut machine = Self { identity, ..decode_value(STATE_KEY, value)? };
         let cluster_version = storage.get(CLUSTER_VERSION_KEY)?.map(|value| decode_value(CLUSTER_VERSION_KEY, value));
         Arc::make_mut(&mut machine.map).cluster_version = cluster_version.unwrap_or(Ok(BASE_VERSION))?;
+        if let Some(value) = storage.get(LAST_CHANGES_KEY)? {
+            machine.last_changes = decode_value(LAST_CHANGES_KEY, value)?;
+        }
         Ok(Some(machine))
     }
 
@@ -102,7 +112,12 @@ impl ControlMachine {
             let identity = machine.identity.map(|identity| encode_value(IDENTITY_KEY.to_vec(), &identity));
             let cluster_version = Some(machine.map.cluster_version).filter(|&version| version > BASE_VERSION);
             let cluster_version = cluster_version.map(|version| encode_value(CLUSTER_VERSION_KEY.to_vec(), &version));
-            std::iter::once(encode_value(STATE_KEY.to_vec(), &machine)).chain(identity).chain(cluster_version)
+            let last_changes = Some(&machine.last_changes).filter(|changes| !changes.is_empty());
+            let last_changes = last_changes.map(|changes| encode_value(LAST_CHANGES_KEY.to_vec(), changes));
+            std::iter::once(encode_value(STATE_KEY.to_vec(), &machine))
+                .chain(identity)
+                .chain(cluster_version)
+                .chain(last_changes)
         }))
     }
 
@@ -112,9 +127,15 @@ impl ControlMachine {
 
     /// Replies `Map` with the result, except to `RecordIdentity`.
     pub fn apply(&mut self, command: ControlCommand) -> Result<ControlReply, Rejection> {
+        if let ControlCommand::Sequenced { subject, sequence, command } = command {
+            return self.apply_in_sequence(subject, sequence, *command);
+        }
         let mut map = ClusterMap { version: self.map.version + 1, ..ClusterMap::clone(&self.map) };
         // An operator's move needs a version of its own even if the slot stays, because that identifies its pin.
-        let needs_version = matches!(command, ControlCommand::MoveSlot { .. } | ControlCommand::SkipVersions { .. });
+        let needs_version = matches!(
+            command,
+            ControlCommand::MoveSlot { .. } | ControlCommand::SkipVersions { .. } | ControlCommand::AllocateSequence
+        );
         let is_identity_command = matches!(command, ControlCommand::RecordIdentity(_));
         self.change_map(&mut map, command)?;
         self.is_dirty = true;
@@ -183,6 +204,7 @@ impl ControlMachine {
                 );
                 map.cluster_version = version;
             }
+            ControlCommand::AllocateSequence | ControlCommand::Sequenced { .. } => {}
             ControlCommand::FinishStartup => self.is_starting = map.servers.values().all(|info| info.is_draining),
             ControlCommand::SetHotBudget { hot_budget_bytes } => {
                 let minimum_bytes = MIN_SHARD_BUDGET_BYTES * u64::from(map.settings.shard_count);

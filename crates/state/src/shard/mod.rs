@@ -16,6 +16,7 @@ mod merge_order;
 mod packs;
 mod persistence;
 mod pins;
+mod precondition;
 mod pressure;
 mod query;
 mod read;
@@ -30,7 +31,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quirelog_format::{PackId, PinId, SessionId, SessionUid, ShardId, SlotId};
 use quirelog_protocol::control::ClusterSettings;
-use quirelog_protocol::shard::{Command, LeaderCommand, Rejection, Reply, ShardSequence};
+use quirelog_protocol::shard::{Command, LeaderCommand, Rejection, Reply, RetentionChange, ShardSequence};
 use quirelog_protocol::version::VersionRange;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -86,6 +87,7 @@ pub struct ShardMachine {
     /// The highest version that a logged command has required. Replicas of an older release may share the log until it
     /// rises, so a rule or a stored value that such a release lacks applies only from then on.
     protocol_version: u32,
+    last_retention_change: RetentionChange,
     history: History,
     direct_commits: DirectCommits,
     /// Includes deleted sessions that still have pins.
@@ -129,6 +131,7 @@ impl ShardMachine {
         Self {
             header,
             protocol_version,
+            last_retention_change: RetentionChange::default(),
             history: History::default(),
             direct_commits: DirectCommits::default(),
             sessions: FxHashMap::default(),
@@ -174,6 +177,9 @@ impl ShardMachine {
                 return Err(Rejection::Restoring);
             }
             Command::Archive(command) => return self.apply_archive_command(command).map(Answer::Ready),
+            Command::ConditionalArchive { precondition, command } => {
+                return self.apply_conditionally(precondition, command).map(Answer::Ready);
+            }
             Command::Open(request) => return self.open_session(request),
             Command::Close(ownership) => self.request_close(ownership),
             Command::Delete(ownership) => {

@@ -59,7 +59,10 @@ impl ShardMachine {
         // In the header's value, so that the version cannot be lost unnoticed.
         writes.push(match self.protocol_version {
             BASE_VERSION => encode_value(keys::HEADER.to_vec(), &(&self.header, self.get_totals())),
-            version => encode_value(keys::HEADER.to_vec(), &(&self.header, self.get_totals(), version)),
+            version => encode_value(
+                keys::HEADER.to_vec(),
+                &(&self.header, self.get_totals(), (version, self.last_retention_change)),
+            ),
         });
         if unflushed.has_removed_epochs {
             writes.push(encode_value(keys::REMOVED_EPOCHS.to_vec(), &self.removed_epochs));
@@ -128,9 +131,12 @@ impl ShardMachine {
         decode_records: SegmentDecoder,
     ) -> Result<Option<Self>, StorageError> {
         let Some(header) = storage.get(keys::HEADER)? else { return Ok(None) };
-        let (header, expected_totals, protocol_version): (_, Totals, _) = decode_value(keys::HEADER, header.clone())
-            .or_else(|_| decode_value(keys::HEADER, header).map(|(header, totals)| (header, totals, BASE_VERSION)))?;
-        let mut machine = Self::from_header(header, protocol_version);
+        let (header, expected_totals, (protocol_version, last_retention_change)): (_, Totals, _) =
+            decode_value(keys::HEADER, header.clone()).or_else(|_| {
+                decode_value(keys::HEADER, header)
+                    .map(|(header, totals)| (header, totals, (BASE_VERSION, Default::default())))
+            })?;
+        let mut machine = Self { last_retention_change, ..Self::from_header(header, protocol_version) };
         if let Some(value) = storage.get(keys::REMOVED_EPOCHS)? {
             machine.removed_epochs = decode_value(keys::REMOVED_EPOCHS, value)?;
         }

@@ -14,6 +14,7 @@ impl ShardMachine {
         let Self {
             header,
             protocol_version,
+            last_retention_change,
             history,
             direct_commits,
             sessions,
@@ -46,6 +47,6 @@ impl ShardMachine {
         if *protocol_version == BASE_VERSION {
             return base_hash;
         }
-        xxh3_64(&serialize_value(&(base_hash, protocol_version)))
+        xxh3_64(&serialize_value(&(base_hash, protocol_version, last_retention_change)))
     }
 }

@@ -9,6 +9,7 @@ mod fencing;
 mod fixture;
 mod history;
 mod invariants;
+mod late_copies;
 mod memory_store;
 mod persistence;
 mod pins;

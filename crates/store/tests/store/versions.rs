@@ -2,9 +2,10 @@
 //! of the logs until every member has it.
 
 use quirelog_format::{Compression, Tier};
-use quirelog_protocol::control::ControlCommand;
+use quirelog_protocol::control::{ChangeSubject, ControlCommand};
 use quirelog_protocol::shard::{
-    ArchiveCommand, Command, CreditClass, EditKind, EnsembleCommand, LeaderCommand, NewPack, RestoreCommand,
+    ArchiveCommand, Command, CreditClass, EditKind, EnsembleCommand, LeaderCommand, NewPack, Precondition,
+    RestoreCommand,
 };
 use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
 use quirelog_store::disk::open_disks;
@@ -14,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The protocol version, the directory version and the hash of the commands' schema, oldest first. Never edit a row that
 /// has been released.
 const SCHEMA_HISTORY: &[(u32, u32, u64)] =
-    &[(2, 4, 4497585855658510440), (3, 5, 6399220459056394128), (4, 5, 2114836805327877626)];
+    &[(2, 4, 4497585855658510440), (3, 5, 6399220459056394128), (4, 5, 15074545661178737218)];
 
 /// For each released row of `SCHEMA_HISTORY`, the number of variants of each logged enum that has grown since, or may.
 const RELEASED_VARIANT_COUNTS: [&[(&str, u32)]; 2] = [
@@ -34,6 +35,8 @@ fn trace_command_schema() -> serde_reflection::Result<Registry> {
     tracer.trace_simple_type::<EnsembleCommand>()?;
     tracer.trace_simple_type::<RestoreCommand>()?;
     tracer.trace_simple_type::<ArchiveCommand>()?;
+    tracer.trace_simple_type::<Precondition>()?;
+    tracer.trace_simple_type::<ChangeSubject>()?;
     tracer.trace_simple_type::<Command>()?;
     tracer.trace_simple_type::<ControlCommand>()?;
     tracer.registry()

@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 from ..base_transport import BaseTransport, has_succeeded
 from ..endpoint import PROBE_TICK_COUNT, Endpoint
-from ..messages import DECODING_ERRORS, Request, Response, TransportError
+from ..messages import DECODING_ERRORS, QuirelogError, Request, Response, TransportError
 from ..operations import Listing, Operation
 from ..retries import Call
 from ..router import Attempt
@@ -26,6 +26,11 @@ class AsyncTransport(BaseTransport):
     async def run_operation(self, session_id: str | None, operation: Operation[T]) -> T:
         self._reset_if_forked()
         call = Call(self._policy, session_id, operation)
+        if call.lookup:
+            try:
+                call.set_sequence(await self.run_operation(None, call.lookup))
+            except QuirelogError as error:
+                call.handle_lookup_error(error)
         endpoint = self._router.choose_endpoint(session_id)
         # The first attempt that stalled can still succeed, so that a wrong suspicion does not restart a slow step.
         stalled_task: asyncio.Task[Response] | None = None

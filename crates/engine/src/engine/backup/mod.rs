@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 pub use past_states::PastPoint;
 use quirelog_backup::{Archiver, Bucket, CutClock, ShardArchive, fetch_status, submit_command};
 use quirelog_format::{SessionId, ShardId, get_generation};
-use quirelog_protocol::shard::{ArchiveCommand, Rejection, RestoreCommand, RestoreStage};
+use quirelog_protocol::shard::{ArchiveCommand, Command, Precondition, Rejection, RestoreCommand, RestoreStage};
 use quirelog_protocol::{Store, StoreError};
 pub use status::BackupStatus;
 use tokio::runtime::Handle;
@@ -84,18 +84,22 @@ impl Engine {
     }
 
     /// A retention of 0 turns the backup off and deletes it.
-    pub async fn configure_backup(&self, retention_ms: u64) -> Result<()> {
-        self.submit_to_all_shards(ArchiveCommand::Configure { retention_ms, time_ms: self.clock.read_checked_ms() })
-            .await
+    pub async fn configure_backup(&self, retention_ms: u64, precondition: Option<Precondition>) -> Result<()> {
+        self.submit_to_all_shards(
+            ArchiveCommand::Configure { retention_ms, time_ms: self.clock.read_checked_ms() },
+            precondition,
+        )
+        .await
     }
 
     pub async fn release_workflows(&self) -> Result<()> {
-        self.submit_to_all_shards(ArchiveCommand::Restore(RestoreCommand::ReleaseWorkflows)).await
+        self.submit_to_all_shards(ArchiveCommand::Restore(RestoreCommand::ReleaseWorkflows), None).await
     }
 
     /// Starts to erase the deleted incarnations of `session` from the backup.
-    pub async fn request_purge(&self, session: &SessionId) -> Result<()> {
-        match submit_command(&*self.store, self.find_shard(session), ArchiveCommand::RequestPurge(session.clone()))
+    pub async fn request_purge(&self, session: &SessionId, precondition: Option<Precondition>) -> Result<()> {
+        match self
+            .submit_conditionally(self.find_shard(session), ArchiveCommand::RequestPurge(session.clone()), precondition)
             .await
         {
             Err(quirelog_backup::Error::Store(StoreError::Rejected(Rejection::NotFound))) => {
@@ -122,10 +126,21 @@ impl Engine {
         }
     }
 
-    async fn submit_to_all_shards(&self, command: ArchiveCommand) -> Result<()> {
-        let replies = self.list_shards().map(|shard| submit_command(&*self.store, shard, command.clone()));
+    async fn submit_to_all_shards(&self, command: ArchiveCommand, precondition: Option<Precondition>) -> Result<()> {
+        let replies =
+            self.list_shards().map(|shard| self.submit_conditionally(shard, command.clone(), precondition.clone()));
         // One shard may apply a command that another rejects.
         try_join_all(replies).await.map(drop).map_err(|error| Error::from(error).with_outcome(Outcome::Unknown))
+    }
+
+    async fn submit_conditionally(
+        &self,
+        shard: ShardId,
+        command: ArchiveCommand,
+        precondition: Option<Precondition>,
+    ) -> quirelog_backup::Result<()> {
+        let Some(precondition) = precondition else { return submit_command(&*self.store, shard, command).await };
+        Ok(self.store.submit(shard, Command::ConditionalArchive { precondition, command }).await.map(drop)?)
     }
 
     fn get_shard_archive(&self, shard: ShardId) -> ShardArchive {

@@ -1,0 +1,45 @@
+//! An operator's commands that arrive again after later ones, and after a restart.
+
+use quirelog_protocol::control::{ChangeSubject, ControlCommand};
+use quirelog_protocol::shard::{ArchiveCommand, Command, Precondition, Rejection, Reply, RetentionChange};
+use quirelog_state::{ControlMachine, MemoryStorage};
+
+use crate::fixture::{SETTINGS, Shard, assert_invalid};
+
+#[test]
+fn control_group_applies_each_change_once_and_in_sequence() {
+    let (mut machine, mut storage) = (ControlMachine::create(SETTINGS, [].into()), MemoryStorage::default());
+    let build_change = |sequence, hot_budget_bytes| ControlCommand::Sequenced {
+        subject: ChangeSubject::HotBudget,
+        sequence,
+        command: Box::new(ControlCommand::SetHotBudget { hot_budget_bytes }),
+    };
+    let [first, second] = [(); 2].map(|()| {
+        machine.apply(ControlCommand::AllocateSequence).unwrap();
+        machine.get_map().version
+    });
+    assert_invalid(machine.apply(build_change(second + 1, 1 << 30)), "not been allocated");
+    machine.apply(build_change(second, 1 << 30)).unwrap();
+    storage.write_changes(machine.flush());
+    let mut machine = ControlMachine::load(&storage).unwrap().unwrap();
+    for sequence in [first, second] {
+        assert_eq!(machine.apply(build_change(sequence, 1 << 29)), Err(Rejection::Superseded));
+    }
+    machine.apply(build_change(second, 1 << 30)).unwrap();
+    assert_eq!(machine.get_map().settings.hot_budget_bytes, 1 << 30);
+}
+
+#[test]
+fn shard_applies_each_retention_once_and_in_sequence() {
+    let build_change = |sequence, retention_ms| Command::ConditionalArchive {
+        precondition: Precondition::NoLaterRetentionChange(RetentionChange { sequence, retention_ms }),
+        command: ArchiveCommand::Configure { retention_ms, time_ms: 1 },
+    };
+    let mut shard = Shard::new();
+    shard.apply(build_change(5, 60_000)).unwrap();
+    shard.restart();
+    for sequence in [4, 5] {
+        assert_eq!(shard.apply(build_change(sequence, 0)), Err(Rejection::Superseded));
+    }
+    assert_eq!(shard.apply(build_change(5, 60_000)), Ok(Reply::Done));
+}

@@ -1,0 +1,39 @@
+# The late copy of a call undid a later one
+
+Found by an independent model tester of the clients. A model tester of recorded histories then found the same with no copy from any client.
+
+**Symptoms.**
+
+- With one serving process paused, `set_backup_retention(0)` succeeded through a copy. The caller set seven days, the process resumed, and the original deleted the backup.
+- A stalled purge erased the id's next incarnation, and a late Python delete destroyed it. A late import or clone recreated a deleted session.
+- After a network cut of 3 s, the kernel delivered a command that the serving process had already sent again through a relay. It reverted the retention or the hot budget.
+
+**Cause.** Clients and the store client repeated everything that is idempotent. But setting a value twice is harmless only if nothing comes between the copies.
+Only keyed writes and the Rust delete were bound to an incarnation, and the server dropped the binding of a clone and never read that of a purge.
+
+**Fix.** The state machines decide, since any earlier check can be followed by a pause.
+
+| Write | What its copies share | Who refuses a late one |
+| --- | --- | --- |
+| Hot budget, move, add, drain or remove a node | A sequence from the control group, which is a map version of its own | The control group, which keeps the last sequence and command for each subject |
+| Backup retention | The same sequence | Each shard. Concurrent changes now also end alike on all shards |
+| Purge | The sequence of the id's last delete | The shard, if the tombstone is newer |
+| Other writes of a session | The same, for a clone that of its target | The owner, or for a snapshot the serving process |
+| Vacuum | Nothing: it is not repeated | |
+| Cluster version, release of workflows or of a snapshot | Nothing: they cannot be undone | |
+
+The clients fetch the sequence before the first attempt. The serving process allocates one for a request that has none, which covers its own copies.
+A session route is bound unless it is listed as an exception, so a new route is safe by default.
+
+Rejected:
+
+- Never repeating these calls. A paused process would then fail them, and it leaves the serving process's own copies.
+- Remembering request ids. That needs a limit, and does not stop a call that timed out from overwriting a later, different one.
+- Learning the sequence from a refusal, as transactions do. With a stalled first attempt, the client may no longer change it.
+- Answering a superseded change with success. It would be linearizable, but a reused sequence would then be a silently lost write.
+
+**Tests.** The two `late_copy_of_a_write` tests in `crates/quirelog/tests/http/write_routes.rs` replay both the Rust client's request and the process's commands for every write route of the OpenAPI
+document. `test_late_copy_of_any_write_is_refused_by_a_later_incarnation` covers every write method of both Python clients.
+
+**Cost.** Three new commands and two stored values at protocol version 4. These calls take one more round trip, and a change of the retention now needs the control group.
+Of two concurrent changes of one subject, one can fail with `superseded`. At cluster version 3 the clients send such a call only once, and the serving process's own late copy is still possible.
