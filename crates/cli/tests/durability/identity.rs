@@ -37,6 +37,8 @@ async fn recreate_cluster_with_options(cluster: &mut TestCluster, options: &[Str
     assert!(output.status.success(), "{output:?}");
     cluster.start_node("store-0").unwrap();
     wait_until_node_ready(cluster, "store-0").await;
+    // A client stays with the cluster that it reached first.
+    cluster.client = quirelog_client::Client::new([&cluster.find_node("server-0").unwrap().url]).unwrap();
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use quirelog_protocol::control::{ChangeSubject, ControlCommand};
 use quirelog_protocol::shard::{ArchiveCommand, Command, Precondition, Rejection, Reply, RetentionChange};
-use quirelog_state::{ControlMachine, MemoryStorage};
+use quirelog_state::{ControlMachine, MemoryStorage, ShardMachine};
 
 use crate::fixture::{SETTINGS, Shard, assert_invalid};
 
@@ -37,7 +37,8 @@ fn shard_applies_each_retention_once_and_in_sequence() {
     };
     let mut shard = Shard::new();
     shard.apply(build_change(5, 60_000)).unwrap();
-    shard.restart();
+    shard.flush();
+    shard.machine = ShardMachine::load(&shard.storage).unwrap().unwrap();
     for sequence in [4, 5] {
         assert_eq!(shard.apply(build_change(sequence, 0)), Err(Rejection::Superseded));
     }
