@@ -16,6 +16,7 @@ mod openapi;
 mod other_cluster;
 mod overload;
 mod past_states;
+mod released_workflows;
 mod request_forms;
 mod restore;
 mod security;
