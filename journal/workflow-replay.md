@@ -41,6 +41,9 @@ Option 3. Its consequences:
   that a cancelled `call` leaves the sender unable to tell whether to refund, and that a first cancellation can
   interrupt the refund of an ordinary failure. `defer_cancellation` was added for both.
 
+Two of these claims were wrong. `FuturesUnordered` did not always repeat its order ([wake-ups](bug-wake-order-swaps-steps.md)),
+and a marker that yields 0 after a suspension reorders other steps ([markers](bug-marker-swaps-steps.md)).
+
 ## Measurements
 
 `cargo bench -p quirelog --bench workflows`: one thread, in-memory store, a shared 32-vCPU machine, one run. A step is

@@ -21,6 +21,7 @@ them, the workflow reacted to them, and they are delivered and kept. What is sti
 The first version had only that pass, and was wrong. Steps match by name and occurrence, so with a failure withheld, a concurrent
 branch can take the entry of the failed branch's compensation if both use one name. A first, ordinary replay therefore notes which
 entries started a journaled step, and those are never withheld. `retry_is_refused_after_a_compensation` has that shape.
+That was still not enough: see [bug-retry-reruns-compensated-step.md](bug-retry-reruns-compensated-step.md).
 
 Other cases found by reading the code:
 

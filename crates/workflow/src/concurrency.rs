@@ -1,10 +1,15 @@
-//! Combinators for concurrent steps. Steps complete one at a time in journal order, so any combinator that polls in
-//! a fixed order replays deterministically. `tokio::select!` without `biased;` does not.
+//! Combinators for concurrent steps. Steps complete one at a time in journal order, so any combinator that draws no
+//! random numbers replays deterministically. `futures::select!`, and `tokio::select!` without `biased;`, do draw them.
 
+use std::future::poll_fn;
 use std::pin::pin;
 
+use futures::FutureExt;
 use futures::future::{Either, select};
 pub use futures::future::{join, join_all};
+
+// Set while `race` polls its arguments.
+scoped_tls::scoped_thread_local!(pub static RACE: ());
 
 /// The result of [`race`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,7 +25,9 @@ pub enum Winner<A, B> {
 /// A step that loses leaves no result: its transaction does not run and its signal stays buffered. An external call
 /// that had started is abandoned, and may have taken effect.
 pub async fn race<A: Future, B: Future>(first: A, second: B) -> Winner<A::Output, B::Output> {
-    match select(pin!(first), pin!(second)).await {
+    let (first, second) = (pin!(first), pin!(second));
+    let mut selection = select(first, second);
+    match poll_fn(|context| RACE.set(&(), || selection.poll_unpin(context))).await {
         Either::Left((output, _)) => Winner::First(output),
         Either::Right((output, _)) => Winner::Second(output),
     }

@@ -189,7 +189,8 @@ impl Context {
     }
 
     /// Marks a change in the code. Returns the version with which this workflow first passed this point: 0 if that
-    /// was before the marker existed, and `current_version` if it is passing it now.
+    /// was before the marker existed, and `current_version` if it is passing it now. Markers with the same `name` and
+    /// `current_version`, as in a loop, count as one point until [`Context::continue_as_new`].
     pub async fn version(&self, name: &str, current_version: u32) -> u32 {
         let version = self.record(EntryKind::Version, name, current_version).await;
         if version > current_version {

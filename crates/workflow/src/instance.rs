@@ -1,22 +1,23 @@
 //! A workflow function in memory: polling it, delivering journal entries to it, and matching them on replay. No I/O.
 
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Poll, Wake, Waker};
+use std::task::{Poll, Waker};
 
 use parking_lot::MutexGuard;
 use rusqlite::Connection;
-use tokio::sync::Notify;
 
 use super::Context;
-use super::entry::{Defect, Entry, EntryKind, Outcome};
-use super::operations::{ActiveTransaction, Exit, OperationId, Operations, Queue};
+use super::entry::{Defect, Entry, EntryKind, Outcome, StepId};
+use super::markers::{MarkerMode, UNRECORDED_VERSION};
+use super::operations::{ActiveTransaction, Exit, OperationId, Operations, Origin, Queue, Request};
 use super::registry::WorkflowFuture;
 use super::runtime::HangGuard;
 use super::step::CONNECTION;
+use super::wake::WakeFlag;
 
-/// Bounds the polls between two steps, since a future inside a `run` attempt may wake itself forever.
+/// Bounds the polls between two steps, since a future that is not a step may wake itself forever.
 const MAX_POLL_COUNT: usize = 1_024;
 const MAX_LISTED_STEP_COUNT: usize = 8;
 
@@ -32,6 +33,13 @@ pub trait Instance: Send {
     /// Runs the code until all of its branches wait, and returns its exit if it has stopped.
     fn advance(&mut self) -> Option<Exit>;
 
+    /// Returns whether the code is polling the future of operation `id`. If it only holds that future, the operation is
+    /// suspended until the next poll.
+    fn check_polled(&mut self, id: OperationId) -> bool;
+
+    /// Polls the attempts that have been woken, until one has a result. Returns whether any of them was suspended.
+    fn poll_attempts(&mut self) -> bool;
+
     /// Runs the body of the `transact` operation `id` on `connection`. The operation stays pending. Returns `None`
     /// if the code holds the step's future without polling it.
     fn run_transaction(&mut self, id: OperationId, connection: &Connection) -> Option<Result<Outcome, Defect>>;
@@ -45,40 +53,22 @@ pub struct FutureInstance {
     wake_flag: Arc<WakeFlag>,
     waker: Waker,
     hang_guard: Arc<HangGuard>,
-}
-
-#[derive(Default)]
-pub struct WakeFlag {
-    is_set: AtomicBool,
-    notify: Notify,
-}
-
-impl Wake for WakeFlag {
-    fn wake(self: Arc<Self>) {
-        self.is_set.store(true, Ordering::Release);
-        self.notify.notify_one();
-    }
-}
-
-impl WakeFlag {
-    /// Resolves once the workflow must be polled again.
-    pub async fn wait(&self) {
-        while !self.is_set.load(Ordering::Acquire) {
-            self.notify.notified().await;
-        }
-    }
+    /// The rest of the attempts that were taken from `wake_flag`. They precede those that have been woken since.
+    woken_attempts: BTreeSet<OperationId>,
 }
 
 impl FutureInstance {
     pub fn new(context: Context, future: WorkflowFuture, hang_guard: Arc<HangGuard>) -> Self {
-        let wake_flag = Arc::new(WakeFlag { is_set: AtomicBool::new(true), notify: Notify::new() });
-        Self { future: Some(future), context, waker: wake_flag.clone().into(), wake_flag, hang_guard }
+        let wake_flag = context.shared.operations.lock().wake_flag.clone();
+        let waker = Waker::from(wake_flag.clone());
+        waker.wake_by_ref();
+        Self { future: Some(future), context, waker, wake_flag, hang_guard, woken_attempts: BTreeSet::new() }
     }
 
     fn poll_until_idle(&mut self) {
         for _ in 0..MAX_POLL_COUNT {
             let Some(future) = &mut self.future else { return };
-            if !self.wake_flag.is_set.swap(false, Ordering::AcqRel) {
+            if !self.wake_flag.take_wake_up() {
                 return;
             }
             let mut context = std::task::Context::from_waker(&self.waker);
@@ -121,15 +111,43 @@ impl Instance for FutureInstance {
         self.lock_operations().exit.take()
     }
 
+    fn check_polled(&mut self, id: OperationId) -> bool {
+        self.lock_operations().wake(id);
+        self.poll_until_idle();
+        let mut operations = self.lock_operations();
+        let is_polled = operations.get(id).is_some_and(|operation| operation.waker.is_some());
+        if !is_polled {
+            operations.suspend(id);
+        }
+        is_polled
+    }
+
+    fn poll_attempts(&mut self) -> bool {
+        if self.woken_attempts.is_empty() {
+            self.woken_attempts = self.wake_flag.take_woken_attempts();
+        }
+        let mut has_suspended = false;
+        while self.lock_operations().find_unrecorded().is_none()
+            && let Some(id) = self.woken_attempts.pop_first()
+        {
+            let mut operations = self.lock_operations();
+            if operations.get(id).is_some_and(|operation| matches!(operation.request, Request::Attempt)) {
+                operations.attempt = Some(id);
+                drop(operations);
+                has_suspended |= !self.check_polled(id);
+                self.lock_operations().attempt = None;
+            }
+        }
+        has_suspended
+    }
+
     fn run_transaction(&mut self, id: OperationId, connection: &Connection) -> Option<Result<Outcome, Defect>> {
         let mut operations = self.lock_operations();
-        operations.transaction = Some(ActiveTransaction { operation: id, result: None, deferred_wakers: Vec::new() });
+        operations.transaction = Some(ActiveTransaction { operation: id, result: None });
         operations.wake(id);
         drop(operations);
         CONNECTION.set(connection, || self.poll_until_idle());
-        let transaction = self.lock_operations().transaction.take()?;
-        transaction.deferred_wakers.into_iter().for_each(Waker::wake);
-        transaction.result
+        self.lock_operations().transaction.take()?.result
     }
 }
 
@@ -153,29 +171,50 @@ impl dyn Instance {
         operations.find(&entry.step).map(|id| operations.complete(id, entry.outcome)).is_some()
     }
 
-    /// Delivers the journal's entry at `index`, or describes how the code differs from the journal.
-    pub fn replay(&mut self, index: u32, entry: Entry) -> Result<(), Defect> {
-        let step = entry.step.clone();
-        let code_behaviour = loop {
-            match self.advance() {
-                Some(Exit::Paused(defect)) => return Err(defect),
-                Some(Exit::Returned(Ok(_))) => break "returned".to_string(),
-                Some(Exit::Returned(Err(error))) => break format!("returned the error {:?}", error.message()),
-                Some(Exit::ContinuedAsNew { .. }) => break "called continue_as_new".to_string(),
-                None => {}
-            }
-            // A live run records a marker before anything else, so a marker that is not next was added later.
+    /// Runs the code as `advance` does, and past the markers that `MarkerMode::Suspend` has suspended. Those wait while
+    /// the code is at `next_step` and that is a marker, because a live run records markers before anything else.
+    pub fn advance_replay(&mut self, next_step: Option<&StepId>) -> Option<Exit> {
+        loop {
+            let exit = self.advance();
             let mut operations = self.lock_operations();
-            let is_marker_next = step.kind == EntryKind::Version && operations.find(&step).is_some();
-            if let Some(id) = operations.find_due(Queue::Version, 0).filter(|_| !is_marker_next) {
-                operations.complete(id, Ok("0".into()));
-                continue;
+            let is_marker_next =
+                next_step.is_some_and(|step| step.kind == EntryKind::Version && operations.find(step).is_some());
+            if exit.is_some() || is_marker_next || operations.markers.mode != MarkerMode::Suspend {
+                return exit;
             }
-            drop(operations);
-            if self.deliver(entry) {
-                return Ok(());
+            let id = operations.find_due(Queue::Version, 0)?;
+            operations.complete(id, Ok(UNRECORDED_VERSION.into()));
+        }
+    }
+
+    /// Call it after the last entry. With `has_passed_end`, an earlier run has already executed the code that follows
+    /// that entry, so the markers in it are newer than the workflow.
+    pub fn finish_replay(&mut self, has_passed_end: bool) {
+        let exit = if has_passed_end { self.advance_replay(None) } else { None };
+        let mut operations = self.lock_operations();
+        operations.exit = operations.exit.take().or(exit);
+        operations.markers.mode = MarkerMode::Record;
+    }
+
+    /// Delivers the journal's entry at `index` and returns the origin of its operation, or describes how the code
+    /// differs from the journal.
+    pub fn replay(&mut self, index: u32, entry: Entry) -> Result<Origin, Defect> {
+        let step = entry.step.clone();
+        let code_behaviour = match self.advance_replay(Some(&step)) {
+            Some(Exit::Paused(defect)) => return Err(defect),
+            Some(Exit::Returned(Ok(_))) => "returned".to_string(),
+            Some(Exit::Returned(Err(error))) => format!("returned the error {:?}", error.message()),
+            Some(Exit::ContinuedAsNew { .. }) => "called continue_as_new".to_string(),
+            None => {
+                let mut operations = self.lock_operations();
+                let origin = operations.find_origin(&step).unwrap_or_default();
+                operations.next_origin = Origin { entry_index: Some(index), operation_count: 0 };
+                drop(operations);
+                if self.deliver(entry) {
+                    return Ok(origin);
+                }
+                self.describe_pending_steps()
             }
-            break self.describe_pending_steps();
         };
         Err(Defect(format!(
             "replay mismatch at journal index {index}: the journal has {step}, but the code {code_behaviour}"

@@ -10,6 +10,7 @@ mod entry;
 mod error;
 mod events;
 mod instance;
+mod markers;
 mod message;
 mod operations;
 mod registry;
@@ -22,6 +23,7 @@ mod sql_script;
 mod status;
 mod step;
 mod tables;
+mod wake;
 
 pub use concurrency::{Winner, join, join_all, race};
 pub use context::Context;

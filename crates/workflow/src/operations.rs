@@ -1,8 +1,9 @@
 //! The steps that a workflow function is waiting for: the state shared by its `Context` and its executor.
 //!
 //! A step future only registers an operation and waits. The executor completes one operation at a time, in journal
-//! order, and polls the workflow in between. That makes every deterministic combinator replay identically, and it
-//! means that no lock or half-done write lives inside a future that workflow code may drop or stop polling.
+//! order, and polls the workflow in between. It completes only an operation whose future is being polled, so the code
+//! never has two results to choose from. That makes every deterministic combinator replay identically, and it means
+//! that no lock or half-done write lives inside a future that workflow code may drop or stop polling.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,9 +12,12 @@ use std::task::Waker;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Error;
-use super::entry::{Defect, EntryKind, Outcome, StepId};
+use super::concurrency::RACE;
+use super::entry::{Defect, Entry, EntryKind, Outcome, StepId};
+use super::markers::{MarkerMode, Markers, UNRECORDED_VERSION};
 use super::message::OutgoingMessage;
 use super::status::{Wait, WaitKind};
+use super::wake::WakeFlag;
 
 /// For each queue, so that a wide fan-out does not enlarge the workflow's row.
 const MAX_LISTED_WAIT_COUNT: usize = 4;
@@ -57,10 +61,23 @@ pub enum Queue {
     Receive,
 }
 
+/// The point of a replay at which the code registered an operation.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Origin {
+    /// The index of the last entry that had been delivered.
+    pub entry_index: Option<u32>,
+    /// The number of operations that had been registered since that entry.
+    pub operation_count: u32,
+}
+
 pub struct Operation {
     pub step: StepId,
     pub request: Request,
+    /// `None` from a wake-up until the next poll of the step's future.
     pub waker: Option<Waker>,
+    pub origin: Origin,
+    pub is_in_race: bool,
+    is_suspended: bool,
 }
 
 /// How the workflow function stopped.
@@ -74,20 +91,22 @@ pub enum Exit {
 pub struct ActiveTransaction {
     pub operation: OperationId,
     pub result: Option<Result<Outcome, Defect>>,
-    /// Wakers of attempts that skipped the poll, because it holds the session lock.
-    pub deferred_wakers: Vec<Waker>,
 }
 
 #[derive(Default)]
 pub struct Operations {
-    pub next_id: OperationId,
-    pub last_completed_id: OperationId,
+    next_id: OperationId,
+    pub next_origin: Origin,
     occurrence_counts: FxHashMap<(EntryKind, Arc<str>), u32>,
     pending: BTreeMap<OperationId, Operation>,
     ids_by_step: FxHashMap<StepId, OperationId>,
     queues: BTreeSet<(Queue, u64, OperationId)>,
     completed: FxHashMap<OperationId, Outcome>,
     pub transaction: Option<ActiveTransaction>,
+    /// The operation whose attempt may be polled during the current poll.
+    pub attempt: Option<OperationId>,
+    pub wake_flag: Arc<WakeFlag>,
+    pub markers: Markers,
     /// Whether the function has become able to take an event since the executor last looked for one.
     pub has_new_receiver: bool,
     /// The number of `defer_cancellation` scopes in progress.
@@ -129,11 +148,18 @@ impl Operations {
         *occurrence_count += 1;
         let id = self.next_id;
         self.next_id += 1;
+        let origin = self.next_origin;
+        self.next_origin.operation_count = origin.operation_count.wrapping_add(1);
         self.has_new_receiver |= matches!(request, Request::Receive { .. });
-        let operation = Operation { step: step.clone(), request, waker: None };
+        let is_in_race = RACE.is_set();
+        let operation = Operation { step: step.clone(), request, waker: None, origin, is_in_race, is_suspended: false };
         self.queues.insert(operation.get_queue_key(id));
         self.ids_by_step.insert(step.clone(), id);
         self.pending.insert(id, operation);
+        if kind == EntryKind::Version && self.markers.mode == MarkerMode::Skip && self.markers.is_unrecorded(&step) {
+            self.markers.has_skipped = true;
+            self.complete(id, Ok(UNRECORDED_VERSION.into()));
+        }
         (id, step)
     }
 
@@ -141,9 +167,13 @@ impl Operations {
     pub fn poll_outcome(&mut self, id: OperationId, waker: &Waker) -> Option<Outcome> {
         let Some(operation) = self.pending.get_mut(&id) else { return self.completed.remove(&id) };
         operation.waker = Some(waker.clone());
-        if matches!(operation.request, Request::Transact) {
-            // Undoes `suspend`.
+        if std::mem::take(&mut operation.is_suspended) {
             self.queues.insert(operation.get_queue_key(id));
+            match operation.request {
+                Request::Receive { .. } => self.has_new_receiver = true,
+                Request::Attempt => self.wake_flag.wake_attempt(id),
+                _ => {}
+            }
         }
         None
     }
@@ -154,6 +184,10 @@ impl Operations {
 
     pub fn find(&self, step: &StepId) -> Option<OperationId> {
         self.ids_by_step.get(step).copied()
+    }
+
+    pub fn find_origin(&self, step: &StepId) -> Option<Origin> {
+        Some(self.get(self.find(step)?)?.origin)
     }
 
     pub fn list_pending_steps(&self) -> impl Iterator<Item = &StepId> {
@@ -194,14 +228,43 @@ impl Operations {
         !self.queues.is_empty()
     }
 
-    /// Replaces a pending operation's request, wakes its future, and returns the previous request.
+    /// Whether an attempt has been started and has not ended, even if it is suspended.
+    pub fn has_attempt(&self) -> bool {
+        self.list_queue(Queue::Attempt).next().is_some()
+            || self.pending.values().any(|operation| matches!(operation.request, Request::Attempt))
+    }
+
+    /// The first operation whose result is known and waits to be recorded.
+    pub fn find_unrecorded(&self) -> Option<OperationId> {
+        self.find_due(Queue::Version, 0).or_else(|| self.find_due(Queue::Record, 0))
+    }
+
+    /// Replaces a pending operation's request, and returns the previous one.
     pub fn replace_request(&mut self, id: OperationId, request: Request) -> Option<Request> {
         let operation = self.pending.get_mut(&id)?;
         self.queues.remove(&operation.get_queue_key(id));
         let previous_request = std::mem::replace(&mut operation.request, request);
         self.queues.insert(operation.get_queue_key(id));
-        operation.wake();
         Some(previous_request)
+    }
+
+    pub fn start_attempt(&mut self, id: OperationId) {
+        self.replace_request(id, Request::Attempt);
+        self.wake_flag.wake_attempt(id);
+    }
+
+    /// Returns the entry and the message of a `Record` operation, which stays pending until that entry is delivered.
+    pub fn take_record(&mut self, id: OperationId) -> Option<(Entry, Option<OutgoingMessage>)> {
+        let Operation { step, request: Request::Record(outcome, outgoing), .. } = self.pending.get_mut(&id)? else {
+            return None;
+        };
+        let outcome = match outcome {
+            Ok(current_version) if step.kind == EntryKind::Version => {
+                Ok(self.markers.choose_version(step, current_version))
+            }
+            outcome => std::mem::replace(outcome, Ok(String::new())),
+        };
+        Some((Entry { step: step.clone(), outcome }, outgoing.take()))
     }
 
     pub fn wake(&mut self, id: OperationId) {
@@ -210,13 +273,26 @@ impl Operations {
         }
     }
 
-    /// Takes a `transact` operation out of its queue until workflow code polls its future again.
+    /// Takes an operation out of its queue until workflow code polls its future again.
     pub fn suspend(&mut self, id: OperationId) {
-        self.queues.remove(&(Queue::Transact, 0, id));
+        if let Some(operation) = self.pending.get_mut(&id) {
+            operation.is_suspended = true;
+            self.queues.remove(&operation.get_queue_key(id));
+        }
+    }
+
+    /// Forgets the operation of a dropped future. A marker is recorded nevertheless, because a replay would otherwise
+    /// skip it and run the code after it.
+    pub fn withdraw(&mut self, id: OperationId) {
+        let is_marker = |step: &StepId| step.kind == EntryKind::Version && !self.markers.is_unrecorded(step);
+        match self.pending.get_mut(&id) {
+            Some(operation) if is_marker(&operation.step) => operation.waker = None,
+            _ => drop(self.remove(id)),
+        }
     }
 
     /// Forgets an operation, whether pending or completed.
-    pub fn remove(&mut self, id: OperationId) -> Option<Operation> {
+    fn remove(&mut self, id: OperationId) -> Option<Operation> {
         self.completed.remove(&id);
         let operation = self.pending.remove(&id)?;
         self.queues.remove(&operation.get_queue_key(id));
@@ -229,8 +305,12 @@ impl Operations {
             if let (Request::Sleep { until_ms }, Ok(_)) = (&operation.request, &outcome) {
                 self.min_time_ms = self.min_time_ms.max(*until_ms);
             }
+            if let (EntryKind::Version, Request::Record(Ok(current_version), _), Ok(version)) =
+                (operation.step.kind, &operation.request, &outcome)
+            {
+                self.markers.set_version(&operation.step, current_version, version);
+            }
             self.completed.insert(id, outcome);
-            self.last_completed_id = id;
             operation.wake();
         }
     }

@@ -70,7 +70,7 @@ impl<'a> PendingStep<'a> {
         self.decode(outcome.await).await
     }
 
-    /// Waits for a `StartAttempt` operation. `attempt` is polled only once the executor permits it.
+    /// Waits for a `StartAttempt` operation. `attempt` is polled only when the executor asks for that.
     pub async fn wait_for_attempt<T: DeserializeOwned>(
         self,
         attempt: impl Future<Output = Result<Outcome, Defect>>,
@@ -81,15 +81,12 @@ impl<'a> PendingStep<'a> {
             if let Some(outcome) = operations.poll_outcome(self.id, context.waker()) {
                 return Poll::Ready(Ok(outcome));
             }
-            if !operations.get(self.id).is_some_and(|operation| matches!(operation.request, Request::Attempt)) {
+            if operations.attempt.take_if(|id| *id == self.id).is_none() {
                 return Poll::Pending;
             }
-            if let Some(active) = &mut operations.transaction {
-                active.deferred_wakers.push(context.waker().clone());
-                return Poll::Pending;
-            }
+            let waker = operations.wake_flag.create_attempt_waker(self.id);
             drop(operations);
-            match std::task::ready!(attempt.as_mut().poll(context)) {
+            match std::task::ready!(attempt.as_mut().poll(&mut std::task::Context::from_waker(&waker))) {
                 Ok(outcome) => self.operations.lock().replace_request(self.id, Request::Record(outcome, None)),
                 Err(defect) => return Poll::Ready(Err(defect)),
             };
@@ -116,7 +113,7 @@ impl<'a> PendingStep<'a> {
 
 impl Drop for PendingStep<'_> {
     fn drop(&mut self) {
-        self.operations.lock().remove(self.id);
+        self.operations.lock().withdraw(self.id);
     }
 }
 

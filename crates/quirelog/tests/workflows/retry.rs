@@ -2,7 +2,7 @@
 
 use anyhow::{Context as _, Result};
 use quirelog::testing::{TestEngine, TestRequest};
-use quirelog::workflow::{RetryPolicy, Status, WorkflowInfo, join};
+use quirelog::workflow::{RetryPolicy, Status, Winner, WorkflowInfo, join, race};
 use quirelog::{App, Context};
 
 use crate::fixtures::*;
@@ -200,5 +200,42 @@ async fn error_keeps_its_causes_and_a_retry_runs_the_fixed_code() -> Result<()> 
     engine.retry_workflow(SESSION, ID).await?;
     assert_eq!(engine.get_output::<u32>(SESSION, ID).await?, 7);
     assert_eq!(read_events(&mut engine, SESSION).await?, ["lock"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_is_refused_if_the_failed_step_would_lose_against_a_past_deadline() -> Result<()> {
+    async fn call_with_deadline(context: Context, shape: String) -> quirelog::Result<i64> {
+        let call = Box::pin(context.call("other", "credit", &()));
+        let deadline = Box::pin(async {
+            context.sleep("deadline", DAY).await?;
+            if shape != "select" {
+                post_event(&context, &shape).await?;
+            }
+            Ok(0)
+        });
+        match shape.as_str() {
+            "select" => futures::future::select(call, deadline).await.factor_first().0,
+            "race" => match race(call, deadline).await {
+                Winner::First(result) | Winner::Second(result) => result,
+            },
+            _ => futures::future::try_join(call, deadline).await.map(|(row_id, _)| row_id),
+        }
+    }
+    let credit = async |context: Context, (): ()| post_if_repaired(&context, "credit", "credit").await;
+    let mut engine =
+        TestEngine::start(App::new().workflow("main", call_with_deadline).workflow("credit", credit)).await?;
+    for shape in ["select", "race", "try_join"] {
+        engine.start_workflow(SESSION, shape, "main", &shape).await?;
+    }
+    engine.advance_clock(DAY).await?;
+    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+    for shape in ["select", "race"] {
+        expect_refusal(&mut engine, SESSION, shape, "whose deadline has passed").await;
+    }
+    assert!(read_events(&mut engine, "other").await?.is_empty());
+    // This timer does not end the call.
+    engine.retry_workflow(SESSION, "try_join").await?;
+    assert_eq!(engine.get_output::<i64>(SESSION, "try_join").await?, 1);
     Ok(())
 }

@@ -7,89 +7,190 @@ use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Session;
 use rustc_hash::FxHashSet;
 
-use super::loader::{PAGE_ENTRY_COUNT, start_instance};
+use super::loader::{PAGE_ENTRY_COUNT, announce_markers, start_instance};
 use super::{Runtime, WorkflowSession};
 use crate::EntryKind;
-use crate::entry::{Defect, StepId};
+use crate::entry::{Entry, StepId};
 use crate::instance::Instance;
-use crate::operations::{Exit, FailedCalls};
+use crate::markers::MarkerMode;
+use crate::operations::{Exit, FailedCalls, Origin, Queue};
 use crate::tables::journal::{self, StoredEntry};
 use crate::tables::lifecycle::{self, WorkflowRow};
+use crate::tables::progress;
+
+/// An entry's index and step.
+pub type IndexedStep = (u32, StepId);
 
 pub struct DryRun {
     /// `None` if the code waits for a step after the journal's last entry.
     pub exit: Option<Exit>,
-    /// The entries that were withheld from the code, and that no later entry depends on. By ascending index.
-    pub withheld_steps: Vec<(u32, StepId)>,
-    /// The entries whose delivery started a step that the journal has too.
-    pub followed_indexes: FxHashSet<u32>,
-    /// The signals whose payload did not decode.
-    pub rejected_signals: FxHashSet<StepId>,
-    pub failed_calls: FailedCalls,
+    instance: Box<dyn Instance>,
+    marker_mode: MarkerMode,
+    /// Whether the code did not get to the end of the journal.
+    is_mismatch: bool,
+    /// By entry index, up to the first mismatch. It is `None` for a withheld entry whose step was not pending.
+    origins: Vec<Option<Origin>>,
+    /// The entries that may be the failure of a step, by ascending index.
+    possible_failures: Vec<IndexedStep>,
+    withheld_entries: Vec<Entry>,
 }
 
-/// Withholds the entries for which `is_withheld` holds, until a later entry does not replay without them.
-pub async fn replay_journal(
+/// Replays the whole journal, as the loader does.
+pub async fn replay_journal(runtime: &Arc<Runtime>, session: &Arc<Session>, row: &WorkflowRow) -> Result<DryRun> {
+    let dry_run = replay_entries(runtime, session, row, MarkerMode::Skip, &[]).await?;
+    if !dry_run.is_mismatch || !dry_run.instance.lock_operations().markers.has_skipped {
+        return Ok(dry_run);
+    }
+    let second_run = replay_entries(runtime, session, row, MarkerMode::Suspend, &[]).await?;
+    Ok(if second_run.is_mismatch { dry_run } else { second_run })
+}
+
+/// `withheld_steps` must be in ascending order.
+async fn replay_entries(
     runtime: &Arc<Runtime>,
     session: &Arc<Session>,
     row: &WorkflowRow,
-    is_withheld: impl Fn(&StoredEntry) -> bool,
+    marker_mode: MarkerMode,
+    withheld_steps: &[IndexedStep],
 ) -> Result<DryRun> {
     let read = session.read_ungated(|step| {
         let db = step.engine();
-        Ok((lifecycle::read_source(db, row.key)?, journal::count_bytes(db, row.journal_key)?))
+        let journal_bytes = journal::count_bytes(db, row.journal_key)?;
+        Ok((lifecycle::read_source(db, row.key)?, journal_bytes, progress::has_passed_end(db, row)?))
     });
-    let (source, journal_bytes) = session.run_workflow_transaction(read).await?;
+    let (source, journal_bytes, has_passed_end) = session.run_workflow_transaction(read).await?;
     let definition = runtime.registry.get_definition(&source.name);
     let definition = definition.ok_or_else(|| Error::invalid_request(runtime.describe_missing_code(&source.name)))?;
     let pool = &session.get_admission().work_memory;
     let _permit = pool.acquire(session.get_key(), (source.input.len() + journal_bytes).min(pool.capacity() / 4)).await;
-    let mut instance = start_instance(runtime, session, row.key, definition, source);
-    let (mut withheld, mut next_index) = (Vec::new(), 0);
-    // For each delivered entry, the first operation id after it and its index.
-    let (mut deliveries, mut followed_indexes) = (Vec::new(), FxHashSet::default());
-    let exit = loop {
-        let read = session
-            .read_ungated(|step| journal::read_entries(step.engine(), row.journal_key, next_index, PAGE_ENTRY_COUNT));
+    let instance = start_instance(runtime, session, row.key, definition, source, marker_mode);
+    let (origins, possible_failures, withheld_entries) = Default::default();
+    let mut dry_run =
+        DryRun { exit: None, instance, marker_mode, is_mismatch: false, origins, possible_failures, withheld_entries };
+    let mut next_index = 0;
+    loop {
+        let read = session.read_ungated(|step| {
+            journal::read_replay_page(step.engine(), row.journal_key, next_index, PAGE_ENTRY_COUNT)
+        });
         let page = session.run_workflow_transaction(read).await?;
-        let Some(last) = page.last() else { break instance.advance() };
+        let Some(last) = page.last() else { break };
         next_index = last.index + 1;
-        let replay_or_withhold = |stored| {
-            if is_withheld(&stored) {
-                withheld.push(stored);
-                return Ok(());
-            }
-            let index = stored.index;
-            replay_entry(&mut *instance, stored, &mut withheld)?;
-            let operations = instance.lock_operations();
-            let earlier_count = deliveries.partition_point(|&(id, _)| id <= operations.last_completed_id);
-            followed_indexes.extend(deliveries[..earlier_count].last().map(|&(_, index)| index));
-            deliveries.push((operations.next_id, index));
-            Ok(())
-        };
-        if let Err(defect) = page.into_iter().try_for_each(replay_or_withhold) {
-            break Some(Exit::Paused(defect));
+        announce_markers(&*dry_run.instance, &page);
+        for stored in page {
+            let is_withheld = withheld_steps.binary_search_by_key(&stored.index, |&(index, _)| index).is_ok();
+            dry_run.replay_entry(stored, is_withheld);
         }
-    };
-    let mut operations = instance.lock_operations();
-    Ok(DryRun {
-        exit,
-        withheld_steps: withheld.into_iter().map(|stored| (stored.index, stored.entry.step)).collect(),
-        followed_indexes,
-        rejected_signals: std::mem::take(&mut operations.rejected_signals),
-        failed_calls: std::mem::take(&mut operations.failed_calls),
-    })
+    }
+    if dry_run.exit.is_none() {
+        dry_run.instance.finish_replay(has_passed_end || !withheld_steps.is_empty());
+        dry_run.exit = dry_run.instance.advance();
+    }
+    Ok(dry_run)
 }
 
-fn replay_entry(
-    instance: &mut (dyn Instance + 'static),
-    stored: StoredEntry,
-    withheld: &mut Vec<StoredEntry>,
-) -> Result<(), Defect> {
-    // A cancellation matches any pending step, so it would complete the withheld ones.
-    let may_be_concurrent = !withheld.is_empty() && stored.entry.step.kind != EntryKind::Cancel;
-    if may_be_concurrent && instance.replay(stored.index, stored.entry.clone()).is_ok() {
-        return Ok(());
+impl DryRun {
+    fn replay_entry(&mut self, StoredEntry { index, entry, .. }: StoredEntry, is_withheld: bool) {
+        if may_be_failure(&entry) {
+            self.possible_failures.push((index, entry.step.clone()));
+        }
+        if self.exit.is_some() {
+            self.is_mismatch |= !is_withheld;
+        } else if is_withheld {
+            self.exit = self.instance.advance_replay(None);
+            self.origins.push(self.instance.lock_operations().find_origin(&entry.step));
+            self.withheld_entries.push(entry);
+        } else {
+            match self.instance.replay(index, entry) {
+                Ok(origin) => self.origins.push(Some(origin)),
+                Err(defect) => (self.exit, self.is_mismatch) = (Some(Exit::Paused(defect)), true),
+            }
+        }
     }
-    withheld.drain(..).chain([stored]).try_for_each(|stored| instance.replay(stored.index, stored.entry))
+
+    pub fn list_failed_calls(&self) -> FailedCalls {
+        self.instance.lock_operations().failed_calls.clone()
+    }
+
+    /// The failures whose delivery started no step that the journal has, by ascending index.
+    pub fn list_unhandled_failures(&self) -> Vec<IndexedStep> {
+        let followed_indexes: FxHashSet<_> = self.origins.iter().filter_map(|&origin| origin?.entry_index).collect();
+        let operations = self.instance.lock_operations();
+        let is_failure = |step: &StepId| match step.kind {
+            EntryKind::Signal => operations.rejected_signals.contains(step),
+            EntryKind::Reply => operations.failed_calls.contains_key(step),
+            _ => true,
+        };
+        let failures = self.possible_failures.iter().filter(|(_, step)| is_failure(step));
+        failures.filter(|(index, _)| !followed_indexes.contains(index)).cloned().collect()
+    }
+
+    /// Replays the journal again, without the entries of `steps`.
+    pub async fn replay_without(
+        &mut self,
+        runtime: &Arc<Runtime>,
+        session: &Arc<Session>,
+        row: &WorkflowRow,
+        steps: &[IndexedStep],
+    ) -> Result<Self> {
+        replay_entries(runtime, session, row, self.marker_mode, steps).await
+    }
+
+    /// Whether `dry_run`, which withheld `steps`, waits for those and gave every other entry to the same step as this run.
+    ///
+    /// Kind, name and occurrence cannot show that, because a branch that no longer reaches a step leaves that step's
+    /// occurrence to another branch. So each step must have the same origin too, and the withheld entries, delivered
+    /// last, must end the workflow: a branch whose entry was taken would wait for it.
+    pub fn is_equivalent_to(&self, mut dry_run: Self, steps: &[IndexedStep]) -> bool {
+        // Code that was deployed after the failure need not have the failed steps, but it must have all the others.
+        let matched_count = self.origins.len();
+        let (matched_steps, unmatched_steps) =
+            steps.split_at(steps.partition_point(|&(index, _)| (index as usize) < matched_count));
+        !dry_run.is_mismatch
+            && dry_run.origins.starts_with(&self.origins)
+            && dry_run.origins.len() <= matched_count + unmatched_steps.len()
+            && matched_steps.iter().all(|(_, step)| dry_run.instance.lock_operations().find(step).is_some())
+            && (self.is_mismatch || self.exit.is_none() || dry_run.deliver_withheld_entries())
+    }
+
+    /// Returns whether the code has then stopped.
+    fn deliver_withheld_entries(&mut self) -> bool {
+        self.instance.lock_operations().markers.mode = self.marker_mode;
+        self.withheld_entries.drain(..).any(|entry| {
+            self.instance.deliver(entry);
+            self.instance.advance_replay(None).is_some()
+        })
+    }
+
+    /// Returns a timer that is due at `now_ms`, and one of `steps` that may lose against it. Expires the due timers.
+    pub fn find_timed_out_step(&mut self, steps: &[IndexedStep], now_ms: u64) -> Option<(StepId, StepId)> {
+        // A wait for a signal starts nothing, so it may end with its timeout.
+        let mut steps: Vec<_> =
+            steps.iter().map(|(_, step)| step).filter(|step| step.kind != EntryKind::Signal).collect();
+        steps.retain(|step| self.instance.lock_operations().find(step).is_some());
+        loop {
+            let mut operations = self.instance.lock_operations();
+            let id = operations.find_due(Queue::Sleep, now_ms)?;
+            let (timer, is_in_race) = operations.get(id).map(|timer| (timer.step.clone(), timer.is_in_race))?;
+            operations.complete(id, Ok("null".into()));
+            drop(operations);
+            self.instance.advance();
+            let operations = self.instance.lock_operations();
+            // The timer's side of a `race` may take further steps before it wins.
+            let may_lose = |step: &StepId| {
+                let operation = operations.find(step).and_then(|id| operations.get(id));
+                operation.is_none_or(|operation| is_in_race && operation.is_in_race)
+            };
+            if let Some(&step) = steps.iter().find(|step| may_lose(step)) {
+                return Some((timer, step.clone()));
+            }
+        }
+    }
+}
+
+fn may_be_failure(entry: &Entry) -> bool {
+    match entry.step.kind {
+        EntryKind::Transact | EntryKind::Run => entry.outcome.as_ref().is_err_and(|error| error.retry_at_ms.is_none()),
+        EntryKind::Signal | EntryKind::Reply => true,
+        _ => false,
+    }
 }

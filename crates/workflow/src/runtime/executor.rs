@@ -120,7 +120,10 @@ impl Executor<'_> {
     /// Markers come first, which replay relies on. Events precede timers, so that a signal that arrived in time wins
     /// against its timeout however late the workflow wakes. Timers precede transactions, which could starve them.
     fn choose_action(&mut self) -> Action {
-        let exit = self.instance.advance();
+        let exit = self.instance.advance().or_else(|| {
+            self.is_synchronized &= !self.instance.poll_attempts();
+            self.instance.advance()
+        });
         self.writer.min_time_ms = self.instance.lock_operations().min_time_ms;
         if let Some(exit) = exit {
             return Action::Exit(exit);
@@ -134,7 +137,7 @@ impl Executor<'_> {
         let mut operations = self.instance.lock_operations();
         self.has_unread_events |= take_notification(self.notify) | std::mem::take(&mut operations.has_new_receiver);
         let find_due = |queue| operations.find_due(queue, now_ms);
-        if let Some(id) = find_due(Queue::Version).or_else(|| find_due(Queue::Record)) {
+        if let Some(id) = operations.find_unrecorded() {
             Action::Record(id)
         } else if !operations.has_queued_operations() {
             Action::Exit(Exit::Paused(Defect("the code awaits a future that is not a step".into())))
@@ -156,6 +159,12 @@ impl Executor<'_> {
     fn deliver(&mut self, entry: Entry) -> Progress {
         STEP_COUNTER.increment(1);
         self.is_synchronized = false;
+        // A cancellation completes several operations at once, and combinators see them in an order that depends on
+        // earlier wake-ups. Only a replay has none, so the task loads the workflow again. The entry is already written.
+        if entry.step.kind == EntryKind::Cancel {
+            self.notify.notify_one();
+            return STOP;
+        }
         self.instance.deliver(entry);
         CONTINUE
     }
@@ -165,8 +174,10 @@ impl Executor<'_> {
     }
 
     async fn buffer_and_deliver(&mut self, entry: Entry, outgoing: Option<OutgoingMessage>) -> Result<Progress> {
+        // A replay would skip the markers that were reached together with this one, unless they are written with it.
+        let has_other_marker = self.instance.lock_operations().list_queue(Queue::Version).nth(1).is_some();
         self.writer.buffer_entry(entry.clone(), outgoing);
-        if self.writer.is_buffer_full() && self.flush_buffer().await?.is_break() {
+        if self.writer.is_buffer_full() && !has_other_marker && self.flush_buffer().await?.is_break() {
             return Ok(STOP);
         }
         Ok(self.deliver(entry))
@@ -177,14 +188,15 @@ impl Executor<'_> {
     }
 
     async fn record(&mut self, id: OperationId) -> Result<Progress> {
-        let request = self.instance.lock_operations().replace_request(id, Request::Attempt);
-        let (Some(Request::Record(outcome, outgoing)), Some(step)) = (request, self.get_step_id(id)) else {
-            return Ok(CONTINUE);
-        };
-        self.buffer_and_deliver(Entry { step, outcome }, outgoing).await
+        let Some((entry, outgoing)) = self.instance.lock_operations().take_record(id) else { return Ok(CONTINUE) };
+        self.buffer_and_deliver(entry, outgoing).await
     }
 
     async fn expire_timer(&mut self, id: OperationId) -> Result<Progress> {
+        if !self.instance.check_polled(id) {
+            self.is_synchronized = false;
+            return Ok(CONTINUE);
+        }
         let Some(step) = self.get_step_id(id) else { return Ok(CONTINUE) };
         self.buffer_and_deliver(Entry { step, outcome: Ok("null".into()) }, None).await
     }
@@ -224,6 +236,7 @@ impl Executor<'_> {
             Err(Rollback::Engine(error)) => Err(error),
             Err(Rollback::NotPolled) => {
                 self.instance.lock_operations().suspend(id);
+                self.is_synchronized = false;
                 Ok(CONTINUE)
             }
         }
@@ -239,11 +252,12 @@ impl Executor<'_> {
         let is_busy = self.has_operation(Queue::Transact) || wake_at_ms.is_some_and(|deadline| deadline <= now_ms);
         let is_cancellable = self.instance.is_cancellable();
         let (waits, last_error) = self.instance.lock_operations().describe_waits();
+        let instance = &mut *self.instance;
         let write = self.writer.write(|transaction| {
             if let Some(entry) = transaction.take_cancellation(is_cancellable)? {
                 return Ok(Some(entry));
             }
-            if let Some(entry) = take_inbox_row(transaction, &receivers)? {
+            if let Some(entry) = take_inbox_row(transaction, instance, &receivers)? {
                 return Ok(Some(entry));
             }
             if has_attempts || is_busy {
@@ -274,7 +288,7 @@ impl Executor<'_> {
             quirelog_faults::reach("workflow.before_attempt");
             let mut operations = self.instance.lock_operations();
             while let Some(id) = operations.find_due(Queue::StartAttempt, now_ms) {
-                operations.replace_request(id, Request::Attempt);
+                operations.start_attempt(id);
             }
         }
         Ok(CONTINUE)
@@ -290,11 +304,11 @@ impl Executor<'_> {
         first_operations.into_iter().flatten().map(|(deadline_ms, _)| deadline_ms).min()
     }
 
-    fn list_receivers(&self) -> Vec<(StepId, Arc<str>)> {
+    fn list_receivers(&self) -> Vec<(OperationId, StepId, Arc<str>)> {
         let operations = self.instance.lock_operations();
-        let receivers = operations.list_queue(Queue::Receive).filter_map(|(_, id)| operations.get(id));
-        let describe_receiver = |operation: &Operation| match &operation.request {
-            Request::Receive { inbox_name } => Some((operation.step.clone(), inbox_name.clone())),
+        let receivers = operations.list_queue(Queue::Receive).filter_map(|(_, id)| Some((id, operations.get(id)?)));
+        let describe_receiver = |(id, operation): (_, &Operation)| match &operation.request {
+            Request::Receive { inbox_name } => Some((id, operation.step.clone(), inbox_name.clone())),
             _ => None,
         };
         receivers.filter_map(describe_receiver).collect()
@@ -308,7 +322,7 @@ impl Executor<'_> {
         let has_backlog = self.session.workflows().has_backlog.load(Ordering::Relaxed);
         let horizon_ms = if has_backlog { eviction_ms } else { eviction_ms.max(now_ms + NEAR_DEADLINE_MS) };
         let is_resident =
-            self.has_operation(Queue::Attempt) || deadline_ms.is_some_and(|deadline| deadline <= horizon_ms);
+            deadline_ms.is_some_and(|deadline| deadline <= horizon_ms) || self.instance.lock_operations().has_attempt();
         if !is_resident && !self.has_operation(Queue::Receive) {
             return STOP;
         }
@@ -355,14 +369,21 @@ impl Executor<'_> {
 }
 
 /// Journals the oldest inbox row that one of `receivers` waits for.
-fn take_inbox_row(transaction: &mut Transaction<'_, '_>, receivers: &[(StepId, Arc<str>)]) -> Result<Option<Entry>> {
+fn take_inbox_row(
+    transaction: &mut Transaction<'_, '_>,
+    instance: &mut dyn Instance,
+    receivers: &[(OperationId, StepId, Arc<str>)],
+) -> Result<Option<Entry>> {
     let mut oldest: Option<(i64, &StepId)> = None;
-    for (step, inbox_name) in receivers {
+    for (id, step, inbox_name) in receivers {
         let Some(sequence) = inbox::find_oldest_row(transaction.get_connection(), transaction.row.key, inbox_name)?
         else {
             continue;
         };
         if oldest.is_none_or(|(oldest_sequence, _)| sequence < oldest_sequence) {
+            if !instance.check_polled(*id) {
+                continue;
+            }
             oldest = Some((sequence, step));
         }
         // Replies have no order among themselves, and a wide fan-out would make a full search quadratic.

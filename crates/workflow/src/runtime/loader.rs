@@ -9,11 +9,13 @@ use quirelog_engine::session::Session;
 use super::{HangGuard, Runtime, WorkflowSession};
 use crate::context::SharedContext;
 use crate::instance::Instance;
+use crate::markers::MarkerMode;
 use crate::operations::Exit;
 use crate::registry::Definition;
+use crate::tables::journal::{self, StoredEntry};
 use crate::tables::lifecycle::{self, Cancellation, Source};
-use crate::tables::{self, journal};
-use crate::{Context, Wait, WaitKind};
+use crate::tables::{self, progress};
+use crate::{Context, EntryKind, Wait, WaitKind};
 
 pub const PAGE_ENTRY_COUNT: u32 = 256;
 const MIN_DEFERRAL_MS: u64 = 1_000;
@@ -24,6 +26,7 @@ pub struct LoadedWorkflow {
     pub instance: Box<dyn Instance>,
     pub entry_count: u32,
     pub is_cancel_requested: bool,
+    is_mismatch: bool,
 }
 
 struct NeededMemory {
@@ -37,8 +40,15 @@ pub async fn load_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, key: 
     }
     let pool = &session.get_admission().work_memory;
     let mut permit = pool.create_permit(session.get_key());
+    // The replay under `MarkerMode::Skip`, if it failed.
+    let mut mismatch = None;
     loop {
-        match replay_workflow(runtime, session, key, &mut permit).await? {
+        let marker_mode = if mismatch.is_some() { MarkerMode::Suspend } else { MarkerMode::Skip };
+        match replay_workflow(runtime, session, key, marker_mode, &mut permit).await? {
+            Ok(Some(loaded)) if loaded.is_mismatch && loaded.instance.lock_operations().markers.has_skipped => {
+                mismatch = Some(loaded);
+            }
+            Ok(Some(loaded)) if loaded.is_mismatch => return Ok(mismatch.or(Some(loaded))),
             Ok(loaded) => return Ok(loaded),
             Err(NeededMemory { size_bytes }) => {
                 drop(permit);
@@ -54,6 +64,7 @@ async fn replay_workflow(
     runtime: &Arc<Runtime>,
     session: &Arc<Session>,
     key: i64,
+    marker_mode: MarkerMode,
     permit: &mut Permit,
 ) -> Result<Result<Option<LoadedWorkflow>, NeededMemory>> {
     let read = session.read_ungated(|step| {
@@ -63,10 +74,12 @@ async fn replay_workflow(
             lifecycle::find_by_key(db, key)?.filter(|row| row.status.is_active() && row.wake_at_ms.is_some_and(is_due));
         let Some(row) = row else { return Ok(None) };
         let entry_count = journal::count_entries(db, row.journal_key)?;
-        let first_page = journal::read_entries(db, row.journal_key, 0, PAGE_ENTRY_COUNT)?;
-        Ok(Some((row, lifecycle::read_source(db, key)?, entry_count, first_page)))
+        let first_page = journal::read_replay_page(db, row.journal_key, 0, PAGE_ENTRY_COUNT)?;
+        let has_passed_end = progress::has_passed_end(db, &row)?;
+        Ok(Some((row, lifecycle::read_source(db, key)?, entry_count, first_page, has_passed_end)))
     });
-    let Some((row, source, entry_count, mut page)) = session.run_workflow_transaction(read).await? else {
+    let Some((row, source, entry_count, mut page, has_passed_end)) = session.run_workflow_transaction(read).await?
+    else {
         return Ok(Ok(None));
     };
     let Some(definition) = runtime.registry.get_definition(&source.name) else {
@@ -81,12 +94,12 @@ async fn replay_workflow(
     }
 
     let (input_bytes, mut entry_bytes) = (source.input.len(), 0);
-    let mut instance = start_instance(runtime, session, key, definition, source);
-    let mut next_index = 0;
+    let mut instance = start_instance(runtime, session, key, definition, source, marker_mode);
+    let (mut next_index, mut is_mismatch) = (0, false);
     'replay: while next_index < entry_count {
         if next_index > 0 {
             let read = session.read_ungated(|step| {
-                journal::read_entries(step.engine(), row.journal_key, next_index, PAGE_ENTRY_COUNT)
+                journal::read_replay_page(step.engine(), row.journal_key, next_index, PAGE_ENTRY_COUNT)
             });
             page = session.run_workflow_transaction(read).await?;
         }
@@ -103,13 +116,16 @@ async fn replay_workflow(
         if next_index < entry_count && size_bytes > permit.amount() && permit.try_resize(size_bytes).is_err() {
             return Ok(Err(NeededMemory { size_bytes }));
         }
+        announce_markers(&*instance, &page);
         for stored in page.drain(..) {
             if let Err(defect) = instance.replay(stored.index, stored.entry) {
                 instance.lock_operations().exit = Some(Exit::Paused(defect));
+                is_mismatch = true;
                 break 'replay;
             }
         }
     }
+    instance.finish_replay(has_passed_end && !is_mismatch);
     if entry_count > 0 {
         metrics::counter!("quirelog_workflow_replayed_entries_total").increment(next_index.into());
     }
@@ -117,7 +133,14 @@ async fn replay_workflow(
         instance,
         entry_count,
         is_cancel_requested: row.cancellation == Cancellation::Requested,
+        is_mismatch,
     })))
+}
+
+/// Call it before the first entry of `page` is replayed.
+pub fn announce_markers(instance: &dyn Instance, page: &[StoredEntry]) {
+    let markers = page.iter().map(|stored| &stored.entry.step).filter(|step| step.kind == EntryKind::Version);
+    instance.lock_operations().markers.recorded.extend(markers.cloned());
 }
 
 pub fn start_instance(
@@ -126,6 +149,7 @@ pub fn start_instance(
     key: i64,
     definition: &Definition,
     source: Source,
+    marker_mode: MarkerMode,
 ) -> Box<dyn Instance> {
     let hang_guard = HangGuard::new(runtime, session, key, source.id.clone());
     let shared = SharedContext {
@@ -135,6 +159,7 @@ pub fn start_instance(
         clock: runtime.engine.clock.clone(),
         operations: Default::default(),
     };
+    shared.operations.lock().markers.mode = marker_mode;
     (definition.start)(Context { shared: Arc::new(shared) }, source.input, hang_guard)
 }
 

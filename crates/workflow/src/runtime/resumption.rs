@@ -99,7 +99,7 @@ async fn resume_if_matching(runtime: &Arc<Runtime>, session: &Arc<Session>, key:
     let Some(row) = session.read_ungated(|step| lifecycle::find_by_key(step.engine(), key)).await? else {
         return Ok(());
     };
-    if matches!(replay_journal(runtime, session, &row, |_| false).await?.exit, Some(Exit::Paused(_))) {
+    if matches!(replay_journal(runtime, session, &row).await?.exit, Some(Exit::Paused(_))) {
         return Ok(());
     }
     let write = session.write(|step| {

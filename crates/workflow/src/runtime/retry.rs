@@ -14,13 +14,12 @@ use rustc_hash::FxHashMap;
 use super::binding::fetch_binding;
 use super::dry_run::replay_journal;
 use super::{Runtime, Task};
-use crate::entry::{Defect, Entry};
+use crate::Status;
+use crate::entry::Defect;
 use crate::message::{Binding, Caller, Message, OutgoingMessage};
 use crate::operations::Exit;
-use crate::tables::journal::{self, StoredEntry};
 use crate::tables::lifecycle::{self, WorkflowRow};
-use crate::tables::{self, outbox};
-use crate::{EntryKind, Status};
+use crate::tables::{self, journal, outbox, progress};
 
 /// Valid only for the failure that it was made for, so `SessionState::retry_lock` is held until it is applied.
 pub struct RetryPlan {
@@ -36,21 +35,31 @@ pub type CalleePlans = FxHashMap<String, Result<RetryPlan>>;
 impl Runtime {
     /// Fails with `invalid_request` if a retry cannot make progress.
     pub(crate) async fn plan_retry(self: &Arc<Self>, session: &Arc<Session>, row: &WorkflowRow) -> Result<RetryPlan> {
-        let original = replay_journal(self, session, row, |_| false).await?;
-        let is_withheld = |stored: &StoredEntry| {
-            let step = &stored.entry.step;
-            (is_failed_step(&stored.entry) || original.rejected_signals.contains(step) || original.failed_calls.contains_key(step))
-                // A concurrent branch could otherwise match the following step by its name.
-                && !original.followed_indexes.contains(&stored.index)
+        let mut original = replay_journal(self, session, row).await?;
+        let (failures, failed_calls) = (original.list_unhandled_failures(), original.list_failed_calls());
+        // Withholds the longest suffix of `failures` without which the other entries reach the same steps. It tries all
+        // of them first, and then bisects.
+        let (mut range, mut first_index) = (0..failures.len(), 0);
+        while !range.is_empty() {
+            let dry_run = original.replay_without(self, session, row, &failures[first_index..]).await?;
+            match original.is_equivalent_to(dry_run, &failures[first_index..]) {
+                true => range.end = first_index,
+                false => range.start = first_index + 1,
+            }
+            first_index = range.start.midpoint(range.end);
+        }
+        let removed_steps = &failures[range.end..];
+        let mut dry_run = match removed_steps {
+            [] => original,
+            _ => original.replay_without(self, session, row, removed_steps).await?,
         };
-        let dry_run = replay_journal(self, session, row, is_withheld).await?;
-        match dry_run.exit {
+        match dry_run.exit.take() {
             Some(Exit::Paused(Defect(reason))) => {
                 return Err(Error::invalid_request(format!(
                     "the deployed code cannot continue the workflow: {reason}"
                 )));
             }
-            Some(Exit::Returned(Err(error))) if dry_run.withheld_steps.is_empty() => {
+            Some(Exit::Returned(Err(error))) => {
                 return Err(Error::invalid_request(format!(
                     "a retry would fail again with {:?}, because the error came from the code or from a call that cannot \
                      continue, or the workflow took further steps after it; deploy a fix or start a new workflow",
@@ -59,12 +68,16 @@ impl Runtime {
             }
             _ => {}
         }
+        if let Some((timer, step)) = dry_run.find_timed_out_step(removed_steps, self.engine.clock.now_ms()) {
+            return Err(Error::invalid_request(format!(
+                "{step} cannot be retried, because it races with {timer}, whose deadline has passed; start a new workflow"
+            )));
+        }
         let mut callee_retries = Vec::new();
-        for (target, callee_id) in dry_run.withheld_steps.iter().filter_map(|(_, step)| original.failed_calls.get(step))
-        {
+        for (target, callee_id) in removed_steps.iter().filter_map(|(_, step)| failed_calls.get(step)) {
             callee_retries.push(self.build_callee_retry(session, row, target, callee_id).await?);
         }
-        let removed_indexes = dry_run.withheld_steps.iter().map(|&(index, _)| index).collect();
+        let removed_indexes = removed_steps.iter().map(|&(index, _)| index).collect();
         Ok(RetryPlan { key: row.key, removed_indexes, callee_retries })
     }
 
@@ -116,6 +129,9 @@ impl RetryPlan {
             return Err(Error::invalid_request("the workflow cannot be retried, because its retention has ended"));
         }
         journal::remove_entries(step.engine(), row.journal_key, &self.removed_indexes)?;
+        if !self.removed_indexes.is_empty() {
+            progress::mark_end_passed(step.engine(), row)?;
+        }
         row.mark_running(step.engine(), step.now_ms())?;
         let mut tasks = vec![Task::Execute(row.key)];
         for outgoing in &self.callee_retries {
@@ -139,9 +155,4 @@ pub fn retry_callee(step: &Step<'_>, callee_id: &str, caller: &Caller, plans: &C
     };
     let error = crate::Error::new(format!("the called workflow refused the retry: {refusal}"));
     Ok(vec![lifecycle::enqueue_reply(step, caller.clone(), callee_id.to_owned(), &Err(error))?])
-}
-
-fn is_failed_step(entry: &Entry) -> bool {
-    matches!(entry.step.kind, EntryKind::Transact | EntryKind::Run)
-        && entry.outcome.as_ref().is_err_and(|error| error.retry_at_ms.is_none())
 }

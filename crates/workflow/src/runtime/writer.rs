@@ -15,7 +15,7 @@ use super::{RETRY_BACKOFF, Runtime, Task, WorkflowSession, wait_for_retry, wake_
 use crate::entry::Entry;
 use crate::message::OutgoingMessage;
 use crate::tables::lifecycle::{self, Cancellation, WorkflowRow};
-use crate::tables::{self, journal, outbox};
+use crate::tables::{self, journal, outbox, progress};
 
 const MAX_BUFFERED_ENTRY_COUNT: usize = 256;
 const MAX_BUFFERED_BYTES: usize = 1 << 20;
@@ -135,6 +135,10 @@ impl<'a> Writer<'a> {
             }
         }
         let value = body(&mut transaction)?;
+        // The status may have changed.
+        if transaction.row.is_idle() && transaction.entry_count == entry_count {
+            progress::mark_end_passed(transaction.get_connection(), &transaction.row)?;
+        }
         if transaction.is_summary_stale {
             tables::update_summary(transaction.step)?;
         }

@@ -4,7 +4,7 @@ use quirelog_engine::error::Result;
 use rusqlite::Connection;
 
 use super::{Json, Millis, execute, query_page, read_outcome};
-use crate::entry::{Entry, StepId};
+use crate::entry::{Entry, EntryKind, StepId};
 
 const INDEX_BITS: u32 = 24;
 pub const MAX_ENTRY_COUNT: u32 = (1 << INDEX_BITS) - 1;
@@ -15,7 +15,7 @@ pub struct StoredEntry {
     pub entry: Entry,
 }
 
-fn compute_position(journal_key: i64, index: u32) -> i64 {
+pub(super) fn compute_position(journal_key: i64, index: u32) -> i64 {
     journal_key << INDEX_BITS | i64::from(index.min(MAX_ENTRY_COUNT))
 }
 
@@ -65,6 +65,18 @@ pub fn read_entries(db: &Connection, journal_key: i64, first_index: u32, limit: 
         let entry = Entry { step, outcome: read_outcome(row, 5)? };
         Ok(StoredEntry { index: row.get(0)?, committed_at_ms: row.get::<_, Millis>(1)?.0, entry })
     })
+}
+
+/// As `read_entries`, but the page does not end between two markers. A replay must know all the markers that follow an
+/// entry before it runs the code that follows it.
+pub fn read_replay_page(db: &Connection, journal_key: i64, first_index: u32, limit: u32) -> Result<Vec<StoredEntry>> {
+    let mut page = read_entries(db, journal_key, first_index, limit)?;
+    while let Some(last) = page.last().filter(|last| last.entry.step.kind == EntryKind::Version) {
+        let next_entry = read_entries(db, journal_key, last.index + 1, 1)?.pop();
+        let Some(next_entry) = next_entry else { break };
+        page.push(next_entry);
+    }
+    Ok(page)
 }
 
 /// Deletes at most `limit` entries from the end of a journal, and returns their number.

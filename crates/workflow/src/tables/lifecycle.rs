@@ -4,7 +4,9 @@ use quirelog_engine::error::Result;
 use quirelog_engine::session::Step;
 use rusqlite::{Connection, OptionalExtension, Params};
 
-use super::{Json, Millis, build_corruption_error, calls, execute, inbox, journal, outbox, query_page, query_value};
+use super::{
+    Json, Millis, build_corruption_error, calls, execute, inbox, journal, outbox, progress, query_page, query_value,
+};
 use crate::entry::Outcome;
 use crate::message::{Caller, MAX_PAYLOAD_BYTES, Message, OutgoingMessage};
 use crate::runtime::Task;
@@ -184,9 +186,15 @@ impl WorkflowRow {
         Ok(is_changed)
     }
 
+    /// Whether the workflow's code has run until all of its branches waited.
+    pub fn is_idle(&self) -> bool {
+        self.status == Status::Waiting && self.deferred_at_ms.is_none()
+    }
+
     /// Makes a waiting workflow runnable after an event for it, and returns the task that must see the event.
     pub fn wake(&self, db: &Connection, now_ms: u64) -> Result<Option<Task>> {
-        if self.status == Status::Waiting && self.deferred_at_ms.is_none() {
+        if self.is_idle() {
+            progress::mark_end_passed(db, self)?;
             self.mark_running(db, now_ms)?;
         }
         Ok(self.status.is_active().then_some(Task::Execute(self.key)))
@@ -220,6 +228,9 @@ impl WorkflowRow {
         deferred_at_ms: u64,
         retry_at_ms: u64,
     ) -> Result<()> {
+        if self.is_idle() {
+            progress::mark_end_passed(db, self)?;
+        }
         self.mark_waiting(db, Some(retry_at_ms), std::slice::from_ref(wait), Some(reason))?;
         let sql = "UPDATE _quirelog_workflows SET deferred_at_ms = ?2 WHERE key = ?1";
         execute(db, sql, (self.key, Millis(deferred_at_ms))).map(drop)
@@ -348,7 +359,7 @@ pub fn prune_workflows(db: &Connection, keys: &[i64], mut row_budget: u32) -> Re
         }
         row_budget -= 1;
         execute(db, "DELETE FROM _quirelog_workflows WHERE key = ?1", [key])?;
-        execute(db, "DELETE FROM _quirelog_workflow_inputs WHERE key = ?1", [key])?;
+        execute(db, "DELETE FROM _quirelog_workflow_inputs WHERE key IN (?1, -?1)", [key])?;
         if row.status == Status::Failed {
             calls::delete_all(db, key)?;
             execute(db, "UPDATE _quirelog_workflow_state SET failed_count = failed_count - 1", [])?;

@@ -10,6 +10,7 @@ pub mod journal;
 pub mod lifecycle;
 pub mod listing;
 pub mod outbox;
+pub mod progress;
 pub mod restore;
 
 use quirelog_engine::error::{Error, Result};

@@ -1,0 +1,67 @@
+//! The wake-ups of a workflow in memory.
+//!
+//! Sockets and timers wake an attempt at times that the journal does not record, and combinators such as
+//! `FuturesUnordered` poll their futures in the order of their wake-ups. So an attempt never gets its branch's waker.
+//! Its wake-up is queued here, and the executor passes it on between two journal entries.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Wake, Waker};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::operations::OperationId;
+
+#[derive(Default)]
+pub struct WakeFlag {
+    is_set: AtomicBool,
+    woken_attempts: Mutex<BTreeSet<OperationId>>,
+    notify: Notify,
+}
+
+struct AttemptWaker {
+    flag: Arc<WakeFlag>,
+    id: OperationId,
+}
+
+impl Wake for WakeFlag {
+    fn wake(self: Arc<Self>) {
+        self.is_set.store(true, Ordering::Release);
+        self.notify.notify_one();
+    }
+}
+
+impl Wake for AttemptWaker {
+    fn wake(self: Arc<Self>) {
+        self.flag.wake_attempt(self.id);
+    }
+}
+
+impl WakeFlag {
+    /// Returns whether the workflow's function has been woken since the last call.
+    pub fn take_wake_up(&self) -> bool {
+        self.is_set.swap(false, Ordering::AcqRel)
+    }
+
+    pub fn wake_attempt(&self, id: OperationId) {
+        self.woken_attempts.lock().insert(id);
+        self.notify.notify_one();
+    }
+
+    pub fn take_woken_attempts(&self) -> BTreeSet<OperationId> {
+        std::mem::take(&mut self.woken_attempts.lock())
+    }
+
+    pub fn create_attempt_waker(self: &Arc<Self>, id: OperationId) -> Waker {
+        Arc::new(AttemptWaker { flag: self.clone(), id }).into()
+    }
+
+    /// Resolves once the workflow or one of its attempts must be polled again.
+    pub async fn wait(&self) {
+        while !self.is_set.load(Ordering::Acquire) && self.woken_attempts.lock().is_empty() {
+            self.notify.notified().await;
+        }
+    }
+}
