@@ -1,6 +1,7 @@
 //! The wall clock. It times wake-ups and retention, and retention also consults the store nodes' clocks.
 
 mod checked;
+mod corrected;
 
 use std::time::{Duration, SystemTime};
 

@@ -1,4 +1,4 @@
-//! The system clock, compared with the store nodes' clocks so that one wrong clock cannot shorten retention.
+//! The system clock, compared with the store nodes' clocks so that one wrong clock cannot shorten retention or move a timer.
 //!
 //! The reference time advances with the monotonic clock between two checks, so a step of the system clock shows at once.
 
@@ -13,12 +13,19 @@ use quirelog_protocol::control::ClusterMap;
 use quirelog_protocol::net::{Identity, Transport, fetch_node_time_ms};
 use tokio::sync::watch;
 
+use super::corrected::CorrectedClock;
 use super::{Clock, ClockReading, SystemClock};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(30);
+/// A jump of the system clock is checked within this time. After a suspension of the machine, the monotonic clock is the
+/// one that is wrong.
+const JUMP_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const INCOMPLETE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
+/// The answers of a slower check may be too old to correct the system clock.
+const MAX_CORRECTING_CHECK_DURATION: Duration = Duration::from_secs(2);
 const MAX_QUERIED_NODE_COUNT: usize = 5;
 /// A smaller difference may be the delay of a node's answer.
-const TOLERANCE_MS: i64 = 5_000;
+pub(super) const TOLERANCE_MS: i64 = 5_000;
 
 pub struct CheckedClock {
     created_at: Instant,
@@ -26,36 +33,60 @@ pub struct CheckedClock {
     origin_ms: AtomicI64,
     /// Whether the reference time is that of a majority of several store nodes.
     has_majority: AtomicBool,
+    corrected: CorrectedClock,
+}
+
+struct Check {
+    started_at: Instant,
+    /// The origin of the system clock at `started_at`.
+    system_origin_ms: i64,
+    /// Whether a majority of the store nodes answered in time, or there is only one.
+    is_complete: bool,
 }
 
 impl CheckedClock {
     fn new(origin_ms: i64) -> Self {
-        Self { created_at: Instant::now(), origin_ms: origin_ms.into(), has_majority: false.into() }
+        let created_at = Instant::now();
+        Self {
+            created_at,
+            origin_ms: origin_ms.into(),
+            has_majority: false.into(),
+            corrected: CorrectedClock::new(created_at),
+        }
     }
 
     /// Returns after the first check, so that no step uses an unchecked clock while a store node answers.
     pub async fn start(transport: Arc<dyn Transport>, map: watch::Receiver<Arc<ClusterMap>>) -> Arc<Self> {
         let clock = Arc::new(Self::new(SystemClock.now_ms() as i64));
-        clock.check_against_stores(&*transport, &map).await;
+        let mut last_check = clock.check_against_stores(&*transport, &map).await;
         let weak_clock = Arc::downgrade(&clock);
         tokio::spawn(async move {
             loop {
-                tokio::time::sleep(CHECK_INTERVAL).await;
+                tokio::time::sleep(JUMP_POLL_INTERVAL).await;
                 let Some(clock) = weak_clock.upgrade() else { return };
-                clock.check_against_stores(&*transport, &map).await;
+                if clock.is_check_due(&last_check) {
+                    last_check = clock.check_against_stores(&*transport, &map).await;
+                }
             }
         });
         clock
     }
 
-    async fn check_against_stores(&self, transport: &dyn Transport, map: &watch::Receiver<Arc<ClusterMap>>) {
+    fn is_check_due(&self, last_check: &Check) -> bool {
+        let jump_ms = self.compute_origin_ms(SystemClock.now_ms()) - last_check.system_origin_ms;
+        let interval = if last_check.is_complete { CHECK_INTERVAL } else { INCOMPLETE_CHECK_INTERVAL };
+        jump_ms.abs() > TOLERANCE_MS || last_check.started_at.elapsed() >= interval
+    }
+
+    async fn check_against_stores(&self, transport: &dyn Transport, map: &watch::Receiver<Arc<ClusterMap>>) -> Check {
         let map = map.borrow().clone();
         let identity = Identity { cluster_id: Some(map.settings.cluster_id), node: None };
         let addresses: Vec<_> = map.stores.values().take(MAX_QUERIED_NODE_COUNT).map(|store| &*store.address).collect();
-        self.check_against_nodes(transport, &addresses, identity).await;
+        self.check_against_nodes(transport, &addresses, identity).await
     }
 
-    async fn check_against_nodes(&self, transport: &dyn Transport, addresses: &[&str], identity: Identity) {
+    async fn check_against_nodes(&self, transport: &dyn Transport, addresses: &[&str], identity: Identity) -> Check {
+        let (started_at, system_origin_ms) = (Instant::now(), self.compute_origin_ms(SystemClock.now_ms()));
         let mut fetches: FuturesUnordered<_> =
             addresses.iter().map(|address| fetch_node_time_ms(transport, address, identity)).collect();
         let mut store_origins_ms = Vec::new();
@@ -66,22 +97,51 @@ impl CheckedClock {
             let time_ms = result.map(|time_ms| time_ms + quirelog_faults::get_clock_offset_ms());
             store_origins_ms.extend(time_ms.map(|time_ms| self.compute_origin_ms(time_ms)));
         }
+        let is_complete = self.apply_answers(&store_origins_ms, addresses.len(), started_at.elapsed());
+        Check { started_at, system_origin_ms, is_complete }
+    }
+
+    /// Returns `Check::is_complete`.
+    fn apply_answers(&self, store_origins_ms: &[i64], node_count: usize, check_duration: Duration) -> bool {
         if let Some(origin_ms) =
-            choose_reference(self.compute_origin_ms(self.now_ms()), &store_origins_ms, addresses.len())
+            choose_reference(self.compute_origin_ms(SystemClock.now_ms()), store_origins_ms, node_count)
         {
             self.origin_ms.store(origin_ms, Ordering::Relaxed);
-            let has_majority = addresses.len() > 1 && find_majority_time(&store_origins_ms, addresses.len()).is_some();
+            let has_majority = node_count > 1 && find_majority_time(store_origins_ms, node_count).is_some();
             self.has_majority.store(has_majority, Ordering::Relaxed);
         }
-        let lead_ms = self.read_time().lead_ms;
+        // A single store node is no more trustworthy than the system clock. An incomplete check keeps the last correction.
+        let majority_origin_ms = find_majority_time(store_origins_ms, node_count)
+            .filter(|_| node_count > 1 && check_duration <= MAX_CORRECTING_CHECK_DURATION);
+        let is_complete = majority_origin_ms.is_some() || node_count <= 1;
+        if is_complete {
+            self.corrected.set_origin(majority_origin_ms);
+        }
+        let lead_ms = self.read_system_time().lead_ms;
         metrics::gauge!("quirelog_clock_lead_seconds").set((lead_ms / 1_000) as f64);
         if lead_ms != 0 {
             tracing::warn!(lead_ms, "the system clock differs from the store nodes' clocks");
         }
+        is_complete
+    }
+
+    fn read_system_time(&self) -> ClockReading {
+        let now_ms = SystemClock.now_ms();
+        ClockReading { now_ms, lead_ms: self.compute_origin_ms(now_ms) - self.origin_ms.load(Ordering::Relaxed) }
+            .round_lead()
     }
 
     fn compute_origin_ms(&self, now_ms: u64) -> i64 {
         now_ms as i64 - self.created_at.elapsed().as_millis() as i64
+    }
+}
+
+impl ClockReading {
+    /// To whole seconds, so that consecutive readings have the same lead.
+    fn round_lead(self) -> Self {
+        let lead_ms =
+            if self.lead_ms.abs() <= TOLERANCE_MS { 0 } else { (self.lead_ms + 500).div_euclid(1_000) * 1_000 };
+        Self { lead_ms, ..self }
     }
 }
 
@@ -103,29 +163,24 @@ fn find_majority_time(store_times_ms: &[i64], node_count: usize) -> Option<i64> 
 
 impl Clock for CheckedClock {
     fn now_ms(&self) -> u64 {
-        SystemClock.now_ms()
+        self.corrected.now_ms()
     }
 
+    /// The bounds of a reading include both the system time and the store nodes' time, whichever `now_ms` is.
     fn read_time(&self) -> ClockReading {
-        let now_ms = self.now_ms();
-        let lead_ms = self.compute_origin_ms(now_ms) - self.origin_ms.load(Ordering::Relaxed);
-        // Whole seconds, so that consecutive readings have the same lead.
-        ClockReading {
-            now_ms,
-            lead_ms: if lead_ms.abs() <= TOLERANCE_MS { 0 } else { (lead_ms + 500).div_euclid(1_000) * 1_000 },
-        }
+        self.corrected.read_correction().map_or_else(|| self.read_system_time(), ClockReading::round_lead)
     }
 
     /// A delayed answer makes the reference time early, so it replaces a later system time only beyond the tolerance.
     fn read_checked_ms(&self) -> u64 {
-        let now_ms = self.now_ms();
+        let now_ms = SystemClock.now_ms();
         let lead_ms = self.compute_origin_ms(now_ms) - self.origin_ms.load(Ordering::Relaxed);
         let is_wrong = lead_ms < 0 || (lead_ms > TOLERANCE_MS && self.has_majority.load(Ordering::Relaxed));
         if is_wrong { now_ms.saturating_add_signed(-lead_ms) } else { now_ms }
     }
 
     fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()> {
-        SystemClock.sleep_until(time_ms)
+        self.corrected.sleep_until(time_ms)
     }
 }
 
@@ -133,6 +188,7 @@ impl Clock for CheckedClock {
 mod tests {
     use std::io;
 
+    use futures::FutureExt;
     use quirelog_protocol::control::NodeId;
     use quirelog_protocol::envelope::RequestBody;
     use quirelog_protocol::net::{Connection, ConnectionHandler, ConnectionId, Listener, Responder, TcpTransport};
@@ -168,6 +224,34 @@ mod tests {
         let transport = TcpTransport::new(&Default::default()).unwrap();
         clock.check_against_nodes(&transport, &[&address], Identity::default()).await;
         assert_eq!(clock.read_time().lead_ms, 0);
+    }
+
+    #[tokio::test]
+    async fn timers_follow_only_a_timely_majority_of_store_nodes() {
+        const HOUR_MS: i64 = 3_600_000;
+        let (fast, slow) = (Duration::ZERO, Duration::from_secs(60));
+        // The store nodes' leads in hours, the number of nodes, the duration of the check, and the expected correction.
+        let cases: [(&[i64], _, _, _); 6] = [
+            (&[-2, -2], 3, fast, -2),
+            (&[0, 2, 2], 3, fast, 2),
+            (&[2, 0, 0], 3, fast, 0),
+            (&[2], 3, fast, 0),
+            (&[2], 1, fast, 0),
+            (&[-2, -2], 3, slow, 0),
+        ];
+        for (leads_hours, node_count, check_duration, expected_hours) in cases {
+            let system_ms = SystemClock.now_ms() as i64;
+            let clock = CheckedClock::new(system_ms);
+            let origins_ms: Vec<_> = leads_hours.iter().map(|hours| system_ms + hours * HOUR_MS).collect();
+            clock.apply_answers(&origins_ms, node_count, check_duration);
+            let round_hours = |time_ms: u64| (time_ms as i64 - system_ms + HOUR_MS / 2).div_euclid(HOUR_MS);
+            assert_eq!(round_hours(clock.now_ms()), expected_hours, "{leads_hours:?} of {node_count}");
+            let reading = clock.read_time();
+            assert!(round_hours(reading.earliest_ms()) <= expected_hours.min(0));
+            assert!(round_hours(reading.latest_ms()) >= expected_hours.max(0));
+            let is_due = |time_ms| clock.sleep_until(time_ms).now_or_never().is_some();
+            assert!(is_due(clock.now_ms()) && !is_due(clock.now_ms() + HOUR_MS as u64));
+        }
     }
 
     #[test]
