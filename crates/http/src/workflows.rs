@@ -64,7 +64,7 @@ pub async fn handle_request(router: &Router, request: &SessionRequest) -> Result
         Route::CancelWorkflow => {
             workflows.cancel_workflow(&decode_id()?, force, key, get_wait_timeout(DEFAULT_CANCEL_WAIT_MS)).await?
         }
-        Route::ResumeWorkflow => workflows.resume_workflow(&decode_id()?).await?,
+        Route::ResumeWorkflow => workflows.resume_workflow(&decode_id()?, key).await?,
         Route::RetryWorkflow => workflows.retry_workflow(&decode_id()?, key, get_wait_timeout(0)).await?,
         Route::ListWorkflows => return Ok(build_json_response(&workflows.list_workflows(status, &name, range).await?)),
         Route::ListWorkflowJournal => {

@@ -67,6 +67,11 @@ impl Error {
         Self::with_kind(ErrorKind::OutcomeUnknown, format!("the outcome of the call is unknown, because {reason}"))
     }
 
+    /// For the error that replaces a result which is too large, although the work that returned it has taken effect.
+    pub(super) fn mark_outcome_unknown(self) -> Self {
+        Self::with_kind(ErrorKind::OutcomeUnknown, self.message)
+    }
+
     fn with_kind(kind: ErrorKind, mut message: String) -> Self {
         message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
         Self { kind, message, retry_at_ms: None }
@@ -93,7 +98,7 @@ impl Error {
 
     /// Whether a `call` ended without the called workflow's own result, for example because its session was deleted or
     /// it was cancelled by force. That workflow may have taken any or all of its steps, so do not compensate. It also
-    /// holds if the called workflow returned such an error.
+    /// holds if the called workflow returned such an error, and if a `run` step succeeded with a result over 16 MiB.
     pub fn is_outcome_unknown(&self) -> bool {
         self.kind == ErrorKind::OutcomeUnknown
     }

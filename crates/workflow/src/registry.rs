@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::entry::{Defect, Outcome, encode_value};
 use super::instance::{FutureInstance, Instance};
 use super::runtime::HangGuard;
-use super::{Context, Result, sql_script};
+use super::{Context, Error, Result, sql_script};
 
 pub type WorkflowFuture = BoxFuture<'static, Result<Outcome, Defect>>;
 
@@ -90,9 +90,10 @@ impl Definition {
             let future = Box::pin(async move {
                 let parsed_input = parse_input(&input).map_err(Defect)?;
                 drop(input);
-                function(context, parsed_input)
-                    .await
-                    .map_or_else(|error| Ok(Err(error)), |output| encode_value(&output))
+                function(context, parsed_input).await.map_or_else(
+                    |error| Ok(Err(error)),
+                    |output| Ok(encode_value(&output)?.map_err(Error::mark_outcome_unknown)),
+                )
             });
             Box::new(FutureInstance::new(shared_context, future, hang_guard))
         };

@@ -172,14 +172,18 @@ impl SessionWorkflows<'_> {
             let db = step.engine();
             let row = find_workflow(db, id)?;
             // The reply shows the status, from which the client can tell that the signal came too late.
-            if is_repeat || row.status.is_finished() {
+            if is_repeat {
+                return Ok(row.key);
+            }
+            if row.status.is_finished() {
+                record_ignored_request(step, "workflow_signal", idempotency_key, request_hash)?;
                 return Ok(row.key);
             }
             if inbox::count_signals(db, row.key)? >= MAX_BUFFERED_SIGNAL_COUNT {
                 let detail = format!("workflow {id:?} has {MAX_BUFFERED_SIGNAL_COUNT} unconsumed signals");
                 return Err(Error::new(ErrorCode::Overloaded, detail));
             }
-            inbox::insert_row(db, row.key, &format_signal_inbox_name(name), &Ok(payload.into()))?;
+            inbox::insert_row(db, row.key, &format_signal_inbox_name(name), &Ok(payload.into()), step.now_ms())?;
             tasks.extend(row.wake(db, step.now_ms())?);
             step.append_keyed_journal("workflow_signal", idempotency_key, request_hash, &[])?;
             Ok(row.key)
@@ -203,12 +207,20 @@ impl SessionWorkflows<'_> {
             let is_repeat = step.find_keyed_step(idempotency_key, request_hash)?.is_some();
             let (db, now_ms) = (step.engine(), step.now_ms());
             let row = find_workflow(db, id)?;
-            if is_repeat || row.status.is_finished() {
+            if is_repeat {
                 return Ok(row.key);
             }
-            if row.cancellation == Cancellation::None {
-                row.set_cancellation(db, Cancellation::Requested)?;
-                tasks.extend(row.wake(db, now_ms)?);
+            if row.status.is_finished() {
+                record_ignored_request(step, "workflow_cancel", idempotency_key, request_hash)?;
+                return Ok(row.key);
+            }
+            match row.cancellation {
+                Cancellation::None => {
+                    row.set_cancellation(db, Cancellation::Requested)?;
+                    tasks.extend(row.wake(db, now_ms)?);
+                }
+                Cancellation::Delivered => row.set_cancellation(db, Cancellation::RequestedAgain)?,
+                Cancellation::Requested | Cancellation::RequestedAgain => {}
             }
             if force {
                 tasks.extend(row.cancel_by_force(step, retention_ms)?);
@@ -228,10 +240,17 @@ impl SessionWorkflows<'_> {
         workflow.map_err(|error| error.with_outcome(Outcome::Unknown))
     }
 
-    pub async fn resume_workflow(&self, id: &str) -> Result<WorkflowInfo> {
+    /// Runs a paused workflow again, once for each `idempotency_key`.
+    pub async fn resume_workflow(&self, id: &str, idempotency_key: &str) -> Result<WorkflowInfo> {
+        let request_hash = hash_request(&[id], r#""resume""#)?;
         let session = self.open_session(false).await?;
         let write = self.write(&session, |step, tasks| {
+            step.remove_size_limit();
+            let is_repeat = step.find_keyed_step(idempotency_key, request_hash)?.is_some();
             let row = find_workflow(step.engine(), id)?;
+            if is_repeat {
+                return Ok(row.key);
+            }
             if row.status == Status::Failed {
                 return Err(Error::invalid_request(format!(
                     "workflow {id:?} has failed and is not paused; use retry to continue it from the step that failed"
@@ -241,6 +260,7 @@ impl SessionWorkflows<'_> {
                 row.mark_running(step.engine(), step.now_ms())?;
                 tasks.push(Task::Execute(row.key));
             }
+            step.append_keyed_journal("workflow_resume", idempotency_key, request_hash, &[])?;
             Ok(row.key)
         });
         Ok(write.await?.1)
@@ -297,6 +317,12 @@ impl SessionWorkflows<'_> {
         });
         gate.wait().await.and(result)
     }
+}
+
+/// A copy of the request may arrive after the workflow has been retried, or after its id has been used again.
+fn record_ignored_request(step: &mut Step<'_>, kind: &str, idempotency_key: &str, request_hash: u64) -> Result<()> {
+    step.remove_size_limit();
+    step.append_keyed_journal(kind, idempotency_key, request_hash, &[])
 }
 
 fn find_workflow(db: &Connection, id: &str) -> Result<WorkflowRow> {

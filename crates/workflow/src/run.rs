@@ -101,13 +101,15 @@ impl Context {
             let result = step.wait_for_attempt(async {
                 let call = run_attempt(policy.attempt_timeout, || body(attempt.clone()));
                 let result = run_with_timeout(policy.attempt_timeout, call).await;
-                encode_result(result.map_err(|mut error| {
+                let is_success = result.is_ok();
+                let outcome = encode_result(result.map_err(|mut error| {
                     if !error.is_terminal() && attempt.number < policy.max_attempts {
                         let backoff_ms = policy.draw_backoff_ms(attempt.number);
                         error.retry_at_ms = Some(self.shared.clock.now_ms().saturating_add(backoff_ms));
                     }
                     error
-                }))
+                }))?;
+                Ok(if is_success { outcome.map_err(Error::mark_outcome_unknown) } else { outcome })
             });
             match result.await {
                 Err(error @ Error { retry_at_ms: Some(not_before_ms), .. }) => {

@@ -144,7 +144,7 @@ pub fn get_operation(route: Route) -> Option<Operation> {
             .with_optional_body(Value::json_schema).with_key(),
         Route::CancelWorkflow => define_operation("Cancel a workflow", WORKFLOW).with_key()
             .with_query::<RouteParameters>(&["force", "wait_ms"]),
-        Route::ResumeWorkflow => define_operation("Resume a paused workflow", WORKFLOW),
+        Route::ResumeWorkflow => define_operation("Resume a paused workflow", WORKFLOW).with_key(),
         Route::RetryWorkflow => define_operation("Continue a failed workflow from the step that failed", WORKFLOW)
             .with_key().with_query::<RouteParameters>(&["wait_ms"]),
         Route::SearchWorkflows => define_operation("Find workflows across sessions", refer_to::<SearchPage>())

@@ -132,3 +132,29 @@ async fn repeated_cancel_request_spares_the_next_run() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn cancellation_that_follows_a_delivered_one_reaches_the_next_run() {
+    async fn count_cancellations(context: Context, count: u32) -> quirelog::Result<u32> {
+        if context.wait_for_signal::<()>("finish").await.is_ok() {
+            return Ok(count);
+        }
+        context.sleep("compensate", DAY).await?;
+        context.continue_as_new(&(count + 1)).await
+    }
+    check_with_crashes(
+        || App::new().workflow("main", count_cancellations),
+        async |engine| {
+            engine.start_workflow(SESSION, ID, "main", &0).await?;
+            for _ in 0..2 {
+                engine.cancel_workflow(SESSION, ID).await?;
+                engine.run_until_idle().await?;
+            }
+            engine.advance_clock(2 * DAY).await?;
+            engine.send_signal(SESSION, ID, "finish", &()).await?;
+            assert_eq!(engine.get_output::<u32>(SESSION, ID).await?, 2);
+            Ok(())
+        },
+    )
+    .await;
+}

@@ -280,3 +280,37 @@ async fn continue_as_new_keeps_no_reply_of_the_previous_run() -> Result<()> {
     assert!(engine.list_summaries().await?.contains(&(SESSION.into(), Default::default())), "no call is checked");
     Ok(())
 }
+
+#[tokio::test]
+async fn continue_as_new_does_not_let_the_next_workflow_begin() -> Result<()> {
+    async fn post_batches(context: Context, remaining_count: u32) -> quirelog::Result<()> {
+        post_event(&context, "batch").await?;
+        if remaining_count > 1 { context.continue_as_new(&(remaining_count - 1)).await } else { Ok(()) }
+    }
+    let send_both = async |context: Context, (): ()| {
+        context.send(TARGET, "post_batches", &20).await?;
+        context.send(TARGET, "receive", &"close").await
+    };
+    let mut engine =
+        TestEngine::start(create_app().workflow("main", send_both).workflow("post_batches", post_batches)).await?;
+    start_main(&mut engine).await?;
+    assert_eq!(read_events(&mut engine, TARGET).await?, [&["batch"; 20][..], &["close"; 2]].concat());
+    Ok(())
+}
+
+#[tokio::test]
+async fn result_that_is_too_large_for_the_journal_is_an_unknown_outcome() -> Result<()> {
+    let create_text = || Ok("x".repeat(17 << 20));
+    let app = create_app().workflow("large_output", move |_: Context, _: u32| async move { create_text() }).workflow(
+        "large_attempt",
+        move |context: Context, _: u32| async move {
+            context.run("fetch", move |_| async move { create_text() }).await.map(|text| text.len())
+        },
+    );
+    let mut engine = TestEngine::start(app).await?;
+    for name in ["large_output", "large_attempt"] {
+        start_classified_call(&mut engine, name, TARGET, name).await?;
+        assert_eq!(engine.get_output::<String>(SESSION, name).await?, "unknown", "{name}");
+    }
+    Ok(())
+}

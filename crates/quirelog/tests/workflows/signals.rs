@@ -88,3 +88,27 @@ async fn payload_of_the_wrong_type_is_an_error_of_the_wait() -> Result<()> {
     assert!(get_error_message(&mut engine).await?.starts_with("signal \"number\" has an invalid payload"));
     Ok(())
 }
+
+#[tokio::test]
+async fn arrival_time_decides_between_a_signal_and_its_timeout_if_the_workflow_wakes_late() -> Result<()> {
+    async fn wait_twice(context: Context, (): ()) -> quirelog::Result<(Option<u32>, Option<u32>)> {
+        let waits = [DAY, 3 * DAY].map(|timeout| context.wait_for_signal_with_timeout("number", timeout));
+        let [short_wait, long_wait] = waits;
+        let (first, second) = quirelog::workflow::join(short_wait, long_wait).await;
+        Ok((first?, second?))
+    }
+    let create_app = || App::new().workflow("main", wait_twice);
+    for (signal_delay, expected_output) in [(DAY / 2, (Some(7), None)), (2 * DAY, (None, Some(7)))] {
+        let mut engine = TestEngine::start(create_app()).await?;
+        start_main(&mut engine).await?;
+        engine.run_until_idle().await?;
+        // This process lacks the workflow's code.
+        engine.deploy(App::new());
+        engine.simulate_outage(signal_delay);
+        engine.send_signal(SESSION, ID, "number", &7).await?;
+        engine.simulate_outage(4 * DAY);
+        engine.deploy(create_app());
+        assert_eq!(engine.get_output::<(Option<u32>, Option<u32>)>(SESSION, ID).await?, expected_output);
+    }
+    Ok(())
+}

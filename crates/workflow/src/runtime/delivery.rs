@@ -181,6 +181,6 @@ fn store_reply(db: &Connection, key: i64, callee_id: &str, outcome: &Outcome, no
     let caller =
         lifecycle::find_by_key(db, key)?.filter(|row| !row.status.is_finished() || row.status == Status::Failed);
     let Some(caller) = caller else { return Ok(None) };
-    inbox::insert_row(db, key, &format_reply_inbox_name(callee_id), outcome)?;
+    inbox::insert_row(db, key, &format_reply_inbox_name(callee_id), outcome, now_ms)?;
     caller.wake(db, now_ms)
 }

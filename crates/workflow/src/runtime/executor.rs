@@ -37,6 +37,8 @@ struct Executor<'a> {
     writer: Writer<'a>,
     /// Whether the tables may hold a signal, reply or cancellation that the executor has not looked at.
     has_unread_events: bool,
+    /// Whether the inbox may hold an event that must wait for a due timer, because it arrived after that deadline.
+    has_late_events: bool,
     /// Whether the tables describe the function's current wait.
     is_synchronized: bool,
 }
@@ -97,6 +99,7 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
         instance: loaded.instance,
         writer: Writer::new(runtime, session, key, loaded.entry_count),
         has_unread_events: loaded.is_cancel_requested,
+        has_late_events: false,
         is_synchronized: false,
     };
     loop {
@@ -118,7 +121,8 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
 
 impl Executor<'_> {
     /// Markers come first, which replay relies on. Events precede timers, so that a signal that arrived in time wins
-    /// against its timeout however late the workflow wakes. Timers precede transactions, which could starve them.
+    /// against its timeout however late the workflow wakes. One that arrived later waits for the timer. Timers
+    /// precede transactions, which could starve them.
     fn choose_action(&mut self) -> Action {
         let exit = self.instance.advance().or_else(|| {
             self.is_synchronized &= !self.instance.poll_attempts();
@@ -193,6 +197,7 @@ impl Executor<'_> {
     }
 
     async fn expire_timer(&mut self, id: OperationId) -> Result<Progress> {
+        self.has_unread_events |= std::mem::take(&mut self.has_late_events);
         if !self.instance.check_polled(id) {
             self.is_synchronized = false;
             return Ok(CONTINUE);
@@ -252,12 +257,20 @@ impl Executor<'_> {
         let is_busy = self.has_operation(Queue::Transact) || wake_at_ms.is_some_and(|deadline| deadline <= now_ms);
         let is_cancellable = self.instance.is_cancellable();
         let (waits, last_error) = self.instance.lock_operations().describe_waits();
-        let instance = &mut *self.instance;
+        let next_timer = self.instance.lock_operations().list_queue(Queue::Sleep).next();
+        let due_deadline_ms =
+            next_timer.map(|(deadline_ms, _)| deadline_ms).filter(|&deadline_ms| deadline_ms <= now_ms);
+        let (instance, has_late_events) = (&mut *self.instance, &mut self.has_late_events);
+        let mut is_late = |sequence| {
+            let is_late = due_deadline_ms.is_some_and(|deadline_ms| deadline_ms < inbox::extract_arrival_ms(sequence));
+            *has_late_events |= is_late;
+            is_late
+        };
         let write = self.writer.write(|transaction| {
             if let Some(entry) = transaction.take_cancellation(is_cancellable)? {
                 return Ok(Some(entry));
             }
-            if let Some(entry) = take_inbox_row(transaction, instance, &receivers)? {
+            if let Some(entry) = take_inbox_row(transaction, instance, &receivers, &mut is_late)? {
                 return Ok(Some(entry));
             }
             if has_attempts || is_busy {
@@ -353,7 +366,8 @@ impl Executor<'_> {
                 }
             }
             transaction.is_summary_stale = true;
-            transaction.release_successor()
+            // The workflow has neither ended nor begun to wait.
+            if matches!(exit, Exit::ContinuedAsNew { .. }) { Ok(()) } else { transaction.release_successor() }
         });
         if write.await.0?.is_some() {
             let (session, id) = (self.session.id(), self.instance.get_workflow_id());
@@ -368,11 +382,12 @@ impl Executor<'_> {
     }
 }
 
-/// Journals the oldest inbox row that one of `receivers` waits for.
+/// Journals the oldest inbox row that one of `receivers` waits for, unless its sequence number `is_late`.
 fn take_inbox_row(
     transaction: &mut Transaction<'_, '_>,
     instance: &mut dyn Instance,
     receivers: &[(OperationId, StepId, Arc<str>)],
+    mut is_late: impl FnMut(i64) -> bool,
 ) -> Result<Option<Entry>> {
     let mut oldest: Option<(i64, &StepId)> = None;
     for (id, step, inbox_name) in receivers {
@@ -381,7 +396,7 @@ fn take_inbox_row(
             continue;
         };
         if oldest.is_none_or(|(oldest_sequence, _)| sequence < oldest_sequence) {
-            if !instance.check_polled(*id) {
+            if is_late(sequence) || !instance.check_polled(*id) {
                 continue;
             }
             oldest = Some((sequence, step));

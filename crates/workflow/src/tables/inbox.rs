@@ -1,4 +1,7 @@
 //! Signals and replies that a workflow has not consumed yet, in order of arrival.
+//!
+//! The high bits of a row's sequence number are its arrival time, unless an earlier row's is later. A row that an earlier
+//! release inserted has the time of the row before it, or 0.
 
 use quirelog_engine::error::Result;
 use rusqlite::{Connection, OptionalExtension};
@@ -6,9 +9,19 @@ use rusqlite::{Connection, OptionalExtension};
 use super::{Json, execute, query_value, read_outcome};
 use crate::entry::Outcome;
 
-pub fn insert_row(db: &Connection, key: i64, name: &str, outcome: &Outcome) -> Result<()> {
-    let row = (key, name, outcome.as_ref().err().map(Json), outcome.as_ref().ok());
-    execute(db, "INSERT INTO _quirelog_workflow_inbox VALUES (NULL, ?1, ?2, ?3, ?4)", row).map(drop)
+/// Leaves room for 4,096 rows in each millisecond, and for times after the year 9999.
+const COUNTER_BITS: u32 = 12;
+
+pub fn insert_row(db: &Connection, key: i64, name: &str, outcome: &Outcome, now_ms: u64) -> Result<()> {
+    let min_sequence = (now_ms << COUNTER_BITS) as i64;
+    let row = (key, name, outcome.as_ref().err().map(Json), outcome.as_ref().ok(), min_sequence);
+    let sql = "INSERT INTO _quirelog_workflow_inbox \
+        VALUES (CASE WHEN (SELECT max(sequence) FROM _quirelog_workflow_inbox) >= ?5 THEN NULL ELSE ?5 END, ?1, ?2, ?3, ?4)";
+    execute(db, sql, row).map(drop)
+}
+
+pub fn extract_arrival_ms(sequence: i64) -> u64 {
+    sequence.max(0) as u64 >> COUNTER_BITS
 }
 
 /// The sequence number of the workflow's oldest row called `name`.

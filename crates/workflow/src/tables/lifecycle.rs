@@ -20,6 +20,8 @@ pub enum Cancellation {
     None = 0,
     Requested = 1,
     Delivered = 2,
+    /// Delivered, and requested for the run after `continue_as_new`. Earlier releases read it as `Delivered`.
+    RequestedAgain = 3,
 }
 
 /// The columns that decide what may happen to a workflow next.
@@ -81,6 +83,7 @@ fn find_row(db: &Connection, sql: &str, parameters: impl Params) -> Result<Optio
         let cancellation = match row.get(4)? {
             0 => Cancellation::None,
             1 => Cancellation::Requested,
+            3 => Cancellation::RequestedAgain,
             _ => Cancellation::Delivered,
         };
         Ok(WorkflowRow {
@@ -302,8 +305,10 @@ impl WorkflowRow {
         execute(db, "UPDATE _quirelog_workflow_inputs SET input = ?2 WHERE key = ?1", (self.key, input))?;
         calls::delete_all(db, self.key)?;
         inbox::delete_replies(db, self.key)?;
-        if self.cancellation == Cancellation::Delivered {
-            self.set_cancellation(db, Cancellation::None)?;
+        match self.cancellation {
+            Cancellation::Delivered => self.set_cancellation(db, Cancellation::None)?,
+            Cancellation::RequestedAgain => self.set_cancellation(db, Cancellation::Requested)?,
+            Cancellation::None | Cancellation::Requested => {}
         }
         self.set_status(db, Status::Running, Some(start_ms), None)
     }

@@ -1,0 +1,75 @@
+//! A copy of a request that arrives after the request was answered changes nothing, even if the request was ignored.
+
+use anyhow::Result;
+use quirelog::testing::{TestEngine, TestRequest};
+use quirelog::workflow::{Status, WorkflowInfo};
+use quirelog::{App, Context};
+
+use crate::fixtures::*;
+
+const ACTIONS: [&[&str]; 2] = [&["signals", "approval"], &["cancel"]];
+
+async fn send_action(engine: &mut TestEngine, action: &[&str]) -> Result<Status> {
+    let segments = &[&["workflows", ID], action].concat();
+    let request = TestRequest { method: "POST", segments, idempotency_key: Some("key"), ..TestRequest::default() };
+    Ok(engine.send_request::<WorkflowInfo>(SESSION, request).await?.status)
+}
+
+/// Fails until the table `repaired` exists.
+async fn wait_for_approval(context: Context, (): ()) -> quirelog::Result<()> {
+    context.transact("check", |db| Ok(db.execute("DELETE FROM repaired", [])?)).await?;
+    context.wait_for_signal("approval").await
+}
+
+async fn start_failing_workflow() -> Result<TestEngine> {
+    let mut engine = TestEngine::start(App::new().workflow("main", wait_for_approval)).await?;
+    start_main(&mut engine).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Failed);
+    engine.execute(SESSION, &["CREATE TABLE repaired(n)"]).await?;
+    Ok(engine)
+}
+
+#[tokio::test]
+async fn ignored_signal_or_cancellation_does_not_reach_the_retried_workflow() -> Result<()> {
+    for action in ACTIONS {
+        let mut engine = start_failing_workflow().await?;
+        assert_eq!(send_action(&mut engine, action).await?, Status::Failed);
+        engine.retry_workflow(SESSION, ID).await?;
+        send_action(&mut engine, action).await?;
+        assert_eq!(get_status(&mut engine).await?, Status::Waiting, "{action:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn ignored_signal_or_cancellation_does_not_reach_the_next_workflow_with_that_id() -> Result<()> {
+    for action in ACTIONS {
+        let mut engine = start_failing_workflow().await?;
+        engine.advance_clock(44 * DAY).await?;
+        assert_eq!(send_action(&mut engine, action).await?, Status::Failed);
+        engine.advance_clock(3 * DAY).await?;
+        start_main(&mut engine).await?;
+        send_action(&mut engine, action).await?;
+        assert_eq!(get_status(&mut engine).await?, Status::Waiting, "{action:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn ignored_resume_does_not_end_a_later_pause() -> Result<()> {
+    let create_app = |panics: bool| {
+        App::new().workflow("main", move |context: Context, (): ()| async move {
+            context.sleep("wait", DAY).await?;
+            assert!(!panics);
+            Ok(())
+        })
+    };
+    let mut engine = TestEngine::start(create_app(true)).await?;
+    start_main(&mut engine).await?;
+    assert!(send_action(&mut engine, &["resume"]).await?.is_active());
+    engine.advance_clock(DAY).await?;
+    engine.deploy(create_app(false));
+    assert_eq!(send_action(&mut engine, &["resume"]).await?, Status::Paused);
+    engine.resume_workflow(SESSION, ID).await?;
+    engine.get_output(SESSION, ID).await
+}
