@@ -14,9 +14,11 @@ use serde::{Deserialize, Serialize};
 use super::ShardMachine;
 
 const MAX_WRITER_COUNT: usize = 1024;
-/// The defects of replication must show as lost steps, which the check would turn into refusals.
-const DISABLING_DEFECTS: [Defect; 5] = [
+/// The defects of replication and fencing must show as lost steps, which the check would turn into refusals.
+const DISABLING_DEFECTS: [Defect; 7] = [
     Defect::NoHistoryCheck,
+    Defect::NoEpochCheckOnCommit,
+    Defect::NoEpochCheckOnPublish,
     Defect::VoteFromOldDisk,
     Defect::AcknowledgeBeforeFsync,
     Defect::VoteBeforeFsync,
