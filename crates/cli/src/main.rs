@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use quirelog::{App, ServeOptions};
 use quirelog_dev::{DevOptions, run_dev_cluster};
-use quirelog_process::{init_logging, parse_options, report_exit, wait_for_shutdown_signal};
+use quirelog_process::{init_logging, init_queued_logging, parse_options, report_exit, wait_for_shutdown_signal};
 use quirelog_s3::{S3Options, S3Server};
 use quirelog_store::{InitOptions, RecoverOptions, StoreOptions, initialize_store, recover_store, run_store_node};
 use tokio::runtime::Builder;
@@ -53,6 +53,7 @@ fn main() -> ExitCode {
         Command::InitStore(options) => report_exit(initialize_store(options)),
         Command::RecoverStore(options) => report_exit(recover_store(options)),
         Command::Store(options) => {
+            init_queued_logging();
             let mut builder = Builder::new_multi_thread();
             if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
                 builder.worker_threads(count_store_threads(&options));
@@ -60,7 +61,10 @@ fn main() -> ExitCode {
             run_on_runtime(&mut builder, run_store_node(options))
         }
         Command::Serve(options) => App::new().serve_with(*options),
-        Command::S3(options) => run_async(run_s3_server(options)),
+        Command::S3(options) => {
+            init_queued_logging();
+            run_async(run_s3_server(options))
+        }
         Command::Operator(command) => run_async(operator::run_command(command)),
         Command::Certificates(options) => report_exit(credentials::create_certificates(options)),
         Command::Token(command) => report_exit(credentials::run_token_command(command)),

@@ -2,7 +2,6 @@
 //! reading it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
@@ -83,6 +82,7 @@ impl ReplyMemory {
         engine: &Engine,
         mut response: Response,
         connection: &AbortHandle,
+        is_forwarded: bool,
     ) -> Result<Response> {
         if let Some(size_bytes) = response.body().size_hint().exact() {
             if size_bytes < MIN_CHARGED_BYTES as u64 {
@@ -99,7 +99,8 @@ impl ReplyMemory {
         );
         let (transfer_timeout, connection) = (engine.config.limits.transfer_timeout, connection.clone());
         tokio::spawn(async move {
-            if let Err(error) = send_pieces(body, sender, permit.pool(), transfer_timeout).await {
+            let create_timer = if is_forwarded { TransferTimer::for_peer } else { TransferTimer::new };
+            if let Err(error) = send_pieces(body, sender, create_timer(permit.pool(), transfer_timeout)).await {
                 tracing::debug!(%error, "closing a connection that does not read its reply");
                 metrics::counter!("quirelog_http_unread_replies_total").increment(1);
                 connection.abort();
@@ -113,10 +114,9 @@ impl ReplyMemory {
 async fn send_pieces(
     body: Body,
     sender: mpsc::UnboundedSender<Result<Bytes, axum::Error>>,
-    pool: &Pool,
-    transfer_timeout: Duration,
+    mut timer: TransferTimer<'_>,
 ) -> Result<()> {
-    let (mut chunks, mut timer) = (body.into_data_stream(), TransferTimer::new(pool, transfer_timeout));
+    let mut chunks = body.into_data_stream();
     let window = Arc::new(Semaphore::new(WINDOW_PIECE_COUNT as usize));
     loop {
         let mut chunk = tokio::select! {

@@ -197,7 +197,8 @@ impl Service {
             request.body = self.read_body(request.route, body, &mut permit).await?;
             reserve_parsed_memory(&request.body, &mut permit)?;
         }
-        let result = if let Some(version) = read_integer_header(&parts.headers, ASSIGNMENT_VERSION)? {
+        let assignment_version = read_integer_header(&parts.headers, ASSIGNMENT_VERSION)?;
+        let result = if let Some(version) = assignment_version {
             negotiate_version(&parts.headers)?;
             router.serve_forwarded(&request, version).await
         } else {
@@ -215,7 +216,12 @@ impl Service {
             result
         };
         // A transaction has reserved its reply already. Another write has committed, and its client must repeat it.
-        let result = request.reply_memory.attach_to_response(&router.engine, result?, &connection.abort_handle);
+        let result = request.reply_memory.attach_to_response(
+            &router.engine,
+            result?,
+            &connection.abort_handle,
+            assignment_version.is_some(),
+        );
         result.map_err(|error| error.with_outcome(Outcome::Unknown))
     }
 
@@ -258,7 +264,7 @@ impl Service {
                     cluster::handle_request(self.require_router()?, route, &parts.uri, &body, prefix, change_sequence)
                         .await?;
                 ReplyMemory::new(SessionKey::PROCESS)
-                    .attach_to_response(engine, response, &connection.abort_handle)
+                    .attach_to_response(engine, response, &connection.abort_handle, false)
                     .map_err(|error| error.with_outcome(Outcome::Unknown))
             }
         }

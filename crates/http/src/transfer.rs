@@ -19,18 +19,27 @@ pub struct TransferTimer<'a> {
     /// The pool's count when the transfer began.
     refusal_count: u64,
     timeout: Duration,
+    /// Applies instead while other clients need the memory.
+    scarce_timeout: Duration,
     /// How far the client is behind the minimum rate.
     lag: Duration,
 }
 
 impl<'a> TransferTimer<'a> {
     pub fn new(pool: &'a Pool, timeout: Duration) -> Self {
-        Self { pool, refusal_count: pool.get_refusal_count(), timeout, lag: Duration::ZERO }
+        let scarce_timeout = timeout / SCARCE_TIMEOUT_DIVISOR;
+        Self { pool, refusal_count: pool.get_refusal_count(), timeout, scarce_timeout, lag: Duration::ZERO }
+    }
+
+    /// For the reply to a forwarding process, which waits up to `timeout` for memory before it reads. A timeout here closes
+    /// the connection that all its requests share, so it comes only after that.
+    pub fn for_peer(pool: &'a Pool, timeout: Duration) -> Self {
+        Self { scarce_timeout: 2 * timeout, ..Self::new(pool, 2 * timeout) }
     }
 
     pub async fn wait_for_client<T>(&mut self, progress: impl Future<Output = T>) -> Result<T> {
-        let (mut progress, scarce_timeout) = (pin!(progress), self.timeout / SCARCE_TIMEOUT_DIVISOR);
-        let check_interval = scarce_timeout / 2;
+        let (mut progress, scarce_timeout) = (pin!(progress), self.scarce_timeout);
+        let check_interval = self.timeout / SCARCE_TIMEOUT_DIVISOR / 2;
         loop {
             if self.lag >= self.timeout {
                 let detail = format!("the client fell {:?} behind {MIN_BYTES_PER_SECOND} bytes/s", self.timeout);
@@ -53,5 +62,24 @@ impl<'a> TransferTimer<'a> {
 
     pub fn record_progress(&mut self, size_bytes: usize) {
         self.lag = self.lag.saturating_sub(Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_SECOND));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quirelog_admission::SessionKey;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn peer_may_wait_for_the_whole_timeout_while_memory_is_scarce() {
+        let (pool, timeout) = (Pool::new("memory", 100), Duration::from_secs(30));
+        let timers = [TransferTimer::new(&pool, timeout), TransferTimer::for_peer(&pool, timeout)];
+        let mut permit = pool.create_permit(SessionKey::PROCESS);
+        permit.try_resize(60).unwrap();
+        assert!(pool.create_permit(SessionKey::PROCESS).try_resize(60).is_err());
+        for (mut timer, is_peer) in timers.into_iter().zip([false, true]) {
+            assert_eq!(timer.wait_for_client(tokio::time::sleep(timeout)).await.is_ok(), is_peer);
+        }
     }
 }

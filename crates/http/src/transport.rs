@@ -23,6 +23,9 @@ const KEEPALIVE_PROBE_COUNT: u32 = 3;
 const PING_TIMEOUT: Duration = Duration::from_secs(6);
 /// A larger body could exhaust the flow control window of a shared connection while its request waits for admission.
 const MAX_SHARED_BODY_BYTES: u64 = 16 << 10;
+/// A reply that waits for memory holds its stream's window, so thousands of those must fit in that of the connection.
+const REPLY_WINDOW_BYTES: u32 = 256 << 10;
+const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
 const MAX_IDLE_CONNECTIONS_PER_OWNER: usize = 512;
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -64,6 +67,8 @@ impl<C: Connect + Clone> Pools<C> {
             .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS_PER_OWNER);
         let exclusive = builder.build(exclusive_connector);
         builder.http2_only(true).http2_keep_alive_interval(KEEPALIVE_INTERVAL).http2_keep_alive_timeout(PING_TIMEOUT);
+        builder.http2_initial_stream_window_size(REPLY_WINDOW_BYTES);
+        builder.http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES);
         Self { shared: builder.build(shared_connector), exclusive }
     }
 }

@@ -1,47 +1,39 @@
 //! What every Quirelog process shares: options, logging, metrics and signals.
 
 mod descriptors;
+mod logging;
 mod metric_descriptions;
 mod options;
 mod resources;
 mod stage_timer;
 mod text_file;
+mod thread_limit;
 
 use std::fs::DirBuilder;
-use std::io::{self, IsTerminal};
+use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
-use std::process::ExitCode;
 use std::sync::OnceLock;
 use std::time::Duration;
 
 pub use descriptors::{get_descriptor_limit, reserve_descriptors};
+pub use logging::{init_logging, init_queued_logging, report_exit};
 pub use metric_descriptions::METRIC_DESCRIPTIONS;
 pub use metrics_exporter_prometheus::PrometheusHandle;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
 pub use options::{describe_toml_error, parse_duration, parse_options, parse_size_bytes, try_parse_options};
 pub use stage_timer::{STAGE_METRIC_NAME, STAGE_NAMES, Stage, StageTimer};
 pub use text_file::read_text_file;
+pub use thread_limit::read_thread_limit;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
 const LATENCY_BUCKETS_S: [f64; 14] =
     [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 10.0, 60.0];
 /// After a failover, a whole cluster's clients connect at once. The usual backlog of 128 would drop or degrade them.
 const LISTEN_BACKLOG: u32 = 4_096;
 const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
-
-/// Logs to standard error: text on a terminal, otherwise one JSON object per line. `QUIRELOG_LOG` sets the filter.
-pub fn init_logging() {
-    let filter = EnvFilter::try_from_env("QUIRELOG_LOG").unwrap_or_else(|_| EnvFilter::new("warn,quirelog=info"));
-    // By default a failed write is reported with `eprintln!`, which then panics in whichever task was logging.
-    let builder =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
-    // An application that embeds the engine may have installed its own subscriber, which then stays.
-    let _ = if std::io::stderr().is_terminal() { builder.try_init() } else { builder.json().try_init() };
-}
 
 /// Installs the process's Prometheus recorder on the first call. Call it before any metric handle is created.
 pub fn install_metrics() -> &'static PrometheusHandle {
@@ -94,17 +86,6 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 /// Creates `path` and its missing parents, closed to other users. An existing directory keeps its mode.
 pub fn create_private_directory(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)
-}
-
-/// Prints an error with its causes and converts the result to an exit code.
-pub fn report_exit(result: anyhow::Result<()>) -> ExitCode {
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
 }
 
 /// Whether a `Host` header, with or without a port, is `localhost` or a loopback address.

@@ -96,7 +96,7 @@ impl App {
 
     /// Serves until SIGINT or SIGTERM.
     pub fn serve_with(self, options: ServeOptions) -> ExitCode {
-        quirelog_process::init_logging();
+        quirelog_process::init_queued_logging();
         quirelog_process::install_metrics();
         #[cfg(target_os = "linux")]
         if std::env::var_os(NO_EXIT_HELPER_VARIABLE).is_none()

@@ -12,6 +12,9 @@ use quirelog_pages::read::DiskCacheConfig;
 use quirelog_process::{is_loopback_authority, parse_duration, parse_size_bytes};
 use quirelog_protocol::net::TlsOptions;
 
+/// A bound on the threads that a process has for heartbeats, logging, metrics and the like.
+const SERVICE_THREAD_COUNT: usize = 16;
+
 /// The engine's own retries of a request must find its idempotency record.
 const MIN_RETENTION: Duration = Duration::from_secs(600);
 const MIN_BACKUP_INTERVAL: Duration = Duration::from_millis(50);
@@ -164,6 +167,12 @@ impl ServeOptions {
             backup_interval: self.backup_interval,
             ..EngineConfig::default()
         };
+        if let Some(thread_limit) = quirelog_process::read_thread_limit() {
+            let worker_count = self.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
+            // Each worker has a standby. Queries and steps each get a quarter of the rest, which leaves half for file I/O.
+            let free_count = (thread_limit as usize).saturating_sub(2 * worker_count + SERVICE_THREAD_COUNT);
+            config.limits.max_blocking_steps = (free_count / 4).clamp(1, config.limits.max_blocking_steps);
+        }
         config.limits.max_connections = self.max_connections.get();
         config.limits.header_timeout = self.header_timeout;
         config.limits.max_request_bytes = self.max_request_size as usize;

@@ -1,6 +1,7 @@
 //! The calling thread's side of a section.
 
 use std::cell::Cell;
+use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -25,10 +26,19 @@ pub fn run_watched<T>(code: impl FnOnce() -> T) -> T {
     }
     let runtime = Handle::try_current().ok().filter(|runtime| runtime.runtime_flavor() == RuntimeFlavor::MultiThread);
     let Some(runtime) = runtime else { return code() };
+    let has_started = Cell::new(false);
+    let _spawn_check = OnDrop(|| {
+        // tokio panics with the worker's state set aside, and no thread would run that worker again.
+        if !has_started.get() {
+            _ = writeln!(std::io::stderr(), "error: cannot start a thread; raise the process's limit on threads");
+            std::process::abort();
+        }
+    });
     THREAD.with(|thread| {
         let pool = choose_pool(thread);
         let _pool_context = pool.enter();
         tokio::task::block_in_place(|| {
+            has_started.set(true);
             let _runtime_context = runtime.enter();
             IS_IN_SECTION.set(true);
             thread.enter_section();

@@ -202,3 +202,27 @@ async fn http2_bodies_that_wait_unread_stay_in_the_budget() {
     cluster.nodes[0].link.are_replies_held.send_replace(false);
     cluster.api(0).transact("a", &[INSERT]).await.expect_ok();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forwarded_replies_that_wait_for_memory_delay_no_other_forwarded_step() {
+    const LARGE_STEP_COUNT: usize = 5;
+    let mut cluster =
+        Cluster::start_with(1, |config| config.limits.transfer_timeout = Duration::from_secs(3_600)).await;
+    let configure_forwarder = |config: &mut quirelog_engine::EngineConfig| {
+        config.limits.request_memory_bytes = 16 << 20;
+        config.limits.transfer_timeout = Duration::from_secs(3_600);
+    };
+    cluster.add_node("forwarder", quirelog::App::new(), configure_forwarder).await;
+    for session in ["reports", "a"] {
+        cluster.create_ledger(session, 0).await;
+    }
+    let (body, mut streams) = (build_statements(&[INSERT, &build_large_query()]).to_string(), Vec::new());
+    for step_count in 1..=LARGE_STEP_COUNT {
+        streams.push(start_request(&cluster, 1, "reports/transactions", body.len(), &body).await);
+        wait_until(async || cluster.api(0).query_value("reports", COUNT).await == step_count).await;
+    }
+    for _ in 0..20 {
+        let reply = tokio::time::timeout(Duration::from_secs(30), cluster.api(1).transact("a", &[INSERT])).await;
+        reply.expect("the forwarded step is answered").expect_ok();
+    }
+}
