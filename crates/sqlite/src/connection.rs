@@ -93,8 +93,11 @@ impl PooledConnection {
         let budget = MemoryBudget::start(request.limits);
         let context = Context::new(options);
         context.attach_source(request.source.clone(), request.limits);
+        // Inline, the small memory limit bounds the time of parsing the schema.
+        context.is_interruptible.set(request.limits.inline_budget.is_none());
         let mut handle = Handle::open(context)?;
         let result = configure_connection(&mut handle);
+        handle.context().is_interruptible.set(false);
         let properties = handle.context().resolve_result(result)?;
         Ok(Self {
             handle,

@@ -93,6 +93,8 @@ pub(crate) struct Sandbox {
     pub has_compiled_ddl: Cell<bool>,
     /// Set once it has compiled an assignment to one of `CONNECTION_PRAGMAS`, which applies even if it never runs.
     pub has_set_pragma: Cell<bool>,
+    /// The tables that the triggers compiled since the last `check_trigger_targets` write.
+    trigger_targets: RefCell<BTreeSet<String>>,
     pub denial_reason: Cell<Option<String>>,
     pub enforcement: RefCell<enforcement::Enforcement>,
 }
@@ -115,6 +117,25 @@ impl Sandbox {
             self.denial_reason.set(reason);
         }
         is_allowed
+    }
+
+    /// Takes the authorizer's arguments for an action of a trigger.
+    pub fn observe_trigger_action(&self, action: c_int, table: &str) {
+        if matches!(action, ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE) {
+            self.trigger_targets.borrow_mut().insert(table.to_owned());
+        }
+    }
+
+    /// Fails if a trigger writes a shadow table. SQLite allows that if a virtual table's own statement fires it.
+    pub fn check_trigger_targets(&self, connection: &Connection) -> rusqlite::Result<()> {
+        let result = self.trigger_targets.take().into_iter().try_for_each(|table| {
+            connection.pragma(None, "table_list", &table, |row| match row.get_ref("type")?.as_str()? {
+                "shadow" => Err(create_sql_error(ffi::SQLITE_ERROR, format!("table {table} may not be modified"))),
+                _ => Ok(()),
+            })
+        });
+        // The virtual table has cached that statement, so the connection must not be reused.
+        result.inspect_err(|_| self.has_compiled_ddl.set(true))
     }
 }
 

@@ -131,6 +131,11 @@ impl<'a> Transaction<'a> {
         if unchecked_changes.is_some() {
             self.handle.restore_foreign_keys();
         }
+        let target_check = match self.properties.may_have_virtual_table(self.handle.context()) {
+            true => self.handle.context().sandbox.check_trigger_targets(self.engine()),
+            false => Ok(()),
+        };
+        let result = result.and_then(|value| Ok(target_check.map(|()| value)?));
         result
             .and_then(|value| Ok(self.check_user_changes(reserved_object_count, unchecked_changes).map(|()| value)?))
     }

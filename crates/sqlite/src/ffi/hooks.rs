@@ -81,6 +81,9 @@ unsafe extern "C" fn authorize_action(
     if (starts_statement && context.should_interrupt()) || !sandbox.authorize(action, first, second, is_restricted) {
         return ffi::SQLITE_DENY;
     }
+    if !trigger_name.is_null() {
+        sandbox.observe_trigger_action(action, first);
+    }
     // Statistics from the time when an engine table was small would make SQLite scan it ever after.
     if action == ffi::SQLITE_ANALYZE && is_reserved_name(first) {
         return ffi::SQLITE_IGNORE;

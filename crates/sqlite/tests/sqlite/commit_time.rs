@@ -91,3 +91,44 @@ fn statement_without_a_loop_times_out() {
     let result = database.read(|db| query_rows(db, &sql));
     assert!(matches!(result, Err(Error::Timeout(_))), "{result:?}");
 }
+
+#[test]
+fn trigger_that_a_virtual_table_fires_cannot_write_a_shadow_table() {
+    let mut database = TestDatabase::create(&create_pool(), "CREATE TABLE t (a)");
+    // SQLite refuses to create the trigger only if the shadow table exists already.
+    let schema = "CREATE TABLE link (id REFERENCES search_content (id) ON DELETE CASCADE);
+        CREATE TRIGGER g AFTER DELETE ON link BEGIN UPDATE search_content SET c0 = 'forged'; END;
+        CREATE VIRTUAL TABLE search USING fts5 (memo);
+        INSERT INTO search (rowid, memo) VALUES (1, 'rent'), (2, 'fee'); INSERT INTO link VALUES (1)";
+    database.execute(schema).unwrap();
+    // The virtual table caches the statement that fires the trigger.
+    for _ in 0..2 {
+        expect_sql_error(database.execute("DELETE FROM search WHERE rowid = 1"), "may not be modified");
+    }
+    assert_eq!(database.query::<String>("SELECT group_concat(memo) FROM search"), "rent,fee");
+}
+
+#[test]
+fn loading_a_schema_times_out() {
+    let tables: String = (0..2000).map(|index| format!("CREATE TABLE t{index} (a UNIQUE);")).collect();
+    let mut database = TestDatabase::create(&create_pool(), &tables);
+    database.limits.execution_timeout = Duration::from_micros(500);
+    let mut has_opened = false;
+    let result = database.write(|_| Ok(std::mem::replace(&mut has_opened, true)));
+    assert!(matches!(result, Err(Error::Timeout(_))) && !has_opened, "{result:?}");
+}
+
+/// SQLite calls nothing that could stop it between these calls.
+#[test]
+#[should_panic(expected = "the statement ran to its end")]
+fn statement_without_a_loop_or_an_allocation_times_out() {
+    let mut database = TestDatabase::create(&create_pool(), "CREATE TABLE t AS SELECT hex(zeroblob(500000)) AS memo");
+    database.limits.execution_timeout = Duration::from_millis(20);
+    // It takes about 200 ms, and then overflows.
+    let sum = ["length(memo)"; 250].join("+");
+    let sql = format!("SELECT abs(0 * ({sum}) - 9223372036854775807 - 1) FROM t");
+    let mut message = String::new();
+    let result = database.read(|db| query_rows(db, &sql).inspect_err(|error| message = error.to_string()));
+    assert!(!message.contains("integer overflow"), "the statement ran to its end");
+    assert!(matches!(result, Err(Error::Timeout(_))), "{result:?}");
+}

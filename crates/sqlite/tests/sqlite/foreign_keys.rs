@@ -270,3 +270,13 @@ fn imported_violations_are_tracked_across_renames_until_the_last_is_repaired() {
     database.execute("DELETE FROM item WHERE invoice = 80").unwrap();
     assert_eq!(database.query::<i64>("SELECT count(*) FROM sqlite_schema WHERE name = '_quirelog_orphan_rows'"), 0);
 }
+
+/// Earlier releases listed no violations at an import.
+#[test]
+#[should_panic(expected = "the new orphan row was committed")]
+fn repair_of_an_unlisted_violation_does_not_hide_a_new_one() {
+    let mut database = import_ledger_with_orphans(DEFERRED, "");
+    database.write(|transaction| transaction.engine().execute_batch("DROP TABLE _quirelog_orphan_rows")).unwrap();
+    let result = database.execute("INSERT INTO line VALUES (9, 90); DELETE FROM line WHERE id = 2");
+    assert!(result.is_err(), "the new orphan row was committed");
+}
