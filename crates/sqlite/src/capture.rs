@@ -6,9 +6,7 @@
 
 mod free_pages;
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
 pub(crate) use free_pages::zero_written_free_pages;
 use quirelog_format::{Checksum, Page, PageNumber, PageWrite, SpilledPages, WriteSet, WrittenPages};
@@ -17,6 +15,7 @@ use roaring::RoaringBitmap;
 use crate::context::Context;
 use crate::error::Failure;
 use crate::overlay::{OverlayPages, get_page_offset};
+use crate::spill_file::SpillFile;
 
 /// Returns `None` if the database is unchanged.
 pub(crate) fn capture_write_set(context: &Context) -> Result<Option<WriteSet>, Failure> {
@@ -45,7 +44,7 @@ pub(crate) fn capture_write_set(context: &Context) -> Result<Option<WriteSet>, F
             }
             (writes.is_empty(), WrittenPages::Memory(writes))
         }
-        OverlayPages::Disk { file, mut numbers } => {
+        OverlayPages::Disk { mut file, mut numbers } => {
             numbers.insert_range(new_numbers);
             file.set_len(overlay.size_bytes()).map_err(Failure::Io)?;
             let changed_numbers = comparison.compare_file(&file, &numbers, page_size)?;
@@ -78,7 +77,12 @@ impl Comparison<'_> {
     }
 
     /// Returns the subset of `numbers` that changed.
-    fn compare_file(&mut self, file: &File, numbers: &RoaringBitmap, page_size: u32) -> Result<RoaringBitmap, Failure> {
+    fn compare_file(
+        &mut self,
+        file: &SpillFile,
+        numbers: &RoaringBitmap,
+        page_size: u32,
+    ) -> Result<RoaringBitmap, Failure> {
         let mut changed_numbers = RoaringBitmap::new();
         for number in numbers {
             let bytes = read_file_page(file, number, page_size).map_err(Failure::Io)?;
@@ -90,7 +94,7 @@ impl Comparison<'_> {
     }
 }
 
-fn read_file_page(file: &File, number: u32, page_size: u32) -> io::Result<Vec<u8>> {
+fn read_file_page(file: &SpillFile, number: u32, page_size: u32) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; page_size as usize];
     file.read_exact_at(&mut bytes, get_page_offset(number, page_size))?;
     Ok(bytes)
@@ -98,14 +102,14 @@ fn read_file_page(file: &File, number: u32, page_size: u32) -> io::Result<Vec<u8
 
 /// Selected pages of a file that has the layout of a database.
 struct FilePages {
-    file: File,
+    file: SpillFile,
     page_size: u32,
     page_count: u32,
     remaining_numbers: roaring::bitmap::IntoIter,
 }
 
 impl FilePages {
-    fn create_spilled(file: File, numbers: RoaringBitmap, page_size: u32) -> WrittenPages {
+    fn create_spilled(file: SpillFile, numbers: RoaringBitmap, page_size: u32) -> WrittenPages {
         let page_count = numbers.len() as u32;
         WrittenPages::Spilled(Box::new(Self { file, page_size, page_count, remaining_numbers: numbers.into_iter() }))
     }

@@ -5,9 +5,6 @@
 
 use std::any::Any;
 use std::cell::{Cell, RefCell, RefMut};
-use std::fs::{DirBuilder, File};
-use std::io::ErrorKind;
-use std::os::unix::fs::DirBuilderExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,6 +17,7 @@ use crate::ffi::{postpone_allocation_check, take_long_pattern_flag};
 use crate::memory_budget::get_exceeded_memory_limit;
 use crate::overlay::Overlay;
 use crate::sandbox::Sandbox;
+use crate::spill_file::SpillFile;
 use crate::{Limits, PoolOptions};
 
 pub(crate) struct Context {
@@ -136,20 +134,13 @@ impl Context {
         result.map_err(Failure::Page)
     }
 
-    pub fn create_temporary_file(&self) -> Result<File, Failure> {
+    pub fn create_temporary_file(&self) -> Result<SpillFile, Failure> {
         if self.limits.get().inline_budget.is_some() {
             return Err(Failure::InlineBudgetExceeded);
         }
         metrics::counter!("quirelog_sqlite_temporary_files_total").increment(1);
-        let directory = &self.options.temporary_directory;
-        let result = match tempfile::tempfile_in(directory) {
-            // It may be inside a cache directory, which can be deleted at any time.
-            Err(error) if error.kind() == ErrorKind::NotFound => (DirBuilder::new().recursive(true).mode(0o700))
-                .create(directory)
-                .and_then(|()| tempfile::tempfile_in(directory)),
-            result => result,
-        };
-        result.map_err(Failure::Io)
+        SpillFile::create(&self.options.temporary_directory, self.limits.get().max_process_memory_bytes)
+            .map_err(Failure::Io)
     }
 
     pub fn record_failure(&self, failure: Failure) {

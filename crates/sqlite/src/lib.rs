@@ -23,6 +23,7 @@ mod pool;
 mod sandbox;
 mod schema;
 mod schema_cache;
+mod spill_file;
 mod temporary_file;
 mod text_search;
 mod transaction;

@@ -43,12 +43,42 @@ impl Account {
             return Err(LimitExceeded::Memory { limit_bytes: self.limit_bytes as u64 });
         }
         let size_bytes = needed_bytes.max(MIN_BORROWED_BYTES).min(available_bytes);
-        let add_size = |total: i64| Some(total + size_bytes).filter(|total| *total <= self.process_limit_bytes);
-        PROCESS_BORROWED_BYTES
-            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_size)
-            .map_err(|_| LimitExceeded::ProcessMemory { limit_bytes: self.process_limit_bytes as u64 })?;
+        borrow_from_process(size_bytes, self.process_limit_bytes)?;
         self.borrowed_bytes += size_bytes;
         Ok(size_bytes)
+    }
+}
+
+fn borrow_from_process(size_bytes: i64, limit_bytes: i64) -> Result<(), LimitExceeded> {
+    let add_size = |total: i64| Some(total + size_bytes).filter(|total| *total <= limit_bytes);
+    let result = PROCESS_BORROWED_BYTES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_size);
+    result.map(drop).map_err(|_| LimitExceeded::ProcessMemory { limit_bytes: limit_bytes as u64 })
+}
+
+/// Memory that counts toward the limit of the process until it is dropped, on any thread.
+pub(crate) struct ProcessReservation {
+    size_bytes: i64,
+    limit_bytes: i64,
+}
+
+impl ProcessReservation {
+    pub fn new(limit_bytes: u64) -> Self {
+        Self { size_bytes: 0, limit_bytes: limit_bytes.min(UNLIMITED_BYTES as u64) as i64 }
+    }
+
+    pub fn grow_to(&mut self, size_bytes: u64) -> Result<(), LimitExceeded> {
+        let growth_bytes = size_bytes as i64 - self.size_bytes;
+        if growth_bytes > 0 {
+            borrow_from_process(growth_bytes, self.limit_bytes)?;
+            self.size_bytes += growth_bytes;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for ProcessReservation {
+    fn drop(&mut self) {
+        PROCESS_BORROWED_BYTES.fetch_sub(self.size_bytes, Ordering::Relaxed);
     }
 }
 

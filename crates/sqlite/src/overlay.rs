@@ -4,10 +4,8 @@
 //! SQLite leaves such pages: the lock-byte page, and pages that it allocates and frees in one transaction.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 use quirelog_format::{DatabaseState, Page, PageNumber};
 use roaring::RoaringBitmap;
@@ -16,6 +14,7 @@ use crate::LimitExceeded;
 use crate::context::Context;
 use crate::error::Failure;
 use crate::schema::decode_integer;
+use crate::spill_file::SpillFile;
 
 /// The header bytes that SQLite reads before each transaction. It keeps its page cache only if they are unchanged.
 const FILE_VERSION_RANGE: Range<usize> = 24..40;
@@ -27,7 +26,7 @@ pub(crate) enum OverlayPages {
     Memory(BTreeMap<u32, Page>),
     /// Each page is at its offset in the database.
     Disk {
-        file: File,
+        file: SpillFile,
         numbers: RoaringBitmap,
     },
 }
@@ -182,7 +181,7 @@ impl Overlay {
             && (pages.len() as u64 + extra_page_count) * u64::from(self.page_size)
                 > context.options.spill_threshold_bytes
         {
-            let file = context.create_temporary_file()?;
+            let mut file = context.create_temporary_file()?;
             for (number, page) in pages {
                 file.write_all_at(&page.to_bytes(), get_page_offset(*number, self.page_size)).map_err(Failure::Io)?;
             }

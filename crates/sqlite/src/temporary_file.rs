@@ -1,18 +1,16 @@
 //! A journal, sort file or TEMP database: in memory up to the spill threshold, then in an unlinked file.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-
 use crate::LimitExceeded;
 use crate::context::Context;
 use crate::error::Failure;
+use crate::spill_file::SpillFile;
 
 /// Holds the rollback journal of a typical step without reallocation.
 const INITIAL_CAPACITY_BYTES: usize = 60 << 10;
 
 pub(crate) enum TemporaryFile {
     Memory(Vec<u8>),
-    Disk { file: File, size_bytes: u64 },
+    Disk { file: SpillFile, size_bytes: u64 },
 }
 
 impl Default for TemporaryFile {
@@ -46,7 +44,7 @@ impl TemporaryFile {
         if let Self::Memory(contents) = self
             && end > context.options.spill_threshold_bytes
         {
-            let file = context.create_temporary_file()?;
+            let mut file = context.create_temporary_file()?;
             file.write_all_at(contents, 0).map_err(Failure::Io)?;
             *self = Self::Disk { file, size_bytes: contents.len() as u64 };
         }
