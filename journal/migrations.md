@@ -21,7 +21,7 @@ redefine it, which is how an operator declares an existing schema.
 
 Running migrations when a session opens would make a search for workflows, a signal or a delete wait for them, and a failing one would lock
 out the repair too. They run before application SQL instead: in a transaction, a query, and the load of a due workflow. After the first check of an
-epoch, that is one atomic load, and nothing in an application without migrations.
+epoch, that is one atomic load.
 
 For a workflow the check is at the load, not at each `transact`. Stopping at a `transact` would drop a concurrent external call, and repeat
 it at every later attempt.

@@ -1,0 +1,23 @@
+# A statement without a loop ignored the step timeout
+
+Found by an independent model tester of SQL execution. Partly open.
+
+**Symptom.** 100,000 calls of `upper` on a value of 10 MB still ran after 20 s of CPU time, with a timeout of 1 s.
+
+**Cause.** SQLite calls the progress handler, and reads its interrupt flag, only at jumps.
+
+**Fix.** After 8 MiB of allocations with no other check between them, the allocator checks the timer and the cancellation, and refuses if either is due. That also stops code
+generation that grows exponentially. The connection is then closed.
+
+**Open.** Operations that allocate nothing, such as `length` of a text or a comparison, give no callback at all. The time is their number times the value's size. I considered:
+
+- A lower `SQLITE_LIMIT_VDBE_OP`. A limit that allows a multi-row INSERT still allows hours.
+- Replacing `length`. That loses SQLite's shortcut for blobs, and leaves comparisons and casts.
+- Lowering the length limit from the watchdog's signal. It stops reading a column, but not reusing a register.
+- Abandoning the SQL stack from a signal handler, which could leave the allocator's state inconsistent.
+
+A fix needs a check per function call and comparison inside SQLite, so a patched build. The watchdog gives such a statement only spare CPU time, so other sessions continue.
+
+**Tests.** `statement_without_a_loop_times_out`. `statement_without_a_loop_or_an_allocation_times_out` is expected to fail.
+
+**Cost.** A thread-local addition per allocation; not measured.
