@@ -82,8 +82,8 @@ lose it, and the sweeper needs the shard's word anyway. All dead packs are retai
 ## Erasure
 
 A key for each session, to be destroyed, would put encryption on every byte, and the keys would have to be in the bucket. Expiring the shard's whole history would take every
-other customer's. So a purge rewrites the affected segments with the session's extents zeroed. It is the only object that is written twice. An archiver that pauses in
-the middle of a purge can write back a segment from before a later purge of another session. That copy expires with the retention, and repeating the purge removes it.
+other customer's. So a purge rewrites the affected segments with the session's extents zeroed. It is the only object that is written twice. A late PUT can undo
+the rewrite, so [the purge is also a record in the bucket](bug-late-upload-undoes-purge.md).
 
 Writing the bounds down showed that the store nodes had none. raft-engine purges by size and recycles files without overwriting them, and a value file is compacted only
 once garbage exceeds the live bytes, so an idle node kept deleted data for ever. Padding the log to force its turnover would write 2.5 GB a day on an idle node, and miss

@@ -3,25 +3,31 @@
 //! An archiver keeps nothing that another would need. It acknowledges a segment only after its upload, and the shard
 //! takes only an acknowledgement that starts where its queue does. So any number of archivers may run, pause and crash.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
 use quirelog_format::{PinId, ShardId};
-use quirelog_protocol::shard::{ArchiveCommand, ArchiveEvent, ArchiveQuery, Query, Rejection, Reply};
+use quirelog_protocol::shard::{ArchiveCommand, ArchiveEvent, ArchiveQuery, Query, Rejection, Reply, RetentionStatus};
 use quirelog_protocol::{Store, StoreError};
 use tokio::time::Instant;
 
+use crate::cutoff::OldestDeletes;
 use crate::layout::{BaseKey, SegmentKey};
+use crate::purge::Targets;
+use crate::purge_records::PurgeRecord;
 use crate::segment::{Entry, Image, SegmentBuilder, encode_checked, take_event};
-use crate::{Error, Result, ShardArchive, fetch_status, submit_command};
+use crate::{Error, Result, ShardArchive, fetch_status, get_cutoff_ms, submit_command};
 
 /// A segment ends with the event or image that passes this size.
 const SEGMENT_TARGET_BYTES: u64 = 32 << 20;
 const PRELOAD_BYTES: u32 = 1 << 20;
 const IMAGE_CONCURRENCY: usize = 4;
 const DELETE_CONCURRENCY: usize = 8;
+const MAX_FAILED_DELETE_COUNT: usize = 64;
 /// After a slow upload the archiver waits this multiple of its duration, if promotions need the bandwidth.
 const SLOW_UPLOAD_DELAY_FACTOR: u32 = 4;
 
@@ -30,6 +36,23 @@ pub struct Archiver {
     pub(crate) archive: ShardArchive,
     pub(crate) shard: ShardId,
     interval: Duration,
+}
+
+/// What one process has found done. It only spares requests.
+#[derive(Default)]
+pub struct CleanupState {
+    deleted_position: u64,
+    is_erased: bool,
+    targets: Targets,
+    copied_pins: Option<Vec<PinId>>,
+    oldest_deletes: OldestDeletes,
+}
+
+impl CleanupState {
+    /// Makes the next cleanup list the bucket for objects that a late PUT has brought back.
+    pub fn request_sweep(&mut self) {
+        (self.deleted_position, self.is_erased) = (0, false);
+    }
 }
 
 impl Archiver {
@@ -153,36 +176,73 @@ impl Archiver {
         }
     }
 
-    /// Lets history expire, deletes its objects, and runs a pending purge. `deleted_position` is what an earlier call
-    /// returned, or 0, and spares a listing.
-    pub async fn clean_up(&self, now_ms: u64, deleted_position: u64) -> Result<u64> {
+    /// Lets history expire, deletes its objects, and runs the pending purges.
+    pub async fn clean_up(&self, now_ms: u64, cluster_version: u32, state: &mut CleanupState) -> Result<()> {
         let mut status = fetch_status(&*self.store, self.shard).await?;
         if status.next_expiry_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms) {
             self.submit(ArchiveCommand::Expire { now_ms }).await?;
             status = fetch_status(&*self.store, self.shard).await?;
         }
-        if status.expired_position > deleted_position {
+        let can_detach = cluster_version >= 4;
+        let mut retention = if can_detach { self.fetch_retention().await? } else { RetentionStatus::default() };
+        retention.attached_holds.retain(|(_, hold)| hold.base_position < retention.needed_position);
+        if !retention.attached_holds.is_empty() {
+            // A state that cannot be read must not keep a purge from running.
+            if let Err(error) = self.detach_holds(retention.attached_holds).await {
+                tracing::warn!(shard = %self.shard, %error, "cannot copy the state of a snapshot that delays the expiry");
+            }
+            (status, state.copied_pins) = (fetch_status(&*self.store, self.shard).await?, None);
+        }
+        if status.expired_position > state.deleted_position {
             quirelog_faults::reach("archive.expired");
-            self.delete_expired_objects(status.expired_position).await?;
+            match self.delete_expired_objects(status.expired_position).await {
+                Ok(()) => state.deleted_position = status.expired_position,
+                Err(error) => tracing::warn!(shard = %self.shard, %error, "cannot delete an expired object"),
+            }
         }
-        status.purges.retain(|purge| purge.position <= status.start_position);
-        if !status.purges.is_empty() {
-            self.purge_sessions(status.purges).await?;
+        let purges = status.purges.iter().filter(|purge| purge.position <= status.start_position);
+        let mut records: Vec<_> =
+            purges.map(|purge| PurgeRecord { purge: purge.clone(), expired_until_ms: None }).collect();
+        if status.retention_ms > 0 && retention.needed_position < retention.shortened_position {
+            let (position, cutoff_ms) = (retention.needed_position, get_cutoff_ms(&status, now_ms));
+            records.extend(self.find_expired_deletes(position, cutoff_ms, &mut state.oldest_deletes).await?);
         }
-        Ok(status.expired_position)
+        if !records.is_empty() || !state.is_erased {
+            (state.is_erased, state.copied_pins) = (false, None);
+            self.erase_sessions(&records, status.expired_position, &mut state.targets).await?;
+            state.is_erased = true;
+        }
+        if can_detach && state.copied_pins.as_ref() != Some(&retention.detached_pins) {
+            state.copied_pins = Some(self.delete_unheld_copies().await?);
+        }
+        // The segments of a backup that is off end with its dropped queue.
+        let erased_position = if status.retention_ms == 0 { u64::MAX } else { state.targets.erased_position };
+        for record in records.into_iter().filter(|record| record.purge.position <= erased_position) {
+            self.finish_purge(&record.purge, &state.targets).await?;
+            state.oldest_deletes.records.retain(|other| *other != record);
+        }
+        Ok(())
     }
 
-    /// Catalogs go first, so that no reader starts from a base whose segments are partly gone.
+    /// Catalogs go first, so that no reader starts from a base whose segments are partly gone. Purge records go last.
     async fn delete_expired_objects(&self, position: u64) -> Result<()> {
-        let ShardArchive { bucket, layout, .. } = &self.archive;
+        let layout = self.archive.layout;
         let bases = self.archive.list_bases().await?.into_iter().filter(|base| base.position < position);
         let segments = self.archive.list_segments(0..position).await?.into_iter();
         let base_paths: Vec<_> = bases.map(|base| layout.get_base_path(base)).collect();
-        for paths in [base_paths, segments.map(|(key, _)| layout.get_segment_path(key)).collect()] {
-            let deletions = stream::iter(paths).map(|path| async move { bucket.delete_object(&path).await });
-            deletions.buffer_unordered(DELETE_CONCURRENCY).try_collect::<()>().await?;
-        }
-        Ok(())
+        let records = self.archive.list_purge_records(layout.get_purge_prefix()).await?.into_iter();
+        let record_paths = records.filter(|(_, end)| *end <= position).map(|(path, _)| path).collect();
+        let base_result = self.delete_objects(base_paths).await;
+        self.delete_objects(segments.map(|(key, _)| layout.get_segment_path(key)).collect()).await.and(base_result)?;
+        self.delete_objects(record_paths).await
+    }
+
+    /// An object that cannot be deleted does not keep the others, unless so many fail that the bucket seems to be down.
+    async fn delete_objects(&self, paths: Vec<Path>) -> Result<()> {
+        let bucket = &self.archive.bucket;
+        let deletions = stream::iter(paths).map(|path| async move { bucket.delete_object(&path).await });
+        let errors = deletions.buffer_unordered(DELETE_CONCURRENCY).filter_map(|result| ready(result.err()));
+        errors.take(MAX_FAILED_DELETE_COUNT).collect::<Vec<_>>().await.pop().map_or(Ok(()), Err)
     }
 
     pub(crate) async fn query(&self, query: Query) -> Result<Reply> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{GetOptions, GetRange, ObjectStoreExt, PutPayload};
+use object_store::{GetOptions, GetRange, ObjectMeta, ObjectStoreExt, PutPayload};
 use quirelog_format::{ClusterId, ShardId};
 use quirelog_pages::bulk::{BulkGate, BulkStore};
 use quirelog_random::Backoff;
@@ -89,22 +89,22 @@ impl Bucket {
         }
     }
 
-    /// Returns the keys under `prefix` after `after`, with their sizes, up to the first that fails `is_included`.
+    /// Returns the keys under `prefix` after `after`, with their metadata, up to the first that fails `is_included`.
     pub(crate) async fn list_objects(
         &self,
         prefix: &Path,
         mut after: Path,
         is_included: impl Fn(&Path) -> bool,
-    ) -> Result<Vec<(Path, u64)>> {
-        let mut objects = Vec::new();
+    ) -> Result<Vec<ObjectMeta>> {
+        let mut objects = Vec::<ObjectMeta>::new();
         loop {
             let list =
                 || self.store.list_with_offset(Some(prefix), &after).take(LIST_PAGE_SIZE).try_collect::<Vec<_>>();
             let page = self.send_request("list", prefix, 0, list).await?;
-            let (old_count, entries) = (objects.len(), page.into_iter().map(|object| (object.location, object.size)));
-            objects.extend(entries.take_while(|(path, _)| is_included(path)));
+            let old_count = objects.len();
+            objects.extend(page.into_iter().take_while(|object| is_included(&object.location)));
             match objects.last() {
-                Some((last, _)) if objects.len() - old_count == LIST_PAGE_SIZE => after = last.clone(),
+                Some(last) if objects.len() - old_count == LIST_PAGE_SIZE => after = last.location.clone(),
                 _ => return Ok(objects),
             }
         }

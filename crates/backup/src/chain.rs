@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::GetRange;
+use object_store::{GetRange, ObjectMeta};
 use quirelog_format::{ClusterId, Lsn, SessionId, SessionUid, ShardId};
 use quirelog_protocol::codec::decode_message;
 use quirelog_protocol::shard::{ArchiveEvent, Catalog, CutMark, SessionImage};
@@ -104,16 +104,7 @@ impl Chain {
         if state.lsn != self.last_lsn {
             return Err(format!("ends at LSN {}, expected {}", state.lsn, self.last_lsn));
         }
-        let Image { manifest, tail, summary, blobs } = image;
-        Ok(SessionImage {
-            session: self.session.clone(),
-            uid: self.uid,
-            last_delete: None,
-            manifest,
-            tail,
-            summary,
-            blobs,
-        })
+        Ok(image.into_session_image(self.session.clone(), self.uid))
     }
 }
 
@@ -138,17 +129,21 @@ impl ShardArchive {
         let objects = self.bucket.list_objects(&prefix, prefix.clone(), |_| true).await?;
         Ok(objects
             .iter()
-            .filter_map(|(path, _)| parse_base_key(path))
+            .filter_map(|object| parse_base_key(&object.location))
             .filter(|base| (self.first_position..=self.last_position).contains(&base.position))
             .collect())
     }
 
     /// Returns the segments that start in `positions`, with their sizes.
     pub(crate) async fn list_segments(&self, positions: Range<u64>) -> Result<Vec<(SegmentKey, u64)>> {
+        Ok(self.list_segment_objects(positions).await?.into_iter().map(|(key, object)| (key, object.size)).collect())
+    }
+
+    pub(crate) async fn list_segment_objects(&self, positions: Range<u64>) -> Result<Vec<(SegmentKey, ObjectMeta)>> {
         let [after, end] =
             [positions.start, positions.end].map(|start| self.layout.get_segment_path(SegmentKey { start, end: 0 }));
         let objects = self.bucket.list_objects(&self.layout.get_segment_prefix(), after, |path| *path < end).await?;
-        let segments = objects.iter().filter_map(|(path, size_bytes)| Some((parse_segment_key(path)?, *size_bytes)));
+        let segments = objects.into_iter().filter_map(|object| Some((parse_segment_key(&object.location)?, object)));
         Ok(segments.filter(|(key, _)| key.end <= self.last_position).collect())
     }
 

@@ -42,9 +42,10 @@ impl PastState {
 
     /// Returns the state at `lsn`, if it is built from the same image.
     pub fn rewind_to(&self, lsn: Lsn) -> Option<Self> {
-        let mut state = self.clone();
+        let mut state =
+            (self.chain.first_lsn.max(Lsn(1))..=self.chain.last_lsn).contains(&lsn).then(|| self.clone())?;
         state.chain.last_lsn = lsn;
-        (self.chain.first_lsn.max(Lsn(1))..=self.chain.last_lsn).contains(&lsn).then_some(state)
+        Some(state)
     }
 }
 
@@ -193,6 +194,12 @@ impl<'a> SessionHistory<'a> {
             self.periods.clear();
         }
         Ok(self.periods.entry(position).or_insert(Arc::new(period)).clone())
+    }
+
+    /// The position up to which the listed segments join up from the last base.
+    pub async fn read_end_position(&mut self) -> Result<u64> {
+        let Some(index) = self.bases.len().checked_sub(1) else { return Ok(0) };
+        Ok(self.read_period(index).await?.end_position)
     }
 
     /// Whether the period of `bases[index]` follows that before it without a gap.

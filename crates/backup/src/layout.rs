@@ -1,9 +1,12 @@
 //! The keys of a shard's archive, in fixed-width hexadecimal, so that a listing is in order of position.
 //!
-//! A key's contents follow from the shard's log, so a late or repeated PUT changes nothing.
+//! A key's contents follow from the shard's log, so a late or repeated PUT changes nothing, except that it can undo the
+//! rewrite of a segment by a purge. The purge's record covers that case.
 
 use object_store::path::Path;
-use quirelog_format::{ClusterId, ObjectKey, ShardId};
+use quirelog_format::{ClusterId, ObjectKey, PinId, SessionId, ShardId};
+use quirelog_protocol::shard::Purge;
+use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Layout {
@@ -45,11 +48,38 @@ impl Layout {
     pub fn get_segment_path(self, key: SegmentKey) -> Path {
         self.get_prefix(&format!("segments/{:016x}-{:016x}", key.start, key.end))
     }
+
+    pub fn get_purge_prefix(self) -> Path {
+        self.get_prefix("purges")
+    }
+
+    /// The text with which the keys of the purges of `session` start. Another id may share it.
+    pub fn get_purge_path_start(self, session: &SessionId) -> Path {
+        self.get_prefix(&format!("purges/{:016x}", xxh3_64(session.as_str().as_bytes())))
+    }
+
+    pub fn get_purge_path(self, purge: &Purge) -> Path {
+        let start = self.get_purge_path_start(&purge.session);
+        Path::from(format!("{start}-{:016x}-{:016x}", purge.tombstone.0, purge.position))
+    }
+
+    pub fn get_copy_prefix(self) -> Path {
+        self.get_prefix("snapshots")
+    }
+
+    pub fn get_copy_path(self, pin: PinId) -> Path {
+        self.get_prefix(&format!("snapshots/{:016x}", pin.0))
+    }
 }
 
 fn parse_numbers(path: &Path) -> Option<(u64, u64)> {
     let (first, second) = path.filename()?.split_once('-')?;
     Some((u64::from_str_radix(first, 16).ok()?, u64::from_str_radix(second, 16).ok()?))
+}
+
+/// The position of a purge's key, or the pin of a copy's.
+pub fn parse_last_number(path: &Path) -> Option<u64> {
+    u64::from_str_radix(path.filename()?.rsplit('-').next()?, 16).ok()
 }
 
 pub fn parse_base_key(path: &Path) -> Option<BaseKey> {

@@ -6,22 +6,26 @@
 mod archiver;
 mod bucket;
 mod chain;
+mod cutoff;
 mod cuts;
 mod error;
 mod history;
+mod holds;
 mod layout;
 mod lookup;
 mod plan;
 mod purge;
+mod purge_records;
 mod rebuild;
 mod restore;
 mod segment;
 mod shards;
 mod verify;
 
-pub use archiver::Archiver;
+pub use archiver::{Archiver, CleanupState};
 pub use bucket::Bucket;
 pub use chain::ShardArchive;
+pub use cutoff::get_cutoff_ms;
 pub use cuts::CutClock;
 pub use error::{Error, Result};
 pub use history::{Listing, PastState, SessionHistory};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use quirelog_format::{Lsn, SessionId, SessionUid};
-use quirelog_protocol::shard::{ShardSequence, get_position_generation};
+use quirelog_protocol::shard::{ArchiveHold, ShardSequence, get_position_generation};
 
 use crate::history::Follower;
 use crate::segment::Entry;
@@ -24,6 +24,8 @@ struct Incarnation {
     first_lsn: Option<Lsn>,
     last_lsn: Lsn,
     is_deleted: bool,
+    /// Whether it had left the LSN before the period, or before the cutoff.
+    is_past_lsn: bool,
     state: Option<PastState>,
 }
 
@@ -45,8 +47,9 @@ impl Listing {
 
 impl SessionHistory<'_> {
     /// Finds the state at `lsn` of the newest incarnation that reached it. `live` is what the shard has now. If a gap
-    /// hides that state, or whether a newer incarnation reached `lsn`, no older incarnation takes its place.
-    pub async fn find_lsn(&mut self, lsn: Lsn, live: Listing) -> Result<Lookup> {
+    /// hides that state, or whether a newer incarnation reached `lsn`, no older incarnation takes its place. A state
+    /// that ended before `cutoff_ms` is absent.
+    pub async fn find_lsn(&mut self, lsn: Lsn, live: Listing, cutoff_ms: u64) -> Result<Lookup> {
         let (mut next, mut seen_lsns) = (live, BTreeSet::new());
         let mut required_uid = None;
         for index in (0..self.bases.len()).rev() {
@@ -56,7 +59,7 @@ impl SessionHistory<'_> {
             if !listing.may_pass_lsn(next, lsn) && (1..self.bases.len() - 1).contains(&index) {
                 continue;
             }
-            let incarnations = self.list_incarnations(index, lsn, &mut seen_lsns).await?;
+            let incarnations = self.list_incarnations(index, lsn, cutoff_ms, &mut seen_lsns).await?;
             if next.uid.is_some_and(|uid| !incarnations.contains_key(&uid)) && lsn <= next.lsn {
                 required_uid = required_uid.or(next.uid);
             }
@@ -66,7 +69,7 @@ impl SessionHistory<'_> {
                 if is_hidden || required_uid.is_some_and(|required_uid| required_uid != uid) {
                     break;
                 }
-                if let Some(state) = incarnation.state {
+                if let Some(state) = incarnation.state.filter(|_| !incarnation.is_past_lsn) {
                     return Ok(Lookup::Found(Box::new(state)));
                 }
                 if incarnation.first_lsn.is_some_and(|first_lsn| lsn < first_lsn) {
@@ -90,10 +93,27 @@ impl SessionHistory<'_> {
         let mut next_listing = None;
         for index in (0..self.bases.len()).rev() {
             let listing = self.read_listing(index).await?;
-            // The oldest period can have the last intact state of a damaged session, which is behind its catalogs.
-            if next_listing.replace(listing).is_none_or(|next| listing.may_pass_lsn(next, lsn)) || index == 0 {
-                let incarnation = self.list_incarnations(index, lsn, &mut BTreeSet::new()).await?.remove(&uid);
+            if next_listing.replace(listing).is_none_or(|next| listing.may_pass_lsn(next, lsn)) {
+                let incarnation = self.list_incarnations(index, lsn, 0, &mut BTreeSet::new()).await?.remove(&uid);
                 if let Some(state) = incarnation.and_then(|incarnation| incarnation.state) {
+                    return Ok(Some(state));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Finds the first chain from the base of `hold` that has its state. That base must be the history's first.
+    pub(crate) async fn find_held_state(&mut self, hold: &ArchiveHold) -> Result<Option<PastState>> {
+        for index in 0..self.bases.len().min(2) {
+            let mut follower = self.start_follower(index).await?;
+            for entry in &self.read_period(index).await?.entries {
+                follower.apply_entry(self.bases[index].position, entry);
+                let is_held =
+                    |state: &&PastState| (state.get_uid(), state.base_position) == (hold.uid, hold.base_position);
+                if let Some(state) =
+                    follower.current.as_ref().filter(is_held).and_then(|state| state.rewind_to(hold.lsn))
+                {
                     return Ok(Some(state));
                 }
             }
@@ -162,6 +182,7 @@ impl SessionHistory<'_> {
         &mut self,
         index: usize,
         lsn: Lsn,
+        cutoff_ms: u64,
         seen_lsns: &mut BTreeSet<Lsn>,
     ) -> Result<BTreeMap<SessionUid, Incarnation>> {
         let (listing, mut follower) = (self.read_listing(index).await?, self.start_follower(index).await?);
@@ -169,6 +190,13 @@ impl SessionHistory<'_> {
         let mut incarnations = BTreeMap::from_iter(listed);
         let period = self.read_period(index).await?;
         for entry in [None].into_iter().chain(period.entries.iter().map(Some)) {
+            if entry.is_none_or(|(_, kind)| matches!(kind, Entry::Cut(mark) if mark.cut.time_ms < cutoff_ms)) {
+                let passed_uid =
+                    follower.current.as_ref().filter(|state| state.get_lsn() > lsn).map(PastState::get_uid);
+                for (uid, incarnation) in &mut incarnations {
+                    incarnation.is_past_lsn |= incarnation.is_deleted || passed_uid == Some(*uid);
+                }
+            }
             if let Some(entry @ (_, kind)) = entry {
                 let Some(uid) = kind.get_uid() else { continue };
                 follower.apply_entry(self.bases[index].position, entry);
@@ -218,8 +246,9 @@ impl ShardArchive {
         let mut history = SessionHistory::open(self, session, bases, get_position_generation(base.position)).await?;
         let first_index = history.bases.partition_point(|other| *other < base);
         let mut follower = history.start_follower(first_index).await?;
-        // A restored shard that has had no cut starts its first base at time 0.
-        let (mut has_earlier_cut, mut cursor) = (base.time_ms > 0, None);
+        // A shard that has had no cut starts its first base at time 0, which is not when a restore added its sessions.
+        let mut has_earlier_cut = base.time_ms > 0 || history.read_listing(first_index).await?.uid.is_none();
+        let mut cursor = None;
         for period_index in first_index..history.bases.len().min(first_index + 2) {
             if period_index > first_index && !history.is_continuation(period_index).await? {
                 (follower, has_earlier_cut) = (Follower::default(), false);

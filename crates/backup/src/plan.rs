@@ -8,6 +8,7 @@ use quirelog_protocol::shard::{Catalog, Cut, CutMark, RestorePoint, ShardSequenc
 
 use crate::chain::{Chain, Period};
 use crate::layout::{BaseKey, SegmentKey};
+use crate::purge_records::PurgeRecord;
 use crate::segment::Entry;
 use crate::{Bucket, Error, Result, ShardArchive};
 
@@ -89,6 +90,13 @@ impl MarkSearch {
         if let Some(uid) = fold.pending_uids.first() {
             return Err(Error::Corrupt(format!("the base of shard {} lacks session uid {uid}", uid.shard())));
         }
+        for record in self.archive.read_all_purge_records().await? {
+            if record.expired_until_ms > Some(mark.cut.time_ms) {
+                let shard = self.archive.layout.shard;
+                return Err(Error::Refused(format!("the history of shard {shard} at that time has expired")));
+            }
+            fold.apply_purge(&record, self.bases[base_index].position);
+        }
         let ShardFold { chains, tombstones, omitted_sessions, .. } = fold;
         let (chains, omitted_sessions) = (chains.into_values().collect(), omitted_sessions.into_values().collect());
         Ok(ShardPlan { archive: self.archive, mark, chains, tombstones, omitted_sessions })
@@ -111,6 +119,17 @@ impl ShardFold {
             tombstones: catalog.tombstones.into_iter().collect(),
             omitted_sessions: BTreeMap::new(),
             pending_uids: catalog.sessions.into_iter().map(|(_, uid, _)| uid).collect(),
+        }
+    }
+
+    /// A segment that was uploaded late may still have the sessions. `position` is that of the base.
+    fn apply_purge(&mut self, record: &PurgeRecord, position: u64) {
+        let count = self.chains.len() + self.omitted_sessions.len();
+        self.chains.retain(|uid, chain| !record.covers_events(&chain.session, *uid, position));
+        self.omitted_sessions.retain(|uid, session| !record.covers_events(session, *uid, position));
+        if self.chains.len() + self.omitted_sessions.len() < count {
+            let tombstone = self.tombstones.entry(record.purge.session.clone()).or_insert(record.purge.tombstone);
+            *tombstone = record.purge.tombstone.max(*tombstone);
         }
     }
 

@@ -4,54 +4,167 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use object_store::ObjectMeta;
 use quirelog_format::{SessionId, SessionUid};
 use quirelog_protocol::shard::{ArchiveCommand, Purge};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::chain::READ_CONCURRENCY;
-use crate::layout::SegmentKey;
-use crate::segment::{Entry, encode_checked, get_checked_size};
+use crate::layout::{BaseKey, SegmentKey};
+use crate::purge_records::PurgeRecord;
+use crate::segment::{Entry, decode_checked, encode_checked, get_checked_size};
 use crate::{Archiver, Error, Result};
 
-/// The incarnations to erase.
-struct Targets<'a> {
-    purges: &'a [Purge],
-    purges_by_uid: BTreeMap<SessionUid, &'a Purge>,
+/// A pass is repeated only if it changed a segment, so more of them mean that another process keeps writing old ones.
+const MAX_PASS_COUNT: usize = 8;
+/// A segment that is still not listed when one that is this much newer is, counts as lost.
+const MAX_LISTING_DELAY_SECONDS: i64 = 900;
+
+/// The incarnations to erase, and the segments that are known to lack them.
+#[derive(Default)]
+pub(crate) struct Targets {
+    records: BTreeMap<SessionId, Vec<PurgeRecord>>,
+    sessions_by_uid: BTreeMap<SessionUid, SessionId>,
+    /// With a hash of the version that was read.
+    clean_segments: BTreeMap<SegmentKey, u64>,
+    /// The last pass has read every event before this position.
+    pub erased_position: u64,
 }
 
-impl Targets<'_> {
-    fn add_incarnation(&mut self, session: &SessionId, uid: SessionUid) {
-        let purge = self.purges.iter().find(|purge| purge.session == *session && uid.sequence() < purge.tombstone.0);
-        self.purges_by_uid.extend(purge.map(|purge| (uid, purge)));
+impl Targets {
+    fn replace_records(&mut self, records: Vec<PurgeRecord>) {
+        let old_records = std::mem::take(&mut self.records);
+        for record in records {
+            if old_records.get(&record.purge.session).is_none_or(|records| !records.contains(&record)) {
+                self.clean_segments.clear();
+            }
+            self.records.entry(record.purge.session.clone()).or_default().push(record);
+        }
+        self.sessions_by_uid.retain(|_, session| self.records.contains_key(session));
     }
 
-    fn find_purge(&self, entry: &Entry) -> Option<&Purge> {
-        self.purges_by_uid.get(&entry.get_uid()?).copied().filter(|_| !matches!(entry, Entry::Delete { .. }))
+    fn add_incarnation(&mut self, session: &SessionId, uid: SessionUid) {
+        if self.find_record(session, uid, 0).is_some() {
+            self.sessions_by_uid.insert(uid, session.clone());
+        }
     }
+
+    fn find_record(&self, session: &SessionId, uid: SessionUid, position: u64) -> Option<&PurgeRecord> {
+        self.records.get(session)?.iter().find(|record| record.covers_events(session, uid, position))
+    }
+
+    fn find_purge(&self, segment: SegmentKey, entry: &Entry) -> Option<&Purge> {
+        let uid = entry.get_uid().filter(|_| !matches!(entry, Entry::Delete { .. }))?;
+        Some(&self.find_record(self.sessions_by_uid.get(&uid)?, uid, segment.start)?.purge)
+    }
+}
+
+fn hash_version(object: &ObjectMeta) -> u64 {
+    xxh3_64(format!("{:?} {} {}", object.e_tag, object.size, object.last_modified).as_bytes())
+}
+
+/// Returns the position up to which the listing has no hole, so that a listing that lags completes no purge.
+fn find_listed_position(bases: &[BaseKey], segments: &[(SegmentKey, ObjectMeta)], expired_position: u64) -> u64 {
+    let get_seconds = |object: &ObjectMeta| object.last_modified.timestamp();
+    let newest_seconds = segments.iter().map(|(_, object)| get_seconds(object)).max().unwrap_or_default();
+    let mut known_starts: BTreeSet<_> = bases.iter().map(|base| base.position).collect();
+    let mut position = expired_position;
+    for (key, object) in segments.iter().filter(|(key, _)| key.start >= expired_position) {
+        if !known_starts.contains(&key.start) && newest_seconds - get_seconds(object) < MAX_LISTING_DELAY_SECONDS {
+            break;
+        }
+        known_starts.insert(key.end);
+        position = position.max(key.end);
+    }
+    position
+}
+
+/// A damaged object may have the data, so it keeps a purge pending. It must not keep the others from being erased.
+fn skip_damage<T>(result: Result<T>, position: u64, erased_position: &mut u64) -> Result<Option<T>> {
+    if let Err(error @ Error::Corrupt(_)) = &result {
+        tracing::error!(%error, "a purge cannot complete until this object expires or is deleted");
+        *erased_position = position.min(*erased_position);
+        return Ok(None);
+    }
+    result.map(Some)
 }
 
 impl Archiver {
-    /// Call it once the shard's queue starts at or after the position of each purge.
-    pub(crate) async fn purge_sessions(&self, purges: Vec<Purge>) -> Result<()> {
-        let archive = &self.archive;
-        let mut targets = Targets { purges: &purges, purges_by_uid: BTreeMap::new() };
-        // After a gap, a session's records can precede every entry with its id.
-        for base in archive.list_bases().await? {
-            archive
-                .read_catalog(base)
-                .await?
-                .sessions
-                .iter()
-                .for_each(|(session, uid, _)| targets.add_incarnation(session, *uid));
+    /// Stores `new_records`, and erases what they and the stored records cover. The shard's queue must start at or after
+    /// the position of each.
+    pub(crate) async fn erase_sessions(
+        &self,
+        new_records: &[PurgeRecord],
+        expired_position: u64,
+        targets: &mut Targets,
+    ) -> Result<()> {
+        for record in new_records.iter().filter(|record| record.purge.position > expired_position) {
+            if targets.records.get(&record.purge.session).is_none_or(|records| !records.contains(record)) {
+                self.archive.write_purge_record(record).await?;
+            }
         }
-        let end_position = purges.iter().map(|purge| purge.position).max().unwrap_or_default();
-        let read_index = |(key, size_bytes)| async move {
-            Ok::<_, Error>((key, size_bytes, archive.read_index(key, size_bytes).await?))
+        // A rewrite may have been based on a segment from before another archiver's purge, so a further pass follows it.
+        for _ in 0..MAX_PASS_COUNT {
+            targets.replace_records([self.archive.read_all_purge_records().await?, new_records.to_vec()].concat());
+            if targets.records.values().flatten().any(|record| record.expired_until_ms.is_some()) {
+                // A snapshot outlives the retention. A requested purge has ended those that it covers.
+                let mut holds = self.fetch_retention().await?.attached_holds;
+                holds.retain(|(_, hold)| targets.find_record(&hold.session, hold.uid, hold.base_position).is_some());
+                self.detach_holds(holds).await?;
+            }
+            if self.run_erasure_pass(expired_position, targets).await? {
+                return Ok(());
+            }
+        }
+        Err(Error::BulkUnavailable(format!("purged segments still changed after {MAX_PASS_COUNT} passes")))
+    }
+
+    /// Lets the shard delete the bulk objects of the incarnations that `erase_sessions` has erased for `purge`.
+    pub(crate) async fn finish_purge(&self, purge: &Purge, targets: &Targets) -> Result<()> {
+        let uids = targets.sessions_by_uid.iter().filter(|(uid, session)| purge.covers_incarnation(session, **uid));
+        let uids = uids.map(|(uid, _)| *uid).collect();
+        self.submit(ArchiveCommand::FinishPurge { purge: purge.clone(), uids }).await?;
+        tracing::info!(session = %purge.session, "purged from the backup");
+        Ok(())
+    }
+
+    /// Returns true if it found nothing to erase.
+    async fn run_erasure_pass(&self, expired_position: u64, targets: &mut Targets) -> Result<bool> {
+        let archive = &self.archive;
+        let Some(end_position) = targets.records.values().flatten().map(|record| record.purge.position).max() else {
+            *targets = Targets::default();
+            return Ok(true);
         };
-        let segments = archive.list_segments(0..end_position).await?;
+        let mut segments = archive.list_segment_objects(0..u64::MAX).await?;
+        let bases = archive.list_bases().await?;
+        let listed_position = find_listed_position(&bases, &segments, expired_position);
+        let mut erased_position = listed_position;
+        segments.retain(|(key, _)| key.start < end_position);
+        let mut clean_segments = BTreeMap::new();
+        segments.retain(|(key, object)| {
+            let version = targets.clean_segments.get(key).filter(|version| **version == hash_version(object));
+            clean_segments.extend(version.map(|version| (*key, *version)));
+            version.is_none()
+        });
+        // A failed pass leaves none, because it may have met new incarnations.
+        targets.clean_segments.clear();
+        let (has_skipped_segments, uid_count) = (!clean_segments.is_empty(), targets.sessions_by_uid.len());
+        // After a gap, a session's records can precede every entry with its id.
+        for base in bases.into_iter().filter(|base| !segments.is_empty() && base.position < end_position) {
+            let catalog = skip_damage(archive.read_catalog(base).await, base.position, &mut erased_position)?;
+            for (session, uid, _) in catalog.iter().flat_map(|catalog| &catalog.sessions) {
+                targets.add_incarnation(session, *uid);
+            }
+        }
+        let has_damaged_catalog = erased_position < listed_position;
+        let read_index =
+            |(key, object): (_, ObjectMeta)| async move { (key, archive.read_index(key, object.size).await, object) };
         let mut indexes = stream::iter(segments).map(read_index).buffered(READ_CONCURRENCY / 4);
         let mut affected_segments = BTreeSet::new();
-        while let Some((key, size_bytes, entries)) = indexes.try_next().await? {
+        while let Some((key, result, object)) = indexes.next().await {
+            let Some(entries) = skip_damage(result, key.start, &mut erased_position)? else { continue };
             for entry in &entries {
                 if let Entry::Create { session, uid }
                 | Entry::Image { session, uid, .. }
@@ -59,27 +172,41 @@ impl Archiver {
                 {
                     targets.add_incarnation(session, *uid);
                 }
-                affected_segments.extend(targets.find_purge(entry).map(|_| (key, size_bytes)));
+            }
+            if entries.iter().any(|entry| targets.find_purge(key, entry).is_some()) {
+                affected_segments.insert((key, object.size));
+            } else {
+                clean_segments.insert(key, hash_version(&object));
             }
         }
-        for (key, size_bytes) in affected_segments {
-            self.rewrite_segment(key, size_bytes, &targets).await?;
+        for &(key, size_bytes) in &affected_segments {
+            self.rewrite_segment(key, size_bytes, targets).await?;
         }
-        for purge in &purges {
-            let uids =
-                targets.purges_by_uid.iter().filter(|(_, other)| **other == purge).map(|(uid, _)| *uid).collect();
-            self.submit(ArchiveCommand::FinishPurge { purge: purge.clone(), uids }).await?;
-            tracing::info!(session = %purge.session, "purged from the backup");
+        // A skipped segment may have records of an incarnation that only this pass has met.
+        if has_skipped_segments && targets.sessions_by_uid.len() > uid_count {
+            return Ok(false);
         }
-        Ok(())
+        if !has_damaged_catalog {
+            targets.clean_segments = clean_segments;
+        }
+        targets.erased_position = erased_position;
+        Ok(affected_segments.is_empty())
     }
 
     /// Zeroes the extents of `targets`. A restore then finds each of them deleted, so that no message creates it again.
-    async fn rewrite_segment(&self, key: SegmentKey, size_bytes: u64, targets: &Targets<'_>) -> Result<()> {
-        let (bytes, entries) = self.archive.read_segment(key, size_bytes).await?;
+    async fn rewrite_segment(&self, key: SegmentKey, size_bytes: u64, targets: &Targets) -> Result<()> {
+        let path = self.archive.layout.get_segment_path(key);
+        let (bytes, entries) = match self.archive.read_segment(key, size_bytes).await {
+            // A damaged extent stays as it is.
+            Err(Error::Corrupt(_)) => {
+                let decode = |bytes: Bytes| decode_checked(&bytes, key.start).map(|entries| (bytes, entries));
+                self.archive.bucket.read_object(&path, None, size_bytes, decode).await?
+            }
+            result => result?,
+        };
         let mut body = bytes[..bytes.len() - get_checked_size(&bytes).unwrap_or_default()].to_vec();
         let erase_entry = |entry: Entry| {
-            let Some(purge) = targets.find_purge(&entry) else { return Some(entry) };
+            let Some(purge) = targets.find_purge(key, &entry) else { return Some(entry) };
             let range = entry.get_extent().unwrap_or_default().get_range();
             body[range.start as usize..range.end as usize].fill(0);
             let (session, uid, tombstone) = (purge.session.clone(), entry.get_uid()?, Some(purge.tombstone));
@@ -87,6 +214,6 @@ impl Archiver {
         };
         let entries: Vec<_> = entries.into_iter().filter_map(erase_entry).collect();
         body.extend(encode_checked(&entries, key.start));
-        self.archive.bucket.put_object(&self.archive.layout.get_segment_path(key), body.into()).await
+        self.archive.bucket.put_object(&path, body.into()).await
     }
 }

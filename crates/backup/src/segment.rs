@@ -69,6 +69,11 @@ impl Image {
         self.get_state().lsn
     }
 
+    pub fn into_session_image(self, session: SessionId, uid: SessionUid) -> SessionImage {
+        let Self { manifest, tail, summary, blobs } = self;
+        SessionImage { session, uid, last_delete: None, manifest, tail, summary, blobs }
+    }
+
     pub fn get_state(&self) -> DatabaseState {
         self.tail.last().map_or(self.manifest.state, |record| record.state)
     }

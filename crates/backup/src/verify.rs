@@ -140,7 +140,7 @@ impl ShardPlan {
         Ok(())
     }
 
-    /// `position` is that of the last segment that names the pack, which may have expired since it was read.
+    /// `position` is that of the last segment that names the pack, which may have expired or been purged since it was read.
     async fn verify_old_pack(
         &self,
         (position, session, uid, info): (u64, SessionId, SessionUid, PackInfo),
@@ -148,9 +148,10 @@ impl ShardPlan {
         let check = async {
             let path = get_pack_path(self.archive.layout.cluster, uid, &info);
             let result = check_pack_size(&self.archive.bucket, &path, &info).await;
-            let is_retained =
-                result.is_ok() || self.archive.list_bases().await?.iter().any(|base| base.position <= position);
-            if is_retained { result } else { Ok(()) }
+            let is_expected = result.is_ok()
+                || self.archive.list_bases().await?.iter().all(|base| base.position > position)
+                || self.archive.is_purged(&session, uid, position).await?;
+            if is_expected { Ok(()) } else { result }
         };
         let result = check.await;
         (session, result)

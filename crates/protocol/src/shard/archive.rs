@@ -101,7 +101,8 @@ pub enum ArchiveCommand {
     Hold(ArchiveHold),
     /// Asks the archiver to erase the deleted incarnations of the session, and ends their snapshots.
     RequestPurge(SessionId),
-    /// The segments no longer hold `uids`, so their bulk objects may be deleted.
+    /// The segments no longer hold `uids`, so their bulk objects may be deleted. From version 4 that includes every
+    /// incarnation that `purge` covers, and the purge stays pending until the objects are gone.
     FinishPurge {
         purge: Purge,
         uids: Vec<SessionUid>,
@@ -109,6 +110,8 @@ pub enum ArchiveCommand {
     Restore(RestoreCommand),
     /// A queued image names these packs, so those that are dead are retained as if they had died now.
     ExtendRetention(Vec<PackId>),
+    /// The bucket has a copy of the held state, so the hold keeps only its session's bulk packs from now on.
+    DetachHold(PinId),
 }
 
 /// Fills an empty shard from a backup. Applying any of them twice is safe, so an interrupted restore can be repeated.
@@ -172,6 +175,15 @@ pub struct Purge {
     pub position: u64,
 }
 
+impl Purge {
+    /// The `position` in a status of a purge that only waits for the deletion of bulk objects. No archiver reaches it.
+    pub const FINISHED_POSITION: u64 = u64::MAX;
+
+    pub fn covers_incarnation(&self, session: &SessionId, uid: SessionUid) -> bool {
+        self.session == *session && uid.sequence() < self.tombstone.0
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ArchiveQuery {
     /// Replies `Cuts`.
@@ -183,6 +195,19 @@ pub enum ArchiveQuery {
     ReadEvents { position: u64 },
     /// Replies `ArchiveHold`.
     GetHold(PinId),
+    /// Replies `ArchiveRetention`. Send it only from cluster version 4.
+    GetRetention,
+}
+
+/// What keeps history beyond the retention.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetentionStatus {
+    /// What `expired_position` would be without `attached_holds`.
+    pub needed_position: u64,
+    pub attached_holds: Vec<(PinId, ArchiveHold)>,
+    pub detached_pins: Vec<PinId>,
+    /// The bases before this position were spaced for a longer retention.
+    pub shortened_position: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -111,7 +111,7 @@ impl Command {
             Self::NextRelease => PROTOCOL_VERSION + 1,
             Self::ConditionalArchive { .. } => 4,
             Self::Leader(LeaderCommand::SetProtocolVersion(version)) => (*version).max(4),
-            Self::Archive(ArchiveCommand::ExtendRetention(_)) => 4,
+            Self::Archive(ArchiveCommand::ExtendRetention(_) | ArchiveCommand::DetachHold(_)) => 4,
             Self::Open(_)
             | Self::Close(_)
             | Self::Commit(_)

@@ -12,7 +12,7 @@ mod tombstone;
 
 pub use archive::{
     ArchiveCommand, ArchiveEvent, ArchiveHold, ArchiveQuery, ArchiveStatus, Catalog, Cut, CutMark, Purge,
-    RestoreCommand, RestorePoint, RestoreStage, get_first_position, get_position_generation,
+    RestoreCommand, RestorePoint, RestoreStage, RetentionStatus, get_first_position, get_position_generation,
 };
 pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
 pub use credit::{CREDIT_VALIDITY_MS, CreditClass, get_reclaimable_bytes, get_record_charge};

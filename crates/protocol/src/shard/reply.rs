@@ -6,7 +6,7 @@ use quirelog_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ArchiveHold, ArchiveStatus, Cut, Receipt, ShardSequence, Tombstone};
+use super::{ArchiveHold, ArchiveStatus, Cut, Receipt, RetentionStatus, ShardSequence, Tombstone};
 use crate::control::ServerId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +34,7 @@ pub enum Reply {
     ArchiveHeld(PinId),
     ArchiveHold(ArchiveHold),
     SnapshotCreated { pin: PinId, lsn: Lsn },
+    ArchiveRetention(RetentionStatus),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

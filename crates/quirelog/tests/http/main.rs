@@ -7,6 +7,7 @@ mod cold_reads;
 mod connections;
 mod databases;
 mod deployments;
+mod erasure;
 mod failover;
 mod harness;
 mod incarnations;

@@ -118,6 +118,7 @@ impl ShardMachine {
 
     /// The only place where a pack dies.
     pub(super) fn collect_dead_packs(&mut self, session: &mut Session) {
+        self.note_deleted_session(session);
         let pinned_ids: BTreeSet<PackId> =
             session.iterate_effective_pins().flat_map(|pin| &pin.manifest.packs).map(|info| info.id).collect();
         let is_dead = |id: &PackId, pack: &mut Pack| {
@@ -131,7 +132,7 @@ impl ShardMachine {
                 let chunk_count = (pack.get_hot_bytes() as usize).div_ceil(BLOB_CHUNK_BYTES);
                 self.unflushed.deleted_keys.extend((0..chunk_count).map(|index| get_chunk_key(id, index)));
             }
-            if pack.object_size_bytes.is_some_and(|size_bytes| self.archive.retain_pack(id, session.uid, size_bytes)) {
+            if pack.object_size_bytes.is_some_and(|size_bytes| self.retain_pack(id, session.uid, size_bytes)) {
                 continue;
             }
             // The owner of an aborted reservation may have uploaded an object.
@@ -149,6 +150,7 @@ impl ShardMachine {
 
     pub(super) fn forget_garbage(&mut self, ids: &[PackId]) {
         self.unflushed.changed_garbage.extend(ids.iter().filter(|id| self.garbage.remove(id).is_some()));
+        self.forget_finished_purges();
     }
 
     pub(super) fn find_pack(&self, id: PackId) -> Option<&Pack> {

@@ -61,7 +61,7 @@ impl ShardMachine {
             BASE_VERSION => encode_value(keys::HEADER.to_vec(), &(&self.header, self.get_totals())),
             version => encode_value(
                 keys::HEADER.to_vec(),
-                &(&self.header, self.get_totals(), (version, self.last_retention_change)),
+                &(&self.header, self.get_totals(), (version, self.last_retention_change), &self.archive.erasure),
             ),
         });
         if unflushed.has_removed_epochs {
@@ -131,10 +131,10 @@ impl ShardMachine {
         decode_records: SegmentDecoder,
     ) -> Result<Option<Self>, StorageError> {
         let Some(header) = storage.get(keys::HEADER)? else { return Ok(None) };
-        let (header, expected_totals, (protocol_version, last_retention_change)): (_, Totals, _) =
+        let (header, expected_totals, (protocol_version, last_retention_change), erasure): (_, Totals, _, _) =
             decode_value(keys::HEADER, header.clone()).or_else(|_| {
                 decode_value(keys::HEADER, header)
-                    .map(|(header, totals)| (header, totals, (BASE_VERSION, Default::default())))
+                    .map(|(header, totals)| (header, totals, (BASE_VERSION, Default::default()), Default::default()))
             })?;
         let mut machine = Self { last_retention_change, ..Self::from_header(header, protocol_version) };
         if let Some(value) = storage.get(keys::REMOVED_EPOCHS)? {
@@ -167,6 +167,7 @@ impl ShardMachine {
             machine.load_segment(key, decode_records(key, value)?)
         })?;
         machine.archive = Archive::load(storage)?;
+        machine.archive.erasure = erasure;
         machine.load_missing_values(storage)?;
         machine.rebuild_indexes();
         if machine.get_totals() != expected_totals {

@@ -47,6 +47,6 @@ impl ShardMachine {
         if *protocol_version == BASE_VERSION {
             return base_hash;
         }
-        xxh3_64(&serialize_value(&(base_hash, protocol_version, last_retention_change)))
+        xxh3_64(&serialize_value(&(base_hash, &archive.erasure, protocol_version, last_retention_change)))
     }
 }

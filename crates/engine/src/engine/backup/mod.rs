@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 pub use past_states::PastPoint;
-use quirelog_backup::{Archiver, Bucket, CutClock, ShardArchive, fetch_status, submit_command};
+use quirelog_backup::{
+    Archiver, Bucket, CleanupState, CutClock, ShardArchive, fetch_status, get_cutoff_ms, submit_command,
+};
 use quirelog_format::{SessionId, ShardId, get_generation};
 use quirelog_protocol::shard::{ArchiveCommand, Command, Precondition, Rejection, RestoreCommand, RestoreStage};
 use quirelog_protocol::{Store, StoreError};
@@ -20,6 +22,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Engine;
+use crate::clock::format_time;
 use crate::error::{Error, ErrorCode, Outcome, Result};
 use crate::session::Session;
 
@@ -114,7 +117,12 @@ impl Engine {
     }
 
     pub async fn fetch_backup_status(&self) -> BackupStatus {
-        BackupStatus::summarize(&self.backup.cuts.fetch_statuses().await, self.clock.read_checked_ms())
+        let statuses = self.backup.cuts.fetch_statuses().await;
+        let mut status = BackupStatus::summarize(&statuses, self.clock.read_checked_ms());
+        let now_ms = self.clock.read_time().earliest_ms();
+        let cutoff_at = statuses.iter().flatten().map(|shard| get_cutoff_ms(shard, now_ms)).max().map(format_time);
+        status.earliest_at = status.earliest_at.max(cutoff_at).min(status.latest_at.clone());
+        status
     }
 
     pub(super) fn spawn_backup_tasks(self: &Arc<Self>, runtime: &Handle) {
@@ -164,15 +172,17 @@ impl Engine {
 }
 
 async fn create_cuts(engine: Arc<Engine>) {
+    let mut age = status::AgeEstimate::default();
     loop {
         let next_cut_at = Instant::now() + engine.config.backup_interval.min(MAX_CUT_INTERVAL);
         engine.backup.images.drop_unused_images();
         if engine.owns_first_slot(ShardId(0)) {
             let statuses = engine.backup.cuts.fetch_statuses().await;
             let now_ms = engine.clock.read_checked_ms();
-            status::publish_metrics(Some(&BackupStatus::summarize(&statuses, now_ms)));
+            status::publish_metrics(Some(&age.complete_status(BackupStatus::summarize(&statuses, now_ms), now_ms)));
             engine.backup.cuts.create_cut(&statuses, now_ms).await;
         } else {
+            age = Default::default();
             status::publish_metrics(None);
         }
         sleep_until(next_cut_at).await;
@@ -195,18 +205,20 @@ async fn archive_shard(engine: Arc<Engine>, shard: ShardId) {
 }
 
 async fn clean_up_archive(engine: Arc<Engine>, shard: ShardId) {
-    let (archiver, mut deleted_position) = (engine.create_archiver(shard), 0);
+    let (archiver, mut state) = (engine.create_archiver(shard), CleanupState::default());
     let mut next_sweep_at = Instant::now();
     loop {
         sleep(engine.config.backup_interval).await;
         engine.wait_for_first_slot(shard).await;
-        // A paused archiver may have written an expired segment since.
+        // A paused archiver may have written an expired or purged segment since.
         if Instant::now() >= next_sweep_at {
-            (deleted_position, next_sweep_at) = (0, Instant::now() + engine.config.sweep_interval);
+            state.request_sweep();
+            next_sweep_at = Instant::now() + engine.config.sweep_interval;
         }
-        match archiver.clean_up(engine.clock.read_time().earliest_ms(), deleted_position).await {
-            Ok(position) => deleted_position = position,
-            Err(error) => tracing::warn!(%shard, %error, "cannot clean up the shard's backup"),
+        let cluster_version = engine.membership.get_routes().map.cluster_version;
+        if let Err(error) = archiver.clean_up(engine.clock.read_time().earliest_ms(), cluster_version, &mut state).await
+        {
+            tracing::warn!(%shard, %error, "cannot clean up the shard's backup");
         }
     }
 }

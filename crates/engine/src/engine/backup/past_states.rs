@@ -5,13 +5,13 @@ mod by_time;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quirelog_backup::{Listing, Lookup, PastState, ShardArchive, fetch_status};
+use quirelog_backup::{Listing, Lookup, PastState, ShardArchive, fetch_status, get_cutoff_ms};
 use quirelog_format::{Lsn, PinId, SessionId, ShardId};
 use quirelog_pages::View;
 use quirelog_protocol::StoreError;
 use quirelog_protocol::shard::{
     ArchiveCommand, ArchiveHold, ArchiveQuery, ArchiveStatus, Command, Query, Rejection, Reply, SessionImage,
-    get_first_position, get_position_generation,
+    get_first_position,
 };
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -81,6 +81,7 @@ struct Search<'a> {
     shard: ShardId,
     archive: ShardArchive,
     ttl_ms: u64,
+    cutoff_ms: u64,
 }
 
 impl Engine {
@@ -95,7 +96,8 @@ impl Engine {
         let shard = self.find_shard(session);
         let status = fetch_status(&*self.store, shard).await?;
         let archive = self.get_shard_archive(shard).skip_to(status.expired_position);
-        let search = Search { engine: self, session, shard, archive, ttl_ms };
+        let cutoff_ms = get_cutoff_ms(&status, self.clock.read_time().earliest_ms());
+        let search = Search { engine: self, session, shard, archive, ttl_ms, cutoff_ms };
         if status.retention_ms == 0 {
             let advice = "turn it on with `quirelog backup retention`";
             return Err(Error::invalid_request(format!("no history is retained, because the backup is off; {advice}")));
@@ -108,18 +110,13 @@ impl Engine {
 
     /// Renews the hold `pin` and returns its state. `SnapshotExpired` if it is gone or belongs to another session.
     pub async fn open_past_snapshot(&self, session: &SessionId, pin: PinId) -> Result<View> {
-        let ArchiveHold { uid, lsn, base_position, .. } = self.fetch_hold(session, pin).await?;
+        let hold = self.fetch_hold(session, pin).await?;
         let lease = self.pages.lease_hold(pin).await?;
         let image = match self.backup.images.find_image(pin) {
             Some(image) => image,
             None => {
                 let _permit = self.backup.images.search_permits.acquire().await;
-                let archive = self.get_shard_archive(pin.shard()).skip_to(base_position);
-                let mut history = archive.open_history(session, get_position_generation(base_position)).await?;
-                let Some(state) = history.find_state(uid, lsn).await? else {
-                    return Err(Error::new(ErrorCode::BulkUnavailable, format!("the bucket does not list LSN {lsn}")));
-                };
-                let image = archive.load_state(&state).await?;
+                let image = self.get_shard_archive(pin.shard()).load_held_state(pin, &hold).await?;
                 self.backup.images.insert_image(pin, image.clone());
                 image
             }
@@ -141,17 +138,20 @@ impl Search<'_> {
     async fn hold_lsn(&self, lsn: Lsn) -> Result<(PinId, View)> {
         let live = self.fetch_listing().await?;
         let status = fetch_status(&*self.engine.store, self.shard).await?;
-        let find_lsn =
-            async || self.archive.open_history(self.session, status.generation).await?.find_lsn(lsn, live).await;
+        let open_history = || self.archive.open_history(self.session, status.generation);
         if lsn <= live.lsn
-            && let Lookup::Found(state) = find_lsn().await?
+            && let Lookup::Found(state) = open_history().await?.find_lsn(lsn, live, self.cutoff_ms).await?
             && Some(state.get_uid()) == live.uid
         {
             return self.hold_state(&state).await;
         }
         self.wait_for_events(&status).await?;
-        match find_lsn().await? {
+        let mut history = open_history().await?;
+        match history.find_lsn(lsn, live, self.cutoff_ms).await? {
             Lookup::Found(state) => self.hold_state(&state).await,
+            Lookup::Absent(_) if history.read_end_position().await? < status.end_position => {
+                Err(Error::new(ErrorCode::BulkUnavailable, "the bucket does not list the latest changes of the shard"))
+            }
             Lookup::Absent(lsns) => {
                 let range =
                     lsns.map(|lsns| format!("It has LSNs from {} to {} of the session. ", lsns.start(), lsns.end()));
@@ -192,6 +192,10 @@ impl Search<'_> {
             Err(error) => return Err(error.into()),
         };
         let open = async {
+            // A purge ends the holds that exist, and the shard refuses new ones until the bucket has its record.
+            if self.archive.is_purged(self.session, state.get_uid(), state.base_position).await? {
+                return Err(self.describe_absence(&format!("LSN {lsn}"), "").await);
+            }
             let lease = engine.pages.lease_hold(pin).await?;
             let image = self.archive.load_state(state).await?;
             engine.backup.images.insert_image(pin, image.clone());
@@ -225,8 +229,10 @@ impl Search<'_> {
             Ok(status) => status.ranges_ms,
             Err(error) => return error.into(),
         };
-        let ranges: Vec<_> =
-            ranges.iter().map(|&(first, last)| format!("{} to {}", format_time(first), format_time(last))).collect();
+        let ranges = ranges.into_iter().filter(|range| range.1 >= self.cutoff_ms);
+        let ranges: Vec<_> = ranges
+            .map(|(first, last)| format!("{} to {}", format_time(first.max(self.cutoff_ms)), format_time(last)))
+            .collect();
         let ranges = if ranges.is_empty() { "no time yet".to_owned() } else { ranges.join(", and ") };
         let session = self.session.as_str();
         Error::not_found(format!(

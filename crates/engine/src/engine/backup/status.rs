@@ -14,7 +14,7 @@ pub enum BackupState {
     WritingBase,
     On,
     Restoring,
-    /// A shard did not answer, so the other fields cover only the rest.
+    /// A shard did not answer, so the times and `pending_purge_count` are null, and the other fields cover only the rest.
     Unknown,
 }
 
@@ -39,7 +39,8 @@ pub struct BackupStatus {
     pub queued_bytes: u64,
     /// The bulk objects that only the backup keeps.
     pub retained_bulk_bytes: u64,
-    pub pending_purge_count: usize,
+    /// The purges whose data is still in the bucket. It is null while a shard does not answer.
+    pub pending_purge_count: Option<usize>,
     pub are_workflows_paused: bool,
 }
 
@@ -61,19 +62,38 @@ impl BackupStatus {
         let ranges = shards().map(|shard| shard.ranges_ms.clone()).reduce(intersect_ranges).unwrap_or_default();
         let enabled_at_ms = shards().map(|shard| shard.enabled_at_ms).max().filter(|time_ms| *time_ms > 0);
         let covered_ms = ranges.last().map(|range| range.1).or(enabled_at_ms).filter(|_| state != BackupState::Off);
+        let is_complete = !statuses.contains(&None);
         let describe_gap = |pair: &[(u64, u64)]| Gap { from: format_time(pair[0].1), to: format_time(pair[1].0) };
         Self {
             state,
             retention_ms: shards().map(|shard| shard.retention_ms).min().unwrap_or_default(),
-            age_ms: covered_ms.map(|time_ms| now_ms.saturating_sub(time_ms)),
-            earliest_at: ranges.first().map(|range| format_time(range.0)),
-            latest_at: ranges.last().map(|range| format_time(range.1)),
+            age_ms: covered_ms.filter(|_| is_complete).map(|time_ms| now_ms.saturating_sub(time_ms)),
+            earliest_at: ranges.first().filter(|_| is_complete).map(|range| format_time(range.0)),
+            latest_at: ranges.last().filter(|_| is_complete).map(|range| format_time(range.1)),
             gaps: ranges.windows(2).map(describe_gap).collect(),
             queued_bytes: shards().map(|shard| shard.end_position - shard.start_position).sum(),
             retained_bulk_bytes: shards().map(|shard| shard.retained_bytes).sum(),
-            pending_purge_count: shards().map(|shard| shard.purges.len()).sum(),
+            pending_purge_count: is_complete.then(|| shards().map(|shard| shard.purges.len()).sum()),
             are_workflows_paused: shards().any(|shard| shard.restore_stage != RestoreStage::Running),
         }
+    }
+}
+
+/// Continues the backup's age while a shard does not answer, since that shard's part may not be written either.
+#[derive(Default)]
+pub struct AgeEstimate {
+    /// The time that the backup covered when every shard last answered, or the first time that one did not.
+    covered_ms: Option<u64>,
+}
+
+impl AgeEstimate {
+    pub fn complete_status(&mut self, mut status: BackupStatus, now_ms: u64) -> BackupStatus {
+        if status.state == BackupState::Unknown {
+            status.age_ms = Some(now_ms.saturating_sub(*self.covered_ms.get_or_insert(now_ms)));
+        } else {
+            self.covered_ms = status.age_ms.map(|age_ms| now_ms - age_ms);
+        }
+        status
     }
 }
 
@@ -95,6 +115,18 @@ fn intersect_ranges(left: Vec<(u64, u64)>, right: Vec<(u64, u64)>) -> Vec<(u64, 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn silent_shard_leaves_purges_and_times_unknown_and_lets_the_reported_age_grow() {
+        let create_status =
+            |last_ms| Some(ArchiveStatus { retention_ms: 1, ranges_ms: vec![(1_000, last_ms)], ..Default::default() });
+        let mut estimate = AgeEstimate::default();
+        estimate
+            .complete_status(BackupStatus::summarize(&[create_status(9_000), create_status(9_000)], 10_000), 10_000);
+        let status = BackupStatus::summarize(&[create_status(99_000), None], 100_000);
+        assert_eq!((status.pending_purge_count, status.age_ms, &status.latest_at), (None, None, &None));
+        assert_eq!(estimate.complete_status(status, 100_000).age_ms, Some(91_000));
+    }
 
     #[test]
     fn a_gap_of_one_shard_is_a_gap_of_the_cluster_and_the_slowest_shard_sets_the_age() {

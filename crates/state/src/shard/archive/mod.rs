@@ -3,6 +3,7 @@
 //! Every change that a restore must repeat becomes an event in a queue, which a serving process copies to the bucket.
 //! The queue takes only room that nothing else uses: when that runs out, the shard drops it, and so records a gap.
 
+mod erasure;
 mod queue;
 mod recording;
 mod restore;
@@ -16,6 +17,7 @@ use quirelog_protocol::shard::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::erasure::ErasureState;
 use self::queue::EventQueue;
 use super::{ShardMachine, keys};
 use crate::storage::{StateStorage, StateWrite, StorageError, decode_value, encode_value, report_corruption};
@@ -26,6 +28,8 @@ pub const IMAGE_PIN_TTL_MS: u64 = u64::MAX - 1;
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Archive {
     pub state: ArchiveState,
+    /// Stored with the header.
+    pub erasure: ErasureState,
     /// Dead bulk packs that an archived state may name.
     pub retained_packs: BTreeMap<PackId, RetainedPack>,
     retained_bytes: u64,
@@ -134,7 +138,10 @@ impl Archive {
 impl ShardMachine {
     pub(super) fn apply_archive_command(&mut self, command: ArchiveCommand) -> Result<Reply, Rejection> {
         match command {
-            ArchiveCommand::Configure { retention_ms, time_ms } => self.configure_archive(retention_ms, time_ms),
+            ArchiveCommand::Configure { retention_ms, time_ms } => {
+                self.note_retention(retention_ms);
+                self.configure_archive(retention_ms, time_ms);
+            }
             ArchiveCommand::AnnounceCut(cut) => self.archive.state.announced = self.archive.state.announced.max(cut),
             ArchiveCommand::MarkCut(cut) => self.mark_cut(cut)?,
             ArchiveCommand::Acknowledge { start_position, end_position, marks } => {
@@ -150,6 +157,7 @@ impl ShardMachine {
             ArchiveCommand::RequestPurge(session) => self.request_purge(session)?,
             ArchiveCommand::FinishPurge { purge, uids } => self.finish_purge(&purge, &uids),
             ArchiveCommand::ExtendRetention(packs) => self.archive.extend_retention(&packs),
+            ArchiveCommand::DetachHold(pin) => self.detach_hold(pin),
             ArchiveCommand::Restore(command) => self.apply_restore_command(command)?,
         }
         Ok(Reply::Done)
@@ -166,6 +174,7 @@ impl ShardMachine {
                 let events = is_queued.then(|| self.archive.queue.read_events(position));
                 Reply::Blob(events.flatten().ok_or(Rejection::NotFound)?)
             }
+            ArchiveQuery::GetRetention => Reply::ArchiveRetention(self.archive.get_retention_status()),
             ArchiveQuery::GetHold(pin) => {
                 Reply::ArchiveHold(state.holds.get(&pin).ok_or(Rejection::PinExpired)?.0.clone())
             }
@@ -186,7 +195,7 @@ impl ShardMachine {
             ranges_ms: state.list_ranges_ms(),
             retained_bytes: self.archive.retained_bytes,
             promotion_backlog_bytes: self.get_usage().promotion_backlog_bytes,
-            purges: state.purges.values().cloned().collect(),
+            purges: self.archive.list_pending_purges(),
             restore_stage: state.restore_stage,
             generation: get_generation(self.header.last_sequence),
             is_empty: self.is_empty(),

@@ -1,5 +1,7 @@
 //! What the backup keeps, and for how long. A dead bulk pack is retained until no retained base starts before its death.
 
+use std::collections::BTreeSet;
+
 use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{PackId, PinId, SessionId, SessionUid};
 use quirelog_protocol::shard::{ArchiveHold, CutMark, LeaderCommand, PinStatus, Purge, Rejection};
@@ -35,6 +37,11 @@ impl ArchiveState {
         ranges
     }
 
+    /// The first position that the retention needs. It is unknown until the first base is complete.
+    pub(super) fn get_needed_position(&self) -> Option<u64> {
+        self.spans.front().map(|span| span.base_position).or((self.retention_ms == 0).then_some(self.end_position))
+    }
+
     /// The newest span never expires, however wrong a clock is. Another is needed until its successor starts.
     pub(super) fn get_next_expiry_ms(&self) -> Option<u64> {
         let (oldest, next) = (self.spans.front()?, self.spans.get(1)?);
@@ -43,18 +50,6 @@ impl ArchiveState {
 }
 
 impl Archive {
-    /// Returns false if no archived state can name the pack.
-    pub fn retain_pack(&mut self, pack: PackId, uid: SessionUid, size_bytes: u64) -> bool {
-        let state = &self.state;
-        if (state.retention_ms == 0 && state.holds.is_empty()) || has_defect(Defect::CleanupIgnoresArchive) {
-            return false;
-        }
-        self.retained_packs.insert(pack, RetainedPack { uid, size_bytes, position: state.end_position });
-        self.retained_bytes += size_bytes;
-        self.changed_packs.insert(pack);
-        true
-    }
-
     pub(super) fn extend_retention(&mut self, packs: &[PackId]) {
         for id in packs {
             if let Some(pack) = self.retained_packs.get_mut(id) {
@@ -75,6 +70,23 @@ impl Archive {
 }
 
 impl ShardMachine {
+    /// Returns false if no archived state can name the pack.
+    pub(in crate::shard) fn retain_pack(&mut self, pack: PackId, uid: SessionUid, size_bytes: u64) -> bool {
+        let archive = &mut self.archive;
+        let delete_position = archive.erasure.get_delete_position(uid);
+        let is_archived = archive.state.retention_ms > 0
+            && delete_position.is_none_or(|position| position > archive.state.expired_position);
+        let is_held = || archive.state.holds.values().any(|(hold, _)| hold.uid == uid || self.protocol_version < 4);
+        if !(is_archived || is_held()) || has_defect(Defect::CleanupIgnoresArchive) {
+            return false;
+        }
+        let position = delete_position.unwrap_or(archive.state.end_position);
+        archive.retained_packs.insert(pack, RetainedPack { uid, size_bytes, position });
+        archive.retained_bytes += size_bytes;
+        archive.changed_packs.insert(pack);
+        true
+    }
+
     pub(super) fn expire_archive(&mut self, now_ms: u64) {
         let state = &mut self.archive.state;
         while state.get_next_expiry_ms().is_some_and(|expiry_ms| expiry_ms <= now_ms) {
@@ -84,19 +96,19 @@ impl ShardMachine {
     }
 
     pub(super) fn advance_expired_position(&mut self) {
-        let state = &mut self.archive.state;
-        let needed_position = match state.spans.front() {
-            Some(span) => span.base_position,
-            None if state.retention_ms == 0 => state.end_position,
-            None => return,
-        };
-        let position = state.holds.values().map(|(hold, _)| hold.base_position).fold(needed_position, u64::min);
-        state.expired_position = state.expired_position.max(position);
+        let Some(needed_position) = self.archive.state.get_needed_position() else { return };
+        let position = self.archive.iterate_attached_holds().map(|(_, hold)| hold.base_position);
+        let position = position.fold(needed_position, u64::min);
+        self.archive.state.expired_position = self.archive.state.expired_position.max(position);
         self.release_retained_packs(|pack| pack.position <= position);
     }
 
+    /// Keeps the packs that the state of a detached hold may name.
     fn release_retained_packs(&mut self, is_released: impl Fn(&RetainedPack) -> bool) {
-        for (id, pack) in self.archive.retained_packs.extract_if(.., |_, pack| is_released(pack)) {
+        let is_held = self.archive.build_held_pack_filter();
+        for (id, pack) in
+            self.archive.retained_packs.extract_if(.., |id, pack| is_released(pack) && !is_held(*id, pack))
+        {
             self.archive.retained_bytes -= pack.size_bytes;
             self.archive.changed_packs.insert(id);
             self.garbage.insert(id, pack.uid);
@@ -106,7 +118,7 @@ impl ShardMachine {
 
     pub(super) fn create_hold(&mut self, hold: ArchiveHold) -> Result<PinId, Rejection> {
         let state = &mut self.archive.state;
-        let is_purged = |purge: &Purge| hold.uid.sequence() < purge.tombstone.0;
+        let is_purged = |purge: &Purge| purge.covers_incarnation(&hold.session, hold.uid);
         if hold.base_position < state.expired_position || state.purges.get(&hold.session).is_some_and(is_purged) {
             return Err(Rejection::PinExpired);
         }
@@ -131,6 +143,7 @@ impl ShardMachine {
 
     pub(in crate::shard) fn remove_hold(&mut self, pin: PinId) {
         if self.archive.state.holds.remove(&pin).is_some() {
+            self.archive.erasure.forget_hold(pin);
             self.advance_expired_position();
         }
     }
@@ -150,7 +163,7 @@ impl ShardMachine {
 
     pub(super) fn request_purge(&mut self, session: SessionId) -> Result<(), Rejection> {
         let tombstone = *self.tombstones.get(&session).ok_or(Rejection::NotFound)?;
-        let purge_count = self.archive.state.purges.len();
+        let purge_count = self.archive.list_pending_purges().len();
         ensure_valid!(purge_count < MAX_PURGE_COUNT, "the shard already has {purge_count} pending purges");
         let snapshots = self.list_pins(&session).pins.into_iter().filter(|status| status.is_session_deleted);
         snapshots.for_each(|status| self.remove_pin(status.pin));
@@ -160,9 +173,11 @@ impl ShardMachine {
     }
 
     pub(super) fn finish_purge(&mut self, purge: &Purge, uids: &[SessionUid]) {
+        let uids: BTreeSet<_> = uids.iter().copied().chain(self.archive.erasure.list_deleted_uids(purge)).collect();
         self.release_retained_packs(|pack| uids.contains(&pack.uid));
         if self.archive.state.purges.get(&purge.session) == Some(purge) {
             self.archive.state.purges.remove(&purge.session);
+            self.keep_purge_until_deletion(purge, uids);
         }
     }
 }

@@ -33,9 +33,10 @@ struct Neighbors {
 impl Search<'_> {
     pub(super) async fn hold_time(&self, time_ms: u64) -> Result<(PinId, View)> {
         let mut selection = Selection::Absent;
-        if time_ms <= self.engine.clock.read_checked_ms() + MAX_FUTURE_MS {
-            let live = self.fetch_listing().await?;
-            let status = fetch_status(&*self.engine.store, self.shard).await?;
+        let live = self.fetch_listing().await?;
+        let status = fetch_status(&*self.engine.store, self.shard).await?;
+        let latest_ms = status.ranges_ms.last().map_or(0, |range| range.1).max(self.engine.clock.read_checked_ms());
+        if (self.cutoff_ms..=latest_ms + MAX_FUTURE_MS).contains(&time_ms) {
             self.wait_for_archiver(|status| status.ranges_ms.last().is_some_and(|range| range.1 > time_ms)).await?;
             selection = self.select_state(time_ms, live, status.generation).await?;
             if matches!(selection, Selection::Undecided) {
@@ -59,6 +60,11 @@ impl Search<'_> {
     /// `live` and `generation` are what the shard had when the request began.
     async fn select_state(&self, time_ms: u64, live: Listing, generation: u64) -> Result<Selection> {
         let Some((mut history, mut cursor)) = self.archive.find_time(self.session, time_ms).await? else {
+            let ranges = fetch_status(&*self.engine.store, self.shard).await?.ranges_ms;
+            if ranges.iter().any(|range| (range.0..range.1).contains(&time_ms)) {
+                let detail = format!("the bucket does not list the changes at {}", format_time(time_ms));
+                return Err(Error::new(ErrorCode::BulkUnavailable, detail));
+            }
             return Ok(Selection::Absent);
         };
         let (states, mut selected) = (cursor.list_states(), None);

@@ -1,0 +1,253 @@
+//! The data of a deleted session leaves the bucket when it is purged or expires, and does not come back.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use quirelog::App;
+use quirelog_protocol::shard::{Query, Rejection};
+use serde_json::{Value, json};
+
+use crate::backup_fixture::{BackupCluster, DAY_MS, LIST_SQL};
+use crate::harness::{build_bulk_insert, wait_until};
+
+const SECRET: &str = "secret-of-the-customer";
+const SUM_SQL: &str = "SELECT sum(length(value)) FROM items";
+
+impl BackupCluster {
+    async fn find_secret_objects(&self) -> Vec<(Path, Bytes)> {
+        let mut objects = Vec::new();
+        for path in self.list_all_paths().await {
+            let Ok(object) = self.cluster.bulk.get(&path).await else { continue };
+            let bytes = object.bytes().await.unwrap();
+            if bytes.windows(SECRET.len()).any(|window| window == SECRET.as_bytes()) {
+                objects.push((path, bytes));
+            }
+        }
+        objects
+    }
+
+    async fn count_bulk_packs(&self) -> usize {
+        let paths = self.list_all_paths().await;
+        paths.iter().filter(|path| path.as_ref().parse::<quirelog_format::ObjectKey>().is_ok()).count()
+    }
+
+    /// Gives `a` bulk packs with 20 MB, and returns the LSN.
+    async fn create_large_session(&self) -> u64 {
+        let reply = self.api.transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(20_000)]).await;
+        assert!(self.count_bulk_packs().await > 0);
+        reply.expect_ok()["lsn"].as_u64().unwrap()
+    }
+
+    async fn request_purge(&self) {
+        self.api.send("POST", "/v1/sessions/a/purge", None, "").await.expect_ok();
+    }
+
+    async fn fetch_pending_purge_count(&self) -> Value {
+        self.api.get("/v1/cluster").await.expect_ok()["backup"]["pending_purge_count"].take()
+    }
+
+    async fn purge_session(&self) {
+        self.request_purge().await;
+        wait_until(async || self.fetch_pending_purge_count().await == 0).await;
+    }
+
+    /// Purges a session, and then repeats the uploads of its segments. Returns a time at which it existed.
+    async fn upload_segments_after_purge(&self) -> u64 {
+        self.insert_values(&[SECRET]).await;
+        self.wait_for_backup().await;
+        let time_ms = self.take_time_ms().await;
+        self.insert_values(&[SECRET]).await;
+        self.wait_for_backup().await;
+        let objects = self.find_secret_objects().await;
+        assert!(!objects.is_empty());
+        self.delete_session().await;
+        self.purge_session().await;
+        assert_eq!(self.find_secret_objects().await, []);
+        for (path, bytes) in objects {
+            self.cluster.bulk.put(&path, bytes.into()).await.unwrap();
+        }
+        time_ms
+    }
+
+    /// Returns once all that the bucket has now has expired.
+    async fn expire_history(&self) {
+        self.advance_to_next_base(3 * DAY_MS).await;
+        let position = self.fetch_status().await.end_position;
+        self.advance_to_next_base(3 * DAY_MS).await;
+        self.advance_to_next_base(11 * DAY_MS).await;
+        wait_until(async || self.fetch_status().await.expired_position >= position).await;
+    }
+
+    /// Queries `snapshot` on a new process, which has nothing cached.
+    async fn query_on_new_node(&mut self, snapshot: &Value, sql: &str) -> Value {
+        let index = self.cluster.nodes.len();
+        let configure = |config: &mut quirelog::server::EngineConfig| {
+            config.backup_interval = Duration::from_millis(25);
+            config.garbage_collection_interval = Duration::from_millis(25);
+        };
+        self.cluster.add_node(&format!("reader-{index}"), App::new(), configure).await;
+        self.insert_values(&["successor"]).await;
+        self.cluster.move_session("a", index).await;
+        Self::query_snapshot(&self.cluster.api(index), snapshot, sql).await.get_first_value()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_upload_returns_a_purged_session_to_no_snapshot_or_restore() {
+    let backup = BackupCluster::start().await;
+    let time_ms = backup.upload_segments_after_purge().await;
+    assert_eq!(backup.list_values_at_lsn(1).await, "not_found");
+    assert_eq!(backup.list_values_at_time(time_ms).await, "not_found");
+    assert_eq!(backup.plan_restore(time_ms).await.unwrap().count_sessions(), 0);
+
+    backup.insert_values(&["successor"]).await;
+    assert_eq!(backup.list_values_at_lsn(1).await, "successor");
+    backup.expire_history().await;
+    wait_until(async || backup.list_paths("purges").await.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sweep_erases_a_late_upload_of_a_purged_session() {
+    let backup = BackupCluster::start_with(|config| config.sweep_interval = Duration::from_millis(50)).await;
+    backup.upload_segments_after_purge().await;
+    wait_until(async || backup.find_secret_objects().await.is_empty()).await;
+    assert_eq!(backup.list_problems().await, [] as [String; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unlisted_or_damaged_segment_keeps_a_purge_pending_but_not_the_other_segments() {
+    for is_damaged in [false, true] {
+        let backup = BackupCluster::start().await;
+        for _ in 0..2 {
+            backup.insert_values(&[SECRET]).await;
+            backup.wait_for_backup().await;
+        }
+        backup.delete_session().await;
+        let (path, bytes) = backup.find_secret_objects().await.pop().unwrap();
+        if is_damaged {
+            backup.cluster.bulk.put(&path, bytes.slice(..bytes.len() - 1).into()).await.unwrap();
+        } else {
+            backup.cluster.bulk.delete(&path).await.unwrap();
+            assert_eq!(backup.list_values_at_lsn(2).await, "bulk_unavailable");
+        }
+        backup.request_purge().await;
+        wait_until(async || backup.find_secret_objects().await.iter().all(|(other, _)| *other == path)).await;
+        backup.wait_for_backup().await;
+        assert_eq!(backup.fetch_pending_purge_count().await, 1);
+        backup.cluster.bulk.put(&path, bytes.into()).await.unwrap();
+        wait_until(async || backup.fetch_pending_purge_count().await == 0).await;
+        assert_eq!(backup.find_secret_objects().await, []);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purge_that_a_forced_recovery_undoes_hides_no_later_state() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    let survivor = backup.cluster.store.copy_shard(backup.shard);
+    backup.delete_session().await;
+    backup.purge_session().await;
+    backup.cluster.store.recover_shard(backup.shard, survivor);
+    backup.wait_for_backup().await;
+    assert_eq!(backup.plan_restore(u64::MAX).await.unwrap().count_sessions(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purge_deletes_bulk_objects_that_a_snapshot_has_kept_beyond_the_history() {
+    let backup = BackupCluster::start().await;
+    backup.create_large_session().await;
+    backup.create_snapshot(json!({"ttl_ms": DAY_MS})).await.expect_ok();
+    backup.delete_session().await;
+    backup.expire_history().await;
+    assert!(backup.count_bulk_packs().await > 0);
+    backup.purge_session().await;
+    assert_eq!(backup.count_bulk_packs().await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purge_is_pending_until_its_bulk_objects_are_deleted() {
+    for retention_ms in [DAY_MS, 0] {
+        let backup = BackupCluster::start().await;
+        backup.set_retention(retention_ms).await;
+        backup.create_large_session().await;
+        let reject_query = &backup.cluster.nodes[0].link.reject_query;
+        reject_query
+            .send_replace(|query| matches!(query, Query::ListGarbage { .. }).then_some(Rejection::ReplicaLagging));
+        backup.delete_session().await;
+        backup.request_purge().await;
+        let is_unfinished = |purge: &quirelog_protocol::shard::Purge| purge.position < u64::MAX;
+        wait_until(async || !backup.fetch_status().await.purges.iter().any(is_unfinished)).await;
+        assert_eq!(backup.fetch_pending_purge_count().await, 1);
+        reject_query.send_replace(|_| None);
+        wait_until(async || backup.fetch_pending_purge_count().await == 0).await;
+        assert_eq!(backup.count_bulk_packs().await, 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn past_snapshot_keeps_only_its_own_state() {
+    for is_backup_turned_off in [false, true] {
+        let mut backup = BackupCluster::start().await;
+        let lsn = backup.create_large_session().await;
+        let snapshot = backup.create_snapshot(json!({"lsn": lsn, "ttl_ms": DAY_MS})).await.expect_ok();
+        backup.delete_session().await;
+        backup.insert_values(&[SECRET]).await;
+        backup.delete_session().await;
+        backup.wait_for_backup().await;
+        assert!(!backup.find_secret_objects().await.is_empty());
+        if is_backup_turned_off {
+            backup.set_retention(0).await;
+        } else {
+            backup.expire_history().await;
+            assert_eq!(backup.list_values_at_lsn(1).await, "not_found");
+        }
+        wait_until(async || backup.find_secret_objects().await.is_empty()).await;
+        assert_eq!(backup.query_on_new_node(&snapshot, SUM_SQL).await, 20_000_000);
+
+        backup.release_snapshot(&snapshot).await;
+        wait_until(async || backup.count_bulk_packs().await + backup.list_paths("snapshots").await.len() == 0).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purge_deletes_the_copy_of_a_past_snapshot() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&[SECRET]).await;
+    backup.create_snapshot(json!({"lsn": 1, "ttl_ms": DAY_MS})).await.expect_ok();
+    backup.delete_session().await;
+    backup.expire_history().await;
+    assert!(!backup.find_secret_objects().await.is_empty());
+    backup.purge_session().await;
+    assert_eq!(backup.find_secret_objects().await, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shorter_retention_ends_older_history_within_a_base() {
+    let mut backup = BackupCluster::start().await;
+    backup.insert_values(&["held"]).await;
+    let snapshot = backup.create_snapshot(json!({"lsn": 1, "ttl_ms": DAY_MS})).await.expect_ok();
+    backup.delete_session().await;
+    backup.insert_values(&[SECRET]).await;
+    backup.wait_for_backup().await;
+    let early_time_ms = backup.take_time_ms().await;
+    backup.delete_session().await;
+    backup.insert_values(&["1", "2"]).await;
+    backup.wait_for_backup().await;
+    backup.cluster.clock.offset_ms.store(DAY_MS, std::sync::atomic::Ordering::Relaxed);
+    backup.wait_for_backup().await;
+    let late_time_ms = backup.take_time_ms().await;
+    backup.insert_values(&["3"]).await;
+    assert_eq!(backup.list_values_at_lsn(1).await, "1");
+
+    backup.set_retention(DAY_MS / 24).await;
+    assert_eq!(backup.list_values_at_lsn(1).await, "not_found");
+    assert_eq!(backup.list_values_at_time(early_time_ms).await, "not_found");
+    wait_until(async || backup.find_secret_objects().await.is_empty()).await;
+    assert_eq!(backup.list_values_at_lsn(2).await, "1,2");
+    assert_eq!(backup.list_values_at_time(late_time_ms).await, "1,2");
+    assert_eq!(backup.plan_restore(late_time_ms).await.unwrap().count_sessions(), 1);
+    assert!(backup.plan_restore(early_time_ms).await.is_err_and(|error| error.to_string().contains("has expired")));
+    assert_eq!(backup.query_on_new_node(&snapshot, LIST_SQL).await, "held");
+}

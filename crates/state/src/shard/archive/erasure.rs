@@ -1,0 +1,127 @@
+//! The state with which a shard lets deleted data go in time: whose its dead packs are, which purges wait for their
+//! deletion, and which holds no longer keep the history. It stays empty below protocol version 4.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quirelog_format::{PackId, PinId, SessionId, SessionUid};
+use quirelog_protocol::shard::{ArchiveHold, Purge, RetentionStatus};
+use serde::{Deserialize, Serialize};
+
+use super::{Archive, RetainedPack};
+use crate::shard::ShardMachine;
+use crate::shard::session::Session;
+
+/// The deleted sessions that are added between two scans for those without objects.
+const PRUNE_INTERVAL_COUNT: usize = 256;
+
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErasureState {
+    /// Each deleted session that may still have a bulk object, with a position after which no event names its packs.
+    deleted_sessions: BTreeMap<SessionUid, (SessionId, u64)>,
+    added_count: usize,
+    /// The purges whose incarnations still have objects on the garbage list.
+    finished_purges: BTreeMap<SessionId, (Purge, BTreeSet<SessionUid>)>,
+    /// With the sequence number of the last pack that the held state can name.
+    detached_holds: BTreeMap<PinId, u64>,
+    shortened_position: u64,
+}
+
+impl ErasureState {
+    pub(super) fn get_delete_position(&self, uid: SessionUid) -> Option<u64> {
+        self.deleted_sessions.get(&uid).map(|(_, position)| *position)
+    }
+
+    pub(super) fn list_deleted_uids(&self, purge: &Purge) -> impl Iterator<Item = SessionUid> {
+        let sessions = self.deleted_sessions.iter();
+        sessions.filter(|(uid, (id, _))| purge.covers_incarnation(id, **uid)).map(|(uid, _)| *uid)
+    }
+
+    pub(super) fn forget_hold(&mut self, pin: PinId) {
+        self.detached_holds.remove(&pin);
+    }
+}
+
+impl Archive {
+    /// The holds whose states are read from the segments.
+    pub(super) fn iterate_attached_holds(&self) -> impl Iterator<Item = (PinId, &ArchiveHold)> {
+        let holds = self.state.holds.iter().filter(|(pin, _)| !self.erasure.detached_holds.contains_key(pin));
+        holds.map(|(pin, (hold, _))| (*pin, hold))
+    }
+
+    /// The result tells whether the state of a detached hold may name a pack: one of its session that was allocated
+    /// before it was detached, and died after its base.
+    pub(super) fn build_held_pack_filter(&self) -> impl Fn(PackId, &RetainedPack) -> bool + use<> {
+        let mut limits = BTreeMap::<SessionUid, Vec<(u64, u64)>>::new();
+        for (pin, last_sequence) in &self.erasure.detached_holds {
+            let (hold, _) = &self.state.holds[pin];
+            limits.entry(hold.uid).or_default().push((*last_sequence, hold.base_position));
+        }
+        move |id, pack| {
+            let mut limits = limits.get(&pack.uid).into_iter().flatten();
+            limits
+                .any(|&(last_sequence, base_position)| id.sequence() <= last_sequence && pack.position > base_position)
+        }
+    }
+
+    pub(super) fn list_pending_purges(&self) -> Vec<Purge> {
+        let finished_purges = self.erasure.finished_purges.values().map(|(purge, _)| purge);
+        let finished_purges = finished_purges.filter(|purge| !self.state.purges.contains_key(&purge.session));
+        self.state.purges.values().chain(finished_purges).cloned().collect()
+    }
+
+    pub(super) fn get_retention_status(&self) -> RetentionStatus {
+        RetentionStatus {
+            needed_position: self.state.get_needed_position().unwrap_or_default(),
+            attached_holds: self.iterate_attached_holds().map(|(pin, hold)| (pin, hold.clone())).collect(),
+            detached_pins: self.erasure.detached_holds.keys().copied().collect(),
+            shortened_position: self.erasure.shortened_position,
+        }
+    }
+}
+
+impl ShardMachine {
+    /// Call it before the retention changes to `retention_ms`.
+    pub(super) fn note_retention(&mut self, retention_ms: u64) {
+        if self.protocol_version >= 4 && (1..self.archive.state.retention_ms).contains(&retention_ms) {
+            self.archive.erasure.shortened_position = self.archive.state.end_position;
+        }
+    }
+
+    pub(super) fn detach_hold(&mut self, pin: PinId) {
+        if self.archive.state.holds.contains_key(&pin) {
+            self.archive.erasure.detached_holds.entry(pin).or_insert(self.header.last_pack_sequence);
+            self.advance_expired_position();
+        }
+    }
+
+    /// Call it before packs of `session` die.
+    pub(in crate::shard) fn note_deleted_session(&mut self, session: &Session) {
+        let Archive { erasure, retained_packs, state, .. } = &mut self.archive;
+        if self.protocol_version < 4 || !session.is_deleted || erasure.deleted_sessions.contains_key(&session.uid) {
+            return;
+        }
+        erasure.added_count = (erasure.added_count + 1) % PRUNE_INTERVAL_COUNT;
+        if erasure.added_count == 0 {
+            let uids: BTreeSet<_> =
+                retained_packs.values().map(|pack| &pack.uid).chain(self.garbage.values()).collect();
+            erasure.deleted_sessions.retain(|uid, _| uids.contains(uid) || self.sessions.contains_key(uid));
+        }
+        erasure.deleted_sessions.insert(session.uid, (session.id.clone(), state.end_position));
+    }
+
+    pub(super) fn keep_purge_until_deletion(&mut self, purge: &Purge, uids: BTreeSet<SessionUid>) {
+        if self.protocol_version >= 4 {
+            let finished = (Purge { position: Purge::FINISHED_POSITION, ..purge.clone() }, BTreeSet::new());
+            self.archive.erasure.finished_purges.entry(purge.session.clone()).or_insert(finished).1.extend(uids);
+            self.forget_finished_purges();
+        }
+    }
+
+    pub(in crate::shard) fn forget_finished_purges(&mut self) {
+        let purges = &mut self.archive.erasure.finished_purges;
+        if !purges.is_empty() {
+            let garbage_uids: BTreeSet<_> = self.garbage.values().copied().collect();
+            purges.retain(|_, (_, uids)| !uids.is_disjoint(&garbage_uids));
+        }
+    }
+}

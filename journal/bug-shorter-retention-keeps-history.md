@@ -1,0 +1,20 @@
+# A shorter retention did not end the older history
+
+**Found by** an independent model tester of the backup.
+
+**How it showed.** The retention fell from 7 days to 30 s. A session that had been deleted 70 s before was still readable, and in the bucket.
+
+**Cause.** History expires a base at a time, and the old bases were hours apart. The oldest was needed for its last seconds.
+
+**Fix.** A cutoff lies the retention and a quarter before the shard's latest cut, which is the bound that regular bases give. No lookup returns a state that ended before it. After the
+retention has been shortened, the archiver purges the sessions whose delete in the oldest period is before the cutoff (`cutoff.rs`). Their snapshots are copied first, and the record makes a
+restore refuse the cuts that would lack them.
+
+**What remains.** The overwritten rows of a session that lives on stay in the bucket until the old base expires, at most one new retention later. Its retained states are built from those
+records, so removing them would take a new image of every session at the cutoff.
+
+**Rejected.** Expiring the long span at once: that loses history within the retention. Purging whenever a span is long: after an outage it would rewrite segments that are about to expire.
+
+**Test.** `shorter_retention_ends_older_history_within_a_base` in `crates/quirelog/tests/http/erasure.rs`.
+
+**Cost.** Shortening the retention can rewrite segments, as a purge does.
