@@ -6,6 +6,7 @@
 mod archiver;
 mod bucket;
 mod chain;
+mod completeness;
 mod cutoff;
 mod cuts;
 mod error;

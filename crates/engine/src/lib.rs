@@ -12,4 +12,6 @@ pub mod session;
 pub mod sql;
 pub mod task;
 
-pub use engine::{BackupStatus, BoundSession, Engine, EngineConfig, Limits, PastPoint, SessionWaker, claim_bucket};
+pub use engine::{
+    BackupStatus, BoundSession, Engine, EngineConfig, Limits, PastPoint, SessionWaker, claim_bucket, end_holds,
+};

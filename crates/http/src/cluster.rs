@@ -145,7 +145,7 @@ async fn get_store_status(engine: &Engine, name: &str) -> Result<Response> {
     let node = find_store(engine, name)?;
     let address = engine.membership.get_routes().map.stores.get(&node).map(|info| info.address.clone());
     let address = address.ok_or_else(|| Error::not_found(format!("store node {name:?} was removed")))?;
-    let held_replica_count = engine.store.count_replicas(address).await?;
+    let held_replica_count = engine.store.count_replicas(node, address).await?;
     Ok(build_json_response(&json!({"name": name, "held_replica_count": held_replica_count})))
 }
 

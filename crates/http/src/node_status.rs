@@ -27,8 +27,8 @@ pub async fn probe_nodes(router: &Router, map: &ClusterMap) -> Vec<Value> {
             "schema_version": process.map(|process| process.schema_version),
         })
     });
-    let stores = map.stores.values().map(|info| async move {
-        let probe = timeout(PROBE_TIMEOUT, router.engine.store.fetch_node_version(info.address.clone())).await;
+    let stores = map.stores.iter().map(|(&node, info)| async move {
+        let probe = timeout(PROBE_TIMEOUT, router.engine.store.fetch_node_version(node, info.address.clone())).await;
         let version = probe.ok().and_then(Result::ok);
         json!({"name": info.name, "role": "store", "is_alive": version.is_some(), "version": version})
     });

@@ -1,6 +1,6 @@
 //! Messages of the control group: membership, slot assignment and replica placement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quirelog_format::{ClusterId, ClusterIdentity, SlotId};
@@ -37,6 +37,8 @@ pub enum ControlRequest {
     },
     /// Replies `Map` with the result.
     Change(ControlCommand),
+    /// Requires cluster version 4. Replies `Location`, from the leader's applied state.
+    GetLocation,
 }
 
 /// What the control group's leader needs to find a process that is alive but should get no slots.
@@ -106,6 +108,25 @@ pub enum ControlCommand {
         sequence: u64,
         command: Box<ControlCommand>,
     },
+    /// Requires cluster version 4. Stores `location` if the stored one is `expected` and, with `map_version`, if the map
+    /// still has that version. Replies `Location` in any case.
+    RecordLocation {
+        expected: Option<RecordedLocation>,
+        location: RecordedLocation,
+        map_version: Option<u64>,
+    },
+}
+
+/// The one copy of the cluster's objects that serving processes may use.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedLocation {
+    /// The bucket and the prefix.
+    pub path: String,
+    /// The hash of each endpoint that is known to lead to that copy.
+    pub endpoint_hashes: BTreeSet<u64>,
+    pub move_count: u64,
+    /// The generation of the map when a process last confirmed this location.
+    pub generation: u64,
 }
 
 /// What an operator's change concerns. Nodes go by name, which outlasts a restart and a replacement.
@@ -134,6 +155,11 @@ pub enum ControlReply {
     /// With `is_suspected`, the process may be slow, and should send heartbeats more often so that the leader can tell.
     Heartbeat {
         is_suspected: bool,
+    },
+    /// The location as of `map_version`.
+    Location {
+        location: Option<RecordedLocation>,
+        map_version: u64,
     },
 }
 
@@ -165,7 +191,7 @@ pub struct ClusterSettings {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreInfo {
     pub name: String,
-    /// `host:port` of the store protocol.
+    /// `host:port` of the store protocol. It is empty from a forced recovery until the node has announced it.
     pub address: String,
     pub zone: String,
     pub is_draining: bool,

@@ -1,9 +1,12 @@
 //! The replicated store as a serving process sees it.
 
+use std::io;
+use std::path::Path;
+
 use futures::future::BoxFuture;
 use quirelog_format::ShardId;
 
-use crate::control::{ControlReply, ControlRequest};
+use crate::control::{ControlReply, ControlRequest, NodeId};
 use crate::shard::{Command, KnownHistory, Query, Receipt, Rejection, Reply};
 
 pub type StoreFuture<T> = BoxFuture<'static, Result<T, StoreError>>;
@@ -41,14 +44,21 @@ pub trait Store: Send + Sync + 'static {
         KnownHistory::default()
     }
 
-    /// Asks the store node at `address` for its release. The default is for a store without nodes.
-    fn fetch_node_version(&self, address: String) -> StoreFuture<String> {
+    /// Requires the receipts that an earlier process left in the file at `path`, and from now on writes each new one
+    /// there before its call completes. Returns the last receipt from a marker that the file holds for each shard. The
+    /// default is for a store that cannot be rolled back.
+    fn attach_receipt_file(&self, _path: &Path) -> io::Result<Vec<Receipt>> {
+        Ok(Vec::new())
+    }
+
+    /// Asks store node `node` at `address` for its release. The default is for a store without nodes.
+    fn fetch_node_version(&self, _node: NodeId, address: String) -> StoreFuture<String> {
         Box::pin(std::future::ready(Err(StoreError::Unavailable(format!("no store node is at {address}")))))
     }
 
-    /// Asks the store node at `address` how many replicas it holds. The map has only the intended placement, which a
+    /// Asks store node `node` at `address` how many replicas it holds. The map has only the intended placement, which a
     /// drain changes before any data has moved. The default is for a store without nodes.
-    fn count_replicas(&self, address: String) -> StoreFuture<u32> {
+    fn count_replicas(&self, _node: NodeId, address: String) -> StoreFuture<u32> {
         Box::pin(std::future::ready(Err(StoreError::Unavailable(format!("no store node is at {address}")))))
     }
 }

@@ -139,6 +139,7 @@ impl App {
         let listener = quirelog_process::bind_listener(options.listen)?;
         let mut config = options.build_config(listener.local_addr()?)?;
         let bulk = options.bulk.build_store().context("invalid bulk storage options")?;
+        config.bulk_location = Some(options.bulk.get_location()?);
         let transport = Arc::new(TcpTransport::new(&options.tls)?);
 
         let mut server = Server::listen(listener, &config.limits, security)?;

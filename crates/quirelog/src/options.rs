@@ -35,8 +35,8 @@ pub struct ServeOptions {
     /// Addresses of some store nodes, separated by commas
     #[arg(long, env = "QUIRELOG_STORES", value_name = "HOST:PORT", value_delimiter = ',', required = true)]
     pub stores: Vec<String>,
-    /// Directory for the disk cache and temporary files. It may be deleted while the process is down [default: no
-    /// disk cache]
+    /// Directory for the disk cache, temporary files and the receipts that reveal restored store disks. It may be
+    /// deleted while the process is down [default: no disk cache]
     #[arg(long, env = "QUIRELOG_CACHE_DIR", value_name = "DIR")]
     pub cache_dir: Option<PathBuf>,
     /// Worker threads [default: the number of cores]
@@ -193,6 +193,7 @@ impl ServeOptions {
         if let Some(directory) = &self.cache_dir {
             std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
             config.pool.temporary_directory = directory.clone();
+            config.receipt_directory = Some(directory.clone());
             let disk_cache = DiskCacheConfig { directory: directory.clone(), size_bytes: self.disk_cache };
             config.pages.read.disk_cache = (self.disk_cache != Some(0)).then_some(disk_cache);
         }

@@ -162,6 +162,7 @@ impl Store for MemoryStore {
                 Ok(reply)
             }
             ControlRequest::Change(command) => self.apply_control(&mut control, command).map_err(StoreError::from),
+            ControlRequest::GetLocation => Ok(control.machine.get_location()),
             ControlRequest::WatchMap { known_version } => {
                 let mut receiver = self.map.subscribe();
                 return Box::pin(async move {

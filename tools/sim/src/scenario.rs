@@ -131,6 +131,7 @@ impl Scenario {
         if self.suite != Suite::RestoredCluster {
             config.restart_hold_ticks = config.get_liveness_ticks();
         }
+        config.requires_bucket_check = self.suite != Suite::Pages;
         // No fault lasts as long as the default delay.
         if config.seed.is_multiple_of(2) {
             config.restriction_delay_ticks = config.get_liveness_ticks();

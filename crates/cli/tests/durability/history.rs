@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quirelog_client::{Method, Request, Statement};
-use quirelog_testkit::{Role, Signal, TestCluster, read_metric, wait_until};
+use quirelog_testkit::{FaultSettings, Role, Signal, TestCluster, read_metric, wait_until};
 use serde_json::Value;
 
 use crate::bucket::{delete_objects, list_all_keys, list_object_keys};
@@ -45,6 +45,27 @@ async fn read_marker_sequences(cluster: &TestCluster) -> Vec<u64> {
     marker["shards"].as_array().unwrap().iter().map(|shard| shard["receipt"]["sequence"].as_u64().unwrap()).collect()
 }
 
+/// Kills the serving process, and starts it as on a new machine: without the receipts in its cache directory.
+fn replace_server(cluster: &mut TestCluster, name: &str) {
+    cluster.kill_node(name).unwrap();
+    std::fs::remove_dir_all(cluster.find_node(name).unwrap().cache_dir.as_ref().unwrap()).unwrap();
+    cluster.start_node(name).unwrap();
+}
+
+async fn set_outage(cluster: &TestCluster, outage: bool) {
+    cluster.get_bulk_probe().unwrap().set_faults(FaultSettings { outage, ..Default::default() }).await.unwrap();
+}
+
+/// Asserts that no read succeeds until one is refused with `expected_detail`.
+async fn wait_for_refusal(cluster: &TestCluster, server: &str, ledger: &Ledger, expected_detail: &str) {
+    let client = create_single_attempt_client(cluster, server, REQUEST_TIMEOUT);
+    wait_until(&format!("a read is refused with {expected_detail:?}"), async || {
+        let error = ledger.with_client(&client).check_rows().await.expect_err("the stale state was served");
+        error.to_string().contains(expected_detail).then_some(())
+    })
+    .await;
+}
+
 async fn assert_refused_as_rolled_back(cluster: &TestCluster, server: &str, ledger: &Ledger) {
     wait_until_unready(cluster, server, "rolled back").await;
     let mut ledger = ledger.with_client(&create_single_attempt_client(cluster, server, REQUEST_TIMEOUT));
@@ -71,8 +92,7 @@ async fn restored_stores_are_refused_until_a_forced_recovery() {
     restore_stores(&mut cluster, &["store-0", "store-1", "store-2"]);
     assert_refused_as_rolled_back(&cluster, "server-0", &ledger).await;
     // The shard keeps the evidence.
-    cluster.kill_node("server-0").unwrap();
-    cluster.start_node("server-0").unwrap();
+    replace_server(&mut cluster, "server-0");
     assert_refused_as_rolled_back(&cluster, "server-0", &ledger).await;
 
     cluster.start_node("s3").unwrap();
@@ -109,13 +129,78 @@ async fn list_evidence_keys(cluster: &TestCluster) -> Vec<String> {
 async fn assert_new_process_never_serves_backups(cluster: &mut TestCluster, ledger: &Ledger) {
     delete_objects(cluster, "/meta/marker").await;
     restore_stores(cluster, &["store-0", "store-1", "store-2"]);
+    replace_server(cluster, "server-0");
+    wait_for_refusal(cluster, "server-0", ledger, "rolled back").await;
+}
+
+/// Returns a cluster whose only evidence of a step that the restored disks lack is in the stopped process's cache directory.
+async fn restore_stores_behind_marker() -> (TestCluster, Ledger) {
+    let (mut cluster, ledger) = start_cluster_ahead_of_backups().await;
+    cluster.kill_node("server-0").unwrap();
+    delete_objects(&cluster, "/meta/marker").await;
+    delete_objects(&cluster, "/meta/receipts/").await;
+    restore_stores(&mut cluster, &["store-0", "store-1", "store-2"]);
+    (cluster, ledger)
+}
+
+#[tokio::test]
+async fn crashed_process_leaves_evidence_of_the_lost_steps_in_its_cache_directory() {
+    let (mut cluster, ledger) = restore_stores_behind_marker().await;
     cluster.start_node("server-0").unwrap();
-    let client = create_single_attempt_client(cluster, "server-0", REQUEST_TIMEOUT);
-    wait_until("the shard is refused as rolled back", async || {
-        let error = ledger.with_client(&client).check_rows().await.expect_err("the restored state was served");
-        error.to_string().contains("rolled back").then_some(())
-    })
-    .await;
+    wait_for_refusal(&cluster, "server-0", &ledger, "rolled back").await;
+}
+
+/// A known issue: see journal/bug-steps-behind-the-marker.md.
+#[tokio::test]
+#[should_panic(expected = "the stale state was served")]
+async fn restore_behind_the_marker_is_noticed_after_the_loss_of_the_serving_machine() {
+    let (mut cluster, ledger) = restore_stores_behind_marker().await;
+    replace_server(&mut cluster, "server-0");
+    wait_for_refusal(&cluster, "server-0", &ledger, "rolled back").await;
+}
+
+#[tokio::test]
+async fn restored_stores_serve_nothing_until_the_bucket_is_back() {
+    let (mut cluster, ledger) = start_cluster_ahead_of_backups().await;
+    stop_node(&mut cluster, "server-0").await;
+    set_outage(&cluster, true).await;
+    restore_stores(&mut cluster, &["store-0", "store-1", "store-2"]);
+    replace_server(&mut cluster, "server-0");
+    wait_for_refusal(&cluster, "server-0", &ledger, "has read the marker").await;
+    set_outage(&cluster, false).await;
+    wait_for_refusal(&cluster, "server-0", &ledger, "rolled back").await;
+}
+
+#[tokio::test]
+async fn rebooted_stores_resume_once_the_bucket_is_back_and_then_need_it_no_longer() {
+    let mut cluster = start_cluster(3, |options| options.shard_count = Some(1)).await;
+    let mut ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    set_outage(&cluster, true).await;
+    back_up_stores(&mut cluster);
+    restore_stores(&mut cluster, &["store-0", "store-1", "store-2"]);
+    wait_for_refusal(&cluster, "server-0", &ledger, "has read the marker").await;
+    set_outage(&cluster, false).await;
+    ledger.append_rows(1).await;
+    set_outage(&cluster, true).await;
+    replace_server(&mut cluster, "server-0");
+    ledger.append_rows(1).await;
+    ledger.check_rows().await.unwrap();
+}
+
+#[tokio::test]
+async fn process_that_starts_during_an_outage_serves_beside_a_dead_store_if_a_peer_has_read_the_marker() {
+    let mut cluster = start_cluster(3, |options| (options.servers, options.shard_count) = (2, Some(1))).await;
+    let mut ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    wait_until("the marker has a receipt", async || (read_marker_sequences(&cluster).await[0] > 0).then_some(())).await;
+    cluster.kill_node("server-0").unwrap();
+    cluster.start_node("server-0").unwrap();
+    wait_until_node_ready(&cluster, "server-0").await;
+    set_outage(&cluster, true).await;
+    cluster.kill_node("store-0").unwrap();
+    replace_server(&mut cluster, "server-1");
+    wait_until_node_ready(&cluster, "server-1").await;
+    ledger.session.move_to("server-1").await.unwrap();
+    ledger.append_rows(1).await;
 }
 
 #[tokio::test]
@@ -170,12 +255,12 @@ async fn founder_restored_from_before_the_growth_does_not_serve_alone() {
     ["server-0", "store-1", "store-2"].iter().for_each(|name| cluster.kill_node(name).unwrap());
     set_option(&mut cluster, "store-0", "peers", None);
     restore_stores(&mut cluster, &["store-0"]);
-    cluster.start_node("server-0").unwrap();
+    replace_server(&mut cluster, "server-0");
     assert_refused_as_rolled_back(&cluster, "server-0", &ledger).await;
 }
 
-#[tokio::test]
-async fn nodes_that_a_forced_recovery_declared_lost_acknowledge_nothing() {
+/// Returns a cluster in which `store-0` and `server-0` have acknowledged a step after a forced recovery, and are paused.
+async fn recover_without_lost_nodes() -> (TestCluster, Ledger) {
     let mut cluster = start_cluster(3, |options| (options.servers, options.shard_count) = (2, Some(1))).await;
     let ledger = Ledger::create(&cluster.client, "acme", 20).await;
     // The last step is on both remaining nodes, so `store-0` has the ledger.
@@ -191,6 +276,22 @@ async fn nodes_that_a_forced_recovery_declared_lost_acknowledge_nothing() {
 
     // The pause acts as a partition between the two histories.
     ["store-0", "server-0"].iter().for_each(|name| cluster.signal_node(name, Signal::STOP).unwrap());
+    (cluster, ledger)
+}
+
+#[tokio::test]
+async fn nodes_that_a_forced_recovery_declared_lost_acknowledge_nothing() {
+    let (mut cluster, ledger) = recover_without_lost_nodes().await;
     ["store-1", "store-2", "server-1"].iter().for_each(|name| cluster.start_node(name).unwrap());
+    assert_refused_as_rolled_back(&cluster, "server-1", &ledger).await;
+}
+
+#[tokio::test]
+async fn nodes_that_a_forced_recovery_declared_lost_serve_no_process_that_starts_during_an_outage() {
+    let (mut cluster, ledger) = recover_without_lost_nodes().await;
+    set_outage(&cluster, true).await;
+    ["store-1", "store-2", "server-1"].iter().for_each(|name| cluster.start_node(name).unwrap());
+    wait_for_refusal(&cluster, "server-1", &ledger, "only the marker can show").await;
+    set_outage(&cluster, false).await;
     assert_refused_as_rolled_back(&cluster, "server-1", &ledger).await;
 }

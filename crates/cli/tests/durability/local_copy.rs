@@ -169,7 +169,8 @@ async fn deleted_ledger_leaves_the_disk() {
     let mut cluster = start_small_memory_cluster().await;
     let ledger = create_cold_ledger(&mut cluster).await;
     ledger.check_rows().await.unwrap();
-    let has_files = || !list_files(&get_cache_directory(&cluster)).is_empty();
+    let is_receipt_file = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("receipts-");
+    let has_files = || !list_files(&get_cache_directory(&cluster)).iter().all(is_receipt_file);
     wait_until("the cache has files", async || has_files().then_some(())).await;
     ledger.session.delete().await.unwrap();
     wait_until("the cache has no file", async || (!has_files()).then_some(())).await;

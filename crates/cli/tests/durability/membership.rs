@@ -124,3 +124,40 @@ async fn replicas_of_a_lost_store_are_rebuilt_on_a_new_one() {
     restart_servers(&mut cluster).await;
     assert_all_intact(&ledgers).await;
 }
+
+#[tokio::test]
+async fn drained_server_stays_drained_after_the_control_group_has_removed_it() {
+    let mut cluster = start_cluster(1, |options| options.servers = 2).await;
+    let client = create_single_attempt_client(&cluster, "server-0", std::time::Duration::from_secs(60));
+    client.send(Request::new(Method::POST, "/v1/cluster/servers/server-1/drain")).await.unwrap();
+    wait_until_unready(&cluster, "server-1", "draining").await;
+    cluster.signal_node("server-1", quirelog_testkit::Signal::STOP).unwrap();
+    let is_listed = async || client.get_cluster().await.unwrap()["nodes"].to_string().contains("server-1");
+    wait_until("the silent process is removed", async || (!is_listed().await).then_some(())).await;
+    // A new leader knows only what the map and the heartbeats say.
+    cluster.kill_node("store-0").unwrap();
+    cluster.start_node("store-0").unwrap();
+    cluster.signal_node("server-1", quirelog_testkit::Signal::CONT).unwrap();
+    wait_until_unready(&cluster, "server-1", "not a member").await;
+
+    // The registration of a process that starts later shows that the control group has had time for this one.
+    cluster.kill_node("server-0").unwrap();
+    cluster.start_node("server-0").unwrap();
+    wait_until_node_ready(&cluster, "server-0").await;
+    assert!(!is_listed().await, "the drained process has registered again");
+}
+
+#[tokio::test]
+async fn store_whose_address_belongs_to_another_node_is_not_reported_as_alive() {
+    let cluster = start_cluster(1, |_| {}).await;
+    let find_store = async |id: u64| {
+        let status = cluster.client.get_cluster().await.unwrap();
+        status["nodes"].as_array().unwrap().iter().find(|node| node["id"] == id).unwrap().clone()
+    };
+    let body = serde_json::json!({"id": 9, "address": find_store(1).await["address"]});
+    cluster.client.send(Request::new(Method::PUT, "/v1/cluster/stores/absent").with_body(body)).await.unwrap();
+    assert_eq!(find_store(9).await["is_alive"], false);
+    let client = create_single_attempt_client(&cluster, "server-0", std::time::Duration::from_secs(60));
+    let error = client.send(Request::new(Method::GET, "/v1/cluster/stores/absent")).await.unwrap_err();
+    assert!(error.to_string().contains("expected NodeId(9)"), "{error}");
+}

@@ -1,9 +1,11 @@
 //! Settings of an engine.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quirelog_pages::PagesConfig;
+use quirelog_pages::bulk::BulkLocation;
 use quirelog_protocol::Store;
 use quirelog_sqlite::PoolOptions;
 use tokio::runtime::Handle;
@@ -26,6 +28,10 @@ pub struct EngineConfig {
     pub sweep_interval: Duration,
     /// Time between two uploads of a shard's changes to the backup.
     pub backup_interval: Duration,
+    /// Without it, the process cannot tell the cluster's objects from a copy of them.
+    pub bulk_location: Option<BulkLocation>,
+    /// Where the process's receipts outlast its crash.
+    pub receipt_directory: Option<PathBuf>,
     /// A runtime and a store client that SQL cannot starve. Without them, heartbeats share the engine's.
     pub heartbeat_channel: Option<(Handle, Arc<dyn Store>)>,
 }
@@ -45,6 +51,8 @@ impl Default for EngineConfig {
             garbage_collection_interval: Duration::from_secs(2),
             sweep_interval: Duration::from_secs(900),
             backup_interval: Duration::from_secs(3),
+            bulk_location: None,
+            receipt_directory: None,
             heartbeat_channel: None,
         }
     }

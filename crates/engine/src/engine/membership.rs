@@ -145,6 +145,10 @@ impl Membership {
 
     /// Adopts `map` if it is newer.
     pub fn update_map(&self, map: Arc<ClusterMap>) {
+        // The map forgets a drain if it removes this process as silent.
+        if map.servers.get(&self.server).is_some_and(|info| info.is_draining) {
+            self.start_draining();
+        }
         let routes = Arc::new(Routes::new(map));
         let previous =
             self.routes.rcu(|current| if current.map.version < routes.map.version { &routes } else { current }.clone());

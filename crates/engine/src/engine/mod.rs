@@ -21,7 +21,7 @@ pub use config::{EngineConfig, Limits};
 use futures::StreamExt;
 use futures::{FutureExt, TryFutureExt};
 use history::History;
-pub use history::claim_bucket;
+pub use history::{claim_bucket, end_holds};
 pub use incarnation::BoundSession;
 use membership::Membership;
 use quirelog_backup::Bucket;
@@ -78,7 +78,8 @@ impl Engine {
         let membership = Membership::connect(&*store, info).await;
         let settings = membership.get_routes().map.settings;
         let gate = BulkGate::default();
-        let history = History::start(store.clone(), bulk.clone(), gate.clone(), settings, membership.server).await?;
+        let history = History::new(store.clone(), bulk.clone(), gate.clone(), settings, membership.server, &config);
+        history.start().await?;
         let backup =
             Backup::new(store.clone(), Bucket { store: bulk.clone(), gate: gate.clone() }, settings.shard_count);
         config.pages.read.bulk.gate = gate;
@@ -132,6 +133,7 @@ impl Engine {
             }
             let shard = self.find_shard(id);
             self.history.check_shard(shard)?;
+            self.history.wait_for_location(version).await?;
             let owned = self.pages.open_session(id.clone(), version, create).await.map_err(|error| match error {
                 quirelog_pages::Error::NotFound => Error::session_not_found(id),
                 quirelog_pages::Error::StoreUnavailable(_) => Error::ownership_lost(error.to_string()),
@@ -226,7 +228,9 @@ impl Engine {
         });
         self.spawn_task(&runtime, |engine| async move { engine.membership.watch_map(&*engine.store).await });
         self.spawn_task(&runtime, |engine| async move { engine.history.watch_bucket(&engine.membership).await });
+        self.spawn_task(&runtime, |engine| async move { engine.history.watch_location(&engine.membership).await });
         self.spawn_task(&runtime, |engine| async move { engine.history.exchange_evidence().await });
+        self.spawn_task(&runtime, |engine| async move { engine.history.watch_holds().await });
         self.spawn_task(&runtime, |engine| async move { engine.history.remove_evidence(&engine.membership).await });
         self.spawn_task(&runtime, background::close_unused_sessions);
         self.spawn_backup_tasks(&runtime);

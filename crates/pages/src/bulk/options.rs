@@ -35,6 +35,22 @@ pub struct BulkOptions {
 impl BulkOptions {
     /// Builds the client without sending a request.
     pub fn build_store(&self) -> Result<Arc<dyn BulkStore>, object_store::Error> {
+        Ok(Arc::new(PrefixStore::new(self.create_builder()?.build()?, self.parse_prefix()?)))
+    }
+
+    pub fn get_location(&self) -> Result<super::BulkLocation, object_store::Error> {
+        let builder = self.create_builder()?;
+        let get_value = |key| builder.get_config_value(&key);
+        let endpoint = get_value(AmazonS3ConfigKey::S3Endpoint).or_else(|| get_value(AmazonS3ConfigKey::Endpoint));
+        let bucket = get_value(AmazonS3ConfigKey::Bucket).unwrap_or_default();
+        Ok(super::BulkLocation::new(&endpoint.unwrap_or_default(), &bucket, self.parse_prefix()?.as_ref()))
+    }
+
+    fn parse_prefix(&self) -> Result<Path, object_store::Error> {
+        Ok(Path::parse(self.bulk_prefix.as_deref().unwrap_or_default())?)
+    }
+
+    fn create_builder(&self) -> Result<AmazonS3Builder, object_store::Error> {
         // Bucket names of a public service are global, so a default could name a bucket that someone else owns.
         let is_stand_in = self.bulk_anonymous && self.bulk_endpoint.is_some();
         let bucket = self.bulk_bucket.as_deref().or(is_stand_in.then_some(STAND_IN_BUCKET));
@@ -61,8 +77,7 @@ impl BulkOptions {
         if !needs_certificates(&builder) {
             builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates), "true");
         }
-        let prefix = Path::parse(self.bulk_prefix.as_deref().unwrap_or_default())?;
-        Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
+        Ok(builder)
     }
 }
 

@@ -191,6 +191,7 @@ impl Caller {
         let (kind, reply_bytes) = match query {
             Query::CheckEpoch(_) => (LaneKind::EpochCheck, 0),
             Query::CheckHistory(_) => (LaneKind::HistoryCheck, 0),
+            _ if query.is_history_status_query() => (LaneKind::HistoryStatus, 0),
             Query::ReadBlob { size_bytes, .. } => (LaneKind::Read, size_bytes as usize),
             Query::LoadSession { preload_bytes, .. } | Query::LoadPin { preload_bytes, .. } => {
                 (LaneKind::Read, ESTIMATED_REPLY_BYTES + preload_bytes as usize)

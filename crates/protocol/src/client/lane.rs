@@ -35,6 +35,8 @@ pub(super) enum LaneKind {
     EpochCheck,
     /// Evidence of a rollback must not wait behind the reads that a restored shard holds.
     HistoryCheck,
+    /// A shard answers these during a hold, so they share no batch with a call that it holds.
+    HistoryStatus,
     Open,
     Read,
     Stage,
@@ -46,7 +48,7 @@ impl LaneKind {
     pub fn get_traffic_class(self) -> TrafficClass {
         match self {
             Self::Commit | Self::EpochCheck => TrafficClass::Commit,
-            Self::Open | Self::Read | Self::HistoryCheck => TrafficClass::Download,
+            Self::Open | Self::Read | Self::HistoryCheck | Self::HistoryStatus => TrafficClass::Download,
             Self::Stage => TrafficClass::Upload,
             // Replies to heartbeats spare a pending watch the pings that a silent connection gets.
             Self::Control | Self::MapWatch => TrafficClass::Control,
@@ -61,7 +63,7 @@ impl LaneKind {
         match self {
             Self::Commit | Self::EpochCheck => config.commit_window,
             Self::Open => OPEN_WINDOW,
-            Self::Read => READ_WINDOW,
+            Self::Read | Self::HistoryStatus => READ_WINDOW,
             Self::HistoryCheck => HISTORY_CHECK_WINDOW,
             Self::Stage => STAGE_WINDOW,
             Self::Control | Self::MapWatch => CONTROL_WINDOW,

@@ -40,7 +40,7 @@ pub(super) struct Destination {
 }
 
 impl Destination {
-    /// `None` if `map` does not list `node`.
+    /// `None` if `map` does not list `node` with an address.
     pub fn find(
         map: &ClusterMap,
         node: NodeId,
@@ -50,7 +50,7 @@ impl Destination {
         let other_stores = map.stores.range(node..).skip(1).chain(map.stores.range(..node));
         Some(Self {
             node,
-            address: map.stores.get(&node)?.address.clone(),
+            address: map.stores.get(&node).filter(|store| !store.address.is_empty())?.address.clone(),
             relay_addresses: other_stores.take(MAX_RELAY_COUNT).map(|(_, store)| store.address.clone()).collect(),
             identity: Identity { cluster_id: Some(map.settings.cluster_id), node: None },
             transport: transport.clone(),

@@ -15,7 +15,7 @@ use super::call::Caller;
 use super::congestion::Congestion;
 use crate::StoreError;
 use crate::codec::decode_message;
-use crate::control::{ClusterMap, ControlReply, ControlRequest};
+use crate::control::{ClusterMap, ControlReply, ControlRequest, NodeId};
 use crate::envelope::{Request, RequestBody, Response, ResponseBody};
 use crate::net::{Connection, Identity, Transport, wait_after_refusal};
 use crate::version::VersionRange;
@@ -89,11 +89,11 @@ pub(super) async fn follow_map(
                     None => tracing::error!(known.version, "the control group's updates do not fit the cluster map"),
                 }
             }
-            Ok(ControlReply::Done | ControlReply::Identity(_) | ControlReply::Heartbeat { .. }) => {}
+            Ok(_) => {}
             Err(error) => {
                 // The control group may have moved to nodes that the known map does not list.
                 tracing::warn!(%error, "cannot watch the cluster map");
-                let stores = known.stores.values().map(|store| &store.address);
+                let stores = known.stores.values().map(|store| &store.address).filter(|address| !address.is_empty());
                 let addresses: BTreeSet<_> = stores.chain(&config.seeds).collect();
                 let cluster_id = Some(known.settings.cluster_id);
                 let next_addresses =
@@ -124,21 +124,25 @@ async fn fetch_map(
     address: &str,
     cluster_id: Option<ClusterId>,
 ) -> io::Result<Arc<ClusterMap>> {
-    match call_node(transport, address, cluster_id, RequestBody::GetMap).await? {
+    match call_node(transport, address, cluster_id, None, RequestBody::GetMap).await? {
         ResponseBody::Map(map) => Ok(map),
         ResponseBody::Failed(message) => Err(io::Error::other(message)),
         _ => Err(io::Error::other("node has no cluster map")),
     }
 }
 
-/// Sends one request to one node, on a connection of its own.
+/// Sends one request to one node, on a connection of its own. With `node`, it fails if another one is at `address`.
 pub(super) async fn call_node(
     transport: &dyn Transport,
     address: &str,
     cluster_id: Option<ClusterId>,
+    node: Option<NodeId>,
     body: RequestBody,
 ) -> io::Result<ResponseBody> {
     let mut connection = Connection::open(transport, address, Identity { cluster_id, node: None }).await?;
+    if let Some(node) = node {
+        connection = connection.require_node(node)?;
+    }
     connection.sender.send_message(&Request { id: 0, body }).map_err(io::Error::other)?;
     let payload = timeout(FETCH_TIMEOUT, connection.reader.read_frame()).await??.ok_or(io::ErrorKind::UnexpectedEof)?;
     Ok(decode_message::<Response>(&payload).map_err(io::Error::other)?.body)

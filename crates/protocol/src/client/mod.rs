@@ -10,7 +10,10 @@ mod lane;
 mod link;
 mod map_watcher;
 mod quorum_lane;
+mod receipt_file;
 
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +25,7 @@ use self::call::Caller;
 use self::congestion::Congestion;
 use self::driver::Driver;
 use self::history::Histories;
-use crate::control::{ClusterMap, ControlReply, ControlRequest};
+use crate::control::{ClusterMap, ControlReply, ControlRequest, NodeId};
 use crate::envelope::{RequestBody, ResponseBody};
 use crate::net::Transport;
 use crate::shard::{Command, KnownHistory, Query, Receipt, Rejection, Reply};
@@ -133,17 +136,19 @@ impl StoreClient {
     /// Sends one request on a connection of its own. `convert` returns `None` for a response of another type.
     fn call_node<T: 'static>(
         &self,
+        node: NodeId,
         address: String,
         request: RequestBody,
         convert: fn(ResponseBody) -> Option<T>,
     ) -> StoreFuture<T> {
         let (transport, cluster_id) = (self.transport.clone(), self.map.borrow().settings.cluster_id);
         Box::pin(async move {
-            let result = match map_watcher::call_node(&*transport, &address, Some(cluster_id), request).await {
-                Ok(ResponseBody::Failed(message)) => Err(message),
-                Ok(body) => convert(body).ok_or_else(|| "the response has another type".to_owned()),
-                Err(error) => Err(error.to_string()),
-            };
+            let result =
+                match map_watcher::call_node(&*transport, &address, Some(cluster_id), Some(node), request).await {
+                    Ok(ResponseBody::Failed(message)) => Err(message),
+                    Ok(body) => convert(body).ok_or_else(|| "the response has another type".to_owned()),
+                    Err(error) => Err(error.to_string()),
+                };
             result.map_err(|message| StoreError::Unavailable(format!("{address}: {message}")))
         })
     }
@@ -184,13 +189,17 @@ impl Store for StoreClient {
         self.histories.get_known(shard)
     }
 
-    fn fetch_node_version(&self, address: String) -> StoreFuture<String> {
-        let convert = |body| if let ResponseBody::Version(version) = body { Some(version) } else { None };
-        self.call_node(address, RequestBody::GetVersion, convert)
+    fn attach_receipt_file(&self, path: &Path) -> io::Result<Vec<Receipt>> {
+        self.histories.attach_file(path)
     }
 
-    fn count_replicas(&self, address: String) -> StoreFuture<u32> {
+    fn fetch_node_version(&self, node: NodeId, address: String) -> StoreFuture<String> {
+        let convert = |body| if let ResponseBody::Version(version) = body { Some(version) } else { None };
+        self.call_node(node, address, RequestBody::GetVersion, convert)
+    }
+
+    fn count_replicas(&self, node: NodeId, address: String) -> StoreFuture<u32> {
         let convert = |body| if let ResponseBody::ReplicaCount(count) = body { Some(count) } else { None };
-        self.call_node(address, RequestBody::CountReplicas, convert)
+        self.call_node(node, address, RequestBody::CountReplicas, convert)
     }
 }

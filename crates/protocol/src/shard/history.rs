@@ -38,6 +38,17 @@ pub struct KnownHistory {
     pub buffered: Option<RecordId>,
 }
 
+/// What a shard's leader knows about the doubts that only the bucket can settle.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    /// Set while the leader holds all requests and awaits a `Query::ReportBucketCheck` with this id.
+    pub hold_id: Option<u64>,
+    /// A voter that does not answer may be the survivor of a forced recovery, which has replaced this group.
+    pub has_absent_voter: bool,
+    /// The highest generation in a marker that a process has read and presented to this leader.
+    pub recorded_generation: Option<u64>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RecordId {
     pub ownership: Ownership,

@@ -17,11 +17,11 @@ pub use archive::{
 pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
 pub use credit::{CREDIT_VALIDITY_MS, CreditClass, get_reclaimable_bytes, get_record_charge};
 pub use ensemble::{BufferId, Ensemble, EnsembleCommand, MIN_MEMBER_COUNT, Members, Quorum, Votes};
-pub use history::{KnownHistory, Receipt, RecordId, WriterId};
+pub use history::{HistoryStatus, KnownHistory, Receipt, RecordId, WriterId};
 pub use precondition::{Precondition, RetentionChange};
 pub use query::{Query, SessionFilter};
 pub use reply::{
-    CreditGrant, DueSession, GarbageObject, PackStatus, PinList, PinStatus, Rejection, Reply, SessionImage,
+    BulkObject, CreditGrant, DueSession, GarbageObject, PackStatus, PinList, PinStatus, Rejection, Reply, SessionImage,
     SessionStatus, ShardUsage,
 };
 pub use tombstone::{ShardSequence, Tombstone};

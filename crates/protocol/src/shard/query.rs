@@ -58,11 +58,29 @@ pub enum Query {
     /// queries that is not verified by a hash, and its rejection counts for the whole batch.
     CheckHistory(KnownHistory),
     Archive(ArchiveQuery),
+    /// Requires cluster version 4. Replies `HistoryStatus`, from the leader's memory and also during a hold.
+    GetHistoryStatus,
+    /// Requires cluster version 4. `histories` are all receipts that the sender found in the bucket after it learned
+    /// `hold_id`. Answered like `GetHistoryStatus`.
+    ReportBucketCheck {
+        hold_id: u64,
+        histories: Vec<KnownHistory>,
+    },
+    /// Requires cluster version 4. Lists the objects that a session, a pin or the backup needs, in pack order, starting
+    /// after `after`. Replies `BulkObjects`.
+    ListBulkObjects {
+        after: Option<PackId>,
+        limit: u32,
+    },
 }
 
 impl Query {
     pub fn get_known_history(&self) -> Option<KnownHistory> {
         if let Self::CheckHistory(known) = self { Some(*known) } else { None }
+    }
+
+    pub fn is_history_status_query(&self) -> bool {
+        matches!(self, Self::GetHistoryStatus | Self::ReportBucketCheck { .. })
     }
 
     /// Whether the log must hold every acknowledged record first. A wake time is polled, so it may be listed late.
@@ -81,6 +99,9 @@ impl Query {
             | Self::GetPackStatuses(_)
             | Self::GetTombstone(_)
             | Self::Archive(_)
+            | Self::GetHistoryStatus
+            | Self::ReportBucketCheck { .. }
+            | Self::ListBulkObjects { .. }
             | Self::CheckHistory(_) => false,
         }
     }

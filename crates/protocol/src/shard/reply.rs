@@ -6,7 +6,7 @@ use quirelog_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ArchiveHold, ArchiveStatus, Cut, Receipt, RetentionStatus, ShardSequence, Tombstone};
+use super::{ArchiveHold, ArchiveStatus, Cut, HistoryStatus, Receipt, RetentionStatus, ShardSequence, Tombstone};
 use crate::control::ServerId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub enum Reply {
     ArchiveHold(ArchiveHold),
     SnapshotCreated { pin: PinId, lsn: Lsn },
     ArchiveRetention(RetentionStatus),
+    HistoryStatus(HistoryStatus),
+    BulkObjects(Vec<BulkObject>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -153,6 +155,13 @@ pub struct DueSession {
 pub struct GarbageObject {
     pub uid: SessionUid,
     pub pack: PackId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BulkObject {
+    pub uid: SessionUid,
+    pub pack: PackId,
+    pub size_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

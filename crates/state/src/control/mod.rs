@@ -1,8 +1,8 @@
 //! The control group: membership, slot assignment and replica placement.
 //!
 //! The map's version rises exactly when the map changes, and a slot's version is the map version at which it last
-//! moved, or at which versions were skipped. Only the identity is needed for safety: a wrong decision only makes a session
-//! change its owner.
+//! moved, or at which versions were skipped. Only the identity and the location are needed for safety: a wrong decision
+//! only makes a session change its owner.
 
 mod alignment;
 mod health;
@@ -19,8 +19,8 @@ use std::sync::Arc;
 
 use quirelog_format::{ClusterIdentity, SLOT_COUNT, SlotId, skip_to_next_generation};
 use quirelog_protocol::control::{
-    ClusterMap, ClusterSettings, ControlCommand, ControlReply, NodeId, ServerId, ServerInfo, SlotAssignment, SlotMove,
-    StoreInfo,
+    ClusterMap, ClusterSettings, ControlCommand, ControlReply, NodeId, RecordedLocation, ServerId, ServerInfo,
+    SlotAssignment, SlotMove, StoreInfo,
 };
 use quirelog_protocol::shard::Rejection;
 use quirelog_protocol::version::{BASE_VERSION, VersionRange};
@@ -36,6 +36,7 @@ use crate::storage::{StateChanges, StateStorage, StorageError, decode_value, enc
 
 const STATE_KEY: &[u8] = b"c";
 const IDENTITY_KEY: &[u8] = b"i";
+const LOCATION_KEY: &[u8] = b"l";
 /// Absent at `BASE_VERSION`.
 const CLUSTER_VERSION_KEY: &[u8] = b"p";
 const LAST_CHANGES_KEY: &[u8] = b"o";
@@ -57,6 +58,9 @@ pub struct ControlMachine {
     /// Stored under its own key, from cluster version 4 on.
     #[serde(skip)]
     last_changes: LastChanges,
+    /// The same.
+    #[serde(skip)]
+    location: Option<RecordedLocation>,
     #[serde(skip)]
     is_dirty: bool,
 }
@@ -83,6 +87,7 @@ impl ControlMachine {
             is_starting: true,
             identity: None,
             last_changes: LastChanges::new(),
+            location: None,
             is_dirty: true,
         }
     }
@@ -91,7 +96,8 @@ impl ControlMachine {
     pub fn load(storage: &dyn StateStorage) -> Result<Option<Self>, StorageError> {
         let Some(value) = storage.get(STATE_KEY)? else { return Ok(None) };
         let identity = storage.get(IDENTITY_KEY)?.map(|value| decode_value(IDENTITY_KEY, value)).transpose()?;
-        let mut machine = Self { identity, ..decode_value(STATE_KEY, value)? };
+        let location = storage.get(LOCATION_KEY)?.map(|value| decode_value(LOCATION_KEY, value)).transpose()?;
+        let mut machine = Self { identity, location, ..decode_value(STATE_KEY, value)? };
         let cluster_version = storage.get(CLUSTER_VERSION_KEY)?.map(|value| decode_value(CLUSTER_VERSION_KEY, value));
         Arc::make_mut(&mut machine.map).cluster_version = cluster_version.unwrap_or(Ok(BASE_VERSION))?;
         if let Some(value) = storage.get(LAST_CHANGES_KEY)? {
@@ -110,6 +116,7 @@ impl ControlMachine {
         let snapshot = std::mem::take(&mut self.is_dirty).then(|| self.clone());
         Box::new(snapshot.into_iter().flat_map(|machine| {
             let identity = machine.identity.map(|identity| encode_value(IDENTITY_KEY.to_vec(), &identity));
+            let location = machine.location.as_ref().map(|location| encode_value(LOCATION_KEY.to_vec(), location));
             let cluster_version = Some(machine.map.cluster_version).filter(|&version| version > BASE_VERSION);
             let cluster_version = cluster_version.map(|version| encode_value(CLUSTER_VERSION_KEY.to_vec(), &version));
             let last_changes = Some(&machine.last_changes).filter(|changes| !changes.is_empty());
@@ -118,6 +125,7 @@ impl ControlMachine {
                 .chain(identity)
                 .chain(cluster_version)
                 .chain(last_changes)
+                .chain(location)
         }))
     }
 
@@ -125,7 +133,11 @@ impl ControlMachine {
         &self.map
     }
 
-    /// Replies `Map` with the result, except to `RecordIdentity`.
+    pub fn get_location(&self) -> ControlReply {
+        ControlReply::Location { location: self.location.clone(), map_version: self.map.version }
+    }
+
+    /// Replies `Map` with the result, except to `RecordIdentity` and `RecordLocation`.
     pub fn apply(&mut self, command: ControlCommand) -> Result<ControlReply, Rejection> {
         if let ControlCommand::Sequenced { subject, sequence, command } = command {
             return self.apply_in_sequence(subject, sequence, *command);
@@ -137,10 +149,14 @@ impl ControlMachine {
             ControlCommand::MoveSlot { .. } | ControlCommand::SkipVersions { .. } | ControlCommand::AllocateSequence
         );
         let is_identity_command = matches!(command, ControlCommand::RecordIdentity(_));
+        let is_location_command = matches!(command, ControlCommand::RecordLocation { .. });
         self.change_map(&mut map, command)?;
         self.is_dirty = true;
         if is_identity_command {
             return Ok(ControlReply::Identity(self.identity));
+        }
+        if is_location_command {
+            return Ok(self.get_location());
         }
 
         let next_version = std::mem::replace(&mut map.version, self.map.version);
@@ -152,11 +168,16 @@ impl ControlMachine {
     }
 
     /// For a forced recovery: removes `lost_nodes`, and raises every version above those of the lost history, which
-    /// shards and serving processes may have seen.
+    /// shards and serving processes may have seen. The disk may be a copy whose original still runs, so the map keeps
+    /// no address: each store node and serving process announces its own again.
     pub fn start_generation(&mut self, lost_nodes: &[NodeId]) {
         let map = Arc::make_mut(&mut self.map);
         map.version = skip_to_next_generation(map.version);
-        map.slots.iter_mut().for_each(|assignment| assignment.version = map.version);
+        map.slots.fill(SlotAssignment { server: None, version: map.version });
+        map.servers.clear();
+        self.pinned_slots.clear();
+        self.is_starting = true;
+        map.stores.values_mut().for_each(|info| info.address.clear());
         map.stores.retain(|node, _| !lost_nodes.contains(node));
         self.lost_stores.retain(|node| !lost_nodes.contains(node));
         place_replicas(map, &self.lost_stores);
@@ -190,6 +211,11 @@ impl ControlMachine {
                 }
             }
             ControlCommand::RecordIdentity(proposal) => self.identity = self.identity.or(proposal),
+            ControlCommand::RecordLocation { expected, location, map_version } => {
+                if self.location == expected && map_version.is_none_or(|version| version == self.map.version) {
+                    self.location = Some(location);
+                }
+            }
             ControlCommand::SkipVersions { min_version } => {
                 map.version = map.version.max(min_version);
                 // Any other slot gets a higher version when it is assigned.

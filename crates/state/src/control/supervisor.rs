@@ -59,6 +59,8 @@ pub struct ControlSupervisor {
     last_tick_ms: Option<u64>,
     last_heartbeat_ms: u64,
     servers: BTreeMap<ServerId, ServerContact>,
+    /// The last drained process of each name. One that was silent meanwhile does not know of its drain.
+    drained_servers: BTreeMap<String, ServerId>,
     /// When each store node's silence began, and whether a message began it.
     stores: BTreeMap<NodeId, (u64, bool)>,
     /// When each slot pin, by its map version, was first seen.
@@ -79,6 +81,7 @@ impl ControlSupervisor {
             last_tick_ms: None,
             last_heartbeat_ms: 0,
             servers: BTreeMap::new(),
+            drained_servers: BTreeMap::new(),
             stores: BTreeMap::new(),
             pin_start_times_ms: BTreeMap::new(),
             membership: (0, 0),
@@ -144,7 +147,10 @@ impl ControlSupervisor {
 
     fn check_servers(&mut self, now_ms: u64, machine: &ControlMachine, commands: &mut Vec<ControlCommand>) {
         let members = &machine.map.servers;
-        for &server in members.keys() {
+        for (&server, info) in members {
+            if info.is_draining {
+                self.drained_servers.insert(info.name.clone(), server);
+            }
             self.servers.entry(server).or_insert(ServerContact::new(now_ms));
         }
         let timeout_ms = self.config.server_timeout_ms;
@@ -162,6 +168,7 @@ impl ControlSupervisor {
                 (Some(member), Some(info)) if info.is_draining && !member.is_draining => {
                     commands.push(ControlCommand::DrainServer(server));
                 }
+                (None, Some(info)) if self.drained_servers.get(&info.name) == Some(&server) => {}
                 // Waiting for a namesake to go keeps two live processes from replacing each other in turn.
                 (None, Some(info))
                     if may_serve && !info.is_draining && members.values().all(|member| member.name != info.name) =>

@@ -62,6 +62,9 @@ impl MemberVersions {
         if matches!(command, ControlCommand::AllocateSequence | ControlCommand::Sequenced { .. }) {
             ensure_valid!(map.cluster_version >= 4, "the sequence of a change requires cluster version 4");
         }
+        if matches!(command, ControlCommand::RecordLocation { .. }) {
+            ensure_valid!(map.cluster_version >= 4, "recording the bucket's location requires cluster version 4");
+        }
         let &ControlCommand::SetClusterVersion(version) = command else { return Ok(()) };
         if version <= map.cluster_version {
             return Ok(());

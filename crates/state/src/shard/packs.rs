@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use quirelog_format::{PackId, get_generation};
-use quirelog_protocol::shard::{CreditClass, MAX_BLOB_BYTES, Ownership, PackStatus, Rejection};
+use quirelog_protocol::shard::{BulkObject, CreditClass, MAX_BLOB_BYTES, Ownership, PackStatus, Rejection};
 use serde::{Deserialize, Serialize};
 
 use super::budget::Purpose;
@@ -156,6 +156,22 @@ impl ShardMachine {
     pub(super) fn find_pack(&self, id: PackId) -> Option<&Pack> {
         let uid = self.uids_by_pack.get(&id)?;
         self.sessions[uid].packs.get(&id)
+    }
+
+    pub(super) fn list_bulk_objects(&self, after: Option<PackId>, limit: usize) -> Vec<BulkObject> {
+        let live_objects = self.uids_by_pack.iter().filter_map(|(&pack, &uid)| {
+            Some(BulkObject { uid, pack, size_bytes: self.find_pack(pack)?.object_size_bytes? })
+        });
+        let retained_objects = (self.archive.retained_packs.iter()).map(|(&pack, retained)| BulkObject {
+            uid: retained.uid,
+            pack,
+            size_bytes: retained.size_bytes,
+        });
+        let mut objects: Vec<_> =
+            live_objects.chain(retained_objects).filter(|object| Some(object.pack) > after).collect();
+        objects.sort_unstable_by_key(|object| object.pack);
+        objects.truncate(limit);
+        objects
     }
 
     pub(super) fn get_pack_status(&self, id: PackId) -> PackStatus {

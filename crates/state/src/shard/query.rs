@@ -44,6 +44,11 @@ impl ShardMachine {
             }
             Query::ListPins(id) => Reply::Pins(self.list_pins(id)),
             Query::Archive(query) => self.query_archive(query)?,
+            // A store node answers these before they reach the machine.
+            Query::GetHistoryStatus | Query::ReportBucketCheck { .. } => Reply::HistoryStatus(Default::default()),
+            Query::ListBulkObjects { after, limit } => {
+                Reply::BulkObjects(self.list_bulk_objects(*after, *limit as usize))
+            }
             Query::GetUsage => Reply::Usage(self.get_usage()),
             Query::GetTombstone(id) => {
                 let is_recreated = self.find_visible_session(id).is_ok();

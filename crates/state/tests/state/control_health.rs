@@ -129,3 +129,24 @@ fn drained_server_stays_drained_when_it_is_slow() {
     cluster.machine.apply(ControlCommand::DrainServer(ServerId(0))).unwrap();
     cluster.assert_stable(&[SLOW]);
 }
+
+#[test]
+fn removed_server_that_missed_its_drain_is_not_registered_again() {
+    let mut cluster = Cluster::start(3);
+    for command in [ControlCommand::DrainServer(ServerId(0)), ControlCommand::RemoveServer(ServerId(0))] {
+        cluster.machine.apply(command).unwrap();
+        cluster.run_for(1_000);
+    }
+    assert_eq!(cluster.run_with_health(5_000, &[]), [0]);
+}
+
+/// The recovered disk may be a copy, whose nodes must not contact those of the original.
+#[test]
+fn forced_recovery_leaves_no_address_in_the_map_and_running_servers_register_again() {
+    let mut cluster = Cluster::start(3);
+    cluster.machine.start_generation(&[]);
+    let map = cluster.machine.get_map();
+    assert!(map.servers.is_empty() && map.stores.values().all(|info| info.address.is_empty()), "{:?}", map.stores);
+    assert!(cluster.run_with_health(1_000, &[]).is_empty());
+    cluster.assert_balanced();
+}

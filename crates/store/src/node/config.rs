@@ -36,6 +36,8 @@ pub struct NodeConfig {
     /// How long a shard that may have been restored holds requests; see `replica::restart`. A serving process needs up to
     /// 3 s to notice a silent shard, and then about 1 s to pass its receipts to the others through the bucket.
     pub restart_hold_ticks: u64,
+    /// Whether that hold also lasts until a serving process has checked the bucket. Only a cluster without one clears it.
+    pub requires_bucket_check: bool,
     /// Per group: the size of unanswered commands, or of a follower's unsynced entries, above which more are refused.
     pub max_proposal_bytes: usize,
     /// Per group: the number of unanswered requests above which new ones are refused.
@@ -68,6 +70,7 @@ impl NodeConfig {
             election_ticks: to_ticks(800),
             restriction_delay_ticks: to_ticks(30_000),
             restart_hold_ticks: to_ticks(5_000),
+            requires_bucket_check: true,
             max_proposal_bytes: 64 << 20,
             max_request_count: 65_536,
             max_message_bytes: 1 << 20,

@@ -75,9 +75,9 @@ impl Discovery {
     pub fn announce_node(&mut self, context: &mut Context) {
         let node = context.config.node;
         self.announced_addresses.retain(|_, (_, tick)| context.tick - *tick < ADDRESS_TIMEOUT_TICKS);
-        let stores = context.map.iter().flat_map(|map| &map.stores);
+        let stores = context.map.iter().flat_map(|map| &map.stores).filter(|(_, info)| !info.address.is_empty());
         let mut addresses: BTreeMap<_, _> = stores.map(|(&peer, info)| (peer, info.address.clone())).collect();
-        self.is_joining &= !addresses.contains_key(&node);
+        self.is_joining &= context.map.as_ref().is_none_or(|map| !map.stores.contains_key(&node));
         addresses.extend(self.announced_addresses.iter().map(|(&peer, (address, _))| (peer, address.clone())));
         addresses.remove(&node);
         if addresses != self.addresses {

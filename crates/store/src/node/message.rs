@@ -87,6 +87,8 @@ pub enum MemberMessage {
     Presence(Presence),
     CollectionRequest(CollectionRequest),
     BufferReport(BufferReport),
+    /// Requires cluster version 4. From a leader whose own history is confirmed, but which still holds requests.
+    OwnHistoryConfirmed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -201,7 +201,7 @@ impl Node {
                     && self.context.get_placement(group).contains(&config.node)
             });
             // A founding member has a default name until its first announcement is committed.
-            map.stores.get(&config.node).is_some_and(|info| info.name == config.info.name)
+            map.stores.get(&config.node).is_some_and(|info| info.name == config.info.name && !info.address.is_empty())
                 && groups.all(|group| self.replicas.get(&group).is_some_and(is_replica_ready))
         });
         let replicas = self
@@ -235,8 +235,13 @@ impl Node {
             return responder(ResponseBody::Version(env!("CARGO_PKG_VERSION").to_owned()));
         }
         if body == RequestBody::GetMap {
-            let failure = || ResponseBody::Failed("the store node has not received the cluster map yet".to_owned());
-            return responder(self.context.map.clone().map_or_else(failure, ResponseBody::Map));
+            let failure = || {
+                ResponseBody::Failed("the store node has not received the cluster map with its address yet".to_owned())
+            };
+            // A map with another address would send a new client to another node, which may be this disk's original.
+            let NodeConfig { node, info, .. } = &self.context.config;
+            let is_current = |map: &Arc<ClusterMap>| map.stores.get(node).is_none_or(|own| own.address == info.address);
+            return responder(self.context.map.clone().filter(is_current).map_or_else(failure, ResponseBody::Map));
         }
         self.update_replica(get_request_group(&body), |replica, context| {
             let is_for_leader = !matches!(body, RequestBody::VoteOnCommits { .. } | RequestBody::VoteOnEpochs { .. });

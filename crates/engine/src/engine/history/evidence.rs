@@ -17,15 +17,15 @@ use tokio::time::{sleep, timeout};
 use super::History;
 use super::marker::BucketError;
 
-const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
 /// A stop must not wait long for a bucket that is down.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The contents of an object that is written once. See docs/formats.md.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
-    identity: ClusterIdentity,
-    shards: Vec<(ShardId, KnownHistory)>,
+    pub(super) identity: ClusterIdentity,
+    pub(super) shards: Vec<(ShardId, KnownHistory)>,
 }
 
 pub type EvidenceObjects = BTreeMap<Path, Evidence>;
@@ -91,18 +91,21 @@ impl History {
         Ok(join_all(checks).await.into_iter().flatten().collect())
     }
 
-    async fn wait_for_silent_shards(&self) -> Vec<ShardId> {
+    pub(super) async fn wait_for_silent_shards(&self) -> Vec<ShardId> {
         let mut receiver = self.silent_shards.subscribe();
         let shards = receiver.wait_for(|shards| !shards.is_empty()).await.expect("self holds the sender");
         shards.iter().copied().collect()
     }
 
-    /// Leaves out the receipts from the marker.
+    /// Leaves out the receipts from the marker, and those of a generation that it lacks, which may be a rehearsal's.
     fn collect_evidence(&self, shards: impl IntoIterator<Item = ShardId>) -> Vec<(ShardId, KnownHistory)> {
         let get_own_history =
             |shard| KnownHistory { recorded: Receipt::default(), ..self.store.get_known_history(shard) };
         let histories = shards.into_iter().map(|shard| (shard, get_own_history(shard)));
-        histories.filter(|(_, known)| *known != KnownHistory::default()).collect()
+        let is_recorded = |shard: ShardId, known: &KnownHistory| {
+            known.acknowledged.generation <= self.status.borrow().shards[usize::from(shard.0)].recorded_generation
+        };
+        histories.filter(|(shard, known)| *known != KnownHistory::default() && is_recorded(*shard, known)).collect()
     }
 
     async fn publish_evidence(&self, shards: Vec<(ShardId, KnownHistory)>) -> Result<(), BucketError> {

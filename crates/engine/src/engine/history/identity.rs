@@ -7,6 +7,7 @@
 
 use futures::future::try_join_all;
 use quirelog_format::{ClusterIdentity, ObjectKey, ShardId, get_generation};
+use quirelog_pages::bulk::BulkLocation;
 use quirelog_protocol::StoreError;
 use quirelog_protocol::control::{ControlCommand, ControlReply, ControlRequest};
 use quirelog_protocol::shard::{KnownHistory, PackStatus, Query, Reply};
@@ -55,10 +56,26 @@ impl History {
         }
         match self.store.call_control(ControlRequest::Change(ControlCommand::RecordIdentity(proposal))).await {
             Ok(ControlReply::Identity(identity)) => {
-                Ok(identity.map(|identity| *self.identity.get_or_init(|| identity)))
+                Ok(identity.map(|identity| *self.identity.get_or_init(|| self.attach_receipt_file(identity))))
             }
             other => Err(describe_store_failure("RecordIdentity", other)),
         }
+    }
+
+    /// Returns `identity`. The file's name keeps apart the receipts of a cluster with the same id, and of a rehearsal.
+    fn attach_receipt_file(&self, identity: ClusterIdentity) -> ClusterIdentity {
+        if let Some(directory) = &self.receipt_directory {
+            let location_hash = self.location.as_ref().map_or(0, BulkLocation::compute_hash);
+            let path = directory.join(format!("receipts-{:016x}-{location_hash:016x}", identity.0));
+            match self.store.attach_receipt_file(&path) {
+                Ok(receipts) => self.record_generations(receipts),
+                Err(error) => {
+                    tracing::warn!(path = %path.display(), %error, "cannot open the receipt file");
+                    metrics::counter!("quirelog_receipt_file_failures_total").increment(1);
+                }
+            }
+        }
+        identity
     }
 
     /// Returns the identity of the first claim, which may be that of another process.
@@ -114,7 +131,7 @@ impl History {
     }
 }
 
-fn describe_store_failure<T>(request: &str, result: Result<T, StoreError>) -> BucketError {
+pub(super) fn describe_store_failure<T>(request: &str, result: Result<T, StoreError>) -> BucketError {
     BucketError::Unavailable(match result {
         Ok(_) => format!("{request} got a reply of another kind"),
         Err(error) => format!("{request} failed: {error}"),

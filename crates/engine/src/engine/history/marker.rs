@@ -1,6 +1,6 @@
 //! The objects that tie a bucket and prefix to one cluster and one history. See docs/formats.md.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use quirelog_format::{ClusterId, ClusterIdentity, ObjectKey};
+use quirelog_format::{ClusterId, ClusterIdentity, ObjectKey, ShardId};
 use quirelog_pages::bulk::BulkStore;
 use quirelog_protocol::shard::Receipt;
 use serde::de::DeserializeOwned;
@@ -38,6 +38,10 @@ pub struct Marker {
     pub identity: ClusterIdentity,
     /// By `ShardId`.
     pub shards: Vec<ShardRecord>,
+    /// The location's `move_count` and the hash of an endpoint, from each process that awaits the proof that its endpoint
+    /// leads to the bucket of the running processes.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub new_endpoints: BTreeSet<(u64, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,11 +50,14 @@ pub struct ShardRecord {
     /// The highest generation whose sessions may be opened. It follows that of `receipt` once the serving processes of
     /// an earlier generation have had time to read the marker.
     pub open_generation: u64,
+    /// Rises with each update that the shard has answered, so that an idle shard's record changes too.
+    #[serde(default)]
+    pub update_count: u64,
 }
 
 impl Marker {
     pub fn new(identity: ClusterIdentity, shard_count: u16) -> Self {
-        Self { identity, shards: vec![ShardRecord::default(); shard_count.into()] }
+        Self { identity, shards: vec![ShardRecord::default(); shard_count.into()], new_endpoints: BTreeSet::new() }
     }
 }
 
@@ -128,8 +135,21 @@ impl Bucket {
     }
 
     pub async fn has_claim(&self, identity: ClusterIdentity) -> Result<bool, BucketError> {
-        let path = self.get_claim_path(identity);
-        Ok(send_request(&path, self.store.head(&path).map(allow_absence)).await?.is_some())
+        self.has_object(&self.get_claim_path(identity)).await
+    }
+
+    pub async fn has_object(&self, path: &Path) -> Result<bool, BucketError> {
+        Ok(send_request(path, self.store.head(path).map(allow_absence)).await?.is_some())
+    }
+
+    /// Returns the size of each object of a pack of `shard`.
+    pub async fn list_pack_sizes(&self, shard: ShardId) -> Result<BTreeMap<Path, u64>, BucketError> {
+        let prefix = Path::from(ObjectKey::format_shard_prefix(self.cluster, shard));
+        let (mut listing, mut sizes) = (self.store.list(Some(&prefix)), BTreeMap::new());
+        while let Some(object) = send_request(&prefix, listing.try_next()).await? {
+            sizes.insert(object.location, object.size);
+        }
+        Ok(sizes)
     }
 
     pub async fn write_claim(&self, identity: ClusterIdentity) -> Result<(), BucketError> {
@@ -145,7 +165,7 @@ impl Bucket {
         Ok(objects.iter().filter_map(|object| object.location.as_ref().parse().ok()).collect())
     }
 
-    fn get_metadata_path(&self, name: &str) -> Path {
+    pub fn get_metadata_path(&self, name: &str) -> Path {
         Path::from(format!("{}/meta/{name}", ObjectKey::format_cluster_prefix(self.cluster)))
     }
 }

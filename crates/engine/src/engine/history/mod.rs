@@ -2,34 +2,43 @@
 //!
 //! The shards themselves refuse requests once they lack a receipt. This module carries receipts through the marker
 //! object to processes that were not there to get them, reports a refusal, and keeps the process out of a bucket that
-//! is not the cluster's. Small sessions never depend on the bucket: while it is unreachable, the marker is ignored.
+//! is not the cluster's. Small sessions depend on the bucket only while their shard's history is in doubt.
 
+mod completeness;
 mod evidence;
+mod generation;
+mod hold;
 mod identity;
+mod location;
 mod marker;
 mod monitor;
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
-use quirelog_format::{ClusterIdentity, Epoch, ShardId, get_generation};
-use quirelog_pages::bulk::{BulkGate, BulkStore};
+use quirelog_format::{ClusterIdentity, ShardId, get_generation};
+use quirelog_pages::bulk::{BulkGate, BulkLocation, BulkStore};
 use quirelog_protocol::Store;
-use quirelog_protocol::control::{ClusterSettings, ServerId};
+use quirelog_protocol::control::{ClusterMap, ClusterSettings, ControlReply, ControlRequest, ServerId};
 use quirelog_protocol::shard::{Receipt, Rejection};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use self::evidence::EvidenceObjects;
+use self::identity::describe_store_failure;
+use self::location::LocationStatus;
 use self::marker::{Bucket, BucketError, Marker};
+use super::EngineConfig;
 use crate::error::{Error, Result};
 
 /// How long a starting process waits for the bucket before it serves small sessions without it.
 const START_TIMEOUT: Duration = Duration::from_secs(3);
 const START_RETRY_DELAY: Duration = Duration::from_millis(100);
-const GENERATION_TIMEOUT: Duration = Duration::from_secs(15);
+/// The cluster version from which the store knows of holds and of the location.
+const MIN_CHECK_VERSION: u32 = 4;
 
 pub struct History {
     store: Arc<dyn Store>,
@@ -37,8 +46,12 @@ pub struct History {
     gate: BulkGate,
     server: ServerId,
     shard_count: u16,
+    location: Option<BulkLocation>,
+    receipt_directory: Option<PathBuf>,
     identity: OnceLock<ClusterIdentity>,
+    refusal: OnceLock<BucketError>,
     status: watch::Sender<Status>,
+    location_status: watch::Sender<LocationStatus>,
     /// The shards whose poll is overdue.
     silent_shards: watch::Sender<BTreeSet<ShardId>>,
     /// As of the last listing.
@@ -50,12 +63,17 @@ struct Status {
     shards: Vec<ShardStatus>,
     /// The result of the last check of the bucket.
     marker: Result<Marker, BucketError>,
+    has_read_marker: bool,
 }
 
 #[derive(Clone, Copy, Default)]
 struct ShardStatus {
     generation: u64,
     is_rolled_back: bool,
+    /// The highest generation in a marker that this process, or an earlier run of it, has read.
+    recorded_generation: u64,
+    /// The highest generation that the shard's leader has shown to be current, for want of a marker.
+    checked_generation: Option<u64>,
 }
 
 /// For a process other than a serving process that writes the cluster's objects. Claims the location if the cluster has
@@ -65,56 +83,99 @@ pub async fn claim_bucket(
     bulk: Arc<dyn BulkStore>,
     settings: ClusterSettings,
 ) -> anyhow::Result<()> {
-    let server = ServerId(quirelog_random::draw_value());
-    let history = History::start(store, bulk, BulkGate::default(), settings, server).await?;
+    let history = History::create_for_tool(store, bulk, settings);
+    history.start().await?;
     if history.status.borrow().marker.is_err() {
         history.load_marker().await?;
     }
     Ok(())
 }
 
+/// For a process that uses the shards while no serving process may run. Checks the bucket once for each shard that awaits
+/// that after a reboot.
+pub async fn end_holds(store: Arc<dyn Store>, bulk: Arc<dyn BulkStore>, settings: ClusterSettings) {
+    let history = History::create_for_tool(store, bulk, settings);
+    history.report_bucket_check(history.list_shards().collect()).await;
+}
+
 impl History {
-    /// Checks the bucket once, and fails if it is not the cluster's. `gate` is closed until a check has passed.
-    pub async fn start(
+    pub fn new(
         store: Arc<dyn Store>,
         bulk: Arc<dyn BulkStore>,
         gate: BulkGate,
         settings: ClusterSettings,
         server: ServerId,
-    ) -> anyhow::Result<Self> {
+        config: &EngineConfig,
+    ) -> Self {
         let ClusterSettings { cluster_id: cluster, shard_count, .. } = settings;
-        let mut marker = Err(BucketError::Unavailable(format!("no response within {START_TIMEOUT:?}")));
-        let status = Status { shards: vec![ShardStatus::default(); shard_count.into()], marker: marker.clone() };
-        let (bucket, status) = (Bucket { store: bulk, cluster }, watch::Sender::new(status));
-        let (identity, silent_shards, evidence) = Default::default();
-        let history = Self { store, bucket, gate, server, shard_count, identity, status, silent_shards, evidence };
+        let shards = vec![ShardStatus::default(); shard_count.into()];
+        let status = Status { shards, marker: Err(create_start_timeout_error()), has_read_marker: false };
+        Self {
+            store,
+            bucket: Bucket { store: bulk, cluster },
+            gate,
+            server,
+            shard_count,
+            location: config.bulk_location.clone(),
+            receipt_directory: config.receipt_directory.clone(),
+            identity: OnceLock::new(),
+            refusal: OnceLock::new(),
+            status: watch::Sender::new(status),
+            location_status: Default::default(),
+            silent_shards: Default::default(),
+            evidence: Default::default(),
+        }
+    }
+
+    fn create_for_tool(store: Arc<dyn Store>, bulk: Arc<dyn BulkStore>, settings: ClusterSettings) -> Self {
+        let server = ServerId(quirelog_random::draw_value());
+        Self::new(store, bulk, BulkGate::default(), settings, server, &EngineConfig::default())
+    }
+
+    /// Checks the bucket once, and fails if it is not the cluster's. The gate is closed until a check has passed.
+    pub async fn start(&self) -> anyhow::Result<()> {
+        self.gate.close("the marker has not been read yet".to_owned());
         // A wait for the control group must not count as an outage of the bucket.
-        while let Err(error) = history.record_identity(None).await {
+        while let Err(error) = self.record_identity(None).await {
             tracing::warn!(%error, "waiting for the control group");
             sleep(START_RETRY_DELAY).await;
         }
-        // Nor must one for the shards, which the first claim of a bucket asks, and which hold requests after a reboot.
-        if history.identity.get().is_none() {
-            join_all(history.list_shards().map(|shard| history.poll_shard(shard))).await;
-        }
-        let check_bucket = async {
-            loop {
-                marker = history.read_current_marker().await;
-                let Err(BucketError::Unavailable(_)) = marker else { return };
-                sleep(START_RETRY_DELAY).await;
-            }
+        let marker = tokio::select! {
+            biased;
+            marker = self.read_first_marker() => marker,
+            never = self.report_bucket_checks(|| async { self.list_shards().collect() }) => match never {},
         };
-        let _ = timeout(START_TIMEOUT, check_bucket).await;
         match &marker {
             Ok(_) => {}
             Err(error @ BucketError::Mismatch(_)) => return Err(error.clone().into()),
             Err(error @ BucketError::Unavailable(_)) => {
                 tracing::warn!(%error, "starting without bulk storage");
-                history.gate.close(error.to_string());
+                self.gate.close(error.to_string());
             }
         }
-        history.publish_marker(marker);
-        Ok(history)
+        self.publish_marker(marker);
+        Ok(())
+    }
+
+    async fn read_first_marker(&self) -> Result<Marker, BucketError> {
+        let poll_shards = join_all(self.list_shards().map(|shard| self.poll_shard(shard)));
+        if self.identity.get().is_none() {
+            // The first claim of a bucket asks the shards, which hold requests after a reboot. That is no outage either.
+            poll_shards.await;
+        } else if self.fetch_map().await.is_ok_and(|map| get_generation(map.version) > 0) {
+            // The gate must not open for a generation that the marker lacks.
+            let _ = timeout(START_TIMEOUT, poll_shards).await;
+        }
+        let mut marker = Err(create_start_timeout_error());
+        let check_bucket = async {
+            loop {
+                marker = self.load_marker().await;
+                let Err(BucketError::Unavailable(_)) = marker else { return };
+                sleep(START_RETRY_DELAY).await;
+            }
+        };
+        let _ = timeout(START_TIMEOUT, check_bucket).await;
+        self.accept_marker(marker).await
     }
 
     /// `None` until the first process of a new cluster has reached the bucket.
@@ -138,32 +199,49 @@ impl History {
         Ok(())
     }
 
-    /// After a forced recovery of `shard`, waits until the marker has fenced the history before `epoch`.
-    pub async fn wait_for_generation(&self, shard: ShardId, epoch: Epoch) -> Result<()> {
-        let is_open = |status: &Status| match &status.marker {
-            Ok(marker) => marker.shards[usize::from(shard.0)].open_generation >= get_generation(epoch.0),
-            Err(_) => true,
-        };
-        let mut status = self.status.subscribe();
-        timeout(GENERATION_TIMEOUT, status.wait_for(is_open)).await.map(drop).map_err(|_| {
-            Error::unavailable(format!("the forced recovery of shard {shard} is not yet recorded in the bucket"))
-        })
+    async fn read_current_marker(&self) -> Result<Marker, BucketError> {
+        self.accept_marker(self.load_marker().await).await
     }
 
-    /// Reads the marker, makes every later request to a shard carry its receipt, and opens or closes the gate.
-    async fn read_current_marker(&self) -> Result<Marker, BucketError> {
-        let marker = self.load_marker().await;
+    /// Checks the location, makes every later request to a shard carry its receipt, and opens or closes the gate.
+    async fn accept_marker(&self, marker: Result<Marker, BucketError>) -> Result<Marker, BucketError> {
+        let check = async {
+            self.refusal.get().cloned().map_or(Ok(()), Err)?;
+            let marker = marker?;
+            self.check_location(&marker).await.map(|()| marker)
+        };
+        let marker = check.await;
         match &marker {
             Ok(marker) => {
                 for (shard, record) in self.list_shards().zip(&marker.shards) {
                     self.store.require_receipt(shard, record.receipt);
                 }
-                self.gate.open();
+                self.record_generations(marker.shards.iter().map(|record| record.receipt));
+                if self.list_unrecorded_shards(marker).is_empty() {
+                    self.open_gate();
+                } else {
+                    self.gate.close("a forced recovery is not yet recorded in the bucket".to_owned());
+                }
             }
             Err(error @ BucketError::Mismatch(_)) => self.gate.close(error.to_string()),
             Err(BucketError::Unavailable(_)) => {}
         }
         marker
+    }
+
+    /// Keeps this process out of the bucket until it restarts. Returns the first such refusal.
+    fn refuse_bucket(&self, reason: String) -> BucketError {
+        let error = self.refusal.get_or_init(|| BucketError::Mismatch(reason));
+        self.gate.close(error.to_string());
+        error.clone()
+    }
+
+    /// A store client answers from its own copy.
+    async fn fetch_map(&self) -> Result<Arc<ClusterMap>, BucketError> {
+        match self.store.call_control(ControlRequest::WatchMap { known_version: 0 }).await {
+            Ok(ControlReply::Map(map)) => Ok(map),
+            other => Err(describe_store_failure("WatchMap", other)),
+        }
     }
 
     fn publish_marker(&self, marker: Result<Marker, BucketError>) {
@@ -176,6 +254,7 @@ impl History {
                 Err(error) if status.marker.is_ok() => tracing::warn!(%error, "cannot use the marker object"),
                 _ => {}
             }
+            status.has_read_marker |= marker.is_ok();
             status.marker = marker;
         });
     }
@@ -188,7 +267,7 @@ impl History {
                 tracing::error!(%shard, "{}", Rejection::RolledBack);
             }
             let generation = receipt.unwrap_or_default().generation;
-            *current = ShardStatus { generation, is_rolled_back: receipt.is_none() };
+            *current = ShardStatus { generation, is_rolled_back: receipt.is_none(), ..*current };
             let rolled_back_count = status.shards.iter().filter(|shard| shard.is_rolled_back).count();
             metrics::gauge!("quirelog_rolled_back_shards").set(rolled_back_count as f64);
         });
@@ -197,4 +276,8 @@ impl History {
     fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
         (0..self.shard_count).map(ShardId)
     }
+}
+
+fn create_start_timeout_error() -> BucketError {
+    BucketError::Unavailable(format!("no response within {START_TIMEOUT:?}"))
 }

@@ -10,6 +10,7 @@ use quirelog_protocol::control::{ClusterMap, NodeId};
 use quirelog_protocol::shard::{Command, KnownHistory, Query, Receipt, Rejection, Reply, WriterId};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::generation::OldRecords;
 use super::marker::{BucketError, Marker, ShardRecord};
 use super::{History, Status};
 use crate::engine::Membership;
@@ -17,10 +18,10 @@ use crate::engine::Membership;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_RETRY_DELAY: Duration = Duration::from_millis(100);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
-/// Large sessions wait for the first successful check of the bucket.
+/// Large sessions wait for the first successful check of the bucket, and all sessions for a new generation.
 const FIRST_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// After this time a shard counts as silent. It must not keep the receipts of the others out of the marker.
-const SHARD_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const SHARD_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the marker names a new generation before its sessions open. In this time every serving process that
 /// reaches the bucket reads it, and stops acknowledging steps on the nodes that the recovery declared lost.
 const FENCE_DELAY: Duration = Duration::from_secs(2 * POLL_INTERVAL.as_secs());
@@ -32,6 +33,7 @@ struct MarkerWriter {
     shard_replicas: Vec<Vec<NodeId>>,
     /// The generations in the marker, and since when this process has seen them there.
     generations: Option<(Vec<u64>, Instant)>,
+    old_records: Option<OldRecords>,
 }
 
 impl MarkerWriter {
@@ -120,7 +122,7 @@ impl History {
             let map = membership.get_routes().map.clone();
             let marker = self.read_current_marker().await;
             is_verified |= marker.is_ok();
-            if !is_verified && matches!(marker, Err(BucketError::Mismatch(_))) {
+            if (!is_verified || self.refusal.get().is_some()) && matches!(marker, Err(BucketError::Mismatch(_))) {
                 // The options of this process are wrong, so the others can serve its sessions.
                 membership.start_draining();
             }
@@ -130,9 +132,10 @@ impl History {
                 }
                 marker => marker,
             };
+            let is_waiting = !is_verified || marker.as_ref().is_ok_and(|marker| self.has_unopened_generation(marker));
             self.publish_marker(marker);
             let placement_change = membership.wait_for_routes(|routes| routes.map.shard_replicas != map.shard_replicas);
-            let _ = timeout(if is_verified { POLL_INTERVAL } else { FIRST_CHECK_INTERVAL }, placement_change).await;
+            let _ = timeout(if is_waiting { FIRST_CHECK_INTERVAL } else { POLL_INTERVAL }, placement_change).await;
         }
     }
 
@@ -147,13 +150,21 @@ impl History {
         writer: &mut MarkerWriter,
         shard_replicas: &[Vec<NodeId>],
     ) -> Result<Marker, BucketError> {
+        let Some(recovered_shards) = self.check_old_generations(&stored_marker, &mut writer.old_records)? else {
+            return Ok(stored_marker);
+        };
         // A backup from before a change of replicas names the wrong voters, so even an idle shard gets a new receipt.
         let should_extend = writer.shard_replicas != shard_replicas;
-        let mut marker = stored_marker.clone();
+        let mut marker = Marker { new_endpoints: Default::default(), ..stored_marker.clone() };
         writer.open_fenced_generations(&mut marker, Instant::now());
         let update_record = async |(shard, record): (ShardId, &mut ShardRecord)| {
             let receipt = timeout(SHARD_TIMEOUT, self.fetch_receipt(shard, record.receipt, should_extend)).await;
-            receipt.ok().flatten().map(|receipt| record.receipt = receipt)
+            let is_allowed = |receipt: &Receipt| {
+                receipt.generation == record.receipt.generation || recovered_shards.contains(&shard)
+            };
+            let receipt = receipt.ok().flatten().filter(is_allowed)?;
+            (record.receipt, record.update_count) = (receipt, record.update_count + 1);
+            Some(())
         };
         let updates = join_all(self.list_shards().zip(&mut marker.shards).map(update_record)).await;
         if marker != stored_marker {

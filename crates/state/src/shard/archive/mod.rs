@@ -96,8 +96,8 @@ struct Span {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetainedPack {
-    uid: SessionUid,
-    size_bytes: u64,
+    pub uid: SessionUid,
+    pub size_bytes: u64,
     /// No later event names the pack.
     position: u64,
 }

@@ -58,7 +58,7 @@ impl Replica {
         let members = self.choose_members(context);
         let decision = match &direct_commits.ensemble {
             Some(ensemble) if ensemble.members != members => EnsembleCommand::Close,
-            None if !members.is_empty() && !self.raft.raft.has_pending_conf() => {
+            None if !members.is_empty() && !self.raft.raft.has_pending_conf() && !self.is_history_in_doubt() => {
                 EnsembleCommand::Replace(members.clone())
             }
             _ => return,

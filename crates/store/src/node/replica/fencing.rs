@@ -70,6 +70,10 @@ impl Replica {
         let record = &mut self.raft.mut_store().record;
         if incarnation.is_after(record.incarnations.get(node)) {
             record.restrictions.reset_sequence(node);
+            // The other voters may have been restored too, so what they said before no longer counts.
+            if !record.known_membership.learners.contains(&node) {
+                self.presence.confirmed_members.clear();
+            }
         }
         if record.incarnations.merge(node, incarnation) {
             self.write_record(context);

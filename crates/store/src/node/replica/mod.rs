@@ -203,6 +203,7 @@ impl Replica {
             MemberMessage::CollectionRequest(request) => self.collection_request = Some((from, request)),
             MemberMessage::BufferReport(report) => self.handle_buffer_report(context, from, report),
             MemberMessage::Presence(presence) => self.handle_presence(context, from, presence),
+            MemberMessage::OwnHistoryConfirmed => self.record_confirmed_member(context, from, false),
         }
     }
 

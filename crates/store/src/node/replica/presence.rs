@@ -1,6 +1,6 @@
 //! What members tell each other at every heartbeat, and when a replica takes and releases a `restriction`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quirelog_faults::{Defect, has_defect};
 use quirelog_protocol::control::NodeId;
@@ -22,11 +22,14 @@ pub struct PresenceState {
     /// Fixed for one restriction, so that the partner reaches it under load.
     requirement: Option<Requirement>,
     pub(super) distances: Distances,
+    /// The members that have reported a confirmed history since a voter last took a new incarnation; see `restart`.
+    pub(super) confirmed_members: BTreeSet<NodeId>,
 }
 
 impl PresenceState {
     pub fn new(context: &Context) -> Self {
-        Self { start_tick: context.tick, received: BTreeMap::new(), requirement: None, distances: Distances::default() }
+        let (received, distances, confirmed_members) = Default::default();
+        Self { start_tick: context.tick, received, requirement: None, distances, confirmed_members }
     }
 }
 
@@ -128,7 +131,8 @@ impl Replica {
         };
         let is_available =
             |voter| self.find_recent_presence(context, voter).is_some_and(|presence| !presence.is_stopping);
-        let [first, second] = self.list_other_voters()?;
+        // A registration lets the partner alone confirm this replica's history.
+        let [first, second] = self.list_other_voters().filter(|_| self.is_history_confirmed())?;
         let mut pairs = [(first, second), (second, first)].into_iter();
         pairs.find(|&(partner, absent)| is_available(partner) && is_silent(absent)).map(|(partner, _)| partner)
     }
@@ -201,10 +205,16 @@ impl Replica {
                 is_stopping: context.stop_tick.is_some(),
                 hears_recipient: self.find_recent_presence(context, member).is_some(),
                 reaches_all_voters,
-                is_history_confirmed: self.is_history_confirmed(),
+                is_history_confirmed: self.can_report_confirmed_history(),
                 distance: self.create_distance_probe(context, member),
             };
             self.send_to_member(context, 0, member, MemberMessage::Presence(presence));
+            if self.is_history_confirmed()
+                && !presence.is_history_confirmed
+                && context.map.as_ref().is_some_and(|map| map.cluster_version >= 4)
+            {
+                self.send_to_member(context, 0, member, MemberMessage::OwnHistoryConfirmed);
+            }
         }
     }
 
@@ -214,8 +224,8 @@ impl Replica {
         if self.get_vote_floor().is_none() {
             return;
         }
-        if presence.is_history_confirmed && self.is_caught_up() {
-            self.confirm_history(context);
+        if presence.is_history_confirmed {
+            self.record_confirmed_member(context, from, self.get_leader() == Some(from));
         }
         let granted_request = presence.request.filter(|request| {
             request.sequence > self.get_restrictions().get_granted_sequence(from)

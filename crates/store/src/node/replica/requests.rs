@@ -38,6 +38,8 @@ pub struct Leadership {
     pub(super) control: Option<ControlLeadership>,
     pub(super) collector: Collector,
     pub(super) confirmation: Confirmation,
+    /// See `HistoryStatus`.
+    pub(super) recorded_generation: Option<u64>,
     shard_supervisor: ShardSupervisor,
     release_indexes: ReleaseIndexes,
     /// Not yet in the log.
@@ -107,6 +109,7 @@ impl Replica {
                 control: (self.group == GroupId::CONTROL).then(|| ControlLeadership::new(context.config.supervisor)),
                 collector: Collector::new(context.generate_random()),
                 confirmation: Confirmation::default(),
+                recorded_generation: None,
                 shard_supervisor: ShardSupervisor::default(),
                 release_indexes: ReleaseIndexes::default(),
                 queued_entries: Vec::new(),

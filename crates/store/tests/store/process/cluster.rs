@@ -172,7 +172,12 @@ impl ProcessCluster {
         let transport = Arc::new(TcpTransport::new(&TlsOptions::default()).unwrap());
         let config =
             StoreClientConfig { request_timeout: TIMEOUT, ..StoreClientConfig::new(self.list_store_addresses()) };
-        StoreClient::connect(transport, config).await.unwrap()
+        let client = StoreClient::connect(transport, config).await.unwrap();
+        let shard_count = client.watch_map().borrow().settings.shard_count;
+        for shard in (0..shard_count).map(quirelog_format::ShardId) {
+            tokio::spawn(report_bucket_checks(client.clone(), shard));
+        }
+        client
     }
 
     /// The whole HTTP response, or an empty string if the node is not listening.
@@ -200,5 +205,19 @@ impl ProcessCluster {
         for &node in self.children.keys() {
             self.wait_for_page(node, "/readyz", "200 OK").await;
         }
+    }
+}
+
+/// Ends each hold of `shard` as a serving process with an empty bucket would.
+async fn report_bucket_checks(client: StoreClient, shard: quirelog_format::ShardId) {
+    use quirelog_protocol::Store;
+    use quirelog_protocol::shard::{HistoryStatus, Query, Reply};
+
+    loop {
+        let status = client.query(shard, Query::GetHistoryStatus).await;
+        if let Ok(Reply::HistoryStatus(HistoryStatus { hold_id: Some(hold_id), .. })) = status {
+            let _ = client.query(shard, Query::ReportBucketCheck { hold_id, histories: Vec::new() }).await;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     }
 }

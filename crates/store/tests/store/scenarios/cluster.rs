@@ -69,6 +69,8 @@ pub struct Cluster {
     /// `None` is the default.
     restriction_delay_ticks: Option<u64>,
     is_on_leader_path: bool,
+    /// For the nodes that start from now on. Without it, no script needs to act as a serving process after a power loss.
+    pub requires_bucket_check: bool,
     pub fatal_errors: BTreeMap<u64, DiskError>,
     pub frame_count: usize,
     pub snapshot_chunk_count: usize,
@@ -149,6 +151,7 @@ impl Cluster {
         (config.flush_bytes, config.retention_bytes, config.retention_ticks) = (4 << 10, 16 << 10, 1_000);
         config.restriction_delay_ticks = self.restriction_delay_ticks.unwrap_or(config.restriction_delay_ticks);
         config.has_direct_commits = !self.is_on_leader_path;
+        config.requires_bucket_check = self.requires_bucket_check;
         let disks = self.get_disk(id).to_disks();
         let opened =
             LogWriter::open(disks.clone(), config.seed).and_then(|writer| Ok((writer, Node::open(config, 0, &disks)?)));

@@ -75,6 +75,8 @@ fn crash_before_the_delay_resumes_once_the_absent_voter_starts_on_an_empty_disk(
     let cause = cluster.get_replica(node, SHARD).unwrap().no_leader_cause.unwrap();
     assert!(cause.contains("start it with an empty data directory"), "{cause}");
     cluster.restore_node(absent, DiskImage::default());
+    // Two replicas lack a witness, so the shard holds this first request.
+    cluster.assert_nothing_lost();
     (1..=3).for_each(|node| cluster.assert_replica_complete(node));
 }
 
@@ -332,4 +334,35 @@ fn restricted_voters_replace_the_absent_one() {
     cluster.wait_until_settled();
     cluster.kill_node(leader);
     cluster.assert_nothing_lost();
+}
+
+#[track_caller]
+fn assert_leader_is_elected(cluster: &mut Cluster) {
+    cluster.run_ticks(5 * LONG_WAIT_TICKS);
+    assert!(cluster.find_leader(SHARD).is_some(), "two intact voters elect no leader");
+}
+
+/// A known issue: see journal/bug-wait-for-a-third-node.md.
+#[test]
+#[should_panic(expected = "two intact voters elect no leader")]
+fn intact_majority_resumes_after_a_crash_within_the_delay() {
+    let mut cluster = create_cluster(3);
+    let [_, node, absent] = cluster.get_roles();
+    cluster.kill_node(absent);
+    cluster.cut_power(node);
+    cluster.start_node(node);
+    assert_leader_is_elected(&mut cluster);
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "two intact voters elect no leader")]
+fn intact_majority_resumes_when_the_absent_voter_returns_after_the_death_of_a_partner() {
+    let mut cluster = create_cluster(3);
+    let [partner, node, absent] = cluster.get_roles();
+    cluster.kill_node(absent);
+    wait_until_restricted(&mut cluster, node, partner);
+    cluster.kill_node(partner);
+    cluster.start_node(absent);
+    assert_leader_is_elected(&mut cluster);
 }

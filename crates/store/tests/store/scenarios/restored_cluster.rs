@@ -86,15 +86,69 @@ fn hold_outlasts_a_restart_of_the_processes_and_then_ends() {
 }
 
 #[test]
-fn shard_does_not_hold_requests_while_one_replica_keeps_its_witness() {
-    for rebooted_count in 0..3 {
+fn shard_holds_requests_exactly_if_a_quorum_lacks_witnesses() {
+    for rebooted_roles in [&[][..], &[0], &[1], &[2], &[0, 1], &[0, 2], &[1, 2], &[0, 1, 2]] {
         let mut cluster = Cluster::create(3);
         let nodes = cluster.get_roles();
         nodes.into_iter().for_each(|node| cluster.kill_node(node));
-        nodes[..rebooted_count].iter().for_each(|&node| cluster.cut_power(node));
+        rebooted_roles.iter().for_each(|&role| cluster.cut_power(nodes[role]));
         nodes.into_iter().for_each(|node| cluster.start_node(node));
         cluster.wait_until_settled();
-        assert!(is_answered_at_once(&mut cluster, create_status_request()), "{rebooted_count} nodes rebooted");
+        let is_answered = is_answered_at_once(&mut cluster, create_status_request());
+        assert_eq!(is_answered, rebooted_roles.len() < 2, "the nodes at {rebooted_roles:?} of {nodes:?} rebooted");
+        cluster.assert_nothing_lost();
+    }
+}
+
+#[test]
+fn two_restored_disks_beside_a_lagging_one_serve_nothing_before_the_evidence_arrives() {
+    for (lagging_node, is_restarted) in NODES.into_iter().flat_map(|node| [(node, false), (node, true)]) {
+        let (mut cluster, ..) = create_cluster();
+        cluster.isolated_nodes.insert(lagging_node);
+        let backups = back_up_disks(&mut cluster);
+        cluster.run_ticks(LONG_WAIT_TICKS);
+        let known = extend_history(&mut cluster);
+        let restored_disks = NODES.into_iter().zip(backups).filter(|(node, _)| *node != lagging_node);
+        restored_disks.for_each(|(node, backup)| {
+            cluster.cut_power(node);
+            cluster.restore_node(node, backup);
+        });
+        if is_restarted {
+            cluster.kill_node(lagging_node);
+            cluster.start_node(lagging_node);
+        }
+        cluster.isolated_nodes.clear();
+        cluster.wait_until_settled();
+        assert!(!is_answered_at_once(&mut cluster, create_status_request()), "node {lagging_node} lagged");
+        let queries = vec![Query::CheckHistory(known)];
+        let response = cluster.call_leader(RequestBody::Queries { shard: ShardId(0), queries });
+        assert_eq!(response, ResponseBody::Replies(vec![Err(Rejection::RolledBack)]));
+    }
+}
+
+fn fetch_hold_id(cluster: &mut Cluster, query: Query) -> Option<u64> {
+    match unwrap_reply(cluster.call_leader(RequestBody::Queries { shard: ShardId(0), queries: vec![query] })) {
+        Reply::HistoryStatus(status) => status.hold_id,
+        reply => panic!("expected HistoryStatus, got {reply:?}"),
+    }
+}
+
+#[test]
+fn hold_ends_only_after_a_check_of_the_bucket_that_followed_its_start() {
+    for has_lost_batch in [false, true] {
+        let (mut cluster, ..) = create_cluster();
+        cluster.requires_bucket_check = true;
+        let backups = back_up_disks(&mut cluster);
+        let histories = Vec::from_iter(has_lost_batch.then(|| extend_history(&mut cluster)));
+        restore_disks(&mut cluster, &backups);
+        let hold_id = fetch_hold_id(&mut cluster, Query::GetHistoryStatus).unwrap();
+        fetch_hold_id(&mut cluster, Query::ReportBucketCheck { hold_id: !hold_id, histories: Vec::new() });
+        let response = cluster.call_leader(create_status_request());
+        assert!(matches!(&response, ResponseBody::Failed(message) if message.contains("marker")), "{response:?}");
+
+        assert_eq!(fetch_hold_id(&mut cluster, Query::ReportBucketCheck { hold_id, histories }), None);
+        let ResponseBody::Replies(replies) = cluster.call_leader(create_status_request()) else { panic!("no reply") };
+        assert_eq!(replies[0].as_ref().err(), has_lost_batch.then_some(&Rejection::RolledBack));
     }
 }
 

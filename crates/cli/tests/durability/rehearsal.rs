@@ -1,0 +1,63 @@
+//! A forced recovery of a copied disk leaves the running original alone.
+
+use quirelog_testkit::TestCluster;
+
+use crate::files::replace_directory;
+use crate::forced_recovery::recover_store;
+use crate::ledger::Ledger;
+use crate::location::copy_objects;
+use crate::nodes::*;
+
+/// Returns the original and its recovered copy, whose nodes are stopped and use the original's bucket.
+async fn create_rehearsal() -> (TestCluster, TestCluster, Ledger) {
+    let mut original = start_cluster(1, |options| options.shard_count = Some(1)).await;
+    let ledger = Ledger::create(&original.client, "acme", 20).await;
+    ledger.promote_packs().await;
+    let configure_cluster = |options: &mut quirelog_testkit::DevOptions| {
+        (options.servers, options.stores, options.shard_count) = (1, Some(1), Some(1));
+    };
+    let mut rehearsal = original.start_neighbor(configure_cluster).await.unwrap();
+    rehearsal.kill_all_nodes().unwrap();
+    original.kill_node("store-0").unwrap();
+    replace_directory(&get_data_directory(&original, "store-0"), &get_data_directory(&rehearsal, "store-0"));
+    resume_cluster(&mut original).await;
+    remove_witness(&rehearsal, "store-0");
+    set_option(&mut rehearsal, "server-0", "name", Some("rehearsal"));
+    let output = recover_store(&rehearsal, &["--accept-data-loss"]);
+    assert!(output.status.success(), "{output:?}");
+    (original, rehearsal, ledger)
+}
+
+#[tokio::test]
+async fn rehearsal_on_a_copy_of_the_prefix_does_not_join_the_original() {
+    let (original, mut rehearsal, mut ledger) = create_rehearsal().await;
+    copy_objects(&original, "rehearsal").await;
+    let mut rehearsed_ledger = ledger.with_client(&rehearsal.client);
+    set_option(&mut rehearsal, "server-0", "bulk-prefix", Some("rehearsal"));
+    // The process asks for the map from the store node's first moment on.
+    ["server-0", "store-0"].iter().for_each(|name| rehearsal.start_node(name).unwrap());
+    wait_until_node_ready(&rehearsal, "server-0").await;
+    rehearsed_ledger.append_rows(2).await;
+    rehearsed_ledger.assert_intact().await;
+
+    let nodes = original.client.get_cluster().await.unwrap()["nodes"].to_string();
+    assert!(!nodes.contains("rehearsal"), "{nodes}");
+    ledger.append_rows(1).await;
+    ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn rehearsal_on_the_prefix_of_a_running_cluster_is_refused() {
+    let (mut original, mut rehearsal, mut ledger) = create_rehearsal().await;
+    rehearsal.start_node("store-0").unwrap();
+    wait_until_node_ready(&rehearsal, "store-0").await;
+    rehearsal.start_node("server-0").unwrap();
+    wait_until_unready(&rehearsal, "server-0", "the cluster from before the forced recovery still runs").await;
+    stop_node(&mut rehearsal, "server-0").await;
+
+    original.kill_all_nodes().unwrap();
+    remove_witness(&original, "store-0");
+    resume_cluster(&mut original).await;
+    ledger.append_rows(1).await;
+    ledger.assert_intact().await;
+}

@@ -1,0 +1,116 @@
+//! Keeps the two sides of a forced recovery from both serving a shard.
+//!
+//! The new generation enters the marker only after the old one has stopped updating its record there, because a recovery
+//! of copied disks must not stop their running original. Its sessions open once the marker has named it for a while.
+
+use std::time::Duration;
+
+use quirelog_format::{Epoch, ShardId, get_generation};
+use quirelog_protocol::shard::Receipt;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::History;
+use super::marker::{BucketError, Marker, ShardRecord};
+use crate::error::{Error, Result};
+
+const GENERATION_TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A running cluster updates each record about every 2 s, and within 4 s if the process that does so fails.
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
+/// One change may be the last write of a generation that has ended.
+const MAX_CHANGE_COUNT: u32 = 1;
+
+/// The marker's records of the shards whose current generation it lacks.
+pub(super) struct OldRecords {
+    records: Vec<(ShardId, ShardRecord)>,
+    changed_at: Instant,
+    change_count: u32,
+}
+
+impl History {
+    /// Waits until no other history of `shard` than that of `epoch` can be the current one.
+    pub async fn wait_for_generation(&self, shard: ShardId, epoch: Epoch) -> Result<()> {
+        let wait = async {
+            while !self.is_generation_open(shard, get_generation(epoch.0)).await {
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        timeout(GENERATION_TIMEOUT, wait).await.map_err(|_| {
+            Error::unavailable(match &self.status.borrow().marker {
+                Ok(_) => format!("the forced recovery of shard {shard} is not yet recorded in the bucket"),
+                Err(error) => {
+                    format!("only the marker can show whether a forced recovery has replaced shard {shard}: {error}")
+                }
+            })
+        })
+    }
+
+    async fn is_generation_open(&self, shard: ShardId, generation: u64) -> bool {
+        let index = usize::from(shard.0);
+        let is_recorded = {
+            let status = self.status.borrow();
+            let is_recorded = status.shards[index].recorded_generation >= generation;
+            match &status.marker {
+                Ok(marker) => return marker.shards[index].open_generation >= generation,
+                Err(_) if status.has_read_marker && is_recorded => return true,
+                Err(_) if status.shards[index].checked_generation >= Some(generation) => return true,
+                Err(_) => is_recorded,
+            }
+        };
+        // A process that has read the marker would have stopped a replaced group.
+        let is_open = self.fetch_history_status(shard).await.is_some_and(|status| {
+            status.recorded_generation >= Some(generation) || (is_recorded && !status.has_absent_voter)
+        });
+        if is_open {
+            self.status.send_modify(|status| status.shards[index].checked_generation = Some(generation));
+        }
+        is_open
+    }
+
+    /// `receipts` are a marker's, by `ShardId`.
+    pub(super) fn record_generations(&self, receipts: impl IntoIterator<Item = Receipt>) {
+        self.status.send_modify(|status| {
+            for (shard, receipt) in status.shards.iter_mut().zip(receipts) {
+                shard.recorded_generation = shard.recorded_generation.max(receipt.generation);
+            }
+        });
+    }
+
+    /// The shards whose last answer had a later generation than `marker` has, with their records.
+    pub(super) fn list_unrecorded_shards(&self, marker: &Marker) -> Vec<(ShardId, ShardRecord)> {
+        let status = self.status.borrow();
+        let is_unrecorded = |(shard, record): &(ShardId, ShardRecord)| {
+            status.shards[usize::from(shard.0)].generation > record.receipt.generation
+        };
+        self.list_shards().zip(marker.shards.iter().copied()).filter(is_unrecorded).collect()
+    }
+
+    /// Returns the shards whose new generation may enter `marker`, or `None` while it must not be written at all.
+    /// `previous` is kept between calls.
+    pub(super) fn check_old_generations(
+        &self,
+        marker: &Marker,
+        previous: &mut Option<OldRecords>,
+    ) -> Result<Option<Vec<ShardId>>, BucketError> {
+        let (records, now) = (self.list_unrecorded_shards(marker), Instant::now());
+        let shards: Vec<_> = records.iter().map(|(shard, _)| *shard).collect();
+        if shards.is_empty() {
+            *previous = None;
+            return Ok(Some(shards));
+        }
+        let old = previous.get_or_insert_with(|| OldRecords { records: Vec::new(), changed_at: now, change_count: 0 });
+        if old.records != records {
+            let has_changed = |entry: &(ShardId, ShardRecord)| shards.contains(&entry.0) && !records.contains(entry);
+            old.change_count += u32::from(old.records.iter().any(has_changed));
+            (old.records, old.changed_at) = (records, now);
+        }
+        if old.change_count > MAX_CHANGE_COUNT {
+            return Err(self.refuse_bucket(
+                "the cluster from before the forced recovery still runs on it; give a rehearsal a copy of the prefix, or \
+                 stop the old nodes, and then restart this process"
+                    .to_owned(),
+            ));
+        }
+        Ok(Some(shards).filter(|_| now - old.changed_at >= UPDATE_TIMEOUT))
+    }
+}

@@ -1,0 +1,75 @@
+//! Ends the hold of a shard that may have been restored, by presenting every receipt that the bucket has for it.
+
+use std::convert::Infallible;
+
+use futures::future::{join_all, try_join_all};
+use quirelog_format::ShardId;
+use quirelog_protocol::shard::{HistoryStatus, KnownHistory, Query, Reply};
+use tokio::time::{sleep, timeout};
+
+use super::evidence::{EXCHANGE_INTERVAL, Evidence};
+use super::marker::BucketError;
+use super::monitor::SHARD_TIMEOUT;
+use super::{History, MIN_CHECK_VERSION};
+
+impl History {
+    pub async fn watch_holds(&self) {
+        match self.report_bucket_checks(|| self.wait_for_silent_shards()).await {}
+    }
+
+    pub(super) async fn report_bucket_checks<F>(&self, list_shards: impl Fn() -> F) -> Infallible
+    where
+        F: Future<Output = Vec<ShardId>>,
+    {
+        loop {
+            self.report_bucket_check(list_shards().await).await;
+            sleep(EXCHANGE_INTERVAL).await;
+        }
+    }
+
+    /// The bucket is read after the holds have begun, so it has every receipt that was written before the restore.
+    pub(super) async fn report_bucket_check(&self, shards: Vec<ShardId>) {
+        let find_hold = async |shard| Some((shard, self.fetch_history_status(shard).await?.hold_id?));
+        let holds: Vec<_> = join_all(shards.into_iter().map(find_hold)).await.into_iter().flatten().collect();
+        if holds.is_empty() || self.refusal.get().is_some() {
+            return;
+        }
+        let receipts = match self.read_all_receipts().await {
+            Ok(receipts) => receipts,
+            Err(error) => return tracing::warn!(%error, "shards that may have been restored await the bucket"),
+        };
+        let reports = holds.into_iter().map(|(shard, hold_id)| {
+            let histories = receipts.iter().filter(|(named, _)| *named == shard).map(|(_, known)| *known).collect();
+            timeout(SHARD_TIMEOUT, self.store.query(shard, Query::ReportBucketCheck { hold_id, histories }))
+        });
+        // A shard that misses its report names its hold again.
+        join_all(reports).await;
+    }
+
+    /// Returns `None` if the leader does not answer in time. Before `MIN_CHECK_VERSION` it reports no doubt.
+    pub(super) async fn fetch_history_status(&self, shard: ShardId) -> Option<HistoryStatus> {
+        if self.fetch_map().await.ok()?.cluster_version < MIN_CHECK_VERSION {
+            return Some(HistoryStatus { recorded_generation: Some(u64::MAX), ..HistoryStatus::default() });
+        }
+        match timeout(SHARD_TIMEOUT, self.store.query(shard, Query::GetHistoryStatus)).await {
+            Ok(Ok(Reply::HistoryStatus(status))) => Some(status),
+            _ => None,
+        }
+    }
+
+    /// Fails unless every object can be read.
+    async fn read_all_receipts(&self) -> Result<Vec<(ShardId, KnownHistory)>, BucketError> {
+        // The first claim of a bucket needs the shards, and nothing is written before it.
+        if self.bucket.read_marker().await?.is_none() && self.record_identity(None).await?.is_none() {
+            return Ok(Vec::new());
+        }
+        let paths = self.bucket.list_evidence().await?;
+        let objects = try_join_all(paths.iter().map(|path| self.bucket.read_object::<Evidence>(path))).await?;
+        // The marker implies each object that was deleted meanwhile, so it is read last.
+        let marker = self.load_marker().await?;
+        let objects = objects.into_iter().flatten().filter(|evidence| evidence.identity == marker.identity);
+        let recorded_histories =
+            marker.shards.iter().map(|record| KnownHistory { recorded: record.receipt, ..KnownHistory::default() });
+        Ok(self.list_shards().zip(recorded_histories).chain(objects.flat_map(|evidence| evidence.shards)).collect())
+    }
+}

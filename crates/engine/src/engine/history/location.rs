@@ -1,0 +1,190 @@
+//! Keeps all serving processes on one copy of the cluster's objects.
+//!
+//! A copy has the cluster's marker too, so the control group records which location is in use. A process with another one
+//! moves the cluster there only if no other process is a member, and the copy lacks no object. The location thus never
+//! moves while a process stays a member, and a process checks it again before it uses a newly assigned slot.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use quirelog_format::get_generation;
+use quirelog_pages::bulk::BulkLocation;
+use quirelog_protocol::control::{
+    ControlCommand, ControlReply, ControlRequest, RecordedLocation, ServerId, ServerInfo,
+};
+use quirelog_protocol::version::VersionRange;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::identity::describe_store_failure;
+use super::marker::{BucketError, Marker};
+use super::{History, MIN_CHECK_VERSION};
+use crate::engine::Membership;
+use crate::engine::heartbeat::HEARTBEAT_INTERVAL;
+use crate::error::{Error, Result};
+
+/// For stopped processes to leave the map, or for a running one to find this process's endpoint in the marker.
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
+/// They last longer than the silence after which the control group removes a process.
+const EXPIRY_HEARTBEAT_COUNT: u32 = 10;
+const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// The control group's newest answer.
+#[derive(Default)]
+pub(super) struct LocationStatus {
+    recorded: Option<RecordedLocation>,
+    map_version: u64,
+}
+
+fn includes_location(recorded: &RecordedLocation, own: &BulkLocation) -> bool {
+    recorded.path == own.path && recorded.endpoint_hashes.contains(&own.endpoint_hash)
+}
+
+impl History {
+    /// Reads the location after each change of the map.
+    pub async fn watch_location(&self, membership: &Membership) {
+        while self.location.is_some() {
+            let checked_version = self.location_status.borrow().map_version;
+            membership.wait_for_routes(|routes| routes.map.version > checked_version).await;
+            let map = membership.get_routes().map.clone();
+            if map.cluster_version < MIN_CHECK_VERSION {
+                self.publish_location(None, map.version);
+            } else if !self
+                .call_location(ControlRequest::GetLocation)
+                .await
+                .is_ok_and(|(_, version)| version >= map.version)
+            {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    /// Waits until the gate reflects the location as of `map_version`.
+    pub async fn wait_for_location(&self, map_version: u64) -> Result<()> {
+        let mut receiver = self.location_status.subscribe();
+        let check = receiver.wait_for(|status| self.location.is_none() || status.map_version >= map_version);
+        let result = timeout(CHECK_TIMEOUT, check).await.map(drop);
+        result.map_err(|_| Error::unavailable("the control group has not confirmed the location of the bucket"))
+    }
+
+    /// Does nothing while the control group names another location.
+    pub(super) fn open_gate(&self) {
+        let status = self.location_status.borrow();
+        if !self.is_other_location(&status) {
+            self.gate.open();
+        }
+    }
+
+    /// Returns once this process may use its location, in which it has read `marker`.
+    pub(super) async fn check_location(&self, marker: &Marker) -> Result<(), BucketError> {
+        let Some(own) = &self.location else { return Ok(()) };
+        let deadline = Instant::now() + MEMBER_TIMEOUT;
+        loop {
+            let map = self.fetch_map().await?;
+            if map.cluster_version < MIN_CHECK_VERSION {
+                return Ok(());
+            }
+            let generation = get_generation(map.version);
+            let update_location = |recorded: &RecordedLocation| {
+                // Only a process that shares this bucket can have named its endpoint in this marker.
+                let new_endpoints =
+                    marker.new_endpoints.iter().filter(|(move_count, _)| *move_count == recorded.move_count);
+                let endpoint_hashes =
+                    new_endpoints.map(|(_, hash)| hash).chain(&recorded.endpoint_hashes).copied().collect();
+                RecordedLocation {
+                    endpoint_hashes,
+                    generation: generation.max(recorded.generation),
+                    ..recorded.clone()
+                }
+            };
+            let is_current = |recorded: &RecordedLocation| {
+                includes_location(recorded, own) && update_location(recorded) == *recorded
+            };
+            if self.location_status.borrow().recorded.as_ref().is_some_and(is_current) {
+                return Ok(());
+            }
+            let create_location = |move_count| {
+                let endpoint_hashes = BTreeSet::from([own.endpoint_hash]);
+                RecordedLocation { path: own.path.clone(), endpoint_hashes, move_count, generation }
+            };
+            let (expected, _) = self.call_location(ControlRequest::GetLocation).await?;
+            let other_member = map.servers.iter().find(|(server, _)| **server != self.server);
+            let (location, map_version) = match (&expected, other_member) {
+                (None, _) => (create_location(0), None),
+                (Some(recorded), _) if is_current(recorded) => return Ok(()),
+                (Some(recorded), _) if includes_location(recorded, own) => (update_location(recorded), None),
+                (Some(recorded), None) if recorded.path == own.path || !self.status.borrow().has_read_marker => {
+                    // A forced recovery has accepted that its disks and the objects are of different times.
+                    if recorded.generation >= generation {
+                        self.check_completeness(recorded).await?;
+                    }
+                    tracing::info!(from = recorded.path, to = own.path, "moving the cluster's location");
+                    (create_location(recorded.move_count + 1), Some(map.version))
+                }
+                (Some(recorded), _) => {
+                    if Instant::now() >= deadline {
+                        let name = other_member.map_or("another process", |(_, info)| &info.name);
+                        return Err(self.refuse_bucket(format!(
+                            "this is a copy of the objects that {name} uses in {}; to move them, stop all serving \
+                             processes and then copy them again",
+                            recorded.path
+                        )));
+                    }
+                    if recorded.path == own.path {
+                        self.announce_endpoint((recorded.move_count, own.endpoint_hash)).await?;
+                    }
+                    self.expire_silent_members().await;
+                    continue;
+                }
+            };
+            let command = ControlCommand::RecordLocation { expected, location, map_version };
+            self.call_location(ControlRequest::Change(command)).await?;
+        }
+    }
+
+    /// The control group removes a silent process only while it hears some other. A draining one is never registered.
+    async fn expire_silent_members(&self) {
+        let server = ServerId(quirelog_random::draw_value());
+        for _ in 0..EXPIRY_HEARTBEAT_COUNT {
+            let info = ServerInfo { name: String::new(), url: String::new(), is_draining: true };
+            let (load, health, protocol_version) = (Vec::new(), Default::default(), VersionRange::get_supported().max);
+            drop(self.store.call_control(ControlRequest::Heartbeat { server, info, load, health, protocol_version }));
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    async fn announce_endpoint(&self, endpoint: (u64, u64)) -> Result<(), BucketError> {
+        let mut marker = self.load_marker().await?;
+        if marker.new_endpoints.insert(endpoint) { self.bucket.write_marker(&marker).await } else { Ok(()) }
+    }
+
+    /// Returns the location and the map version of the reply to `request`.
+    async fn call_location(&self, request: ControlRequest) -> Result<(Option<RecordedLocation>, u64), BucketError> {
+        match self.store.call_control(request).await {
+            Ok(ControlReply::Location { location, map_version }) => {
+                self.publish_location(location.clone(), map_version);
+                Ok((location, map_version))
+            }
+            other => Err(describe_store_failure("a request for the location", other)),
+        }
+    }
+
+    fn publish_location(&self, recorded: Option<RecordedLocation>, map_version: u64) {
+        self.location_status.send_modify(|status| {
+            if map_version >= status.map_version {
+                *status = LocationStatus { recorded, map_version };
+            }
+            if self.is_other_location(status) {
+                self.gate.close("the cluster uses another bucket, prefix or endpoint than this process".to_owned());
+            }
+        });
+    }
+
+    fn is_other_location(&self, status: &LocationStatus) -> bool {
+        status
+            .recorded
+            .as_ref()
+            .zip(self.location.as_ref())
+            .is_some_and(|(recorded, own)| !includes_location(recorded, own))
+    }
+}
