@@ -7,6 +7,9 @@ use quirelog_harness::random_faults::run_random_faults;
 use quirelog_harness::report::{Report, Rule};
 use quirelog_harness::workload::WorkloadOptions;
 
+/// A former owner's write may displace an acknowledged one, which only `Durability` shows if no read saw both.
+const STALE_WRITE_RULES: [Rule; 4] = [Rule::Durability, Rule::Linearizability, Rule::Verify, Rule::UnexpectedError];
+
 async fn run_cycles(arguments: &str) -> Report {
     let options = PausedOwnerOptions::parse_from(["f1"].into_iter().chain(arguments.split(' ')));
     let report = Report::default();
@@ -54,13 +57,13 @@ async fn missing_epoch_check_on_read_is_caught() {
 #[tokio::test]
 async fn missing_epoch_check_on_commit_is_caught() {
     let arguments = "--defect=no_epoch_check_on_commit --no-rewrite --points=commit.prepared";
-    assert_defect_is_caught(arguments, &[Rule::Linearizability, Rule::Verify, Rule::UnexpectedError]).await;
+    assert_defect_is_caught(arguments, &STALE_WRITE_RULES).await;
 }
 
 #[tokio::test]
 async fn missing_epoch_check_on_publish_is_caught() {
     let arguments = "--defect=no_epoch_check_on_publish --no-rewrite --points=staged_commit.uploaded";
-    assert_defect_is_caught(arguments, &[Rule::Linearizability, Rule::Verify, Rule::UnexpectedError]).await;
+    assert_defect_is_caught(arguments, &STALE_WRITE_RULES).await;
 }
 
 #[tokio::test]
