@@ -78,10 +78,15 @@ impl Session {
         if self.migration.is_current.load(Ordering::Acquire) {
             return Ok(Ok(()));
         }
-        let (session, migrations) = (self.clone(), migrations.clone());
-        // A long migration must outlast the clients that time out on it.
-        let task = Box::pin(run_to_completion(async move { session.run_migrations(&migrations).await }));
-        self.run_until_closed(task).await.flatten().flatten().map_err(|error| error.with_outcome(Outcome::NotCommitted))
+        let result = if migrations.is_empty() {
+            Box::pin(self.run_migrations(migrations)).await
+        } else {
+            let (session, migrations) = (self.clone(), migrations.clone());
+            // A long migration must outlast the clients that time out on it.
+            let task = Box::pin(run_to_completion(async move { session.run_migrations(&migrations).await }));
+            self.run_until_closed(task).await.flatten().flatten()
+        };
+        result.map_err(|error| error.with_outcome(Outcome::NotCommitted))
     }
 
     /// Makes the next `migrate` read the version again, and repeat a migration that failed.
