@@ -13,7 +13,6 @@ use object_store::path::Path;
 use quirelog_format::{PinId, ShardId};
 use quirelog_protocol::shard::{ArchiveCommand, ArchiveEvent, ArchiveQuery, Query, Rejection, Reply, RetentionStatus};
 use quirelog_protocol::{Store, StoreError};
-use tokio::time::Instant;
 
 use crate::cutoff::OldestDeletes;
 use crate::layout::{BaseKey, SegmentKey};
@@ -76,11 +75,10 @@ impl Archiver {
             result => result?,
         };
         let (marks, payload) = (builder.list_marks(), builder.finish(start));
-        let (size_bytes, started_at) = (payload.content_length() as u64, Instant::now());
+        let size_bytes = payload.content_length() as u64;
         quirelog_faults::reach("archive.built");
         let ShardArchive { bucket, layout, .. } = &self.archive;
-        bucket.put_object(&layout.get_segment_path(SegmentKey { start, end }), payload).await?;
-        let upload_time = started_at.elapsed();
+        let upload_time = bucket.put_object(&layout.get_segment_path(SegmentKey { start, end }), payload).await?;
         quirelog_faults::reach("archive.uploaded");
         metrics::counter!("quirelog_backup_bytes_total").increment(size_bytes);
         self.submit(ArchiveCommand::Acknowledge { start_position: start, end_position: end, marks }).await?;

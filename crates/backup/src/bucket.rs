@@ -1,37 +1,51 @@
-//! Requests to bulk storage, with timeouts and retries. They bypass the scheduler of pack requests: an archiver has one
-//! upload in flight, and a restore runs in a process of its own.
+//! The backup's requests to bulk storage. They have the timeouts, retries and rate limit of the requests for packs, but
+//! not their queue, so that neither kind waits for the other.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectMeta, ObjectStoreExt, PutPayload};
 use quirelog_format::{ClusterId, ShardId};
-use quirelog_pages::bulk::{BulkGate, BulkStore};
-use quirelog_random::Backoff;
-use tokio::time::{sleep, timeout};
+use quirelog_pages::bulk::{BulkConfig, BulkStore, Priority, RequestRunner, is_object_missing, is_range_missing};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use crate::{Error, Result, ShardArchive};
 
+/// Number of reads that must fail their checksum before the stored bytes, not the transfer, are blamed.
 const MAX_ATTEMPT_COUNT: u32 = 6;
-const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(2));
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The slowest transfer that an attempt waits for.
-const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
+/// A restore reads all shards at once, and each read takes a connection and a share of the link.
+const MAX_CONCURRENT_READS: usize = 128;
+/// The runner gives a quarter to maintenance, which admits the 512 copies of a restore.
+const MAX_REQUEST_COUNT: u64 = 2048;
+/// A larger read has the time limit of maintenance, and a smaller one that of a scan.
+const MAX_SCAN_BYTES: u64 = 1 << 20;
 /// The most keys that S3 returns for one request.
 const LIST_PAGE_SIZE: usize = 1000;
 
+/// Clones share their limits.
 #[derive(Clone)]
 pub struct Bucket {
     pub store: Arc<dyn BulkStore>,
-    pub gate: BulkGate,
+    runner: Arc<RequestRunner>,
+    read_permits: Arc<Semaphore>,
 }
 
 impl Bucket {
+    /// For a restore or a verification, in which every request may take as long as maintenance.
     pub fn new(store: Arc<dyn BulkStore>) -> Self {
-        Self { store, gate: BulkGate::default() }
+        let config = BulkConfig::default();
+        Self::with_config(store, BulkConfig { scan_timeout: config.maintenance_timeout, ..config })
+    }
+
+    /// Takes the gate, the timeouts and the retries from `config`. The callers bound the bytes in flight.
+    pub fn with_config(store: Arc<dyn BulkStore>, config: BulkConfig) -> Self {
+        let config = BulkConfig { max_requests: MAX_REQUEST_COUNT, max_bytes: u64::MAX / 2, ..config };
+        let runner = Arc::new(RequestRunner::without_metrics(store.clone(), config));
+        Self { store, runner, read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)) }
     }
 
     /// Returns the clusters that have a backup here.
@@ -47,9 +61,13 @@ impl Bucket {
         Ok(clusters)
     }
 
-    pub(crate) async fn put_object(&self, path: &Path, payload: PutPayload) -> Result<()> {
-        let size_bytes = payload.content_length() as u64;
-        self.send_request("put", path, size_bytes, || self.store.put(path, payload.clone())).await.map(drop)
+    /// Returns the duration of the attempt that succeeded.
+    pub(crate) async fn put_object(&self, path: &Path, payload: PutPayload) -> Result<Duration> {
+        let put = || {
+            let started_at = Instant::now();
+            self.store.put(path, payload.clone()).map_ok(move |_| started_at.elapsed())
+        };
+        self.send_request("put", path, payload.content_length() as u64, put).await
     }
 
     /// Reads an object, or `range` of it, again while `decode` finds the bytes damaged.
@@ -62,12 +80,17 @@ impl Bucket {
     ) -> Result<T> {
         let read = async || {
             let options = GetOptions { range: range.clone(), ..GetOptions::default() };
-            self.store.get_opts(path, options).await?.bytes().await
+            match self.store.get_opts(path, options).await {
+                Err(error) if is_range_missing(&error) => Ok(None),
+                result => result?.bytes().await.map(Some),
+            }
         };
+        let _permit = self.read_permits.acquire().await;
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            match decode(self.send_request("get", path, size_hint_bytes, &read).await?) {
+            let bytes = self.send_request("get", path, size_hint_bytes, &read).await?;
+            match bytes.ok_or_else(|| "ends before the range that was read".to_owned()).and_then(&decode) {
                 Err(_) if attempt_count < MAX_ATTEMPT_COUNT => {}
                 result => return result.map_err(|problem| Error::Corrupt(format!("{path} {problem}"))),
             }
@@ -117,24 +140,61 @@ impl Bucket {
         size_bytes: u64,
         send: impl Fn() -> F,
     ) -> Result<T> {
-        let limit = ATTEMPT_TIMEOUT + Duration::from_secs(size_bytes / MIN_BYTES_PER_SECOND);
-        let (mut backoff, mut attempt_count) = (RETRY_BACKOFF, 0);
-        loop {
-            self.gate.check().map_err(|error| Error::BulkUnavailable(error.to_string()))?;
+        let priority = match operation {
+            "get" | "head" | "list" if size_bytes <= MAX_SCAN_BYTES => Priority::Scan,
+            _ => Priority::Maintenance,
+        };
+        let send_counted = || async {
             metrics::counter!("quirelog_backup_requests_total", "operation" => operation).increment(1);
-            let problem = match timeout(limit, send()).await {
-                Ok(Ok(value)) => return Ok(value),
-                Ok(Err(object_store::Error::NotFound { .. })) if !matches!(operation, "put" | "list") => {
-                    return Err(Error::Missing(path.to_string()));
-                }
-                Ok(Err(error)) => error.to_string(),
-                Err(_) => format!("no response within {limit:?}"),
-            };
-            attempt_count += 1;
-            if attempt_count == MAX_ATTEMPT_COUNT {
-                return Err(Error::BulkUnavailable(format!("{operation} of {path} failed: {problem}")));
+            match send().await {
+                Err(error) if is_object_missing(&error) && !matches!(operation, "put" | "list") => Ok(None),
+                result => result.map(Some),
             }
-            sleep(backoff.draw_delay()).await;
-        }
+        };
+        let result = self.runner.run_operation(operation, priority, size_bytes, send_counted).await;
+        let value = result.map_err(|cause| Error::BulkUnavailable(format!("{path}: {cause}")))?;
+        value.ok_or_else(|| Error::Missing(path.to_string()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    fn build_bucket(config: ThrottleConfig) -> (Bucket, Arc<ThrottledStore<InMemory>>) {
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), config));
+        (Bucket::new(store.clone()), store)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unanswered_upload_of_a_full_segment_is_repeated_within_seconds() {
+        let (bucket, store) =
+            build_bucket(ThrottleConfig { wait_put_per_call: Duration::from_secs(3600), ..Default::default() });
+        let (started_at, path) = (Instant::now(), Path::from("segment"));
+        let end_fault = async {
+            sleep(Duration::from_secs(1)).await;
+            store.config_mut(|config| config.wait_put_per_call = Duration::from_secs(1));
+        };
+        let (upload_time, ()) = tokio::join!(bucket.put_object(&path, vec![0; 32 << 20].into()), end_fault);
+        assert!(started_at.elapsed() < Duration::from_secs(15), "{:?}", started_at.elapsed());
+        // The archiver paces itself by this duration.
+        assert_eq!(upload_time, Ok(Duration::from_secs(1)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_reads_of_all_shards_succeed_with_bounded_concurrency() {
+        let (bucket, _) =
+            build_bucket(ThrottleConfig { wait_get_per_call: Duration::from_secs(11), ..Default::default() });
+        let path = Path::from("segment");
+        bucket.put_object(&path, "index".into()).await.unwrap();
+        let read = async |_| bucket.clone().read_object(&path, None, 0, |_| Ok(Instant::now())).await.unwrap();
+        let end_times = join_all((0..1024).map(read)).await;
+        let is_in_first_round = |time: &&Instant| **time - *end_times.iter().min().unwrap() < Duration::from_secs(11);
+        assert!(end_times.iter().filter(is_in_first_round).count() <= 128);
     }
 }

@@ -214,6 +214,6 @@ impl Archiver {
         };
         let entries: Vec<_> = entries.into_iter().filter_map(erase_entry).collect();
         body.extend(encode_checked(&entries, key.start));
-        self.archive.bucket.put_object(&path, body.into()).await
+        self.archive.bucket.put_object(&path, body.into()).await.map(drop)
     }
 }

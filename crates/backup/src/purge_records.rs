@@ -42,7 +42,7 @@ impl ShardArchive {
 
     pub(crate) async fn write_purge_record(&self, record: &PurgeRecord) -> Result<()> {
         let path = self.layout.get_purge_path(&record.purge);
-        self.bucket.put_object(&path, encode_checked(record, record.purge.position).into()).await
+        self.bucket.put_object(&path, encode_checked(record, record.purge.position).into()).await.map(drop)
     }
 
     /// Returns the keys that start with `start`, each with the position of its purge.

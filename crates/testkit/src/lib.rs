@@ -3,12 +3,14 @@
 
 mod backup;
 mod cluster;
+mod gateway;
 mod probes;
 mod proxy;
 mod tls;
 mod wait;
 
 pub use cluster::TestCluster;
+pub use gateway::{BucketGateway, build_s3_error};
 pub use probes::{BulkProbe, read_metric, sum_samples};
 pub use proxy::{LinkFault, StoreNetwork, TcpProxy};
 pub use quirelog_dev::{DevOptions, Node, Role, Signal};

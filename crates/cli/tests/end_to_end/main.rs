@@ -2,6 +2,7 @@
 
 mod backup;
 mod bad_input;
+mod bucket_gateway;
 mod bulk_outage;
 mod cold_pages;
 mod dev_command;

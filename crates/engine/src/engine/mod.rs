@@ -80,9 +80,9 @@ impl Engine {
         let gate = BulkGate::default();
         let history = History::new(store.clone(), bulk.clone(), gate.clone(), settings, membership.server, &config);
         history.start().await?;
-        let backup =
-            Backup::new(store.clone(), Bucket { store: bulk.clone(), gate: gate.clone() }, settings.shard_count);
         config.pages.read.bulk.gate = gate;
+        let bucket = Bucket::with_config(bulk.clone(), config.pages.read.bulk.clone());
+        let backup = Backup::new(store.clone(), bucket, settings.shard_count);
         let pages = Pages::new(store.clone(), bulk, settings, membership.server, config.pages.clone())
             .context("cannot create the page cache")?;
         let runner = Runner::new(ConnectionPool::new(config.pool.clone()), config.limits.clone(), clock.clone());

@@ -118,13 +118,15 @@ pub(super) struct Permit {
 }
 
 impl Admission {
-    pub fn new(config: &BulkConfig) -> Arc<Self> {
+    pub fn new(config: &BulkConfig, records_metrics: bool) -> Arc<Self> {
         let limits = Priority::ALL.map(|priority| Usage {
             request_count: priority.get_share(config.max_requests),
             size_bytes: priority.get_share(config.max_bytes),
         });
-        let in_flight_gauges = Priority::ALL
-            .map(|priority| metrics::gauge!("quirelog_bulk_requests_in_flight", "priority" => priority.as_str()));
+        let in_flight_gauges = Priority::ALL.map(|priority| match records_metrics {
+            true => metrics::gauge!("quirelog_bulk_requests_in_flight", "priority" => priority.as_str()),
+            false => Gauge::noop(),
+        });
         Arc::new(Self { limits, state: Mutex::default(), in_flight_gauges })
     }
 

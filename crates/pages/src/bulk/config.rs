@@ -18,9 +18,11 @@ pub struct BulkConfig {
     /// Doubles after each failed attempt, up to `max_retry_delay`.
     pub first_retry_delay: Duration,
     pub max_retry_delay: Duration,
-    /// Timeout of a first attempt without payload. It grows with the payload and doubles after each timeout.
+    /// How long a first attempt without payload may transfer nothing. It grows with the payload, up to the size of a socket's
+    /// buffer, and doubles after each timeout.
     pub attempt_timeout: Duration,
-    /// Limit on a demand read, including its time in the queue and all its attempts.
+    /// Limit on a demand read, including its time in the queue and all its attempts. Any operation fails if, after its
+    /// first timeouts, bulk storage answers no probe for this long.
     pub demand_timeout: Duration,
     /// The same limit for read-ahead and prefetch.
     pub scan_timeout: Duration,

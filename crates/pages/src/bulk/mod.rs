@@ -1,4 +1,4 @@
-//! All of a process's requests for packs in bulk storage.
+//! All of a process's requests for packs in bulk storage, and the S3 client, timeouts and retries that the backup shares.
 
 mod admission;
 mod config;
@@ -7,9 +7,13 @@ mod gate;
 mod hedge;
 mod location;
 mod options;
+mod progress;
 mod rate_limit;
+mod response;
 mod retry;
+mod s3_store;
 mod scheduler;
+mod transport;
 mod upload;
 
 pub use admission::Priority;
@@ -18,13 +22,17 @@ pub use error::PackError;
 pub use gate::BulkGate;
 pub use location::BulkLocation;
 pub use options::BulkOptions;
-pub(crate) use scheduler::BulkScheduler;
+pub use response::{is_object_missing, is_range_missing};
+pub use retry::RequestRunner;
+pub(crate) use scheduler::{BulkScheduler, DeleteError};
 pub(crate) use upload::Upload;
+
+use std::any::Any;
 
 use object_store::ObjectStore;
 use object_store::multipart::MultipartStore;
 
 /// An object store whose multipart uploads take explicit part numbers, which retrying a single part requires.
-pub trait BulkStore: ObjectStore + MultipartStore {}
+pub trait BulkStore: ObjectStore + MultipartStore + Any {}
 
 impl<T: ObjectStore + MultipartStore> BulkStore for T {}

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, RetryConfig};
 
 use super::BulkStore;
+use super::s3_store::{S3Store, create_error};
+use super::transport::Transport;
 
+const DEFAULT_REGION: &str = "us-east-1";
 const STAND_IN_BUCKET: &str = "quirelog";
 
 #[derive(Clone, Debug, clap::Args)]
@@ -35,7 +37,14 @@ pub struct BulkOptions {
 impl BulkOptions {
     /// Builds the client without sending a request.
     pub fn build_store(&self) -> Result<Arc<dyn BulkStore>, object_store::Error> {
-        Ok(Arc::new(PrefixStore::new(self.create_builder()?.build()?, self.parse_prefix()?)))
+        let builder = self.create_builder()?;
+        let transport = Transport::new(|key| builder.get_config_value(&AmazonS3ConfigKey::Client(key)));
+        let transport = transport.map_err(create_error)?;
+        // The services that issue credentials do not answer as S3 does, so they keep `object_store`'s own HTTP client.
+        let credentials = builder.clone().build()?.credentials().clone();
+        let region = builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or_else(|| DEFAULT_REGION.into());
+        let bucket = builder.with_credentials(credentials).with_http_connector(transport.clone()).build()?;
+        Ok(Arc::new(S3Store::new(bucket, self.parse_prefix()?, transport, (!self.bulk_anonymous).then_some(region))))
     }
 
     pub fn get_location(&self) -> Result<super::BulkLocation, object_store::Error> {
@@ -54,8 +63,7 @@ impl BulkOptions {
         // Bucket names of a public service are global, so a default could name a bucket that someone else owns.
         let is_stand_in = self.bulk_anonymous && self.bulk_endpoint.is_some();
         let bucket = self.bulk_bucket.as_deref().or(is_stand_in.then_some(STAND_IN_BUCKET));
-        let bucket = bucket
-            .ok_or_else(|| object_store::Error::Generic { store: "S3", source: "--bulk-bucket is required".into() })?;
+        let bucket = bucket.ok_or_else(|| create_error("--bulk-bucket is required"))?;
         // The scheduler owns retries and timeouts, so the client's are set out of the way.
         let mut builder = AmazonS3Builder::from_env()
             .with_bucket_name(bucket)
@@ -65,7 +73,10 @@ impl BulkOptions {
             .with_disable_bulk_delete(true);
         if let Some(endpoint) = &self.bulk_endpoint {
             // `S3Endpoint` takes precedence over every endpoint variable.
-            builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint).with_allow_http(true);
+            builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
+        }
+        if has_plain_endpoint(&builder) {
+            builder = builder.with_allow_http(true);
         }
         if let Some(region) = &self.bulk_region {
             builder = builder.with_region(region);
@@ -83,13 +94,19 @@ impl BulkOptions {
 
 /// Loading the system's CA certificates fails on a machine that has none, so it is skipped if no request uses TLS.
 fn needs_certificates(builder: &AmazonS3Builder) -> bool {
-    use AmazonS3ConfigKey::{AccessKeyId, ContainerCredentialsFullUri, Endpoint, S3Endpoint, WebIdentityTokenFile};
+    use AmazonS3ConfigKey::{AccessKeyId, ContainerCredentialsFullUri, WebIdentityTokenFile};
 
     let get_value = |key| builder.get_config_value(&key);
     let is_plain = |url: String| url.starts_with("http://");
     let fetches_credentials_with_tls = get_value(AccessKeyId).is_none()
         && (get_value(WebIdentityTokenFile).is_some() || !get_value(ContainerCredentialsFullUri).is_none_or(is_plain));
-    fetches_credentials_with_tls || !get_value(S3Endpoint).or_else(|| get_value(Endpoint)).is_some_and(is_plain)
+    fetches_credentials_with_tls || !has_plain_endpoint(builder)
+}
+
+fn has_plain_endpoint(builder: &AmazonS3Builder) -> bool {
+    let endpoints = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    let endpoint = endpoints.iter().find_map(|key| builder.get_config_value(key));
+    endpoint.is_some_and(|url| url.to_lowercase().starts_with("http://"))
 }
 
 fn parse_endpoint(text: &str) -> Result<String, String> {

@@ -2,26 +2,39 @@
 //!
 //! Every operation is idempotent, because a key only ever receives the same bytes. A permit is held during an
 //! attempt, not during the delay before the next one.
+//!
+//! The timeout of an attempt doubles until a slow link fits into it. A long attempt is sent only after bulk storage has
+//! answered a probe, because one that is sent during an outage would delay its operation long after the outage.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::select_ok;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
 use quirelog_format::{FormatError, PackId, SessionUid, Tier};
 use quirelog_random::Backoff;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::admission::Admission;
 use super::hedge::HedgeDelay;
+use super::progress::run_until_idle;
 use super::rate_limit::{RateLimit, is_slow_down};
-use super::{BulkConfig, PackError, Priority};
+use super::{BulkConfig, BulkStore, PackError, Priority, is_object_missing};
 
 /// Number of reads that must fail their checksum before the stored bytes, not the transfer, are blamed.
 const MAX_CORRUPT_ATTEMPTS: u32 = 5;
 /// The slowest transfer that a first attempt waits for.
 const MIN_BYTES_PER_SECOND: f64 = 512.0 * 1024.0;
+/// The end of an upload leaves the socket's buffer without a sign of progress. This is Linux's default limit on that buffer.
+const MAX_BUFFERED_BYTES: u64 = 4 << 20;
+/// A repeated attempt whose timeout exceeds this multiple of `attempt_timeout` needs a probe.
+const MAX_UNPROBED_TIMEOUT_FACTOR: u32 = 3;
+/// No object has this key. Any answer to a HEAD of it shows that bulk storage responds.
+const PROBE_KEY: &str = "v1/probe";
 
 #[derive(Clone, Copy)]
 pub(super) struct Request {
@@ -40,26 +53,50 @@ pub(super) enum AttemptError {
     Store(#[from] object_store::Error),
     #[error(transparent)]
     Corrupt(#[from] FormatError),
-    #[error("no response within {0:?}")]
+    #[error("no progress for {0:?}")]
     Timeout(Duration),
     #[error("the copy returned success, but its target does not exist")]
     CopyNotApplied,
 }
 
-pub(super) struct RequestRunner {
-    pub config: BulkConfig,
+pub struct RequestRunner {
+    pub(super) config: BulkConfig,
+    store: Arc<dyn BulkStore>,
     admission: Arc<Admission>,
     hedge_delay: HedgeDelay,
     rate_limit: RateLimit,
+    /// The `quirelog_bulk_` metrics cover only the requests for packs.
+    records_metrics: bool,
 }
 
 impl RequestRunner {
-    pub fn new(config: BulkConfig) -> Self {
-        let admission = Admission::new(&config);
-        Self { hedge_delay: HedgeDelay::new(config.hedged_read_share), config, admission, rate_limit: RateLimit::new() }
+    pub(super) fn new(store: Arc<dyn BulkStore>, config: BulkConfig, records_metrics: bool) -> Self {
+        let (admission, rate_limit) = (Admission::new(&config, records_metrics), RateLimit::new());
+        let hedge_delay = HedgeDelay::new(config.hedged_read_share);
+        Self { config, store, admission, hedge_delay, rate_limit, records_metrics }
     }
 
-    pub async fn run_request<T, F>(&self, request: Request, send: impl Fn() -> F) -> Result<T, PackError>
+    /// A runner for objects other than packs, with limits of its own.
+    pub fn without_metrics(store: Arc<dyn BulkStore>, config: BulkConfig) -> Self {
+        Self::new(store, config, false)
+    }
+
+    /// Repeats `send` until it succeeds. The error says why bulk storage is unavailable.
+    pub async fn run_operation<T, F: Future<Output = object_store::Result<T>>>(
+        &self,
+        operation: &'static str,
+        priority: Priority,
+        size_bytes: u64,
+        send: impl Fn() -> F,
+    ) -> Result<T, String> {
+        let request = Request { operation, uid: SessionUid::default(), required_pack: None, priority, size_bytes };
+        self.run_request(request, || async { Ok(send().await?) }).await.map_err(|error| match error {
+            PackError::BulkUnavailable(cause) => cause,
+            error => error.to_string(),
+        })
+    }
+
+    pub(super) async fn run_request<T, F>(&self, request: Request, send: impl Fn() -> F) -> Result<T, PackError>
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
@@ -72,6 +109,9 @@ impl RequestRunner {
         let result = timeout(limit, self.retry_request(request, send)).await.unwrap_or_else(|_| {
             Err(PackError::BulkUnavailable(format!("{} did not finish within {limit:?}", request.operation)))
         });
+        if !self.records_metrics {
+            return result;
+        }
         let labels = [("operation", request.operation), ("priority", request.priority.as_str())];
         metrics::histogram!("quirelog_bulk_operation_seconds", &labels).record(started_at.elapsed());
         match result {
@@ -87,7 +127,8 @@ impl RequestRunner {
     {
         use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
 
-        let transfer_time = Duration::from_secs_f64(request.size_bytes as f64 / MIN_BYTES_PER_SECOND);
+        let transfer_time =
+            Duration::from_secs_f64(request.size_bytes.min(MAX_BUFFERED_BYTES) as f64 / MIN_BYTES_PER_SECOND);
         let mut attempt_timeout = self.config.attempt_timeout + transfer_time;
         let mut backoff = Backoff::new(self.config.first_retry_delay, self.config.max_retry_delay);
         let (mut attempt_count, mut corrupt_count, mut slow_down_count) = (0, 0, 0);
@@ -96,26 +137,26 @@ impl RequestRunner {
             let permit = self.admission.acquire(request.uid, request.priority, request.size_bytes).await;
             self.rate_limit.wait_for_turn().await;
             let sent_at = Instant::now();
-            let result = timeout(attempt_timeout, self.send_hedged(request, &send)).await;
+            let result = run_until_idle(attempt_timeout, self.send_hedged(request, &send)).await;
             if request.priority == Priority::Demand {
                 self.admission.record_demand_latency(sent_at.elapsed());
             }
             let error = match result {
-                Ok(Ok(value)) => {
+                Some(Ok(value)) => {
                     self.rate_limit.record_success();
                     return Ok(value);
                 }
-                Ok(Err(error)) => error,
-                Err(_) => AttemptError::Timeout(attempt_timeout),
+                Some(Err(error)) => error,
+                None => AttemptError::Timeout(attempt_timeout),
             };
             drop(permit);
             attempt_count += 1;
-            if !matches!(&error, AttemptError::Store(NotFound { source, .. }) if !is_bucket_missing(&**source)) {
+            if self.records_metrics && !matches!(&error, AttemptError::Store(cause) if is_object_missing(cause)) {
                 metrics::counter!("quirelog_bulk_request_errors_total", "operation" => request.operation).increment(1);
             }
             let describe = || format!("{} failed at attempt {attempt_count}: {error}", request.operation);
             match (&error, request.required_pack) {
-                (AttemptError::Store(NotFound { source, .. }), Some(pack)) if !is_bucket_missing(&**source) => {
+                (AttemptError::Store(cause), Some(pack)) if is_object_missing(cause) => {
                     return Err(PackError::Missing(pack));
                 }
                 (AttemptError::Store(NotFound { .. } | PermissionDenied { .. } | Unauthenticated { .. }), _) => {
@@ -125,11 +166,17 @@ impl RequestRunner {
                     return Err(PackError::from_failed_verification(pack, Tier::Bulk, cause.clone()));
                 }
                 (AttemptError::Corrupt(_), _) => corrupt_count += 1,
-                (AttemptError::Timeout(_), _) => attempt_timeout = attempt_timeout.saturating_mul(2),
+                (AttemptError::Timeout(_), _) => {
+                    attempt_timeout = attempt_timeout.saturating_mul(2);
+                    let needs_probe = attempt_timeout > self.config.attempt_timeout * MAX_UNPROBED_TIMEOUT_FACTOR;
+                    if needs_probe && timeout(self.config.demand_timeout, self.wait_for_response()).await.is_err() {
+                        return Err(PackError::BulkUnavailable(describe()));
+                    }
+                }
                 (AttemptError::Store(cause), _) if is_slow_down(cause) => {
                     slow_down_count += 1;
                     self.rate_limit.record_refusal();
-                    metrics::counter!("quirelog_bulk_slow_downs_total").increment(1);
+                    metrics::counter!("quirelog_bulk_slow_downs_total").increment(self.records_metrics.into());
                 }
                 (AttemptError::Store(_) | AttemptError::CopyNotApplied, _) => {}
             }
@@ -137,8 +184,21 @@ impl RequestRunner {
                 return Err(PackError::BulkUnavailable(describe()));
             }
             tracing::debug!(operation = request.operation, attempt_count, %error, "retrying a bulk request");
-            metrics::counter!("quirelog_bulk_retries_total", "operation" => request.operation).increment(1);
+            if self.records_metrics {
+                metrics::counter!("quirelog_bulk_retries_total", "operation" => request.operation).increment(1);
+            }
             sleep(backoff.draw_delay()).await;
+        }
+    }
+
+    /// Sends probes until one is answered. The earlier ones stay in flight, because the latency may exceed their interval.
+    async fn wait_for_response(&self) {
+        let (path, mut probes) = (Path::from(PROBE_KEY), FuturesUnordered::new());
+        loop {
+            probes.push(self.store.head(&path));
+            if timeout(self.config.attempt_timeout / 2, probes.next()).await.is_ok() {
+                return;
+            }
         }
     }
 
@@ -148,7 +208,9 @@ impl RequestRunner {
         F: Future<Output = Result<T, AttemptError>>,
     {
         let send_counted = || {
-            metrics::counter!("quirelog_bulk_requests_total", "operation" => request.operation).increment(1);
+            if self.records_metrics {
+                metrics::counter!("quirelog_bulk_requests_total", "operation" => request.operation).increment(1);
+            }
             send()
         };
         if request.priority != Priority::Demand
@@ -174,9 +236,4 @@ impl RequestRunner {
         }
         result
     }
-}
-
-/// S3 answers 404 for a missing bucket as for a missing key, and `object_store` keeps the code only in the error's text.
-fn is_bucket_missing(not_found: &dyn std::error::Error) -> bool {
-    not_found.to_string().contains("<Code>NoSuchBucket</Code>")
 }

@@ -1,16 +1,19 @@
 //! The operations on bulk storage. Each passes through the process's one `RequestRunner`.
 
+use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use object_store::{MultipartId, ObjectStoreExt};
 use quirelog_format::{FormatError, ObjectKey, SessionUid};
 
 use super::retry::{AttemptError, Request, RequestRunner};
-use super::{BulkConfig, BulkStore, PackError, Priority};
+use super::s3_store::S3Store;
+use super::{BulkConfig, BulkStore, PackError, Priority, is_object_missing, is_range_missing};
 
 /// The most keys that S3 returns for one request.
 const LIST_PAGE_SIZE: usize = 1000;
@@ -18,6 +21,12 @@ const LIST_PAGE_SIZE: usize = 1000;
 pub(crate) struct BulkScheduler {
     pub(super) store: Arc<dyn BulkStore>,
     pub(super) runner: RequestRunner,
+}
+
+pub(crate) struct DeleteError {
+    pub cause: PackError,
+    /// Bulk storage answered with 403, which may hold for this object alone.
+    pub is_denied: bool,
 }
 
 pub(super) fn format_path(key: ObjectKey) -> Path {
@@ -32,7 +41,7 @@ impl Request {
 
 impl BulkScheduler {
     pub fn new(store: Arc<dyn BulkStore>, config: BulkConfig) -> Arc<Self> {
-        Arc::new(Self { store, runner: RequestRunner::new(config) })
+        Arc::new(Self { runner: RequestRunner::new(store.clone(), config, true), store })
     }
 
     /// Reads `range` with one ranged GET, repeated if `verify` rejects the bytes.
@@ -46,7 +55,14 @@ impl BulkScheduler {
         let path = format_path(key);
         let size_bytes = range.end - range.start;
         let request = Request { operation: "get", uid: key.uid, required_pack: Some(key.pack), priority, size_bytes };
-        let send = || async { Ok(verify(self.store.get_range(&path, range.clone()).await?)?) };
+        let send = || async {
+            match self.store.get_range(&path, range.clone()).await {
+                Err(error) if is_range_missing(&error) => {
+                    Err(FormatError::Malformed(format!("the object ends before offset {}", range.start)).into())
+                }
+                result => Ok(verify(result?)?),
+            }
+        };
         self.runner.run_request(request, send).await
     }
 
@@ -66,13 +82,37 @@ impl BulkScheduler {
     }
 
     /// Succeeds also if the object does not exist.
-    pub async fn delete_object(&self, key: ObjectKey) -> Result<(), PackError> {
-        let path = format_path(key);
+    pub async fn delete_object(&self, key: ObjectKey) -> Result<(), DeleteError> {
+        let (path, is_denied) = (format_path(key), AtomicBool::new(false));
         let request = Request { required_pack: Some(key.pack), ..Request::for_maintenance("delete", key.uid, 0) };
-        match self.runner.run_request(request, || async { Ok(self.store.delete(&path).await?) }).await {
-            Err(PackError::Missing(_)) => Ok(()),
-            result => result,
+        let send = || async {
+            let result = self.store.delete(&path).await;
+            is_denied.store(matches!(result, Err(object_store::Error::PermissionDenied { .. })), Ordering::Relaxed);
+            Ok(result?)
+        };
+        match self.runner.run_request(request, send).await {
+            Ok(()) | Err(PackError::Missing(_)) => Ok(()),
+            Err(cause) => Err(DeleteError { cause, is_denied: is_denied.into_inner() }),
         }
+    }
+
+    /// Succeeds also if the upload does not exist.
+    pub async fn abort_upload(&self, key: ObjectKey, id: &MultipartId) -> Result<(), PackError> {
+        let path = format_path(key);
+        let send = || async {
+            match self.store.abort_multipart(&path, id).await {
+                Err(error) if is_object_missing(&error) => Ok(()),
+                result => Ok(result?),
+            }
+        };
+        self.runner.run_request(Request::for_maintenance("abort_multipart", key.uid, 0), send).await
+    }
+
+    /// Returns the first unfinished multipart uploads under `prefix`. Only the client of `BulkOptions` can list them.
+    pub async fn list_uploads(&self, prefix: &Path) -> Result<Vec<(Path, MultipartId)>, PackError> {
+        let Some(store) = (&*self.store as &dyn Any).downcast_ref::<S3Store>() else { return Ok(Vec::new()) };
+        let send = || async { Ok(store.list_uploads(prefix).await?) };
+        self.runner.run_request(Request::for_maintenance("list_multipart", SessionUid::default(), 0), send).await
     }
 
     /// Returns the next keys under `prefix` that sort after `after`, or none at the end.

@@ -112,11 +112,8 @@ impl Drop for Upload {
         let (scheduler, key) = (self.scheduler.clone(), self.key);
         runtime.spawn(async move {
             let Ok(id) = id.await else { return };
-            let path = format_path(key);
-            let send = || async { Ok(scheduler.store.abort_multipart(&path, &id).await?) };
-            let request = Request::for_maintenance("abort_multipart", key.uid, 0);
-            if let Err(error) = scheduler.runner.run_request(request, send).await {
-                tracing::warn!(%key, %error, "multipart upload is left to the bucket's lifecycle rule");
+            if let Err(error) = scheduler.abort_upload(key, &id).await {
+                tracing::warn!(%key, %error, "multipart upload is left to the sweep");
             }
         });
     }

@@ -4,6 +4,7 @@ mod disk_cache;
 mod fill;
 mod fixture;
 mod garbage;
+mod gateway;
 mod mock_bulk;
 mod pack_set;
 mod reused_ids;

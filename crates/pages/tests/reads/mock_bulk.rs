@@ -42,6 +42,8 @@ pub struct MockState {
     /// By part index, for the latest multipart upload.
     pub part_sizes_bytes: BTreeMap<usize, u64>,
     pub link_free_at: Option<Instant>,
+    /// No request that is sent before this time gets a response.
+    pub outage_ends_at: Option<Instant>,
 }
 
 #[derive(Debug, Default)]
@@ -51,6 +53,12 @@ pub struct MockBulk {
 }
 
 impl MockBulk {
+    async fn drop_request_in_outage(&self) {
+        if self.state.lock().outage_ends_at.is_some_and(|ends_at| Instant::now() < ends_at) {
+            std::future::pending::<()>().await;
+        }
+    }
+
     async fn handle<T>(
         &self,
         operation: &'static str,
@@ -58,6 +66,7 @@ impl MockBulk {
         size_bytes: u64,
         apply: impl Future<Output = Result<T>>,
     ) -> Result<(T, Fault)> {
+        self.drop_request_in_outage().await;
         let (fault, latency, previous_round_trip_count) = {
             let mut state = self.state.lock();
             state.requests.push((operation, path.clone()));
@@ -110,6 +119,7 @@ impl ObjectStore for MockBulk {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let Some(GetRange::Bounded(range)) = options.range.clone() else {
             assert!(options.head, "every GET has a range");
+            self.drop_request_in_outage().await;
             return self.objects.get_opts(path, options).await;
         };
         let (mut result, fault) =

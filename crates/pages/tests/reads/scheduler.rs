@@ -158,3 +158,25 @@ async fn dropped_upload_is_aborted() {
     sleep(Duration::from_secs(1)).await;
     assert_eq!((fixture.count_requests("abort"), fixture.count_requests("complete")), (1, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn upload_ends_soon_after_an_outage_without_responses() {
+    for outage_s in [1, 10, 20, 30, 65, 300] {
+        let fixture = build_fixture(BulkConfig::default());
+        let (started_at, outage) = (tokio::time::Instant::now(), Duration::from_secs(outage_s));
+        fixture.bulk.state.lock().outage_ends_at = Some(started_at + outage);
+        let mut writer = fixture.store.create_bulk_pack(UID, PackId(1), PAGE_SIZE);
+        writer.add_page(build_page(1, 1)).await.unwrap();
+        let (result, duration) = (writer.finish().await, started_at.elapsed());
+        assert!(duration <= (outage + Duration::from_secs(9)).min(Duration::from_secs(28)), "{outage:?}: {duration:?}");
+        assert_eq!(result.is_ok(), outage_s <= 20, "{outage:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_outlasts_a_latency_far_above_the_first_timeout() {
+    let fixture = build_fixture(BulkConfig::default());
+    fixture.bulk.state.lock().median_latency = Duration::from_secs(60);
+    fixture.write_pack(1, Tier::Bulk, [1]).await;
+    assert_eq!(fixture.count_requests("put"), 5);
+}

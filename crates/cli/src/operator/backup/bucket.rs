@@ -64,6 +64,7 @@ fn parse_cluster_id(text: &str) -> Result<ClusterId, String> {
 impl SourceOptions {
     /// `target` is no candidate for the source.
     async fn open_backup(&self, target: Option<ClusterId>) -> anyhow::Result<(Bucket, ClusterId)> {
+        quirelog_process::reserve_descriptors();
         let bucket = Bucket::new(self.bulk.build_store().context("invalid bulk storage options")?);
         if let Some(source) = self.source {
             return Ok((bucket, source));

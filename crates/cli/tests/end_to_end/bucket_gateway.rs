@@ -1,0 +1,64 @@
+//! Restores and backups through a gateway that makes the stand-in behave like other services.
+
+use std::process::Output;
+use std::time::Duration;
+
+use quirelog_testkit::{BucketGateway, DevOptions, TestCluster, build_s3_error};
+use tokio::process::Command;
+
+use crate::fixture::*;
+
+fn configure_cluster(options: &mut DevOptions) {
+    (options.servers, options.stores, options.shard_count) = (1, Some(1), Some(2));
+    options.promotion_threshold = Some(PROMOTION_THRESHOLD_BYTES);
+}
+
+/// Returns a cluster whose backup names a bulk pack, and a gateway to its bucket.
+async fn start_source() -> (TestCluster, BucketGateway) {
+    let source = TestCluster::start(|options| {
+        configure_cluster(options);
+        options.server_arguments.push("--backup-interval=200ms".into());
+    });
+    let source = source.await.unwrap();
+    let session = source.client.session("ledger");
+    session.transact(&build_document_insert(1000)).await.unwrap();
+    wait_for_bulk_packs(&session).await;
+    source.client.set_backup_retention(Duration::from_secs(3600)).await.unwrap();
+    source.wait_for_backup().await;
+    let gateway = BucketGateway::start(&source.find_node("s3").unwrap().url).await.unwrap();
+    (source, gateway)
+}
+
+/// Runs `quirelog backup` with signed requests, and with the endpoint in the environment.
+async fn run_backup_command(gateway: &BucketGateway, arguments: &[&str]) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_quirelog"));
+    command.env_clear().arg("backup").args(arguments).arg("--bulk-bucket=quirelog");
+    command.envs([("AWS_ENDPOINT_URL", &*gateway.url), ("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "key")]);
+    command.kill_on_drop(true).output().await.unwrap()
+}
+
+#[tokio::test]
+async fn endpoint_variable_may_name_a_service_without_tls() {
+    let (_source, gateway) = start_source().await;
+    let output = run_backup_command(&gateway, &["verify"]).await;
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[tokio::test]
+async fn restore_outlasts_requests_to_slow_down_and_sends_no_marker_outside_a_prefix() {
+    let (source, gateway) = start_source().await;
+    let mut copy_count = 0;
+    gateway.set_interceptor(move |request| {
+        if request.headers.contains_key("x-amz-copy-source") {
+            copy_count += 1;
+            return (copy_count <= 11).then(|| build_s3_error(503, "SlowDown"));
+        }
+        let get_value = |name| request.uri.query()?.split('&').find_map(|pair| pair.strip_prefix(name));
+        let is_outside = !get_value("start-after=")?.starts_with(get_value("prefix=")?);
+        is_outside.then(|| build_s3_error(400, "InvalidArgument"))
+    });
+    let target = source.start_neighbor(configure_cluster).await.unwrap();
+    let output = run_backup_command(&gateway, &["restore", &target.get_stores_option().unwrap()]).await;
+    assert!(output.status.success(), "{output:?}");
+    assert_verified(&target.client.session("ledger")).await;
+}
