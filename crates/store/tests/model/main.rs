@@ -22,8 +22,7 @@ fn assert_safe(record_count: u8, has_readers: bool, faults: FaultCounts) {
 
 #[test]
 fn takeover_keeps_acknowledged_records_through_restarts_and_elections() {
-    assert_safe(2, false, FaultCounts { leader_changes: 1, ..NO_FAULTS });
-    assert_safe(1, false, FaultCounts { restarts: 1, leader_changes: 1, ..NO_FAULTS });
+    assert_safe(2, false, FaultCounts { restarts: 1, leader_changes: 1, ..NO_FAULTS });
 }
 
 #[test]
@@ -33,14 +32,12 @@ fn ensemble_change_keeps_acknowledged_records_through_a_lost_disk() {
 
 #[test]
 fn readers_see_acknowledged_records() {
-    assert_safe(1, true, FaultCounts { disk_losses: 1, ..NO_FAULTS });
+    assert_safe(1, true, FaultCounts { restarts: 1, disk_losses: 1, ..NO_FAULTS });
 }
 
 #[test]
 #[ignore = "takes minutes and tens of gigabytes"]
 fn protocol_is_safe_with_combined_faults() {
-    assert_safe(2, false, FaultCounts { restarts: 1, leader_changes: 1, ..NO_FAULTS });
-    assert_safe(1, true, FaultCounts { restarts: 1, disk_losses: 1, ..NO_FAULTS });
     assert_safe(2, false, FaultCounts { disk_losses: 1, ensemble_changes: 1, ..NO_FAULTS });
     assert_safe(1, true, FaultCounts { disk_losses: 1, ensemble_changes: 1, ..NO_FAULTS });
     assert_safe(
