@@ -84,6 +84,8 @@ pub enum RequestBody {
     VoteOnEpochs { shard: ShardId, known: KnownHistory, ownerships: Vec<Ownership> },
     /// Answered by any node with `Version`.
     GetVersion,
+    /// Between the survivors of a forced recovery. A node that takes part answers `Recovery`, and any other `ReplicaCount`.
+    Recovery(Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,4 +120,5 @@ pub enum ResponseBody {
     /// The node leads the group, but its queue is full, and it dropped the request. The client resends it and all that
     /// follow it, after a pause.
     Busy,
+    Recovery(Bytes),
 }

@@ -113,8 +113,8 @@ pub struct RecoverOptions {
     /// The surviving node's id.
     #[arg(long)]
     pub node_id: u64,
-    /// Ids of the store nodes whose disks are lost for good, separated by commas. Omit it for the restored backup of a
-    /// one-node cluster.
+    /// Ids of the store nodes whose disks are lost for good, separated by commas. Use the same on every survivor.
+    /// Omit it if every node has its restored backup.
     #[arg(long, value_delimiter = ',')]
     pub lost_nodes: Vec<u64>,
     /// Confirm that acknowledged steps may be lost. Without it, the command states the risks and changes nothing.

@@ -1,8 +1,10 @@
-//! Forced recovery after two of three store nodes are lost for good, or of the backup of a one-node cluster.
+//! Forced recovery after a majority of a group's store nodes is lost for good, or of restored backups.
 
 use std::process::{Command, Output};
 
-use quirelog_testkit::{TestCluster, wait_until};
+use futures::future::join_all;
+use quirelog_client::{Method, Request};
+use quirelog_testkit::{Role, TestCluster, wait_until};
 
 use crate::bucket::list_object_keys;
 use crate::files::replace_directory;
@@ -12,9 +14,45 @@ use crate::nodes::*;
 
 /// Runs the command on the directory of `store-0`, which is node 1.
 pub fn recover_store(cluster: &TestCluster, arguments: &[&str]) -> Output {
+    recover_node(cluster, 0, arguments)
+}
+
+fn recover_node(cluster: &TestCluster, index: u64, arguments: &[&str]) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_quirelog"));
-    command.args(["recover-store", "--node-id=1", "--data-dir"]).arg(get_data_directory(cluster, "store-0"));
-    command.args(arguments).output().unwrap()
+    command.args(["recover-store", &format!("--node-id={}", index + 1), "--data-dir"]);
+    command.arg(get_data_directory(cluster, &format!("store-{index}"))).args(arguments).output().unwrap()
+}
+
+/// Kills the running store nodes, and runs the command on all but `lost_indexes`. Returns the survivors' names.
+fn recover_survivors(cluster: &mut TestCluster, lost_indexes: &[u64]) -> Vec<String> {
+    let mut arguments: Vec<_> = lost_indexes.iter().map(|index| format!("--lost-nodes={}", index + 1)).collect();
+    arguments.push("--accept-data-loss".to_owned());
+    let arguments: Vec<_> = arguments.iter().map(String::as_str).collect();
+    let stores = cluster.list_nodes(Role::Store);
+    kill_stores(cluster);
+    let survivor_indexes = (0..stores.len() as u64).filter(|index| !lost_indexes.contains(index));
+    let recover = |index| {
+        let output = recover_node(cluster, index, &arguments);
+        assert!(output.status.success(), "{output:?}");
+        format!("store-{index}")
+    };
+    survivor_indexes.map(recover).collect()
+}
+
+fn kill_stores(cluster: &mut TestCluster) {
+    for store in cluster.list_nodes(Role::Store) {
+        if cluster.is_running(&store.name) {
+            cluster.kill_node(&store.name).unwrap();
+        }
+    }
+}
+
+async fn wait_for_recovery_cause(cluster: &TestCluster, name: &str, expected_cause: &str) {
+    let log_file = &cluster.find_node(name).unwrap().log_file;
+    wait_until(&format!("{name} waits because {expected_cause}"), async || {
+        std::fs::read_to_string(log_file).ok()?.contains(expected_cause).then_some(())
+    })
+    .await;
 }
 
 #[track_caller]
@@ -102,4 +140,83 @@ async fn restored_backup_of_a_single_store_resumes_without_reusing_an_id() {
     new_ledger.promote_packs().await;
     new_ledger.assert_intact().await;
     assert_eq!(cluster.get_bulk_probe().unwrap().get_stats().await.unwrap().overwrite_count, 0);
+}
+
+#[tokio::test]
+async fn stale_survivor_waits_for_a_newer_one_that_it_has_never_heard_of() {
+    let mut cluster = start_cluster(3, |_| {}).await;
+    let mut ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    cluster.kill_node("store-0").unwrap();
+    add_store(&mut cluster, 3).await;
+    cluster.client.send(Request::new(Method::POST, "/v1/cluster/stores/store-0/drain")).await.unwrap();
+    wait_until_replicated_on(&cluster, &[1, 2, 3]).await;
+    // `store-3` is then in the quorum of the last step.
+    cluster.kill_node("store-1").unwrap();
+    ledger.append_rows(3).await;
+
+    let survivors = recover_survivors(&mut cluster, &[1, 2]);
+    let find_address = |name: &String| {
+        let command = &cluster.find_node(name).unwrap().command;
+        command.iter().find_map(|argument| argument.strip_prefix("--listen=")).unwrap().to_owned()
+    };
+    let addresses: Vec<_> = survivors.iter().map(find_address).collect();
+    for name in &survivors {
+        set_option(&mut cluster, name, "peers", Some(&addresses.join(",")));
+    }
+    cluster.start_node("store-0").unwrap();
+    wait_for_recovery_cause(&cluster, "store-0", &format!("{} has not answered", addresses[1])).await;
+    cluster.start_node("store-3").unwrap();
+    ledger.assert_intact().await;
+    ledger.append_rows(1).await;
+}
+
+#[tokio::test]
+async fn restored_backups_of_four_nodes_resume_with_every_shard() {
+    let mut cluster = start_cluster(4, |_| {}).await;
+    let sessions: Vec<_> = (0..12).map(|index| format!("ledger-{index}")).collect();
+    let mut ledgers = join_all(sessions.iter().map(|id| Ledger::create(&cluster.client, id, 2))).await;
+    let names: Vec<_> = cluster.list_nodes(Role::Store).into_iter().map(|node| node.name).collect();
+    let get_backup_directory = |cluster: &TestCluster, name| cluster.directory().join(format!("backup-{name}"));
+    kill_stores(&mut cluster);
+    for name in &names {
+        replace_directory(&get_data_directory(&cluster, name), &get_backup_directory(&cluster, name));
+    }
+    resume_cluster(&mut cluster).await;
+    for ledger in &ledgers {
+        ledger.clone().append_rows(1).await;
+    }
+    kill_stores(&mut cluster);
+    for name in &names {
+        replace_directory(&get_backup_directory(&cluster, name), &get_data_directory(&cluster, name));
+    }
+
+    recover_survivors(&mut cluster, &[]);
+    resume_cluster(&mut cluster).await;
+    for ledger in &mut ledgers {
+        ledger.assert_intact().await;
+        ledger.append_rows(1).await;
+    }
+    wait_until_replicated_on(&cluster, &[0, 1, 2, 3]).await;
+}
+
+#[tokio::test]
+async fn survivor_without_an_affected_group_takes_part_and_one_that_was_left_out_is_awaited() {
+    let mut cluster = start_cluster(5, |options| options.shard_count = Some(1)).await;
+    let mut ledger = Ledger::create(&cluster.client, "acme", 2).await;
+    let mut holder_indexes = Vec::new();
+    for index in 0..5 {
+        let replicas = list_replicas(&cluster, &format!("store-{index}")).await.unwrap();
+        holder_indexes.extend(replicas.iter().any(|replica| replica["group"] == 1).then_some(index));
+    }
+    cluster.kill_node(&format!("store-{}", holder_indexes[0])).unwrap();
+    ledger.append_rows(1).await;
+
+    let survivors = recover_survivors(&mut cluster, &holder_indexes[..2]);
+    std::fs::remove_file(get_data_directory(&cluster, &survivors[0]).join("recovery.json")).unwrap();
+    survivors.iter().for_each(|name| cluster.start_node(name).unwrap());
+    wait_for_recovery_cause(&cluster, &survivors[1], "runs without a forced recovery").await;
+    recover_survivors(&mut cluster, &holder_indexes[..2]);
+    survivors.iter().for_each(|name| cluster.start_node(name).unwrap());
+    ledger.assert_intact().await;
+    ledger.append_rows(1).await;
 }

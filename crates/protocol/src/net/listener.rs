@@ -107,6 +107,11 @@ impl Listener {
 
     /// Accepts connections until the future is dropped, which closes all of them.
     pub async fn serve<H: ConnectionHandler>(self, handler: Arc<H>) {
+        self.accept_connections(handler).await;
+    }
+
+    /// As `serve`, but the listener stays bound for another handler.
+    pub async fn accept_connections<H: ConnectionHandler>(&self, handler: Arc<H>) {
         // A relayed connection takes two descriptors.
         let spare_count = quirelog_process::get_descriptor_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT);
         let max_connection_count = (spare_count / 2).clamp(MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT) as usize;

@@ -206,7 +206,7 @@ impl ClusterState {
             RequestBody::Control(_) => ResponseBody::Control(Ok(ControlReply::Done)),
             RequestBody::ProbeLeader(_) | RequestBody::Ping | RequestBody::Relay(_) => ResponseBody::Done,
             RequestBody::GetVersion => ResponseBody::Done,
-            RequestBody::CountReplicas => ResponseBody::ReplicaCount(1),
+            RequestBody::CountReplicas | RequestBody::Recovery(_) => ResponseBody::ReplicaCount(1),
         };
         (body, self.response_delay)
     }

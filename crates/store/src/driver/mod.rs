@@ -57,6 +57,8 @@ pub struct Driver {
     links: Links,
     addresses: watch::Sender<BTreeMap<NodeId, String>>,
     statuses: Mutex<Vec<NodeStatus>>,
+    /// `statuses` is empty until the partitions have first published theirs.
+    opened_replica_count: usize,
 }
 
 impl Driver {
@@ -80,6 +82,7 @@ impl Driver {
             links: Links::new(transport),
             addresses: watch::Sender::default(),
             statuses: Mutex::new(vec![NodeStatus::default(); config.partition_count]),
+            opened_replica_count: nodes.iter().map(|node| node.get_status().replicas.len()).sum(),
             config,
         });
         let shared_driver = driver.clone();
@@ -152,6 +155,10 @@ impl ConnectionHandler for Driver {
     }
 
     async fn handle_request(&self, body: RequestBody, responder: Responder) {
+        if let RequestBody::Recovery(_) = body {
+            let count = self.get_status().replicas.len().max(self.opened_replica_count);
+            return responder.respond(ResponseBody::ReplicaCount(count as u32));
+        }
         if body == RequestBody::CountReplicas {
             let status = self.get_status();
             return responder.respond(match status.replicas.len() {

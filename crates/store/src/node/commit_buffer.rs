@@ -280,6 +280,19 @@ impl CommitBuffer {
         proposals
     }
 
+    /// For a forced recovery: the records of `buffer` and of other replicas that `machine` will accept, in order.
+    pub fn merge_proposals(
+        buffer: Option<Self>,
+        group: GroupId,
+        other_records: Vec<CommitRecord>,
+        machine: &ShardMachine,
+    ) -> Vec<CommitRecord> {
+        let empty_record = BufferRecord { id: BufferId(0), retained_index: 1, first_index: 1, next_index: 1 };
+        let mut buffer = buffer.unwrap_or_else(|| Self::from_record(group, empty_record));
+        buffer.add_records(other_records, buffer.record.next_index, 0);
+        buffer.take_proposals(machine)
+    }
+
     /// The proposals of an earlier term may have been dropped.
     pub fn reset_proposals(&mut self) {
         self.chains.values_mut().for_each(|chain| chain.proposed_lsn = Lsn(0));

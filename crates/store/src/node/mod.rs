@@ -12,7 +12,7 @@ mod log;
 mod machine;
 mod message;
 mod record;
-mod recovery;
+pub mod recovery;
 mod replica;
 mod restriction;
 mod state_view;
@@ -268,6 +268,7 @@ impl Node {
                 | RequestBody::Ping
                 | RequestBody::GetVersion
                 | RequestBody::Relay(_)
+                | RequestBody::Recovery(_)
                 | RequestBody::CountReplicas => responder(ResponseBody::Done),
             }
         });

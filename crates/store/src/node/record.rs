@@ -145,6 +145,14 @@ impl LogRecord {
         }
     }
 
+    /// Describes an empty replica, outside `membership`. Write the record with `clear`.
+    pub fn discard_replica(&mut self, membership: &Membership) {
+        (self.vote_floor, self.is_discarded, self.retained_log) = (None, true, None);
+        self.record_loss(Loss::Empty);
+        self.update_membership(membership);
+        self.reset_log(LogPosition::default());
+    }
+
     pub fn begin_incarnation(&mut self, context: &mut Context) {
         let node = context.config.node;
         let incarnation = self.incarnations.get(node).to_successor(context.generate_random() as u32);

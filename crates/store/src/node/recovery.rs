@@ -1,30 +1,35 @@
-//! Forced recovery of the groups whose other members are lost for good. It runs on the disks of a stopped node.
+//! Forced recovery of the groups that have lost their majority for good. It runs on the disks of stopped nodes.
 //!
-//! The surviving replica applies its log up to any damage and its commit buffer, becomes the only voter, and skips far ahead in terms, log indexes and
-//! ids. So nothing that the lost history allocated is used again, and any other replica can rejoin only by snapshot.
-//! Each group changes with one atomic write of its applied state; the next start resets the log to match.
+//! The replica that the [`RecoveryPlan`] names applies its log up to any damage and the survivors' commit buffers, becomes the only voter, and skips far
+//! ahead in terms, log indexes and ids. So nothing that the lost history allocated is used again, and any other replica can rejoin only by snapshot.
+//! Each group changes with one atomic write of its applied state; the next start resets the log to match. All functions block on `disks`.
 
+mod plan;
+
+use std::collections::BTreeMap;
+
+use quirelog_format::CommitRecord;
 use quirelog_protocol::control::NodeId;
-use quirelog_protocol::shard::Command;
+use quirelog_protocol::shard::{Command, KnownHistory, RecordId};
 use raft::eraftpb::EntryType;
 
+pub use self::plan::{GroupPlan, RecoveryPlan, SurvivingReplica, SurvivorReport, SurvivorReports, list_known_nodes};
 use super::commit_buffer::CommitBuffer;
 use super::machine::{LoadedState, Machine};
 use super::record::{AppliedRecord, LogPosition, LogRecord, Membership};
 use super::replica::read_readable_entries;
 use super::state_view::create_flush_batch;
 use super::writer::{FORMATTED_STAMP, read_log_records};
-use crate::storage::{DiskError, DiskResult, Disks, GroupId};
+use crate::storage::{DiskError, DiskResult, Disks, GroupId, LogWrite};
 
 /// More terms and entries than the lost members can have been ahead.
 const RECOVERY_GAP: u64 = 1 << 40;
+const MAX_PAGE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RecoveryOutcome {
     /// The node is now the only voter, with every entry up to `last_index`. `damage` is why later ones are lost.
     Recovered { last_index: u64, damage: Option<String> },
-    /// These other members are not lost, so the group was left unchanged.
-    HasSurvivors(Vec<NodeId>),
     /// The applied state cannot be loaded, so the group was left unchanged.
     Damaged(String),
 }
@@ -35,67 +40,125 @@ impl RecoveryOutcome {
     }
 }
 
-/// Returns the outcome for each replica of `node`. Blocks on `disks`.
+/// Plans and recovers with `node` as the only survivor. Returns the outcome of each recovered or damaged replica.
 pub fn force_recovery(
     disks: &Disks,
     node: NodeId,
     lost_nodes: &[NodeId],
 ) -> DiskResult<Vec<(GroupId, RecoveryOutcome)>> {
-    let (mut outcomes, mut records) = (Vec::new(), read_log_records(disks)?);
-    for (group, mut record) in records.clone().into_iter().filter(|(_, record)| !record.is_discarded) {
-        record.resume_log();
-        let (applied, machine) = match LoadedState::load(disks, group) {
-            Ok(LoadedState { applied, contents: Some((machine, _)), .. }) => (applied, machine),
-            Ok(_) if record.last_index == 0 => continue,
-            Ok(_) => {
-                outcomes.push((group, RecoveryOutcome::Damaged("the applied state is missing".to_owned())));
-                continue;
-            }
-            Err(DiskError::Corrupt(reason)) => {
-                outcomes.push((group, RecoveryOutcome::Damaged(reason)));
-                continue;
-            }
-            Err(error) => return Err(error),
-        };
-        let membership = std::cmp::max_by_key(&record.known_membership, &applied.membership, |known| known.index);
-        let survivors: Vec<_> =
-            membership.list_nodes().filter(|member| *member != node && !lost_nodes.contains(member)).collect();
-        let outcome = if survivors.is_empty() {
-            recover_group(disks, group, &record, applied.position, machine, node, lost_nodes)?
-        } else {
-            RecoveryOutcome::HasSurvivors(survivors)
-        };
-        outcomes.push((group, outcome));
+    let report = create_report(disks)?;
+    let mut outcomes: Vec<_> =
+        report.load_errors.iter().map(|(&group, reason)| (group, RecoveryOutcome::Damaged(reason.clone()))).collect();
+    for (group, plan) in RecoveryPlan::create(&[(node, report)].into(), lost_nodes).list_groups_of(node) {
+        outcomes.push((group, recover_group(disks, group, plan, lost_nodes, Vec::new())?));
     }
-    for (group, _) in outcomes.iter().filter(|(_, outcome)| outcome.is_recovered()) {
-        records.entry(*group).and_modify(|record| (record.loss, record.is_loss_accepted) = (None, true));
-    }
-    let writes: Vec<_> = records.iter().map(|(&group, record)| record.to_write(group)).collect();
-    disks.log.write(disks.log.read_stamp()?.unwrap_or(FORMATTED_STAMP), &writes)?;
     Ok(outcomes)
 }
 
-fn recover_group(
-    disks: &Disks,
-    group: GroupId,
-    record: &LogRecord,
-    applied: LogPosition,
-    mut machine: Machine,
-    node: NodeId,
-    lost_nodes: &[NodeId],
-) -> DiskResult<RecoveryOutcome> {
+pub fn create_report(disks: &Disks) -> DiskResult<SurvivorReport> {
+    let mut report = SurvivorReport::default();
+    for (group, record) in read_resumed_records(disks)?.into_iter().filter(|(_, record)| !record.is_discarded) {
+        match replay_log(disks, group, &record) {
+            Ok(Some((replica, machine))) => {
+                if let Machine::Control(machine) = machine {
+                    let map = machine.get_map();
+                    report.shard_count = map.settings.shard_count;
+                    report.store_addresses = map.stores.iter().map(|(&id, info)| (id, info.address.clone())).collect();
+                }
+                report.replicas.insert(group, replica);
+            }
+            Ok(None) => {}
+            Err(DiskError::Corrupt(reason)) => drop(report.load_errors.insert(group, reason)),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(report)
+}
+
+fn read_resumed_records(disks: &Disks) -> DiskResult<BTreeMap<GroupId, LogRecord>> {
+    let mut records: BTreeMap<_, _> = read_log_records(disks)?.into_iter().collect();
+    records.values_mut().for_each(LogRecord::resume_log);
+    Ok(records)
+}
+
+fn write_log(disks: &Disks, write: LogWrite) -> DiskResult<()> {
+    disks.log.write(disks.log.read_stamp()?.unwrap_or(FORMATTED_STAMP), &[write])
+}
+
+/// Applies the readable log in memory. Returns `None` for an empty replica.
+fn replay_log(disks: &Disks, group: GroupId, record: &LogRecord) -> DiskResult<Option<(SurvivingReplica, Machine)>> {
+    let (applied, mut machine) = match LoadedState::load(disks, group)? {
+        LoadedState { applied, contents: Some((machine, _)), .. } => (applied, machine),
+        _ if record.last_index == 0 => return Ok(None),
+        _ => return Err(DiskError::Corrupt("the applied state is missing".to_owned())),
+    };
+    let membership = std::cmp::max_by_key(&record.known_membership, &applied.membership, |known| known.index).clone();
     // An entry that is not known to be committed may still have been acknowledged.
-    let (entries, damage) = read_readable_entries(disks, group, record, applied)?;
-    let last_index = applied.index + entries.len() as u64;
+    let (entries, damage) = read_readable_entries(disks, group, record, applied.position)?;
+    let (mut last_position, mut has_unapplied_change) = (applied.position, false);
     for entry in entries {
-        if entry.entry_type == EntryType::EntryNormal && !entry.data.is_empty() {
+        last_position = LogPosition { term: entry.term, index: entry.index };
+        if entry.entry_type != EntryType::EntryNormal {
+            has_unapplied_change |= entry.index > membership.index;
+        } else if !entry.data.is_empty() {
             machine.apply_entry(group, &entry)?;
         }
     }
+    let is_rolled_back =
+        matches!(&machine, Machine::Shard(machine) if machine.check_history(KnownHistory::default()).is_err());
+    let replica = SurvivingReplica {
+        last_position,
+        has_loss: record.loss.is_some() || damage.is_some(),
+        damage,
+        membership,
+        has_unapplied_change,
+        requires_recovery: is_rolled_back || record.is_loss_accepted,
+        recovered_position: LogPosition {
+            term: record.term.max(applied.position.term) + RECOVERY_GAP,
+            index: record.last_index.max(applied.position.index) + RECOVERY_GAP,
+        },
+    };
+    Ok(Some((replica, machine)))
+}
+
+/// Returns the next records of the commit buffer of `group` after `cursor`, and none at its end.
+pub fn read_buffered_records(disks: &Disks, group: GroupId, cursor: Option<RecordId>) -> DiskResult<Vec<CommitRecord>> {
+    let buffer = match CommitBuffer::load(disks, group, 0) {
+        Ok(Some((buffer, _))) => buffer,
+        Ok(None) | Err(DiskError::Corrupt(_)) => return Ok(Vec::new()),
+        Err(error) => return Err(error),
+    };
+    let (summary, mut size_bytes) = (Vec::new(), 0);
+    let has_room = |record: &&CommitRecord| {
+        let has_room = size_bytes < MAX_PAGE_BYTES;
+        size_bytes += record.deltas.len();
+        has_room
+    };
+    Ok(buffer.list_records_beyond(cursor, &summary, None).take_while(has_room).cloned().collect())
+}
+
+/// `other_records` are those of the other holders' commit buffers. Repeating the call changes nothing.
+pub fn recover_group(
+    disks: &Disks,
+    group: GroupId,
+    plan: &GroupPlan,
+    lost_nodes: &[NodeId],
+    other_records: Vec<CommitRecord>,
+) -> DiskResult<RecoveryOutcome> {
+    let mut record = read_resumed_records(disks)?.remove(&group).unwrap_or_default();
+    let (SurvivingReplica { last_position, damage, .. }, mut machine) = replay_log(disks, group, &record)?
+        .ok_or_else(|| DiskError::Corrupt(format!("the replica of {group} that was reported is missing")))?;
+    // Written first, so that a new plan after an interruption includes the group.
+    (record.loss, record.is_loss_accepted) = (None, true);
+    write_log(disks, record.to_write(group))?;
+    let outcome = RecoveryOutcome::Recovered { last_index: last_position.index, damage };
+    if last_position == plan.position {
+        return Ok(outcome);
+    }
     match &mut machine {
         Machine::Shard(machine) => {
-            let mut buffer = CommitBuffer::load(disks, group, record.last_index)?.map(|(buffer, _)| buffer);
-            for record in buffer.as_mut().map(|buffer| buffer.take_proposals(machine)).unwrap_or_default() {
+            let buffer = CommitBuffer::load(disks, group, record.last_index)?.map(|(buffer, _)| buffer);
+            for record in CommitBuffer::merge_proposals(buffer, group, other_records, machine) {
                 // The buffer has checked that each record follows the one before.
                 let _ = machine.apply(Command::CommitBuffered(record));
             }
@@ -103,14 +166,28 @@ fn recover_group(
         }
         Machine::Control(machine) => machine.start_generation(lost_nodes),
     }
-    let position = LogPosition {
-        term: record.term.max(applied.term) + RECOVERY_GAP,
-        index: record.last_index.max(applied.index) + RECOVERY_GAP,
-    };
-    let membership = Membership { index: position.index, voters: vec![node], learners: Vec::new() };
-    match disks.applied.write(group, &create_flush_batch(machine.flush(), &AppliedRecord { position, membership })) {
+    let applied = AppliedRecord { position: plan.position, membership: create_membership(plan) };
+    match disks.applied.write(group, &create_flush_batch(machine.flush(), &applied)) {
         // After `Corrupt` the write is durable, and the running node deals with the damaged value.
-        Ok(()) | Err(DiskError::Corrupt(_)) => Ok(RecoveryOutcome::Recovered { last_index, damage }),
+        Ok(()) | Err(DiskError::Corrupt(_)) => Ok(outcome),
         Err(error) => Err(error),
     }
+}
+
+fn create_membership(plan: &GroupPlan) -> Membership {
+    Membership { index: plan.position.index, voters: vec![plan.node], learners: Vec::new() }
+}
+
+/// Deletes the replicas of `node` whose groups other nodes have recovered. They could otherwise elect a leader of the
+/// lost history.
+pub fn discard_replaced_replicas(disks: &Disks, node: NodeId, plan: &RecoveryPlan) -> DiskResult<()> {
+    for (group, mut record) in read_resumed_records(disks)? {
+        let Some(plan) = plan.groups.get(&group).filter(|plan| plan.other_holders.contains(&node)) else { continue };
+        record.is_loss_accepted = false;
+        record.discard_replica(&create_membership(plan));
+        write_log(disks, LogWrite { clear: true, ..record.to_write(group) })?;
+        disks.applied.begin_staging(group)?;
+        disks.applied.install_staged(group)?;
+    }
+    Ok(())
 }

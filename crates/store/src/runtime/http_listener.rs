@@ -47,7 +47,7 @@ impl HttpListener {
     }
 
     /// Accepts connections until the future is dropped.
-    pub async fn serve(mut self, router: Router) {
+    pub async fn serve(&mut self, router: Router) {
         let mut tasks = JoinSet::new();
         loop {
             while tasks.try_join_next().is_some() {}

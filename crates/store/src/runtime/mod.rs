@@ -20,6 +20,7 @@ use tokio::task::spawn_blocking;
 
 use self::http_listener::HttpListener;
 use self::identity::KnownCluster;
+use self::recovery::PendingRecovery;
 pub use self::recovery::recover_store;
 use self::threads::DiskThreads;
 use crate::disk::{DiskConfig, open_disks, open_disks_with_config};
@@ -83,14 +84,14 @@ pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
 
 /// Runs a store node until SIGINT, SIGTERM or a fatal error.
 pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
-    let shutdown = quirelog_process::wait_for_shutdown_signal();
+    let mut shutdown = std::pin::pin!(quirelog_process::wait_for_shutdown_signal());
     quirelog_process::install_metrics();
     quirelog_process::reserve_descriptors();
     quirelog_allocator::start_release_thread(MEMORY_RELEASE_INTERVAL);
     // Each flush frees, on a disk thread, tens of thousands of blocks that a Raft thread allocated.
     quirelog_allocator::defer_heap_collection();
     let listener = Listener::bind(options.listen, &options.tls).await?;
-    let http_listener = HttpListener::bind(options.http_listen, &options.tls).await?;
+    let mut http_listener = HttpListener::bind(options.http_listen, &options.tls).await?;
     let listen_address = listener.get_local_address()?;
     let is_reachable = options.advertise.is_some() || !listen_address.ip().is_unspecified();
     ensure!(is_reachable, "--listen is {listen_address}, so --advertise is required");
@@ -112,6 +113,17 @@ pub async fn run_store_node(options: StoreOptions) -> anyhow::Result<()> {
 
     let (data_directory, threads) = (options.data_dir.clone(), Arc::new(DiskThreads::start()?));
     let stored_cluster = identity::read_identity(&data_directory, node)?;
+    let recovery =
+        stored_cluster.map(|cluster| PendingRecovery::open(&options, cluster.id, config.info.address.clone()));
+    let describe_recovery = || format!("cannot recover {}", data_directory.display());
+    if let Some(recovery) = recovery.transpose().with_context(describe_recovery)?.flatten() {
+        tokio::select! {
+            result = recovery.recover_node() => result.with_context(describe_recovery)?,
+            () = listener.accept_connections(recovery.clone()) => return Ok(()),
+            () = http_listener.serve(recovery.clone().create_router()) => return Ok(()),
+            () = &mut shutdown => return Ok(()),
+        }
+    }
     let scheduler = threads.clone();
     let (driver, run) = spawn_blocking(move || {
         let StoreOptions { data_dir, runtime_dir, peers, tls, erasure_interval, .. } = options;

@@ -185,11 +185,8 @@ impl Replica {
         tracing::info!(group = %self.group, "deleting the replica, which has moved to another node");
         let (index, term) = self.raft.raft.raft_log.commit_info();
         let (group, mut record) = (self.group, self.raft.store().record.clone());
-        (record.vote_floor, record.is_discarded, record.retained_log) = (None, true, None);
-        record.record_loss(Loss::Empty);
         record.discarded_position = record.discarded_position.max(LogPosition { term, index });
-        record.update_membership(&membership);
-        record.reset_log(LogPosition::default());
+        record.discard_replica(&membership);
         context.write_log(LogWrite { clear: true, ..record.to_write(group) });
         let buffer = CommitBuffer::create(context, group);
         *self = Self::create(context, group, record, buffer, LoadedState::default(), Vec::new(), false);

@@ -7,6 +7,9 @@ use quirelog_protocol::envelope::{RequestBody, ResponseBody};
 use quirelog_protocol::shard::{Command, KnownHistory, Query, RecordId, Rejection, Reply, Votes};
 use quirelog_store::memory::DiskImage;
 use quirelog_store::node::force_recovery;
+use quirelog_store::node::recovery::{
+    RecoveryPlan, create_report, discard_replaced_replicas, read_buffered_records, recover_group,
+};
 
 use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD, unwrap_reply, wrap_command};
 use super::direct_load::*;
@@ -231,6 +234,28 @@ fn forced_recovery_keeps_the_survivors_buffered_records() {
     (1..=3).for_each(|node| cluster.kill_node(node));
     force_recovery(&cluster.get_disk(survivor).to_disks(), NodeId(survivor), &[leader, other].map(NodeId)).unwrap();
     cluster.start_node(survivor);
+    assert_successor_opens_everything(&mut cluster, &ledger);
+}
+
+#[test]
+fn forced_recovery_keeps_the_buffered_records_of_a_survivor_that_it_does_not_choose() {
+    let (mut cluster, mut ledger, _) = create_cluster();
+    // Among equal logs the lowest node is chosen.
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    cluster.isolated_nodes.insert(1);
+    commit_directly(&mut cluster, &mut ledger, [2, 3]);
+    (1..=3).for_each(|node| cluster.kill_node(node));
+    let [first, second] = [1, 2].map(|node| cluster.get_disk(node).to_disks());
+    let reports = [(NodeId(1), create_report(&first).unwrap()), (NodeId(2), create_report(&second).unwrap())];
+    let plan = RecoveryPlan::create(&reports.into(), &[]);
+    assert_eq!(plan.groups[&SHARD].node, NodeId(1));
+    for (group, group_plan) in plan.list_groups_of(NodeId(1)) {
+        let records = read_buffered_records(&second, group, None).unwrap();
+        recover_group(&first, group, group_plan, &[NodeId(3)], records).unwrap();
+    }
+    discard_replaced_replicas(&second, NodeId(2), &plan).unwrap();
+    cluster.isolated_nodes.clear();
+    (1..=2).for_each(|node| cluster.start_node(node));
     assert_successor_opens_everything(&mut cluster, &ledger);
 }
 

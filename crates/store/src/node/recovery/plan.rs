@@ -1,0 +1,173 @@
+//! Decides, from what all survivors hold, which groups are recovered and on which node. Equal reports give an equal plan.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use quirelog_protocol::control::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::node::record::{LogPosition, Membership};
+use crate::storage::GroupId;
+
+/// What one survivor's disks hold.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SurvivorReport {
+    pub replicas: BTreeMap<GroupId, SurvivingReplica>,
+    /// Why each other replica cannot be loaded.
+    pub load_errors: BTreeMap<GroupId, String>,
+    /// The store nodes in the map of the control replica, if there is one.
+    pub store_addresses: BTreeMap<NodeId, String>,
+    /// 0 without a control replica.
+    pub shard_count: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SurvivingReplica {
+    /// The last readable entry.
+    pub last_position: LogPosition,
+    /// Why later entries are unreadable.
+    pub damage: Option<String>,
+    pub(super) membership: Membership,
+    /// Whether the log holds a membership change that `membership` does not reflect.
+    pub(super) has_unapplied_change: bool,
+    pub(super) has_loss: bool,
+    /// Whether the shard was rolled back, or an earlier forced recovery has yet to take effect.
+    pub(super) requires_recovery: bool,
+    /// The applied position that a recovery on this node writes.
+    pub(super) recovered_position: LogPosition,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryPlan {
+    pub survivors: BTreeSet<NodeId>,
+    pub groups: BTreeMap<GroupId, GroupPlan>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupPlan {
+    /// The only voter from now on.
+    pub node: NodeId,
+    pub(super) position: LogPosition,
+    /// The other survivors with a replica. They contribute their commit buffers, and then discard their replicas.
+    pub other_holders: Vec<NodeId>,
+}
+
+pub type SurvivorReports = BTreeMap<NodeId, SurvivorReport>;
+
+impl SurvivorReport {
+    fn has_group(&self, group: GroupId) -> bool {
+        self.replicas.contains_key(&group) || self.load_errors.contains_key(&group)
+    }
+
+    /// Whether the node holds every group of its cluster, and each would continue without `lost_node`.
+    pub fn tolerates_loss(&self, lost_node: NodeId) -> bool {
+        let is_intact = |voter| voter != lost_node;
+        self.replicas.len() == usize::from(self.shard_count) + 1
+            && self.shard_count > 0
+            && self.replicas.values().all(|replica| !replica.has_loss && replica.can_continue(is_intact))
+    }
+}
+
+impl SurvivingReplica {
+    fn can_continue(&self, is_intact: impl Fn(NodeId) -> bool) -> bool {
+        let voters = &self.membership.voters;
+        let has_majority = voters.iter().filter(|&&voter| is_intact(voter)).count() > voters.len() / 2;
+        // The change may take the majority away once it is applied.
+        let is_stable = !self.has_unapplied_change || self.membership.list_nodes().all(&is_intact);
+        has_majority && is_stable && !self.requires_recovery
+    }
+}
+
+/// Each group's replica with the most advanced log, which holds every committed entry that any survivor has.
+fn find_newest_replicas(reports: &SurvivorReports) -> BTreeMap<GroupId, (NodeId, &SurvivingReplica)> {
+    let mut replicas: Vec<_> = (reports.iter())
+        .flat_map(|(&node, report)| report.replicas.iter().map(move |(&group, replica)| (group, (node, replica))))
+        .collect();
+    replicas.sort_by_key(|(_, (node, replica))| (replica.last_position, Reverse(*node)));
+    let mut newest_replicas = BTreeMap::new();
+    newest_replicas.extend(replicas);
+    newest_replicas
+}
+
+/// The nodes that may hold a replica, according to the newest map and memberships in `reports`.
+pub fn list_known_nodes(reports: &SurvivorReports) -> BTreeSet<NodeId> {
+    let replicas = find_newest_replicas(reports);
+    let stores = replicas.get(&GroupId::CONTROL).into_iter().flat_map(|(node, _)| reports[node].store_addresses.keys());
+    replicas.values().flat_map(|(_, replica)| replica.membership.list_nodes()).chain(stores.copied()).collect()
+}
+
+impl RecoveryPlan {
+    /// `reports` must include every survivor. Without `lost_nodes` the disks are restored backups, so every group is
+    /// recovered.
+    pub fn create(reports: &SurvivorReports, lost_nodes: &[NodeId]) -> Self {
+        let plan_group = |(group, (node, newest)): (GroupId, (NodeId, &SurvivingReplica))| {
+            let is_intact = |voter| {
+                let replica = reports.get(&voter).and_then(|report| report.replicas.get(&group));
+                replica.is_some_and(|replica| !replica.has_loss)
+            };
+            let holders = reports.iter().filter(|(other, report)| **other != node && report.has_group(group));
+            let other_holders = holders.map(|(&other, _)| other).collect();
+            (lost_nodes.is_empty() || !newest.can_continue(is_intact))
+                .then_some((group, GroupPlan { node, position: newest.recovered_position, other_holders }))
+        };
+        let groups = find_newest_replicas(reports).into_iter().filter_map(plan_group).collect();
+        Self { survivors: reports.keys().copied().collect(), groups }
+    }
+
+    pub fn list_groups_of(&self, node: NodeId) -> impl Iterator<Item = (GroupId, &GroupPlan)> {
+        self.groups.iter().filter(move |(_, plan)| plan.node == node).map(|(&group, plan)| (group, plan))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_report(index: u64, voters: &[u64], learners: &[u64]) -> SurvivorReport {
+        let [voters, learners] = [voters, learners].map(|ids| ids.iter().copied().map(NodeId).collect());
+        let replica = SurvivingReplica {
+            last_position: LogPosition { term: 2, index },
+            damage: None,
+            membership: Membership { index: 1, voters, learners },
+            has_unapplied_change: false,
+            has_loss: false,
+            requires_recovery: false,
+            recovered_position: LogPosition::default(),
+        };
+        SurvivorReport { replicas: [(GroupId::CONTROL, replica)].into(), ..SurvivorReport::default() }
+    }
+
+    /// Returns which of the survivors 1 and 4 recovers the group after the loss of the nodes 2 and 3.
+    fn find_recovering_node(first: SurvivorReport, fourth: SurvivorReport) -> Option<u64> {
+        let plan = RecoveryPlan::create(&[(NodeId(1), first), (NodeId(4), fourth)].into(), &[NodeId(2), NodeId(3)]);
+        plan.groups.get(&GroupId::CONTROL).map(|group| group.node.0)
+    }
+
+    #[test]
+    fn learner_and_half_of_four_voters_are_no_majority() {
+        assert_eq!(
+            find_recovering_node(create_report(9, &[1, 2, 3], &[4]), create_report(8, &[1, 2, 3], &[4])),
+            Some(1)
+        );
+        assert_eq!(
+            find_recovering_node(create_report(8, &[1, 2, 3], &[4]), create_report(9, &[1, 2, 3], &[4])),
+            Some(4)
+        );
+        assert_eq!(
+            find_recovering_node(create_report(9, &[1, 2, 3, 4], &[]), create_report(9, &[1, 2, 3, 4], &[])),
+            Some(1)
+        );
+    }
+
+    #[test]
+    fn group_with_a_surviving_majority_is_unchanged_although_a_stale_copy_has_none() {
+        assert_eq!(find_recovering_node(create_report(3, &[1, 2, 3], &[]), create_report(9, &[1, 2, 4], &[])), None);
+    }
+
+    #[test]
+    fn unapplied_promotion_of_a_lost_node_ends_the_majority() {
+        let mut report = create_report(9, &[1, 2, 4], &[3]);
+        report.replicas.values_mut().for_each(|replica| replica.has_unapplied_change = true);
+        assert_eq!(find_recovering_node(report.clone(), report), Some(1));
+    }
+}
