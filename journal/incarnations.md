@@ -113,6 +113,7 @@ A message is bound exactly, by a lookup of the target's tombstone before the `se
 requests use would drop a message sent just after a recreation, and no client is there to notice. Lookups of one transaction run
 concurrently, one for each target. If the target's shard does not answer in 1 s, the workflow goes on and the sender task binds
 the message later, durably, before its first copy leaves. Without that, an outage of one shard would stop workflows on all others.
+That was wrong, and the step now waits: see [bug-message-reaches-later-incarnation.md](bug-message-reaches-later-incarnation.md).
 
 A wrong first idea was to let the receiver answer "not run" when it finds the session absent. That answer is not final: a
 fenced owner's copy can arrive after a client has recreated the session, and run although the caller has refunded. So "not

@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 
 use super::concurrency::{Winner, race};
 use super::entry::{Defect, EntryKind, encode_result, encode_value};
-use super::message::{self, Binding, Caller, MAX_PAYLOAD_BYTES, Message, OutgoingMessage};
+use super::message::{self, Binding, Caller, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
 use super::operations::{Exit, Operations, Request};
 use super::step::{CancellationDeferral, PendingStep, exit_workflow};
 use super::{Error, Result, Schedule};
@@ -33,6 +33,7 @@ pub(super) struct SharedContext {
     pub session_id: SessionId,
     pub workflow_id: String,
     pub workflow_key: i64,
+    pub message_seed: MessageSeed,
     pub clock: Arc<dyn Clock>,
     pub operations: Mutex<Operations>,
 }
@@ -163,7 +164,8 @@ impl Context {
         if input.len() > MAX_PAYLOAD_BYTES {
             return Err(Error::new(format!("input has {} bytes, over the limit of {MAX_PAYLOAD_BYTES}", input.len())));
         }
-        let workflow_id = quirelog_random::draw_time_ordered_uuid(self.shared.clock.now_ms()).to_string();
+        let step = self.shared.operations.lock().get_next_step_id(kind, name);
+        let workflow_id = self.shared.message_seed.derive_callee_id(&step, &target, &input);
         let outcome = Ok(format!("\"{workflow_id}\""));
         let message = Message::Start { workflow_id, name: name.into(), input, caller, binding: Binding::Unresolved };
         self.register(kind, name, Request::Record(outcome, Some(OutgoingMessage { target, message }))).wait().await

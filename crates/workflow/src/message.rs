@@ -4,8 +4,9 @@ use quirelog_faults::{Defect, has_defect};
 use quirelog_format::SessionId;
 use quirelog_protocol::shard::{ShardSequence, Tombstone};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
 
-use super::entry::Outcome;
+use super::entry::{Outcome, StepId};
 
 /// The limit on a message's input or result.
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
@@ -27,7 +28,7 @@ pub struct Caller {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Binding {
-    /// The target's shard has not answered yet.
+    /// The target's shard has not answered yet. Only earlier releases store a message in this state.
     Unresolved,
     /// The target was deleted and not created again, so the message never runs.
     Deleted,
@@ -76,16 +77,25 @@ pub enum Message {
         outcome: Outcome,
         #[serde(default)]
         is_tracked: bool,
+        /// That of the `ResendReply` which this answers.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        call_created_at_ms: Option<u64>,
     },
     /// Asks for the reply to a call again, since a restore of the caller may have lost it. It follows the call's `Start`
     /// in the same outbox, and is ignored while the callee is unfinished.
-    ResendReply { callee_id: String, caller: Caller },
+    ResendReply {
+        callee_id: String,
+        caller: Caller,
+        /// Identifies the call's row. A retry inserts another, which must not get the failure that it is retrying.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        call_created_at_ms: Option<u64>,
+    },
     /// Continues a called workflow that has failed. The caller was retried, and waits for another reply.
     Retry { callee_id: String, caller: Caller, binding: Binding },
 }
 
 impl Message {
-    /// The others have none: they are bound to one call by the random id of the callee.
+    /// The others have none: they are bound to one call by the id of the callee.
     pub fn get_binding(&self) -> Option<Binding> {
         match self {
             Self::Start { binding, .. } | Self::Retry { binding, .. } => Some(*binding),
@@ -124,6 +134,30 @@ pub struct MessageBatch {
     pub origin: String,
     /// Each message with its sequence number in that outbox.
     pub messages: Vec<(i64, Message)>,
+}
+
+/// What identifies one run of a workflow, also in a restored export.
+pub struct MessageSeed {
+    /// The origin that the session had when it allocated `journal_key`.
+    pub origin: String,
+    pub journal_key: i64,
+    pub created_at_ms: u64,
+}
+
+impl MessageSeed {
+    /// The id of the workflow that `step` starts. A restored workflow that repeats the step with the same `target` and
+    /// `input` derives the same id, which the receiver takes for a duplicate.
+    pub fn derive_callee_id(&self, step: &StepId, target: &SessionId, input: &str) -> String {
+        let Self { origin, journal_key, created_at_ms } = self;
+        let mut hasher = Xxh3::new();
+        let StepId { kind, name, occurrence } = step;
+        for part in [&format!("{origin} {journal_key} {kind} {occurrence}"), &**name, target.as_str(), input] {
+            hasher.update(&(part.len() as u64).to_le_bytes());
+            hasher.update(part.as_bytes());
+        }
+        let [bytes @ .., _, _, _, _, _, _] = hasher.digest128().to_le_bytes();
+        uuid::Builder::from_unix_timestamp_millis(*created_at_ms, &bytes).into_uuid().to_string()
+    }
 }
 
 /// The inbox holds signals and replies. The prefixes keep their names apart.

@@ -141,6 +141,12 @@ impl Operation {
 }
 
 impl Operations {
+    /// The step that `register` would return now.
+    pub fn get_next_step_id(&self, kind: EntryKind, name: &str) -> StepId {
+        let name: Arc<str> = name.into();
+        StepId { kind, occurrence: self.occurrence_counts.get(&(kind, name.clone())).copied().unwrap_or(0), name }
+    }
+
     pub fn register(&mut self, kind: EntryKind, name: &str, request: Request) -> (OperationId, StepId) {
         let name: Arc<str> = name.into();
         let occurrence_count = self.occurrence_counts.entry((kind, name.clone())).or_default();

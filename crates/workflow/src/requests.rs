@@ -16,7 +16,7 @@ use super::request_hash::hash_request;
 use super::runtime::{Runtime, Task, WorkflowSession, wake_task};
 use super::status::{JournalPage, WorkflowPage};
 use super::tables::lifecycle::{self, Cancellation, NewWorkflow, WorkflowRow};
-use super::tables::{self, inbox, listing};
+use super::tables::{self, copies, inbox, listing};
 use super::{Status, WorkflowInfo, check_name, events};
 
 const MAX_WAIT: Duration = Duration::from_secs(600);
@@ -68,7 +68,7 @@ impl SessionWorkflows<'_> {
         let is_started = AtomicBool::new(false);
         let write = self.write(&session, |step, tasks| {
             let db = step.engine();
-            tables::ensure_tables(db)?;
+            tables::ensure_tables(db, session.id())?;
             if let Some(row) = lifecycle::find_by_id(db, id)? {
                 let detail = format!("workflow {id:?} was started with a different name or input");
                 let is_repeat = row.start_hash == start_hash;
@@ -204,6 +204,7 @@ impl SessionWorkflows<'_> {
         let is_ended = AtomicBool::new(false);
         let session = self.open_session(false).await?;
         let write = self.write(&session, |step, tasks| {
+            step.remove_size_limit();
             let is_repeat = step.find_keyed_step(idempotency_key, request_hash)?.is_some();
             let (db, now_ms) = (step.engine(), step.now_ms());
             let row = find_workflow(db, id)?;
@@ -257,6 +258,7 @@ impl SessionWorkflows<'_> {
                 )));
             }
             if row.status == Status::Paused || row.deferred_at_ms.is_some() {
+                copies::release_paused_copy(step.engine(), row.key)?;
                 row.mark_running(step.engine(), step.now_ms())?;
                 tasks.push(Task::Execute(row.key));
             }
@@ -286,6 +288,7 @@ impl SessionWorkflows<'_> {
         };
         let write = self.write(&session, |step, tasks| {
             let Some(plan) = &plan else { return Ok(find_workflow(step.engine(), id)?.key) };
+            step.remove_size_limit();
             let row = find_retryable_workflow(step, id)?;
             tasks.extend(plan.apply(step, &row)?);
             step.append_keyed_journal("workflow_retry", idempotency_key, request_hash, &[])?;

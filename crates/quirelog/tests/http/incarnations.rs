@@ -189,7 +189,7 @@ async fn delete_that_its_client_gave_up_on_spares_a_later_incarnation() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn workflow_goes_on_while_the_shard_of_its_target_does_not_answer() {
+async fn send_does_not_complete_before_its_message_is_bound_to_an_incarnation() {
     async fn send_insert(context: Context, (): ()) -> quirelog::Result<String> {
         context.send("b", "sql_script", &json!({"steps": [build_statements(&[INSERT])]})).await
     }
@@ -200,9 +200,11 @@ async fn workflow_goes_on_while_the_shard_of_its_target_does_not_answer() {
     api.transact("b", &[CREATE]).await.expect_ok();
 
     link.are_tombstones_held.send_replace(true);
-    let start = api.send("PUT", "/v1/sessions/a/workflows/w?wait_ms=30000", None, r#"{"name": "send_insert"}"#);
-    assert_eq!(start.await.expect_ok()["status"], "completed");
+    let start = api.send("PUT", "/v1/sessions/a/workflows/w?wait_ms=2500", None, r#"{"name": "send_insert"}"#);
+    assert_eq!(start.await.expect_ok()["status"], "running");
+    assert_eq!(api.query_value("a", "SELECT count(*) FROM _quirelog_workflow_outbox").await, 0);
     assert_eq!(api.query_value("b", COUNT).await, 0);
     link.are_tombstones_held.send_replace(false);
+    assert_eq!(api.get("/v1/sessions/a/workflows/w?wait_ms=30000").await.expect_ok()["status"], "completed");
     wait_until(async || api.query_value("b", COUNT).await == 1).await;
 }

@@ -26,6 +26,7 @@ mod snapshots;
 mod sql_edge_cases;
 mod stuck_code;
 mod transactions;
+mod workflow_limits;
 mod workflow_search;
 mod workflows;
 mod write_routes;

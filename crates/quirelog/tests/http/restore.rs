@@ -258,20 +258,92 @@ async fn restored_call_ends_although_its_reply_arrived_after_the_export() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn undelivered_call_in_the_tables_of_the_first_release_completes() {
+    check_undelivered_call(
+        "DROP TABLE _quirelog_workflow_calls; UPDATE _quirelog_workflow_state SET version = 1; \
+        UPDATE _quirelog_workflow_outbox SET message = json_remove(message, '$.start.binding', '$.start.caller.is_tracked')",
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn call_that_an_earlier_release_stored_without_resolving_its_binding_completes() {
+    check_undelivered_call("UPDATE _quirelog_workflow_calls SET binding = json_quote('unresolved')").await;
+}
+
+/// Imports a session whose call is still in the outbox, unresolved, after applying the SQL `downgrade` to it.
+async fn check_undelivered_call(downgrade: &str) {
+    let call = |context: Context, text: String| async move { context.call::<usize>("target", "record", &text).await };
+    let mut source = Cluster::start(0).await;
+    source.add_node("server", App::new().workflow("call", call), |_| {}).await;
+    run_workflow(&source.api(0), "a", "w", "call", json!("old"), "waiting").await;
+    let restore_message = "REPLACE INTO _quirelog_workflow_outbox SELECT 1, target, created_at_ms, json_object('start', \
+        json_object('workflow_id', callee_id, 'name', 'record', 'input', '\"old\"', 'binding', 'unresolved', \
+        'caller', json_object('session', 'a', 'workflow_key', key, 'is_tracked', json('true')))) FROM _quirelog_workflow_calls";
+    let file = edit_file(&export_session(&source.api(0), "a").await, &format!("{restore_message}; {downgrade}"));
     let cluster = Cluster::start_app(1, create_messaging_app, |_| {}).await;
-    let (api, link) = (cluster.api(0), &cluster.nodes[0].link);
+    let api = cluster.api(0);
     cluster.create_ledger("target", 0).await;
-    link.are_tombstones_held.send_replace(true);
-    run_workflow(&api, "a", "w", "call", json!("old"), "waiting").await;
-    let downgrade = "DROP TABLE _quirelog_workflow_calls; UPDATE _quirelog_workflow_state SET version = 1; \
-        UPDATE _quirelog_workflow_outbox SET message = json_remove(message, '$.start.binding', '$.start.caller.is_tracked')";
-    let file = edit_file(&export_session(&api, "a").await, downgrade);
-    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
-    link.are_tombstones_held.send_replace(false);
-    assert_eq!(api.get_status("target").await["lsn"], 1);
 
     import_session(&api, "a", "?engine_state=keep", file).await.expect_ok();
     let workflow = api.get("/v1/sessions/a/workflows/w?wait_ms=30000").await.expect_ok();
     assert_eq!(workflow["status"], "completed");
     assert_eq!(api.query_value("target", "SELECT count(*) FROM items").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_workflow_does_not_repeat_the_messages_that_it_sent_after_the_export() {
+    async fn transfer(context: Context, (): ()) -> quirelog::Result<usize> {
+        let last_text: String = context.wait_for_signal("approval").await?;
+        for text in ["fee", "fee", &last_text] {
+            context.send("target", "record", &text).await?;
+        }
+        context.call("target", "record", &"credit").await
+    }
+    let cluster = Cluster::start_app(1, || create_messaging_app().workflow("transfer", transfer), |_| {}).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("target", 0).await;
+    let approve = async |text: &str| {
+        api.post("/v1/sessions/a/workflows/w/signals/approval", json!(text)).await.expect_ok();
+        assert_eq!(api.get("/v1/sessions/a/workflows/w?wait_ms=30000").await.expect_ok()["output"], 1);
+        api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+    };
+    run_workflow(&api, "a", "w", "transfer", Value::Null, "waiting").await;
+    let mut file = export_session(&api, "a").await;
+    approve("first").await;
+    // The second round restores the export of a restored session. A message with another input is another message.
+    for (text, expected_items) in [("first", "fee,fee,first,credit"), ("second", "fee,fee,first,credit,second")] {
+        import_session(&api, "a", "?engine_state=keep", file).await.expect_ok();
+        file = export_session(&api, "a").await;
+        approve(text).await;
+        let sql = "SELECT group_concat(value ORDER BY rowid) FROM items";
+        let is_idle = "SELECT count(*) = 0 FROM _quirelog_workflows WHERE status != 'completed'";
+        wait_until(async || api.query_value("target", is_idle).await == 1).await;
+        assert_eq!(api.query_value("target", sql).await, expected_items);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_of_a_workflow_in_another_session_pauses_before_its_message() {
+    async fn transfer(context: Context, (): ()) -> quirelog::Result<usize> {
+        context.wait_for_signal::<()>("approval").await?;
+        context.call("target", "record", &context.session_id()).await
+    }
+    let cluster = Cluster::start_app(1, || create_messaging_app().workflow("transfer", transfer), |_| {}).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("target", 0).await;
+    run_workflow(&api, "a", "w", "transfer", Value::Null, "waiting").await;
+    import_session(&api, "b", "?engine_state=keep", export_session(&api, "a").await).await.expect_ok();
+    for (session, action, expected_status, expected_items) in [
+        ("a", "signals/approval", "completed", "a"),
+        ("b", "signals/approval", "paused", "a"),
+        ("b", "resume", "completed", "a,b"),
+    ] {
+        let path = format!("/v1/sessions/{session}/workflows/w");
+        api.post(&format!("{path}/{action}"), Value::Null).await.expect_ok();
+        assert_eq!(api.get(&format!("{path}?wait_ms=30000")).await.expect_ok()["status"], expected_status);
+        assert_eq!(
+            api.query_value("target", "SELECT group_concat(value ORDER BY rowid) FROM items").await,
+            expected_items
+        );
+    }
 }

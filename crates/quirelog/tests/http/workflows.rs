@@ -264,3 +264,41 @@ async fn replays_of_large_journals_take_turns_within_their_memory() {
     // Three journals fit beside the quarter that stays free for small ones.
     assert!((1..=3).contains(&MAX_LOADING_COUNT.load(Ordering::Relaxed)), "{MAX_LOADING_COUNT:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retried_call_ignores_the_resent_reply_to_its_earlier_failure() {
+    async fn call_script(context: Context, (): ()) -> quirelog::Result<Value> {
+        let script = json!({"steps": [{"signal": "go", "statements": [{"sql": INSERT}]}]});
+        context.call("callee", "sql_script", &script).await
+    }
+    let cluster = Cluster::start_app(2, || App::new().workflow("main", call_script), |_| {}).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("a", 0).await;
+    api.transact("callee", &["CREATE TABLE other(value)"]).await.expect_ok();
+    cluster.move_session("callee", 1).await;
+    api.send("PUT", WORKFLOW_PATH, None, r#"{"name": "main"}"#).await.expect_ok();
+    let list_callees = async || api.get("/v1/sessions/callee/workflows").await.expect_ok()["workflows"].clone();
+    wait_until(async || list_callees().await[0].is_object()).await;
+    let callee_id = list_callees().await[0]["id"].as_str().unwrap().to_owned();
+    let count_messages =
+        async |session| api.query_value(session, "SELECT count(*) FROM _quirelog_workflow_outbox").await;
+    wait_until(async || count_messages("a").await == 0).await;
+
+    // The caller's request for the reply cannot leave, because its commit is not confirmed.
+    let lsn = api.get_status("a").await["lsn"].as_u64().unwrap();
+    cluster.nodes[0].link.are_replies_held.send_replace(true);
+    cluster.clock.offset_ms.store(3_600_000, Ordering::Relaxed);
+    wait_until(async || api.get_status("a").await["lsn"].as_u64() > Some(lsn)).await;
+    let callee_path = format!("/v1/sessions/callee/workflows/{callee_id}");
+    cluster.api(1).post(&format!("{callee_path}/signals/go"), Value::Null).await.expect_ok();
+    assert_eq!(cluster.api(1).get(&format!("{callee_path}?wait_ms=30000")).await.expect_ok()["status"], "failed");
+    cluster.api(1).transact("callee", &["CREATE TABLE items(value)"]).await.expect_ok();
+    wait_until(async || api.get_status("a").await["failed_workflow_count"] == 1).await;
+    // The callee's answer to that request cannot leave either, until the caller has been retried.
+    cluster.nodes[1].link.are_replies_held.send_replace(true);
+    cluster.nodes[0].link.are_replies_held.send_replace(false);
+    api.post(&format!("{WORKFLOW_PATH}/retry"), Value::Null).await.expect_ok();
+    cluster.nodes[1].link.are_replies_held.send_replace(false);
+    let workflow = api.get(&format!("{WORKFLOW_PATH}?wait_ms=30000")).await.expect_ok();
+    assert_eq!(workflow["status"], "completed", "{workflow}");
+}

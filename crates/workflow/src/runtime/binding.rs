@@ -1,9 +1,8 @@
 //! Binds a message to the incarnation that its target has when the workflow sends it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::try_join_all;
 use quirelog_engine::Engine;
 use quirelog_engine::error::Result;
 use quirelog_engine::session::Session;
@@ -11,9 +10,6 @@ use quirelog_format::SessionId;
 use quirelog_protocol::shard::Tombstone;
 
 use crate::message::{Binding, OutgoingMessage};
-
-/// After this the workflow goes on, and the sender task binds the message once the target's shard answers.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The binding of a message for the incarnation that `session` is, or would become by its first write.
 pub fn get_own_binding(session: &Session) -> Binding {
@@ -34,15 +30,16 @@ pub async fn fetch_binding(engine: &Engine, sender: &Session, target: &SessionId
     Ok(Binding::from_tombstone(tombstone))
 }
 
-/// Resolves the bindings of `messages`, with one concurrent lookup for each target. One that fails is left unresolved.
-pub async fn bind_messages(engine: &Engine, sender: &Session, messages: Vec<&mut OutgoingMessage>) {
+/// Resolves the bindings of `messages`, with one concurrent lookup for each target. A step must not commit without its
+/// binding: a later lookup could not tell whether a delete came before or after the step.
+pub async fn bind_messages(engine: &Engine, sender: &Session, messages: &mut [&mut OutgoingMessage]) -> Result<()> {
     let targets: BTreeSet<_> = messages.iter().map(|outgoing| outgoing.target.clone()).collect();
-    let lookups = targets.into_iter().map(|target| async move {
-        let lookup = tokio::time::timeout(LOOKUP_TIMEOUT, fetch_binding(engine, sender, &target)).await;
-        (target, lookup.ok().and_then(Result::ok).unwrap_or(Binding::Unresolved))
-    });
-    let bindings: BTreeMap<_, _> = join_all(lookups).await.into_iter().collect();
+    let lookups = targets
+        .into_iter()
+        .map(|target| async move { fetch_binding(engine, sender, &target).await.map(|binding| (target, binding)) });
+    let bindings: BTreeMap<_, _> = try_join_all(lookups).await?.into_iter().collect();
     for OutgoingMessage { target, message } in messages {
         message.resolve_binding(bindings[target]);
     }
+    Ok(())
 }

@@ -95,7 +95,7 @@ async fn check_calls(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &Se
                     continue;
                 }
             };
-            if calls::delete_call(db, call.workflow_key, &call.callee_id)? {
+            if calls::delete_call(db, call.workflow_key, &call.callee_id, None)? {
                 tasks.extend(store_reply(db, call.workflow_key, &call.callee_id, &Err(error), now_ms)?);
             }
         }
@@ -123,14 +123,12 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
     let retry_guard = if retried_ids.is_empty() { None } else { Some(session.workflows().retry_lock.lock().await) };
     let plans = runtime.plan_callee_retries(&session, retried_ids).await?;
     let write = session.write(|step| {
-        // Replies belong to work that the session has already accepted.
-        if !has_start {
-            step.remove_size_limit();
-        }
+        // Every message is work that the cluster has accepted, and a refused one would block the replies behind it.
+        step.remove_size_limit();
         let db = step.engine();
         let (mut tasks, mut accepted_messages) = (Vec::new(), Vec::new());
         if has_start || tables::has_tables(db)? {
-            tables::ensure_tables(db)?;
+            tables::ensure_tables(db, target)?;
             for (sequence, message) in &messages {
                 if outbox::accept_sequence(db, &batch.origin, *sequence)? {
                     tasks.extend(apply_message(step, &batch.origin, message, &plans)?);
@@ -158,19 +156,21 @@ fn apply_message(step: &Step<'_>, origin: &str, message: &Message, plans: &Calle
     let task = match message {
         Message::Start { workflow_id: id, name, input, caller, .. } => {
             if lifecycle::find_by_id(db, id)?.is_some() {
-                // Only a client that copied the random id from the sender's journal can have taken it. An error here
-                // would block every later message from that sender.
-                tracing::warn!(workflow_id = id, "a message starts a workflow whose id is in use");
-                return Ok(Vec::new());
+                // A sender that was restored from an export has repeated its step.
+                tracing::info!(workflow_id = id, "a message starts a workflow that exists");
+                let task = caller.as_ref().map(|caller| lifecycle::resend_reply(step, id, caller, None)).transpose()?;
+                return Ok(Vec::from_iter(task.flatten()));
             }
             let (sender, caller) = (Some(origin), caller.as_ref());
             lifecycle::insert_workflow(db, &NewWorkflow { id, name, input, start_hash: 0, sender, caller }, now_ms)
         }
-        Message::Reply { workflow_key, callee_id, outcome, is_tracked } => {
-            let is_awaited = !is_tracked || calls::delete_call(db, *workflow_key, callee_id)?;
+        Message::Reply { workflow_key, callee_id, outcome, is_tracked, call_created_at_ms } => {
+            let is_awaited = !is_tracked || calls::delete_call(db, *workflow_key, callee_id, *call_created_at_ms)?;
             if is_awaited { store_reply(db, *workflow_key, callee_id, outcome, now_ms) } else { Ok(None) }
         }
-        Message::ResendReply { callee_id, caller } => lifecycle::resend_reply(step, callee_id, caller),
+        Message::ResendReply { callee_id, caller, call_created_at_ms } => {
+            lifecycle::resend_reply(step, callee_id, caller, *call_created_at_ms)
+        }
         Message::Retry { callee_id, caller, .. } => return retry_callee(step, callee_id, caller, plans),
     };
     task.map(Vec::from_iter)

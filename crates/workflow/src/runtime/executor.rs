@@ -17,7 +17,7 @@ use crate::entry::{Defect, Entry, StepId};
 use crate::instance::Instance;
 use crate::message::OutgoingMessage;
 use crate::operations::{Exit, Operation, OperationId, Queue, Request};
-use crate::tables::{inbox, journal};
+use crate::tables::{copies, inbox, journal};
 use crate::{EntryKind, events};
 
 /// A waiting workflow stays in memory this long for each journal entry. Replaying an entry takes about a thousandth
@@ -35,10 +35,14 @@ struct Executor<'a> {
     notify: &'a Notify,
     instance: Box<dyn Instance>,
     writer: Writer<'a>,
+    /// Whether the workflow must pause before a new message or external call. See `copies`.
+    is_copy: bool,
     /// Whether the tables may hold a signal, reply or cancellation that the executor has not looked at.
     has_unread_events: bool,
     /// Whether the inbox may hold an event that must wait for a due timer, because it arrived after that deadline.
     has_late_events: bool,
+    /// Whether a step has reached the database's size limit, so that later ones must be told from the engine's records.
+    is_near_size_limit: bool,
     /// Whether the tables describe the function's current wait.
     is_synchronized: bool,
 }
@@ -62,7 +66,7 @@ const STOP: Progress = Progress::Break(());
 enum Rollback {
     Engine(Error),
     Application(crate::Error),
-    /// The step's failure, unless the buffered entries that were written with it caused the growth.
+    /// The step's failure, unless the engine's records that were written with it caused the growth.
     DatabaseFull(crate::Error),
     Defect(Defect),
     NotPolled,
@@ -99,7 +103,9 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
         instance: loaded.instance,
         writer: Writer::new(runtime, session, key, loaded.entry_count),
         has_unread_events: loaded.is_cancel_requested,
+        is_copy: loaded.is_copy,
         has_late_events: false,
+        is_near_size_limit: false,
         is_synchronized: false,
     };
     loop {
@@ -193,6 +199,9 @@ impl Executor<'_> {
 
     async fn record(&mut self, id: OperationId) -> Result<Progress> {
         let Some((entry, outgoing)) = self.instance.lock_operations().take_record(id) else { return Ok(CONTINUE) };
+        if self.is_copy && matches!(entry.step.kind, EntryKind::Send | EntryKind::Call | EntryKind::RunKey) {
+            return self.exit(&Exit::Paused(Defect(copies::PAUSE_REASON.into()))).await;
+        }
         self.buffer_and_deliver(entry, outgoing).await
     }
 
@@ -208,12 +217,14 @@ impl Executor<'_> {
 
     async fn transact(&mut self, id: OperationId) -> Result<Progress> {
         let Some(step) = self.get_step_id(id) else { return Ok(CONTINUE) };
-        let instance = &mut self.instance;
+        let (instance, is_near_size_limit) = (&mut self.instance, self.is_near_size_limit);
+        let size_limit_bytes = self.runtime.engine.config.limits.sqlite.max_database_size_bytes;
         let write = self.writer.write_step(|transaction| {
             if let Some(entry) = transaction.take_cancellation(instance.is_cancellable())? {
                 transaction.step.remove_size_limit();
                 return Ok(entry);
             }
+            let initial_size_bytes = is_near_size_limit.then(|| transaction.read_database_size_bytes()).transpose()?;
             let output = transaction.step.user(|connection| {
                 let result = instance.run_transaction(id, connection).ok_or(Rollback::NotPolled)?;
                 result.map_err(Rollback::Defect)?.map_err(Rollback::Application)
@@ -224,6 +235,11 @@ impl Executor<'_> {
                 }
                 rollback => rollback,
             })?;
+            if let Some(initial_size_bytes) = initial_size_bytes
+                && transaction.read_database_size_bytes()? <= initial_size_bytes.max(size_limit_bytes)
+            {
+                transaction.step.remove_size_limit();
+            }
             let entry = Entry { step: step.clone(), outcome: Ok(output) };
             transaction.append_entry(&entry)?;
             transaction.mark_running()?;
@@ -234,6 +250,10 @@ impl Executor<'_> {
             Ok(Some(entry)) => Ok(self.deliver(entry)),
             Ok(None) => Ok(STOP),
             Err(Rollback::DatabaseFull(_)) if self.writer.has_buffered_entries() => self.flush_buffer().await,
+            Err(Rollback::DatabaseFull(_)) if !is_near_size_limit => {
+                self.is_near_size_limit = true;
+                Ok(CONTINUE)
+            }
             Err(Rollback::Application(error) | Rollback::DatabaseFull(error)) => {
                 self.buffer_and_deliver(Entry { step, outcome: Err(error) }, None).await
             }

@@ -26,6 +26,7 @@ pub struct LoadedWorkflow {
     pub instance: Box<dyn Instance>,
     pub entry_count: u32,
     pub is_cancel_requested: bool,
+    pub is_copy: bool,
     is_mismatch: bool,
 }
 
@@ -93,7 +94,7 @@ async fn replay_workflow(
         return defer_workflow(session, key, &error.detail, Wait { kind, name: source.name }).await.map(|()| Ok(None));
     }
 
-    let (input_bytes, mut entry_bytes) = (source.input.len(), 0);
+    let (input_bytes, mut entry_bytes, is_copy) = (source.input.len(), 0, source.is_copy);
     let mut instance = start_instance(runtime, session, key, definition, source, marker_mode);
     let (mut next_index, mut is_mismatch) = (0, false);
     'replay: while next_index < entry_count {
@@ -133,6 +134,7 @@ async fn replay_workflow(
         instance,
         entry_count,
         is_cancel_requested: row.cancellation == Cancellation::Requested,
+        is_copy,
         is_mismatch,
     })))
 }
@@ -156,6 +158,7 @@ pub fn start_instance(
         session_id: session.id().clone(),
         workflow_id: source.id,
         workflow_key: key,
+        message_seed: source.message_seed,
         clock: runtime.engine.clock.clone(),
         operations: Default::default(),
     };

@@ -146,7 +146,7 @@ impl RetryPlan {
 pub fn retry_callee(step: &Step<'_>, callee_id: &str, caller: &Caller, plans: &CalleePlans) -> Result<Vec<Task>> {
     let row = lifecycle::find_by_id(step.engine(), callee_id)?.filter(|row| row.status == Status::Failed);
     let Some((row, plan)) = row.zip(plans.get(callee_id)) else {
-        return lifecycle::resend_reply(step, callee_id, caller).map(Vec::from_iter);
+        return lifecycle::resend_reply(step, callee_id, caller, None).map(Vec::from_iter);
     };
     let refusal = match plan.as_ref().map(|plan| plan.apply(step, &row)) {
         Ok(Err(error)) if error.code == ErrorCode::InvalidRequest => error,
@@ -154,5 +154,5 @@ pub fn retry_callee(step: &Step<'_>, callee_id: &str, caller: &Caller, plans: &C
         Err(error) => error.clone(),
     };
     let error = crate::Error::new(format!("the called workflow refused the retry: {refusal}"));
-    Ok(vec![lifecycle::enqueue_reply(step, caller.clone(), callee_id.to_owned(), &Err(error))?])
+    Ok(vec![lifecycle::enqueue_reply(step, caller.clone(), callee_id.to_owned(), &Err(error), None)?])
 }

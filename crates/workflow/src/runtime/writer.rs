@@ -90,11 +90,14 @@ impl<'a> Writer<'a> {
         mut body: impl FnMut(&mut Transaction<'_, '_>) -> Result<T, E> + Send,
     ) -> (Result<Option<T>, E>, Gated<()>) {
         let messages = self.buffer.iter_mut().filter_map(|(_, outgoing)| outgoing.as_mut());
-        let unresolved_messages: Vec<_> = messages.filter(|outgoing| outgoing.message.is_unresolved()).collect();
-        if !unresolved_messages.is_empty() {
-            Box::pin(bind_messages(&self.runtime.engine, self.session, unresolved_messages)).await;
-        }
+        let mut unresolved_messages: Vec<_> = messages.filter(|outgoing| outgoing.message.is_unresolved()).collect();
         let mut backoff = RETRY_BACKOFF;
+        while !unresolved_messages.is_empty()
+            && let Err(error) =
+                Box::pin(bind_messages(&self.runtime.engine, self.session, &mut unresolved_messages)).await
+        {
+            wait_for_retry(&mut backoff, self.session, &error).await;
+        }
         let (result, gate) = loop {
             let write = self.session.write(|step| {
                 prepare_step(step);
@@ -149,6 +152,12 @@ impl<'a> Writer<'a> {
 impl Transaction<'_, '_> {
     pub fn get_connection(&self) -> &Connection {
         self.step.engine()
+    }
+
+    /// Includes this transaction's changes so far.
+    pub fn read_database_size_bytes(&self) -> Result<u64> {
+        let read_pragma = |name| self.get_connection().pragma_query_value(None, name, |row| row.get::<_, u32>(0));
+        Ok(u64::from(read_pragma("page_count")?) * u64::from(read_pragma("page_size")?))
     }
 
     pub fn append_entry(&mut self, entry: &Entry) -> Result<()> {

@@ -63,10 +63,11 @@ pub fn update_binding(step: &Step<'_>, message: &Message) -> Result<()> {
     execute(step.engine(), sql, (caller.workflow_key, workflow_id, Json(binding), check_at)).map(drop)
 }
 
-/// Returns false if the call has already ended.
-pub fn delete_call(db: &Connection, workflow_key: i64, callee_id: &str) -> Result<bool> {
-    let sql = "DELETE FROM _quirelog_workflow_calls WHERE key = ?1 AND callee_id = ?2";
-    Ok(has_table(db)? && execute(db, sql, (workflow_key, callee_id))? > 0)
+/// Returns false if the call has already ended, or if `created_at_ms` is that of an earlier row.
+pub fn delete_call(db: &Connection, workflow_key: i64, callee_id: &str, created_at_ms: Option<u64>) -> Result<bool> {
+    let sql =
+        "DELETE FROM _quirelog_workflow_calls WHERE key = ?1 AND callee_id = ?2 AND coalesce(created_at_ms = ?3, 1)";
+    Ok(has_table(db)? && execute(db, sql, (workflow_key, callee_id, created_at_ms.map(Millis)))? > 0)
 }
 
 pub fn delete_all(db: &Connection, workflow_key: i64) -> Result<()> {
@@ -82,7 +83,11 @@ pub fn postpone_check(step: &Step<'_>, call: &Call, session: &SessionId, target:
     let age_ms = now_ms.saturating_sub(call.created_at_ms);
     if age_ms >= MIN_RESEND_AGE_MS && target != session {
         let caller = Caller { session: session.clone(), workflow_key: call.workflow_key, is_tracked: true };
-        let message = Message::ResendReply { callee_id: call.callee_id.clone(), caller };
+        let message = Message::ResendReply {
+            callee_id: call.callee_id.clone(),
+            caller,
+            call_created_at_ms: Some(call.created_at_ms),
+        };
         outbox::enqueue_message(step, &OutgoingMessage { target: target.clone(), message })?;
     }
     let delay_ms = age_ms.clamp(MIN_CHECK_DELAY_MS, MAX_CHECK_DELAY_MS);

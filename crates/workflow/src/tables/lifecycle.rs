@@ -5,10 +5,11 @@ use quirelog_engine::session::Step;
 use rusqlite::{Connection, OptionalExtension, Params};
 
 use super::{
-    Json, Millis, build_corruption_error, calls, execute, inbox, journal, outbox, progress, query_page, query_value,
+    Json, Millis, build_corruption_error, calls, copies, execute, inbox, journal, outbox, progress, query_page,
+    query_value,
 };
 use crate::entry::Outcome;
-use crate::message::{Caller, MAX_PAYLOAD_BYTES, Message, OutgoingMessage};
+use crate::message::{Caller, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
 use crate::runtime::Task;
 use crate::{Error, Release, Status, Wait};
 
@@ -50,6 +51,8 @@ pub struct Source {
     pub id: String,
     pub name: String,
     pub input: String,
+    pub message_seed: MessageSeed,
+    pub is_copy: bool,
 }
 
 pub struct PausedWorkflow {
@@ -101,10 +104,12 @@ fn find_row(db: &Connection, sql: &str, parameters: impl Params) -> Result<Optio
 }
 
 pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
-    let sql =
-        "SELECT id, name, input FROM _quirelog_workflows JOIN _quirelog_workflow_inputs USING (key) WHERE key = ?1";
-    let (id, name, input) = db.prepare_cached(sql)?.query_row([key], |row| row.try_into())?;
-    Ok(Source { id, name, input })
+    let sql = "SELECT id, name, input, journal_key, created_at_ms \
+        FROM _quirelog_workflows JOIN _quirelog_workflow_inputs USING (key) WHERE key = ?1";
+    let (id, name, input, journal_key, Millis(created_at_ms)) =
+        db.prepare_cached(sql)?.query_row([key], |row| row.try_into())?;
+    let message_seed = MessageSeed { origin: outbox::find_key_origin(db, journal_key)?, journal_key, created_at_ms };
+    Ok(Source { id, name, input, message_seed, is_copy: copies::is_copy(db, key)? })
 }
 
 pub fn find_caller(db: &Connection, key: i64) -> Result<Option<Caller>> {
@@ -291,7 +296,7 @@ impl WorkflowRow {
             calls::delete_all(db, self.key)?;
         }
 
-        caller.map(|Json(caller)| enqueue_reply(step, caller, callee_id, reply)).transpose()
+        caller.map(|Json(caller)| enqueue_reply(step, caller, callee_id, reply, None)).transpose()
     }
 
     /// Gives the workflow a new input and an empty journal, and runs it from `start_ms`. The old journal is left to
@@ -315,7 +320,13 @@ impl WorkflowRow {
 }
 
 /// Returns the task that delivers the reply.
-pub fn enqueue_reply(step: &Step<'_>, caller: Caller, callee_id: String, outcome: &Outcome) -> Result<Task> {
+pub fn enqueue_reply(
+    step: &Step<'_>,
+    caller: Caller,
+    callee_id: String,
+    outcome: &Outcome,
+    call_created_at_ms: Option<u64>,
+) -> Result<Task> {
     let outcome = match outcome {
         Ok(output) if output.len() > MAX_PAYLOAD_BYTES => Err(Error::outcome_unknown(format!(
             "the called workflow completed, but its output has {} bytes, over the limit of {MAX_PAYLOAD_BYTES}",
@@ -326,14 +337,24 @@ pub fn enqueue_reply(step: &Step<'_>, caller: Caller, callee_id: String, outcome
         Err(error) if error.is_not_run() => Err(Error::new(error.message())),
         outcome => outcome.clone(),
     };
-    let message =
-        Message::Reply { workflow_key: caller.workflow_key, callee_id, outcome, is_tracked: caller.is_tracked };
+    let message = Message::Reply {
+        workflow_key: caller.workflow_key,
+        callee_id,
+        outcome,
+        is_tracked: caller.is_tracked,
+        call_created_at_ms,
+    };
     outbox::enqueue_message(step, &OutgoingMessage { target: caller.session.clone(), message })?;
     Ok(Task::Deliver(caller.session))
 }
 
 /// Replies to `caller` again, unless the callee is unfinished. A caller that has had the first reply ignores this one.
-pub fn resend_reply(step: &Step<'_>, callee_id: &str, caller: &Caller) -> Result<Option<Task>> {
+pub fn resend_reply(
+    step: &Step<'_>,
+    callee_id: &str,
+    caller: &Caller,
+    call_created_at_ms: Option<u64>,
+) -> Result<Option<Task>> {
     let sql = "SELECT status, output, error FROM _quirelog_workflows WHERE id = ?1";
     let row: Option<(Status, Option<String>, Option<String>)> =
         step.engine().prepare_cached(sql)?.query_row([callee_id], |row| row.try_into()).optional()?;
@@ -347,7 +368,7 @@ pub fn resend_reply(step: &Step<'_>, callee_id: &str, caller: &Caller) -> Result
             error.unwrap_or_default()
         ))),
     };
-    enqueue_reply(step, caller.clone(), callee_id.to_owned(), &outcome).map(Some)
+    enqueue_reply(step, caller.clone(), callee_id.to_owned(), &outcome, call_created_at_ms).map(Some)
 }
 
 /// Deletes the finished workflows `keys`, stopping after about `row_budget` rows.
@@ -365,6 +386,7 @@ pub fn prune_workflows(db: &Connection, keys: &[i64], mut row_budget: u32) -> Re
         row_budget -= 1;
         execute(db, "DELETE FROM _quirelog_workflows WHERE key = ?1", [key])?;
         execute(db, "DELETE FROM _quirelog_workflow_inputs WHERE key IN (?1, -?1)", [key])?;
+        copies::delete_mark(db, key)?;
         if row.status == Status::Failed {
             calls::delete_all(db, key)?;
             execute(db, "UPDATE _quirelog_workflow_state SET failed_count = failed_count - 1", [])?;

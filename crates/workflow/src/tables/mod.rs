@@ -5,6 +5,7 @@
 //! status, a wake time, the outbox or the calls.
 
 pub mod calls;
+pub mod copies;
 pub mod inbox;
 pub mod journal;
 pub mod lifecycle;
@@ -15,7 +16,7 @@ pub mod restore;
 
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Step;
-use quirelog_format::WorkflowSummary;
+use quirelog_format::{SessionId, WorkflowSummary};
 use rusqlite::types::{Assign, FromSql, FromSqlError, FromSqlResult, ValueRef};
 use rusqlite::{Connection, Params, Row, ToSql};
 use serde::de::{DeserializeOwned, IntoDeserializer};
@@ -70,13 +71,13 @@ fn read_version(db: &Connection) -> Result<i64> {
     query_value(db, "SELECT version FROM _quirelog_workflow_state", [])
 }
 
-pub fn ensure_tables(db: &Connection) -> Result<()> {
+pub fn ensure_tables(db: &Connection, session: &SessionId) -> Result<()> {
     if !has_tables(db)? {
         db.execute_batch(SCHEMA)?;
         let origin = outbox::generate_origin();
         execute(db, "INSERT INTO _quirelog_workflow_state VALUES (?1, ?2, 0, 0, 0, 0)", (SCHEMA_VERSION, origin))?;
     }
-    Ok(())
+    copies::record_session(db, session)
 }
 
 pub fn update_summary(step: &mut Step<'_>) -> Result<()> {

@@ -60,7 +60,18 @@ pub(super) fn replace_origin(db: &Connection) -> Result<()> {
         let sql = "INSERT INTO _quirelog_workflow_senders SELECT 'own:' || origin, ?1 FROM _quirelog_workflow_state";
         execute(db, sql, [last_sequence])?;
     }
+    let sql = "INSERT INTO _quirelog_workflow_senders SELECT 'keys:' || origin, last_key FROM _quirelog_workflow_state \
+        WHERE NOT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*' AND sequence >= last_key)";
+    execute(db, sql, [])?;
     execute(db, "UPDATE _quirelog_workflow_state SET origin = ?1", [generate_origin()]).map(drop)
+}
+
+/// The origin that the session had when it allocated `journal_key`. A restore stores the former origin among the senders,
+/// with the prefix `keys:` and its last key.
+pub(super) fn find_key_origin(db: &Connection, journal_key: i64) -> Result<String> {
+    let sql = "SELECT coalesce((SELECT substr(origin, 6) FROM _quirelog_workflow_senders \
+        WHERE origin GLOB 'keys:*' AND sequence >= ?1 ORDER BY sequence LIMIT 1), origin) FROM _quirelog_workflow_state";
+    query_value(db, sql, [journal_key])
 }
 
 pub(super) fn generate_origin() -> String {

@@ -8,7 +8,8 @@ use rusqlite::{Connection, Row};
 use serde::de::IgnoredAny;
 
 use super::{
-    Json, Millis, SCHEMA, SCHEMA_VERSION, SCHEMA_VERSION_WITH_CALLS, calls, outbox, read_version, update_summary,
+    Json, Millis, SCHEMA, SCHEMA_VERSION, SCHEMA_VERSION_WITH_CALLS, calls, copies, outbox, read_version,
+    update_summary,
 };
 use crate::message::{Binding, Caller, Message};
 use crate::{EntryKind, Status};
@@ -68,6 +69,7 @@ pub fn restore_workflows(session: &Session, step: &mut Step<'_>) -> Result<()> {
         }
     }
     outbox::replace_origin(db)?;
+    copies::mark_copies(db, session.id())?;
     rebind_own_messages(session, db)?;
     if has_calls_table(db)? {
         calls::request_replies(db, step.now_ms())?;
