@@ -12,6 +12,7 @@ listing that ends before the shard's position, or at a time that the shard retai
 
 **Rejected.** Deleting a segment whose index is damaged: an operator may have an intact copy.
 
-**Test.** `unlisted_or_damaged_segment_keeps_a_purge_pending_but_not_the_other_segments` in `crates/quirelog/tests/http/erasure.rs`.
+**Tests.** `unlisted_or_damaged_segment_keeps_a_purge_pending_but_not_the_other_segments` in `crates/quirelog/tests/http/erasure.rs`, and
+`expired_catalog_that_cannot_be_deleted_keeps_no_segment_and_stops_no_purge` in `crates/cli/tests/end_to_end/bucket_gateway.rs`.
 
 **Cost.** A purge lists all segments of its shard, not only the earlier ones.

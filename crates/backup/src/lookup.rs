@@ -66,8 +66,9 @@ impl SessionHistory<'_> {
             let mut is_hidden = incarnations.values().all(|incarnation| incarnation.is_deleted)
                 && next.tombstone > self.find_last_tombstone(index).await?.max(listing.tombstone);
             for (uid, incarnation) in incarnations.into_iter().rev() {
+                // The bucket can also have an incarnation that is newer than `live`.
                 if is_hidden || required_uid.is_some_and(|required_uid| required_uid != uid) {
-                    break;
+                    continue;
                 }
                 if let Some(state) = incarnation.state.filter(|_| !incarnation.is_past_lsn) {
                     return Ok(Lookup::Found(Box::new(state)));

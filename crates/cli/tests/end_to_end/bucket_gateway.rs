@@ -3,7 +3,7 @@
 use std::process::Output;
 use std::time::Duration;
 
-use quirelog_testkit::{BucketGateway, DevOptions, TestCluster, build_s3_error};
+use quirelog_testkit::{BucketGateway, DevOptions, TestCluster, build_s3_error, wait_until};
 use tokio::process::Command;
 
 use crate::fixture::*;
@@ -61,4 +61,31 @@ async fn restore_outlasts_requests_to_slow_down_and_sends_no_marker_outside_a_pr
     let output = run_backup_command(&gateway, &["restore", &target.get_stores_option().unwrap()]).await;
     assert!(output.status.success(), "{output:?}");
     assert_verified(&target.client.session("ledger")).await;
+}
+
+#[tokio::test]
+async fn expired_catalog_that_cannot_be_deleted_keeps_no_segment_and_stops_no_purge() {
+    let (source, gateway) = start_source().await;
+    let (sender, is_segment_deleted) = tokio::sync::watch::channel(false);
+    gateway.set_interceptor(move |request| {
+        let is_delete_of = |kind| request.method == "DELETE" && request.uri.path().contains(kind);
+        sender.send_modify(|is_deleted| *is_deleted |= is_delete_of("/segments/"));
+        is_delete_of("/bases/").then(|| build_s3_error(403, "AccessDenied"))
+    });
+    let cluster = source.start_neighbor(|options| {
+        TestCluster::enable_backup(options);
+        (options.servers, options.stores, options.shard_count) = (1, Some(1), Some(1));
+        options.bulk_endpoint = Some(gateway.url.clone());
+    });
+    let cluster = cluster.await.unwrap();
+    let session = cluster.client.session("customer");
+    execute_sql(&session, "CREATE TABLE note (text)").await;
+    cluster.wait_for_backup().await;
+    cluster.client.set_backup_retention(Duration::ZERO).await.unwrap();
+    wait_until("a segment is deleted", async || is_segment_deleted.borrow().then_some(())).await;
+
+    session.delete().await.unwrap();
+    session.purge().await.unwrap();
+    let is_complete = async || (cluster.get_backup_status().await.ok()?["pending_purge_count"] == 0).then_some(());
+    wait_until("the purge is complete", is_complete).await;
 }

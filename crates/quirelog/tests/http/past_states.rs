@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use quirelog::App;
+use quirelog_backup::{Bucket, Listing, Lookup, ShardArchive};
 use quirelog_engine::clock::parse_time;
-use quirelog_protocol::shard::{Query, Rejection};
+use quirelog_format::{Lsn, SessionId};
+use quirelog_protocol::Store;
+use quirelog_protocol::shard::{Query, Rejection, Reply};
 use serde_json::json;
 
 use crate::backup_fixture::{BackupCluster, DAY_MS, LIST_SQL};
@@ -47,6 +50,15 @@ async fn times_after_a_fast_clock_select_the_right_step() {
     let time_ms = backup.take_time_ms().await;
     backup.insert_values(&["3"]).await;
     assert_eq!(backup.list_values_at_time(time_ms).await, "1,2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn process_with_a_slow_clock_finds_a_recent_time() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    let time_ms = backup.take_time_ms().await;
+    backup.cluster.clock.lead_ms.store(-3_600_000, Ordering::Relaxed);
+    assert_eq!(backup.list_values_at_time(time_ms).await, "1");
 }
 
 /// Without a majority of clocks the cuts get the later time.
@@ -152,6 +164,23 @@ async fn lsn_in_a_gap_selects_no_older_incarnation() {
         assert_eq!(backup.list_values_at_lsn(3).await, "not_found", "{step_count} {is_deleted_in_gap}");
         assert_eq!(backup.list_values_at_lsn(1).await, ["not_found", "new"][step_count]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn session_that_is_replaced_during_a_search_is_still_found() {
+    let backup = BackupCluster::start().await;
+    let (session, lsn) = (SessionId::new("a").unwrap(), Lsn(backup.insert_values(&["1", "2"]).await));
+    let reply = backup.cluster.store.query(backup.shard, Query::GetSession(session.clone())).await;
+    let Ok(Reply::Status(status)) = reply else { panic!("{reply:?}") };
+    backup.delete_session().await;
+    backup.insert_values(&["successor"]).await;
+    backup.advance_to_next_base(3 * DAY_MS).await;
+
+    let (bucket, cluster) = (Bucket::new(backup.cluster.bulk.clone()), backup.cluster.store.get_settings().cluster_id);
+    let archive = ShardArchive::new(bucket, cluster, backup.shard);
+    let live = Listing { uid: Some(status.uid), tombstone: None, lsn };
+    let lookup = archive.open_history(&session, 0).await.unwrap().find_lsn(lsn, live, 0).await.unwrap();
+    assert!(matches!(&lookup, Lookup::Found(state) if state.get_uid() == status.uid), "{lookup:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
