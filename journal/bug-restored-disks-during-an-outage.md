@@ -27,3 +27,5 @@ identity is an empty report. `backup restore` reports too, since no serving proc
 
 **Cost.** After a reboot of most of a shard's machines, the shard is down for as long as the bucket is. Two new queries, from cluster version 4 on. At
 version 3 the hold ends on time, as before.
+
+The simulator's suite `restored-cluster` had left bucket faults and server pauses out of the seeds with absent servers. They are back.

@@ -87,8 +87,6 @@ pub fn generate_faults(scenario: &Scenario) -> VecDeque<PlannedFault> {
             let (restore_ms, restore_faults) = generate_restore(scenario);
             faults.extend(restore_faults);
             if scenario.world.draw_chance(50) {
-                // Evidence is lost if its only holder can reach neither a store node nor the bucket in time.
-                faults.retain(|planned| !matches!(planned.fault, Fault::Bulk(_) | Fault::Pause(Host::Server(_))));
                 faults.extend(generate_server_absences(scenario, restore_ms));
             }
         }
