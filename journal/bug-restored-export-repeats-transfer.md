@@ -27,6 +27,7 @@ An export of a session that has neither started a workflow nor received a messag
 ## Tests
 
 In `http/restore.rs`: `restored_workflow_does_not_repeat_the_messages_that_it_sent_after_the_export` and `copy_of_a_workflow_in_another_session_pauses_before_its_message`.
+`restored_workflow_does_not_repeat_a_message_whose_input_has_changed` shows what remains, and is expected to fail.
 
 ## Cost
 

@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 
 use super::entry::MAX_VALUE_BYTES;
 use super::registry::Definition;
-use super::{Context, Error, Result};
+use super::{Context, Error, Result, check_name};
 
 pub const NAME: &str = "sql_script";
 
@@ -42,7 +42,14 @@ struct ScriptOutput {
 }
 
 pub fn create_definition() -> Definition {
-    Definition { validate_input: |input| parse_script(input).map(drop), ..Definition::new(run_script) }
+    Definition { validate_input: validate_script, ..Definition::new(run_script) }
+}
+
+fn validate_script(input: &str) -> Result<(), String> {
+    let mut signal_names = parse_script(input)?.steps.into_iter().filter_map(|step| step.signal);
+    signal_names.try_for_each(|name| {
+        check_name("signal name", &name).map_err(|error| format!("invalid {NAME} input: {}", error.detail))
+    })
 }
 
 fn parse_script(input: &str) -> Result<Script<'_>, String> {

@@ -347,3 +347,49 @@ async fn copy_of_a_workflow_in_another_session_pauses_before_its_message() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn paused_workflow_resumes_by_itself_after_each_import_under_one_id() {
+    let panic = async |_: Context, (): ()| -> quirelog::Result<()> { panic!("in release 1") };
+    let mut source = Cluster::start(0).await;
+    source.add_node("server", App::new().version("1").workflow("main", panic), |_| {}).await;
+    run_workflow(&source.api(0), "a", "w", "main", Value::Null, "paused").await;
+    let file = export_session(&source.api(0), "a").await;
+    let create_app = || App::new().version("2").workflow("main", async |_: Context, (): ()| Ok(()));
+    let cluster = Cluster::start_app(2, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("other", 1).await;
+    for owner_index in 0..2 {
+        import_session(&api, "a", "?engine_state=keep", file.clone()).await.expect_ok();
+        // A change of the slot map starts a scan for paused workflows.
+        cluster.move_session("other", owner_index).await;
+        wait_until(async || api.get("/v1/sessions/a/workflows/w").await.json()["status"] == "completed").await;
+        api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+    }
+}
+
+/// A known issue: the receiver cannot tell a repeated message with another input from a new one.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the restored workflow repeated its call")]
+async fn restored_workflow_does_not_repeat_a_message_whose_input_has_changed() {
+    async fn transfer(context: Context, (): ()) -> quirelog::Result<usize> {
+        context.wait_for_signal::<()>("approval").await?;
+        context.call("target", "record", &context.random_uuid().await).await
+    }
+    let cluster = Cluster::start_app(1, || create_messaging_app().workflow("transfer", transfer), |_| {}).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("target", 0).await;
+    run_workflow(&api, "a", "w", "transfer", Value::Null, "waiting").await;
+    let file = export_session(&api, "a").await;
+    for _ in 0..2 {
+        api.post("/v1/sessions/a/workflows/w/signals/approval", Value::Null).await.expect_ok();
+        api.get("/v1/sessions/a/workflows/w?wait_ms=50000").await.expect_ok();
+        api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+        import_session(&api, "a", "?engine_state=keep", file.clone()).await.expect_ok();
+    }
+    assert_eq!(
+        api.query_value("target", "SELECT count(*) FROM items").await,
+        1,
+        "the restored workflow repeated its call"
+    );
+}

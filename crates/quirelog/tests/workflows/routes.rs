@@ -174,3 +174,14 @@ async fn repeated_start_and_signal_are_compared_with_every_digit() -> Result<()>
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn sql_script_that_waits_for_an_impossible_signal_name_is_refused() -> Result<()> {
+    let mut engine = TestEngine::start(App::new()).await?;
+    for name in [String::new(), "x".repeat(257)] {
+        let script = serde_json::json!({"steps": [{"signal": name}]});
+        let start = engine.start_workflow(SESSION, ID, "sql_script", &script).await;
+        assert_eq!(get_error_code(start), ErrorCode::InvalidRequest);
+    }
+    Ok(())
+}

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Session;
-use quirelog_format::{SessionId, ShardId};
+use quirelog_format::{SessionId, SessionUid, ShardId};
 use quirelog_protocol::shard::{Query, Reply, SessionFilter};
 use rustc_hash::FxHashMap;
 use tokio::time::{sleep, timeout};
@@ -30,8 +30,8 @@ const RESCAN_INTERVAL: Duration = Duration::from_secs(30);
 const PAGE_SESSION_COUNT: u32 = 1_000;
 const SESSION_CONCURRENCY: usize = 8;
 
-/// By session, the version of the slot assignment under which it was checked.
-type CheckedSessions = FxHashMap<SessionId, u64>;
+/// By session, the version of the slot assignment under which it was checked, and the incarnation that was checked.
+type CheckedSessions = FxHashMap<SessionId, (u64, SessionUid)>;
 
 pub async fn resume_matching_workflows(runtime: Arc<Runtime>) {
     let membership = &runtime.engine.membership;
@@ -64,7 +64,8 @@ async fn scan_shard(runtime: &Arc<Runtime>, shard: ShardId, checked_sessions: &m
         };
         let unchecked_sessions: Vec<_> = (statuses.iter().filter(|status| engine.is_owner(&status.session)))
             .map(|status| {
-                (status.session.clone(), engine.membership.get_routes().get_assignment(&status.session).version)
+                let version = engine.membership.get_routes().get_assignment(&status.session).version;
+                (status.session.clone(), (version, status.uid))
             })
             .filter(|(id, version)| checked_sessions.get(id) != Some(version))
             .collect();
