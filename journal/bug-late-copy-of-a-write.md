@@ -32,6 +32,10 @@ Rejected:
 - Learning the sequence from a refusal, as transactions do. With a stalled first attempt, the client may no longer change it.
 - Answering a superseded change with success. It would be linearizable, but a reused sequence would then be a silently lost write.
 
+**Still open.** The copy of a request for a snapshot creates a second one of the same incarnation, which nobody knows and which expires after its `ttl_ms`. It changes no answer, but counts
+against the limits on snapshots. Giving both copies one pin was considered and not built: for a past state, a copy that fails to load it releases the pin that the other has returned. Never repeating the request
+would fail it at every pause. `late_copy_of_a_snapshot_request_creates_no_second_snapshot` is the expected failure.
+
 **Tests.** The two `late_copy_of_a_write` tests in `crates/quirelog/tests/http/write_routes.rs` replay both the Rust client's request and the process's commands for every write route of the OpenAPI
 document. `test_late_copy_of_any_write_is_refused_by_a_later_incarnation` covers every write method of both Python clients.
 

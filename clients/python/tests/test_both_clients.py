@@ -2,11 +2,13 @@
 
 import asyncio
 import inspect
+import json
 import os
 import signal
 import socket
 import sqlite3
 import threading
+import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from datetime import UTC, datetime
@@ -21,7 +23,7 @@ import pytest
 from quirelog import Client, QuirelogError
 from quirelog.aio import AsyncClient
 from quirelog.files import ImportSource
-from quirelog.messages import Request
+from quirelog.messages import Request, Response, TransportError
 from quirelog.retries import Call
 from quirelog.router import Router
 
@@ -78,6 +80,9 @@ def serve_fixed_reply(reply: bytes) -> Iterator[tuple[str, list[bytes]]]:
                     continue
                 if request == b"stop":
                     return
+                if b"/sequence " in request:
+                    connection.sendall(b'HTTP/1.1 200 OK\r\n\r\n{"sequence": 0}')
+                    continue
                 requests.extend([request] if b" /v1/sessions/" in request else [])
                 connection.sendall(reply)
 
@@ -393,6 +398,51 @@ def test_late_copy_of_a_retention_change_does_not_undo_a_later_one(
     assert [send_copy(servers[0]["url"], request).status_code for request in requests[:2]] == [409, 200]
     assert resolve(client.get_backup_status())["retention_ms"] == 60_000
     resolve(client.set_backup_retention(0))
+
+
+def test_lost_reply_is_retried_in_a_session_that_was_deleted_and_created_earlier(
+    connect: Callable[..., Any], session: Any, resolve: Resolve, servers: Servers, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    url, record_response, lost_responses = servers[0]["url"], Router.record_response, []
+    for call in (lambda: session.transact("SELECT 1"), session.delete, lambda: session.transact("SELECT 1")):
+        resolve(call())
+    status, deadline = resolve(session.get_status()), time.monotonic() + 60
+    # Each process polls the sequence, and the uid is one of its values.
+    while httpx.get(f"{url}/v1/slots").json()["sequences"][status["shard"]] < int(status["uid"], 16) % 2**48:
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+    def lose_first_response(router: Router, attempt: Any, response: Any) -> None:
+        if attempt.session_id is not None and not lost_responses:
+            lost_responses.append(response)
+            raise TransportError(url, ConnectionResetError(), was_connected=True)
+        record_response(router, attempt, response)
+
+    monkeypatch.setattr(Router, "record_response", lose_first_response)
+    monkeypatch.setattr("quirelog.sequences.FIRST_FETCH_TIMEOUT_S", 60)
+    assert resolve(connect(url).get_session(session.id).transact("SELECT 1")).lsn == 2
+    assert len(lost_responses) == 1
+
+
+def test_search_continues_after_an_unreadable_session_and_fails_at_the_end(
+    client: Any, resolve: Resolve, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    problem = {"code": "corrupt_data", "detail": "session a", "retryable": False, "next_cursor": "b"}
+    page = {"workflows": [{"session": "b", "id": "w", "name": "close", "status": "failed"}], "next_cursor": None}
+    headers, sessions = {"content-type": "application/problem+json"}, []
+
+    def answer_request(request: Request, _: object) -> Response:
+        status, body = (200, page) if "cursor=b" in request.path else (500, problem)
+        return Response(status, headers, json.dumps(body).encode())
+
+    async def answer_async_request(request: Request, attempt: object) -> Response:
+        return answer_request(request, attempt)
+
+    monkeypatch.setattr(client._transport, "_start_attempt", answer_request, raising=False)
+    monkeypatch.setattr(client._transport, "_run_attempt", answer_async_request, raising=False)
+    monkeypatch.setattr("quirelog.cluster_routes.decode_match", lambda item: sessions.append(item["session"]))
+    assert get_error(resolve, client.search_workflows)[0] == "corrupt_data"
+    assert sessions == ["b"]
 
 
 def test_write_without_a_key_is_not_repeated_after_a_lost_reply(connect: Callable[..., Any], resolve: Resolve) -> None:

@@ -81,7 +81,11 @@ def test_retry_does_not_recreate_a_deleted_session(
     session = client.get_session("deleted")
     session_url = f"{servers[0]['url']}/v1/sessions/deleted"
 
+    get_response = HTTPConnection.getresponse
+
     def delete_session_and_lose_reply(connection: HTTPConnection) -> HTTPResponse:
+        if connection._method != "POST":
+            return get_response(connection)
         monkeypatch.undo()
         assert connection.getresponse().status == 200
         httpx.delete(session_url).raise_for_status()

@@ -14,7 +14,7 @@ const CHANGE_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-change-seq
 pub(crate) enum Binding {
     /// A read, or a write whose late copy changes nothing.
     None,
-    /// Starts with the last sequence that a refusal has named for the session.
+    /// Starts with a recent sequence of the session's shard, or the last that a refusal has named.
     CachedIncarnation(String),
     /// Reads the session's sequence first. A refusal would come too late for an upload, or for a write with copies and no key.
     Incarnation(String),

@@ -283,6 +283,12 @@ impl Client {
         let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF);
         let (mut may_have_committed, mut is_retry) = (false, false);
         let mut endpoint = router.choose_endpoint(session);
+        if let Binding::CachedIncarnation(session) = binding
+            && request.is_idempotent
+            && !self.0.options.retry_timeout.is_zero()
+        {
+            bound_sequence = bound_sequence.max(Some(router.find_sequence(&endpoint, session).await));
+        }
         // The first attempt that stalled stays in progress, so that a wrong suspicion does not restart a slow step.
         let mut stalled_attempt = None;
         loop {

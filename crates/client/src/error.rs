@@ -23,6 +23,8 @@ pub struct Problem {
     pub outcome: Option<Outcome>,
     /// For an error in a list of statements, the index of the one that failed.
     pub statement_index: Option<usize>,
+    /// Where a search continues after the session that it could not read.
+    pub next_cursor: Option<Box<str>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -43,6 +45,11 @@ impl Error {
             Self::Problem(problem) => Some(&problem.code),
             _ => None,
         }
+    }
+
+    /// The cursor with which a search continues after this error.
+    pub fn get_next_cursor(&self) -> Option<&str> {
+        if let Self::Problem(problem) = self { problem.next_cursor.as_deref() } else { None }
     }
 
     pub fn outcome(&self) -> Outcome {
@@ -70,13 +77,22 @@ impl Error {
             retryable: true,
             outcome: Some(Outcome::NotCommitted),
             statement_index: None,
+            next_cursor: None,
         })
     }
 
     /// An attempt that got no usable reply, although its connection did not fail.
     pub(crate) fn create_unavailable(detail: String, outcome: Outcome) -> Self {
         let (code, outcome) = ("unavailable".into(), Some(outcome));
-        Self::Problem(Problem { status: 503, code, detail, retryable: true, outcome, statement_index: None })
+        Self::Problem(Problem {
+            status: 503,
+            code,
+            detail,
+            retryable: true,
+            outcome,
+            statement_index: None,
+            next_cursor: None,
+        })
     }
 
     /// Replaces the outcome of one attempt with that of the whole call.

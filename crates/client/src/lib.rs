@@ -29,6 +29,7 @@ mod pools;
 mod resolver;
 mod router;
 mod session;
+mod shard_sequences;
 mod throttle;
 mod types;
 mod workflow_search;

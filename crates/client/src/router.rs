@@ -11,11 +11,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use reqwest::{RequestBuilder, Response, Url};
+use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
 use crate::cluster_identity::ClusterIdentity;
 use crate::endpoint::{Endpoint, LATE_REPLY_DELAY, Origin};
 use crate::pools::Pools;
+use crate::shard_sequences::{SEQUENCES_PATH, ShardSequences};
 use crate::{ClientOptions, Error, SlotMap};
 
 const SLOT_COUNT: usize = 16_384;
@@ -33,6 +35,7 @@ pub(crate) struct Router {
     given_endpoints: Vec<Arc<Endpoint>>,
     next_endpoint_index: AtomicUsize,
     table: RwLock<Table>,
+    sequences: ShardSequences,
     next_map_fetch_at: Mutex<Instant>,
 }
 
@@ -67,6 +70,7 @@ impl Router {
             cluster,
             next_endpoint_index: 0.into(),
             table: Table { map_version: 0, members: HashMap::new(), owners: vec![None; SLOT_COUNT] }.into(),
+            sequences: ShardSequences::default(),
             next_map_fetch_at: Instant::now().into(),
         }))
     }
@@ -186,9 +190,22 @@ impl Router {
     }
 
     async fn fetch_map(&self, source: &Endpoint) -> Option<SlotMap> {
+        let path = format!("/v1/slots?known_version={}", self.table.read().map_version);
+        self.fetch_json(source, &path, MAP_FETCH_TIMEOUT).await
+    }
+
+    /// Returns a recent sequence of the shard of `session`, which it fetches from `source` if that is due.
+    pub async fn find_sequence(&self, source: &Endpoint, session: &str) -> u64 {
+        if let Some(timeout) = self.sequences.start_fetch_if_due() {
+            let fetch = tokio::time::timeout(timeout, Box::pin(self.fetch_json(source, SEQUENCES_PATH, timeout)));
+            self.sequences.finish_fetch(fetch.await.ok().flatten());
+        }
+        self.sequences.get_sequence(compute_slot(session))
+    }
+
+    async fn fetch_json<T: DeserializeOwned>(&self, source: &Endpoint, path: &str, timeout: Duration) -> Option<T> {
         let pool = if source.is_suspected() { self.pools.exclusive.clone() } else { source.get_shared_pool().await };
-        let url = format!("{}/v1/slots?known_version={}", source.url, self.table.read().map_version);
-        let response = self.add_headers(pool.get(url)).timeout(MAP_FETCH_TIMEOUT).send().await.ok()?;
+        let response = self.add_headers(pool.get([&source.url, path].concat())).timeout(timeout).send().await.ok()?;
         self.verify_reply(source, &response).then_some(response)?.error_for_status().ok()?.json().await.ok()
     }
 

@@ -46,14 +46,28 @@ pub fn parse_key_header<'a>(mut values: impl Iterator<Item = &'a [u8]>, is_forwa
     let Some(value) = values.next() else { return Ok(None) };
     let bytes = if is_forwarded { percent_decode(value).collect() } else { value.to_vec() };
     match String::from_utf8(bytes) {
-        Ok(key) if (1..=MAX_KEY_BYTES).contains(&canonicalize_key(&key).len()) && values.next().is_none() => {
-            Ok(Some(key))
-        }
-        _ => Err(Error::invalid_request(format!(
-            "Idempotency-Key must be one value of 1 to {MAX_KEY_BYTES} bytes of UTF-8, without surrounding quotes and \
-             whitespace"
-        ))),
+        Ok(key) if may_be_stored(&key) && values.next().is_none() => Ok(Some(key)),
+        _ => Err(create_invalid_key_error()),
     }
+}
+
+/// Earlier releases also stored keys such as `""`, whose canonical form is empty.
+fn may_be_stored(key: &str) -> bool {
+    let canonical_key = canonicalize_key(key);
+    let stored_key = if canonical_key.is_empty() { key.trim_matches(HEADER_WHITESPACE) } else { &canonical_key };
+    (1..=MAX_KEY_BYTES).contains(&stored_key.len())
+}
+
+/// Fails for a key that may only repeat a step of an earlier release.
+pub fn check_new_key(key: &str) -> Result<()> {
+    if canonicalize_key(key).is_empty() { Err(create_invalid_key_error()) } else { Ok(()) }
+}
+
+fn create_invalid_key_error() -> Error {
+    Error::invalid_request(format!(
+        "Idempotency-Key must be one value of 1 to {MAX_KEY_BYTES} bytes of UTF-8, without surrounding quotes and \
+         whitespace"
+    ))
 }
 
 #[cfg(test)]

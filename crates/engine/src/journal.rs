@@ -270,6 +270,18 @@ pub fn list_entries(connection: &Connection, after_lsn: i64, limit: u32) -> Resu
     Ok(entries.collect::<rusqlite::Result<_>>()?)
 }
 
+/// Returns the keys of the last `entry_count` entries, newest first.
+pub fn list_recent_keys(connection: &Connection, entry_count: u32) -> Result<Vec<String>> {
+    if !has_schema(connection)? {
+        return Ok(Vec::new());
+    }
+    let mut statement = connection.prepare_cached(
+        "SELECT iif(request_hash IS NULL, NULL, name) FROM _quirelog_journal ORDER BY lsn DESC LIMIT ?1",
+    )?;
+    let keys = statement.query_map([entry_count], |row| row.get::<_, Option<String>>(0))?;
+    Ok(keys.filter_map(Result::transpose).collect::<rusqlite::Result<_>>()?)
+}
+
 /// Drops the journal and every other `_quirelog_*` object that describes the session, for a database that starts a new one.
 pub fn drop_engine_tables(connection: &Connection) -> Result<()> {
     quirelog_sqlite::set_user_actions_enabled(connection, false)?;

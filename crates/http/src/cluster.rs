@@ -118,6 +118,10 @@ pub async fn handle_request(
 pub async fn change_cluster(engine: &Engine, command: ControlCommand) -> Result<u64> {
     match engine.store.call_control(ControlRequest::Change(command)).await {
         Ok(ControlReply::Map(map)) => {
+            if map.cluster_version > engine.membership.get_routes().map.cluster_version {
+                // The store client refuses the new version's commands until its own map has that version.
+                let _ = engine.store.call_control(ControlRequest::WatchMap { known_version: map.version - 1 }).await;
+            }
             engine.membership.update_map(map.clone());
             Ok(map.version)
         }

@@ -22,6 +22,9 @@ pub const ASSIGNMENT_VERSION: HeaderName = HeaderName::from_static("quirelog-ass
 /// The `BoundSequence` of a forwarded request.
 pub const BOUND_SEQUENCE: HeaderName = HeaderName::from_static("quirelog-bound-sequence");
 
+/// Marks a forwarded request whose client sent a key but no sequence.
+const UNBOUND_KEY: HeaderName = HeaderName::from_static("quirelog-unbound-key");
+
 /// The `VersionRange` of the process that forwards a request.
 const PROTOCOL_VERSIONS: HeaderName = HeaderName::from_static("quirelog-protocol-versions");
 
@@ -43,6 +46,11 @@ pub fn negotiate_version(headers: &HeaderMap) -> Result<u32> {
     let remote = text.parse().map_err(|error| Error::invalid_request(format!("{PROTOCOL_VERSIONS}: {error}")))?;
     let version = VersionRange::get_supported().negotiate_version(remote);
     version.map_err(|error| Error::unavailable(format!("the session's owner refused a forwarded request: {error}")))
+}
+
+pub fn has_unbound_key(headers: &HeaderMap) -> bool {
+    headers.contains_key(UNBOUND_KEY)
+        || (headers.contains_key(IDEMPOTENCY_KEY) && !headers.contains_key(BOUND_SEQUENCE))
 }
 
 impl Forwarder {
@@ -79,7 +87,8 @@ impl Forwarder {
     ) -> Result<Response> {
         self.request_counter.increment(1);
         let path = request.uri.path_and_query().map_or("", |path| path.as_str());
-        let forwarded = Request::builder()
+        let builder = Request::builder();
+        let forwarded = if request.has_unbound_key { builder.header(UNBOUND_KEY, 1) } else { builder }
             .method(request.route.method())
             .uri(format!("{owner_url}{path}"))
             .header(IDEMPOTENCY_KEY, encode_forwarded_key(&request.idempotency_key))

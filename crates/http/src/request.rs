@@ -33,6 +33,8 @@ pub struct SessionRequest {
     /// The streamed body of an import. The attempt that takes it is the last.
     pub upload: Mutex<Option<Body>>,
     pub(super) bound_sequence: BoundSequence,
+    /// Whether the client chose the key but no sequence, so that only the key shows a retry from before a delete.
+    pub(super) has_unbound_key: bool,
     pub(super) change_sequence: Option<u64>,
     pub(super) reply_memory: ReplyMemory,
 }
@@ -54,6 +56,7 @@ impl SessionRequest {
             body,
             upload: Mutex::default(),
             bound_sequence: BoundSequence::default(),
+            has_unbound_key: false,
             change_sequence: None,
         })
     }
@@ -68,6 +71,7 @@ impl SessionRequest {
             body: self.body.clone(),
             upload: Mutex::default(),
             bound_sequence: BoundSequence::from_header(Some(self.bound_sequence.get().0)),
+            has_unbound_key: self.has_unbound_key,
             change_sequence: self.change_sequence,
             reply_memory: ReplyMemory::new((&self.session).into()),
         }

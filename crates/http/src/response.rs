@@ -34,6 +34,9 @@ pub struct Problem<'a> {
     outcome: Option<Outcome>,
     #[serde(skip_serializing_if = "Option::is_none")]
     statement_index: Option<usize>,
+    /// Where a search continues after the session that it could not read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next_cursor: Option<&'a str>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schemars(skip)]
     is_ownership_lost: bool,
@@ -47,7 +50,17 @@ pub fn build_problem_response(error: &Error, is_write: bool) -> Response {
     build_encoded_problem_response(error, encode_problem(error, is_write))
 }
 
+pub fn build_search_problem_response(error: Error, next_cursor: &str) -> Response {
+    get_error_counter(error.code).increment(1);
+    let error = Error { is_ownership_lost: false, ..error };
+    build_encoded_problem_response(&error, encode_problem_with_cursor(&error, false, Some(next_cursor)))
+}
+
 pub fn encode_problem(error: &Error, is_write: bool) -> Bytes {
+    encode_problem_with_cursor(error, is_write, None)
+}
+
+fn encode_problem_with_cursor(error: &Error, is_write: bool, next_cursor: Option<&str>) -> Bytes {
     let status = get_status(error.code);
     let problem = Problem {
         title: status.canonical_reason().unwrap_or_default(),
@@ -57,6 +70,7 @@ pub fn encode_problem(error: &Error, is_write: bool) -> Bytes {
         retryable: error.is_retryable(),
         outcome: is_write.then_some(error.outcome),
         statement_index: error.statement_index,
+        next_cursor,
         is_ownership_lost: error.is_ownership_lost,
     };
     serde_json::to_vec(&problem).expect("a problem serializes to JSON").into()

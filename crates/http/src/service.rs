@@ -25,7 +25,7 @@ use serde_json::json;
 use super::body::{discard_body, read_body, reserve_parsed_memory, reserve_unread_body, skip_body};
 use super::change_sequence::CHANGE_SEQUENCE;
 use super::cluster_identity::CLUSTER_IDENTITY;
-use super::forward::{ASSIGNMENT_VERSION, BOUND_SEQUENCE, IDEMPOTENCY_KEY, negotiate_version};
+use super::forward::{ASSIGNMENT_VERSION, BOUND_SEQUENCE, IDEMPOTENCY_KEY, has_unbound_key, negotiate_version};
 use super::incarnation::BoundSequence;
 use super::openapi::build_document;
 use super::query::check_query_names;
@@ -185,6 +185,7 @@ impl Service {
             upload: Mutex::default(),
             reply_memory: ReplyMemory::new(key),
             bound_sequence: BoundSequence::from_header(read_integer_header(&parts.headers, BOUND_SEQUENCE)?),
+            has_unbound_key: has_unbound_key(&parts.headers),
             change_sequence: read_integer_header(&parts.headers, CHANGE_SEQUENCE)?,
         };
         if route == Route::ImportDatabase {

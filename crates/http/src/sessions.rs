@@ -135,7 +135,10 @@ fn decode_cursor(cursor: &str) -> Result<SessionId> {
 pub async fn delete_session(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
     request.parse_optional_body::<NoFields>()?;
     match engine.open_bound_session(request.get_target(), false).await {
-        Ok(session) => run_to_completion(async move { session.delete().await }).await??,
+        Ok(session) => {
+            let engine = engine.clone();
+            run_to_completion(async move { session.delete_after(engine.record_deleted_keys(&session)).await }).await??
+        }
         Err(error) if error.code == ErrorCode::CorruptData => delete_unreadable_session(engine, request).await?,
         Err(error) => return Err(error),
     }

@@ -24,6 +24,8 @@ pub struct SlotMap<'a> {
     /// By slot: the owner's index in `urls`. Absent unless `map_version` is above `known_version`.
     #[serde(skip_serializing_if = "Option::is_none")]
     owners: Option<Vec<Option<usize>>>,
+    /// By shard, which is the slot modulo their count: a recent value for `Quirelog-Bound-Sequence`.
+    sequences: Vec<u64>,
 }
 
 pub fn get_slot_map(engine: &Engine, uri: &Uri) -> Result<Response> {
@@ -34,5 +36,6 @@ pub fn get_slot_map(engine: &Engine, uri: &Uri) -> Result<Response> {
         map.slots.iter().map(|slot| indexes.get(&slot.server?).copied()).collect()
     });
     let urls = map.servers.values().map(|info| info.url.as_str()).collect();
-    Ok(build_json_response(&SlotMap { map_version: map.version, urls, owners }))
+    let sequences = engine.membership.list_known_sequences();
+    Ok(build_json_response(&SlotMap { map_version: map.version, urls, owners, sequences }))
 }

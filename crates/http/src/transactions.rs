@@ -24,6 +24,9 @@ const MAX_PAGE_SIZE: u32 = 10_000;
 pub async fn run_transaction(router: &Router, request: &SessionRequest) -> Result<Response> {
     let (engine, list, skips_migrations) = (&router.engine, parse_statements(request)?, skips_migrations(request)?);
     let session = engine.open_bound_session(request.get_target(), true).await?;
+    if request.has_unbound_key && session.pages().last_delete().is_some() {
+        Box::pin(engine.check_deleted_key(&session, &request.idempotency_key)).await?;
+    }
     let migration = if skips_migrations { Ok(()) } else { session.migrate(&router.registry.migrations).await? };
     session.warm_up_statements(&list.statements).await;
     if !session.is_busy() {

@@ -13,6 +13,7 @@ use quirelog_workflow::{Status, WorkflowInfo, WorkflowPage};
 use serde::{Deserialize, Serialize};
 
 use super::request::{encode_segment, parse_query};
+use super::response::build_search_problem_response;
 use super::sessions::fetch_statuses;
 use super::transactions::validate_page_size;
 use super::{Response, Router, SessionRequest, build_json_response};
@@ -65,7 +66,14 @@ pub async fn search_workflows(router: &Router, uri: &Uri, prefix: SessionPrefix)
         .buffered(SESSION_CONCURRENCY);
     let (mut workflows, mut page_bytes, mut next_cursor) = (Vec::new(), 0, None);
     while let Some((index, session, cursor, listing)) = listings.next().await {
-        let (mut page, size_bytes) = listing?;
+        let (mut page, size_bytes) = match listing {
+            Ok(listing) => listing,
+            Err(error) if index == 0 => {
+                return Ok(build_search_problem_response(error, &encode_cursor(&(session, None))));
+            }
+            // The next page starts with this session.
+            Err(_) => break,
+        };
         let remaining_count = limit - workflows.len();
         let is_overfull = page.workflows.len() > remaining_count;
         if is_overfull {

@@ -8,11 +8,12 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from .cluster_identity import ClusterIdentity
-from .endpoint import PROBE_TIMEOUT_S
+from .endpoint import PROBE_TIMEOUT_S, Endpoint
 from .messages import Request, Response
 from .process import get_process_token
-from .retries import RetryPolicy
+from .retries import Call, RetryPolicy
 from .router import MAP_FETCH_TIMEOUT_S, BackgroundTasks, Router
+from .sequences import SEQUENCES_PATH, ShardSequences
 from .values import parse_payload
 
 if TYPE_CHECKING:
@@ -39,6 +40,7 @@ class BaseTransport(BackgroundTasks, ABC):
         self._policy = policy
         self._tls_context = tls_context
         self._cluster = ClusterIdentity()
+        self._sequences = ShardSequences()
         has_token = "authorization" in policy.headers
         self._create_router = partial(Router, self, self._cluster, list(urls), has_token, uses_only_given_urls)
         self._router = self._create_router()
@@ -55,6 +57,14 @@ class BaseTransport(BackgroundTasks, ABC):
             self._router = self._create_router()
             self._create_pool(self._tls_context)
             self._process_token = process_token
+
+    def _start_sequence_fetch_if_due(self, call: Call) -> Request | None:
+        if not call.needs_recent_sequence or (timeout_s := self._sequences.start_fetch_if_due()) is None:
+            return None
+        return self._cluster.add_header(Request("GET", SEQUENCES_PATH, timeout_s, self._policy.headers))
+
+    def _finish_sequence_fetch(self, source: Endpoint, response: Response | None) -> None:
+        self._sequences.finish_fetch(response if response and self._router.verify_response(source, response) else None)
 
     def _build_probe_request(self) -> Request:
         return self._cluster.add_header(Request("GET", "/healthz", PROBE_TIMEOUT_S, self._policy.headers))

@@ -80,6 +80,9 @@ class ClusterRoutes(Generic[TransportT]):
 
     @declare_listing
     def search_workflows(self, *, status: str = "", name: str = "", prefix: str = "") -> Listing[tuple[str, Workflow]]:
-        """Yields the matching workflows of all sessions whose id starts with `prefix`, each after its session's id."""
+        """Yields the matching workflows of all sessions whose id starts with `prefix`, each after its session's id.
+
+        If a session cannot be read, it yields those of the others and then raises that error.
+        """
         query = {"status": status, "name": name, "prefix": prefix}
         return Listing("/v1/workflows", "workflows", decode_match, query)

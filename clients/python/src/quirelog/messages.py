@@ -22,6 +22,8 @@ class QuirelogError(Exception):
         self.retryable = retryable
         self.outcome = outcome
         self.idempotency_key: str | None = None
+        # Where a listing continues after the item that failed.
+        self.next_cursor: str | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
         """The default calls the constructor with `args`, which hold only the message."""
@@ -75,7 +77,9 @@ class Response:
             with suppress(*DECODING_ERRORS):
                 problem = self.parse_json()
                 outcome: Outcome = "unknown" if problem.get("outcome") == "unknown" else "not_committed"
-                return QuirelogError(problem["code"], problem["detail"], problem["retryable"], outcome)
+                error = QuirelogError(problem["code"], problem["detail"], problem["retryable"], outcome)
+                error.next_cursor = problem.get("next_cursor")
+                return error
         # A proxy's reply, or part of one, says nothing about whether the request reached the owner.
         is_retryable = self.status >= 500 or self.status == 429 or self.status < 300
         return QuirelogError("transport", f"HTTP {self.status}", is_retryable, "unknown")

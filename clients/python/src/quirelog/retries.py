@@ -6,6 +6,8 @@ from typing import Any
 from .backoff import Backoff
 from .messages import QuirelogError, Request, Response
 from .operations import Operation, encode_id
+from .router import compute_slot
+from .sequences import ShardSequences
 
 INITIAL_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 1.0
@@ -65,6 +67,9 @@ class Call:
         timeout_s = LONG_RUNNING_TIMEOUT_S if operation.is_long_running else policy.timeout_s + wait_s
         upload, download = operation.upload, operation.download
         self.request = Request(operation.method, operation.path, timeout_s, headers, body, upload, download)
+        self.needs_recent_sequence = (
+            BOUND_SEQUENCE_HEADER in headers and operation.is_idempotent and policy.retry_timeout_s > 0
+        )
         self._is_idempotent = operation.is_idempotent
         self.session_id = session_id
         self.deadline = time.monotonic() + wait_s + policy.retry_timeout_s
@@ -79,6 +84,12 @@ class Call:
             self._is_idempotent = False
         else:
             self.request.headers[BOUND_SEQUENCE_HEADER if self._bound_id else CHANGE_SEQUENCE_HEADER] = b"%d" % sequence
+
+    def raise_sequence(self, sequences: ShardSequences) -> None:
+        """Call before the first attempt."""
+        if self.needs_recent_sequence and self._bound_id is not None:
+            cached_sequence = int(self.request.headers[BOUND_SEQUENCE_HEADER])
+            self.set_sequence(max(cached_sequence, sequences.get_sequence(compute_slot(self._bound_id))))
 
     def handle_lookup_error(self, error: QuirelogError) -> None:
         if error.code != "not_found":

@@ -106,7 +106,7 @@ class Router:
     def record_response(self, attempt: Attempt, response: Response) -> None:
         """Raises `TransportError` for a response of another cluster."""
         source = attempt.endpoint
-        if not self._verify_response(source, response):
+        if not self.verify_response(source, response):
             cause = ValueError(
                 "the URL leads to another cluster than this client's; a replaced cluster needs a new client"
             )
@@ -139,7 +139,7 @@ class Router:
         return None
 
     def install_map(self, source: Endpoint, response: Response) -> None:
-        if not self._verify_response(source, response) or not response.is_success:
+        if not self.verify_response(source, response) or not response.is_success:
             return
         slot_map = response.parse_json()
         with self._lock:
@@ -156,7 +156,7 @@ class Router:
                 for endpoint in departed + [e for e in self._given_endpoints if e.may_be_load_balancer]:
                     endpoint.departure_count += 1
 
-    def _verify_response(self, source: Endpoint, response: Response) -> bool:
+    def verify_response(self, source: Endpoint, response: Response) -> bool:
         """Returns whether `response` is the cluster's. Otherwise `source` is suspected."""
         if source.is_given and self._cluster.adopt_first(response):
             for member in list(self._members.values()):

@@ -33,6 +33,12 @@ class Transport(BaseTransport):
             except QuirelogError as error:
                 call.handle_lookup_error(error)
         endpoint = self._router.choose_endpoint(session_id)
+        if fetch_request := self._start_sequence_fetch_if_due(call):
+            try:
+                self._finish_sequence_fetch(endpoint, self._pool.send_request(endpoint.url, fetch_request))
+            except TransportError:
+                self._finish_sequence_fetch(endpoint, None)
+        call.raise_sequence(self._sequences)
         # The first attempt that stalled can still succeed, so that a wrong suspicion does not restart a slow step.
         stalled_future: Future[Response] | None = None
         while True:
@@ -57,9 +63,17 @@ class Transport(BaseTransport):
 
     def iterate_listing(self, session_id: str | None, listing: Listing[T]) -> Iterator[T]:
         cursor: str | None = ""
+        first_error: QuirelogError | None = None
         while cursor is not None:
-            items, cursor = self.run_operation(session_id, listing.build_operation(cursor))
+            try:
+                items, cursor = self.run_operation(session_id, listing.build_operation(cursor))
+            except QuirelogError as error:
+                if error.next_cursor is None:
+                    raise
+                items, cursor, first_error = [], error.next_cursor, first_error or error
             yield from items
+        if first_error:
+            raise first_error
 
     def close(self) -> None:
         self._reset_if_forked()

@@ -70,12 +70,31 @@ impl Connection {
         field: &str,
         limit: ListLimit,
     ) -> anyhow::Result<Vec<Box<RawValue>>> {
+        self.fetch_readable_items(request, field, limit, |error| Err(error.into())).await
+    }
+
+    /// As `fetch_items`. `handle_error` gets each error after which the listing can continue.
+    pub async fn fetch_readable_items(
+        &self,
+        request: Request,
+        field: &str,
+        limit: ListLimit,
+        mut handle_error: impl FnMut(quirelog_client::Error) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Vec<Box<RawValue>>> {
         let (limit, separator) = (limit.limit.get(), if request.path.contains('?') { '&' } else { '?' });
         let (mut items, mut cursor) = (Vec::new(), String::new());
         while items.len() < limit {
             let page_size = MAX_PAGE_SIZE.min(limit - items.len());
             let path = format!("{}{separator}limit={page_size}&cursor={cursor}", request.path);
-            let page: RawObject = self.client.call(Request { path, ..request.clone() }).await?;
+            let page: RawObject = match self.client.call(Request { path, ..request.clone() }).await {
+                Ok(page) => page,
+                Err(error) => {
+                    let Some(next_cursor) = error.get_next_cursor() else { return Err(error.into()) };
+                    cursor = encode_path_segment(next_cursor);
+                    handle_error(error)?;
+                    continue;
+                }
+            };
             let get_json = |field: &str| page.get(field).map_or("null", |value| value.get());
             let page_items = serde_json::from_str::<Vec<_>>(get_json(field));
             items.extend(page_items.with_context(|| format!("the reply has no array `{field}`"))?);

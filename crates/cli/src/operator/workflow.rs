@@ -133,8 +133,14 @@ pub async fn run_command(command: WorkflowCommand, connection: &Connection) -> a
         }
         WorkflowCommand::Search { status, filter, limit } => {
             let request = filter.with_status(status).build_request();
-            let workflows = run_with_spinner("searching", connection.fetch_items(request, "workflows", limit)).await?;
-            return output.print_items(&workflows, SEARCH_FIELDS);
+            let mut errors = Vec::new();
+            let search = connection.fetch_readable_items(request, "workflows", limit, |error| {
+                errors.push(error.to_string());
+                Ok(())
+            });
+            output.print_items(&run_with_spinner("searching", search).await?, SEARCH_FIELDS)?;
+            anyhow::ensure!(errors.is_empty(), "the search left out {} sessions: {}", errors.len(), errors.join("; "));
+            return Ok(());
         }
         WorkflowCommand::RetryAll(filter) => {
             return bulk::apply_action(connection, Action::Retry, "failed", filter).await;

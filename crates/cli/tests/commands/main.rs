@@ -2,6 +2,7 @@
 
 mod cli;
 mod cluster;
+mod partial_failures;
 mod security;
 mod session;
 mod snapshot;

@@ -86,6 +86,11 @@ impl Membership {
         ShardSequence(self.known_sequences[usize::from(shard.0)].load(Ordering::Relaxed))
     }
 
+    /// As `get_known_sequence`, by shard.
+    pub fn list_known_sequences(&self) -> Vec<u64> {
+        self.known_sequences.iter().map(|sequence| sequence.load(Ordering::Relaxed)).collect()
+    }
+
     pub fn observe_sequence(&self, shard: ShardId, sequence: ShardSequence) {
         self.known_sequences[usize::from(shard.0)].fetch_max(sequence.0, Ordering::Relaxed);
         self.record_store_reply();

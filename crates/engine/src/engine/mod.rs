@@ -3,6 +3,7 @@
 mod background;
 mod backup;
 mod config;
+mod deleted_keys;
 mod heartbeat;
 mod history;
 mod incarnation;

@@ -136,8 +136,14 @@ impl Session {
     }
 
     pub async fn delete(&self) -> Result<()> {
+        self.delete_after(std::future::ready(Ok(()))).await
+    }
+
+    /// As `delete`. `preparation` runs after the session's last step.
+    pub async fn delete_after(&self, preparation: impl Future<Output = Result<()>>) -> Result<()> {
         let _lock = self.wait_for_write_lock().await?;
         self.require_present().await?;
+        preparation.await.map_err(Error::mark_not_committed)?;
         self.owned.delete().await.map_err(|error| self.convert_error(error))
     }
 

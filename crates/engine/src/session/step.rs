@@ -97,7 +97,10 @@ impl<'a> Step<'a> {
     /// Returns the step recorded under `key`, or `idempotency_conflict` if its request had another hash.
     pub fn find_keyed_step(&mut self, key: &str, request_hash: u64) -> Result<Option<KeyedStep>> {
         assert!(!self.is_journaled, "keys are looked up before the step is journaled");
-        self.executor.journal.find_keyed_step(self.engine(), key, request_hash)
+        match self.executor.journal.find_keyed_step(self.engine(), key, request_hash)? {
+            None => crate::idempotency_key::check_new_key(key).map(|()| None),
+            step => Ok(step),
+        }
     }
 
     /// Adds this step to the session's journal, at most once per step.

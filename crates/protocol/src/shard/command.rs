@@ -101,6 +101,11 @@ pub enum Command {
         precondition: Precondition,
         command: ArchiveCommand,
     },
+    /// Precedes a `Delete` with the hashes of the session's last idempotency keys. Replies `Done`.
+    RecordDeletedKeys {
+        session: SessionId,
+        key_hashes: Vec<u64>,
+    },
 }
 
 impl Command {
@@ -109,7 +114,7 @@ impl Command {
     pub fn get_required_version(&self) -> u32 {
         match self {
             Self::NextRelease => PROTOCOL_VERSION + 1,
-            Self::ConditionalArchive { .. } => 4,
+            Self::ConditionalArchive { .. } | Self::RecordDeletedKeys { .. } => 4,
             Self::Leader(LeaderCommand::SetProtocolVersion(version)) => (*version).max(4),
             Self::Archive(ArchiveCommand::ExtendRetention(_) | ArchiveCommand::DetachHold(_)) => 4,
             Self::Open(_)
@@ -165,6 +170,7 @@ impl Command {
             | Self::ExtendHistory { .. }
             | Self::CommitBuffered(_)
             | Self::NextRelease
+            | Self::RecordDeletedKeys { .. }
             | Self::Ensemble(_) => false,
         }
     }

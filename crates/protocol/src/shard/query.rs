@@ -72,6 +72,11 @@ pub enum Query {
         after: Option<PackId>,
         limit: u32,
     },
+    /// Requires cluster version 4. Replies `Done` if the shard has the hash from `RecordDeletedKeys`, and otherwise `NotFound`.
+    FindDeletedKey {
+        session: SessionId,
+        key_hash: u64,
+    },
 }
 
 impl Query {
@@ -98,6 +103,7 @@ impl Query {
             | Self::ListGarbage { .. }
             | Self::GetPackStatuses(_)
             | Self::GetTombstone(_)
+            | Self::FindDeletedKey { .. }
             | Self::Archive(_)
             | Self::GetHistoryStatus
             | Self::ReportBucketCheck { .. }

@@ -29,7 +29,7 @@ async fn imported_file_takes_steps_and_exports_as_plain_sqlite() {
         assert_eq!(api.send("PUT", "/v1/sessions/a/database", None, file.clone()).await.expect_ok(), json!({"lsn": 1}));
         api.send("PUT", "/v1/sessions/a/database", None, file).await.expect_error(409, "already_exists");
         assert_eq!(api.query_value("a", DIGEST).await, digest);
-        api.transact_with_key("a", "k", &["CREATE TABLE added(a)"]).await.expect_ok();
+        api.transact_with_key("a", &format!("k{index}"), &["CREATE TABLE added(a)"]).await.expect_ok();
 
         let export = api.get("/v1/sessions/a/database").await;
         assert_eq!(export.headers["quirelog-lsn"], "2");
@@ -40,7 +40,7 @@ async fn imported_file_takes_steps_and_exports_as_plain_sqlite() {
         let query_text = |sql| connection.query_row(sql, [], |row| row.get::<_, String>(0)).unwrap();
         assert_eq!(query_text("PRAGMA integrity_check"), "ok");
         assert_eq!(query_text(DIGEST), digest);
-        assert_eq!(query_text("SELECT name FROM _quirelog_journal"), "k");
+        assert_eq!(query_text("SELECT name FROM _quirelog_journal"), format!("k{index}"));
 
         api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
         let copy = format!("copy-{index}");

@@ -78,6 +78,7 @@ impl Store for StoreLink {
                 | Command::Reserve { .. }
                 | Command::Stage { .. }
                 | Command::Pin { .. }
+                | Command::RecordDeletedKeys { .. }
         );
         if matches!(
             command,

@@ -1,11 +1,13 @@
 //! Requests that are in progress while their session is deleted, and perhaps created again.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use quirelog::{App, Context};
 use quirelog_client::{Client, ClientOptions, Statement};
 use serde_json::json;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::{Api, Cluster, HttpReply, build_statements, wait_until};
@@ -207,4 +209,110 @@ async fn send_does_not_complete_before_its_message_is_bound_to_an_incarnation() 
     link.are_tombstones_held.send_replace(false);
     assert_eq!(api.get("/v1/sessions/a/workflows/w?wait_ms=30000").await.expect_ok()["status"], "completed");
     wait_until(async || api.query_value("b", COUNT).await == 1).await;
+}
+
+/// Returns a client of `api` whose next reply for a session is lost whenever `loses_reply` is set.
+async fn connect_through_proxy(api: &Api, loses_reply: Arc<AtomicBool>) -> Client {
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (proxy_url, address) = (format!("http://{}", proxy.local_addr().unwrap()), api.url.replace("http://", ""));
+    tokio::spawn(async move {
+        while let Ok((client, _)) = proxy.accept().await {
+            let (mut client_reader, mut client_writer) = client.into_split();
+            let (mut server_reader, mut server_writer) = TcpStream::connect(&address).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut server_writer).await });
+            let loses_reply = loses_reply.clone();
+            tokio::spawn(async move {
+                let mut reply = Vec::new();
+                while server_reader.read_buf(&mut reply).await? > 0 {
+                    let is_session_reply = String::from_utf8_lossy(&reply).contains("quirelog-owner");
+                    if is_session_reply && loses_reply.swap(false, Ordering::Relaxed) {
+                        break;
+                    }
+                    client_writer.write_all(&std::mem::take(&mut reply)).await?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    Client::with_options([proxy_url], ClientOptions { uses_only_given_urls: true, ..ClientOptions::default() }).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_reply_is_retried_in_a_session_that_was_deleted_and_created_earlier() {
+    let cluster = start_cluster().await;
+    let api = cluster.api(0);
+    delete_session(&api).await;
+    api.transact("a", &[CREATE]).await.expect_ok();
+    // On a loaded machine, a client may stop waiting for the sequences.
+    wait_until(async || {
+        let client = connect_through_proxy(&api, Arc::new(true.into())).await;
+        client.session("a").transact(&[Statement::new(INSERT)]).await.is_ok()
+    })
+    .await;
+    assert_eq!(api.query_value("a", COUNT).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a live session was reported as deleted")]
+async fn lost_reply_is_retried_right_after_the_session_was_created_again() {
+    let cluster = start_cluster().await;
+    let (api, loses_reply) = (cluster.api(0), Arc::new(AtomicBool::new(false)));
+    let session = connect_through_proxy(&api, loses_reply.clone()).await.session("a");
+    // A round succeeds if the client happens to fetch the sequences between the delete and its write.
+    for _ in 0..50 {
+        delete_session(&api).await;
+        api.transact("a", &[CREATE]).await.expect_ok();
+        loses_reply.store(true, Ordering::Relaxed);
+        if let Err(error) = session.transact(&[Statement::new(INSERT)]).await {
+            assert_eq!(error.code(), Some("session_deleted"));
+            panic!("a live session was reported as deleted");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a keyed retry ran again")]
+async fn older_key_of_a_deleted_incarnation_is_refused() {
+    let cluster = start_cluster().await;
+    let api = cluster.api(1);
+    api.transact_with_key("a", "old", &[CREATE, INSERT]).await.expect_ok();
+    let run_steps = async |_| {
+        for _ in 0..512 {
+            wait_until(async || api.transact("a", &["SELECT 1"]).await.status == 200).await;
+        }
+    };
+    futures::future::join_all((0..8).map(run_steps)).await;
+    delete_session(&api).await;
+    assert_ne!(api.transact_with_key("a", "old", &[CREATE, INSERT]).await.status, 200, "a keyed retry ran again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_of_a_deleted_incarnation_is_refused_unless_the_request_is_bound() {
+    let cluster = start_cluster().await;
+    let start = json!({"name": "sql_script", "input": {"steps": [{"signal": "approval"}]}}).to_string();
+    for (api, key) in [(cluster.api(0), "forwarded"), (cluster.api(1), "direct")] {
+        let (quoted_key, signal_key) = (format!("\"{key}\""), format!("{key}-signal"));
+        let start_workflow =
+            async || api.send("PUT", "/v1/sessions/a/workflows/w", None, start.clone()).await.expect_ok();
+        let signal = async || api.send("POST", "/v1/sessions/a/workflows/w/signals/other", Some(&signal_key), "").await;
+        let reply = api.transact_with_key("a", key, &[CREATE, INSERT]).await.expect_ok();
+        start_workflow().await;
+        signal().await.expect_ok();
+        let file = api.get("/v1/sessions/a/database").await.body;
+        delete_session(&api).await;
+        api.transact_with_key("a", &quoted_key, &[CREATE, INSERT]).await.expect_error(409, "idempotency_conflict");
+        api.get(SESSION_PATH).await.expect_error(404, "not_found");
+
+        api.send("PUT", "/v1/sessions/a/database?engine_state=keep", None, file).await.expect_ok();
+        assert_eq!(api.transact_with_key("a", key, &[CREATE, INSERT]).await.expect_ok(), reply);
+        delete_session(&api).await;
+        api.transact_with_key("a", &format!("{key}-new"), &[CREATE]).await.expect_ok();
+        start_workflow().await;
+        api.transact_with_key("a", key, &[CREATE, INSERT]).await.expect_error(409, "idempotency_conflict");
+        signal().await.expect_error(409, "idempotency_conflict");
+
+        let session = Client::new([&api.url]).unwrap().session("a");
+        session.transact_with_key(key, &[Statement::new(INSERT)]).await.unwrap();
+        assert_eq!(api.query_value("a", COUNT).await, 1);
+    }
 }

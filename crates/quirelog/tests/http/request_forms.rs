@@ -75,3 +75,22 @@ async fn head_returns_the_headers_of_get_without_a_body() {
         assert_eq!(api.send("POST", "/healthz", None, "").await.headers["allow"], "GET, HEAD");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_quoted_key_that_an_earlier_release_stored_gets_its_first_reply() {
+    let cluster = Cluster::start(2).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("source", 0).await;
+    let reply = api.transact_with_key("source", "placeholder", INSERT).await.expect_ok();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, api.get("/v1/sessions/source/database").await.body).unwrap();
+    let database = rusqlite::Connection::open(&file).unwrap();
+    database.execute(r#"UPDATE _quirelog_journal SET name = '""' WHERE lsn = 2"#, []).unwrap();
+    let position = !((xxhash_rust::xxh3::xxh3_64(br#""""#) >> 17) as i64);
+    database.execute("UPDATE _quirelog_keys SET position = ?1 WHERE lsn = 2", [position]).unwrap();
+    drop(database);
+    api.send("PUT", "/v1/sessions/a/database?engine_state=keep", None, std::fs::read(&file).unwrap()).await.expect_ok();
+    for api in list_clients(&cluster) {
+        assert_eq!(api.transact_with_key("a", r#""""#, INSERT).await.expect_ok(), reply);
+    }
+}

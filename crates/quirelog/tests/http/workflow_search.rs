@@ -66,3 +66,27 @@ async fn search_for_failed_workflows_opens_no_other_session() {
     assert_eq!(search_workflows(&api, "status=failed", 10).await, ["failed/1"]);
     assert_eq!(api.get_status("healthy").await["epoch"], epoch);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn search_continues_after_a_session_that_cannot_be_read() {
+    let mut cluster = Cluster::start_app(1, create_app, |config| config.failover_timeout = Default::default()).await;
+    let api = cluster.api(0);
+    for session in ["a", "b", "c"] {
+        run_workflow(&api, session, "1", "close", true).await;
+    }
+    // Nothing can reach this process, so a search fails for the session that it owns.
+    cluster.add_node("server-1", create_app(), |config| config.url = "http://127.0.0.1:1".into()).await;
+    for (session, owner_index) in [("a", 0), ("b", 1), ("c", 0)] {
+        let path = format!("/v1/sessions/{session}/move");
+        api.post(&path, json!({"server": cluster.nodes[owner_index].name})).await.expect_ok();
+    }
+    let get_page = async |cursor: &serde_json::Value| {
+        api.get(&format!("/v1/workflows?status=failed&cursor={}", cursor.as_str().unwrap())).await
+    };
+    let first_page = get_page(&json!("")).await.expect_ok();
+    let problem = get_page(&first_page["next_cursor"]).await.expect_error(503, "unavailable");
+    assert!(problem["detail"].as_str().unwrap().starts_with(r#"session "b""#), "{problem}");
+    let last_page = get_page(&problem["next_cursor"]).await.expect_ok();
+    assert_eq!([&first_page["workflows"][0]["session"], &last_page["workflows"][0]["session"]], ["a", "c"]);
+    assert!(last_page["next_cursor"].is_null());
+}

@@ -316,3 +316,12 @@ async fn late_copy_of_a_write_is_refused_by_a_later_incarnation() {
     }
     assert_eq!(wrong_replies, []);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the copy created a second snapshot")]
+async fn late_copy_of_a_snapshot_request_creates_no_second_snapshot() {
+    let route = list_write_routes().await.into_iter().find(|route| route.operation_id == "create_snapshot").unwrap();
+    let cluster = start_cluster().await;
+    let (_, has_effect) = RecordedWrite::send(&cluster, &route).await.replay(&cluster).await;
+    assert!(!has_effect, "the copy created a second snapshot");
+}

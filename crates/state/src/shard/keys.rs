@@ -16,6 +16,7 @@ pub const TOMBSTONE_PREFIX: &[u8] = b"d";
 pub const ARCHIVE: &[u8] = b"a";
 pub const EVENT_PREFIX: &[u8] = b"j";
 pub const RETAINED_PACK_PREFIX: &[u8] = b"k";
+pub const DELETED_KEYS_PREFIX: &[u8] = b"y";
 const BLOB_PREFIX: &[u8] = b"b";
 
 /// A blob is stored in chunks of this size, so that a range can be read and verified without the rest.
@@ -35,6 +36,7 @@ pub enum Key {
     Chunk(PackId, usize),
     Events(u64),
     RetainedPack(PackId),
+    DeletedKeys(u64),
 }
 
 impl Key {
@@ -55,6 +57,7 @@ impl Key {
             BLOB_PREFIX => Self::Chunk(PackId(parse_u64(0)?), parse_u16(8)?.into()),
             EVENT_PREFIX => Self::Events(parse_u64(0)?),
             RETAINED_PACK_PREFIX => Self::RetainedPack(PackId(parse_u64(0)?)),
+            DELETED_KEYS_PREFIX => Self::DeletedKeys(parse_u64(0)?),
             _ => return None,
         })
     }
@@ -94,4 +97,8 @@ pub fn get_event_key(position: u64) -> Vec<u8> {
 
 pub fn get_retained_pack_key(pack: PackId) -> Vec<u8> {
     [RETAINED_PACK_PREFIX, &pack.0.to_be_bytes()].concat()
+}
+
+pub fn get_deleted_keys_key(index: u64) -> Vec<u8> {
+    [DELETED_KEYS_PREFIX, &index.to_be_bytes()].concat()
 }

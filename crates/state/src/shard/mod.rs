@@ -6,6 +6,7 @@
 mod archive;
 mod budget;
 mod commit;
+mod deleted_keys;
 mod edit;
 mod ensemble;
 mod epoch;
@@ -39,6 +40,7 @@ use serde::{Deserialize, Serialize};
 use self::archive::Archive;
 use self::budget::Budget;
 pub use self::commit::validate_record;
+use self::deleted_keys::DeletedKeys;
 use self::ensemble::Ending;
 pub use self::ensemble::{DirectCommits, EpochStatus};
 use self::epoch::EndedEpochs;
@@ -98,6 +100,7 @@ pub struct ShardMachine {
     removed_epochs: EndedEpochs,
     /// The last delete of each id, also if the session exists again.
     tombstones: BTreeMap<SessionId, ShardSequence>,
+    deleted_keys: DeletedKeys,
     garbage: BTreeMap<PackId, SessionUid>,
     archive: Archive,
     /// The chunks and segments that this replica lacks. Replicas differ in it, so no decision may depend on it.
@@ -138,6 +141,7 @@ impl ShardMachine {
             slot_versions: BTreeMap::new(),
             removed_epochs: EndedEpochs::default(),
             tombstones: BTreeMap::new(),
+            deleted_keys: DeletedKeys::default(),
             garbage: BTreeMap::new(),
             archive: Archive::default(),
             missing_keys: BTreeSet::new(),
@@ -186,6 +190,7 @@ impl ShardMachine {
                 self.seal_epoch(ownership, Ending::Delete)?;
                 self.delete_with_tombstone(ownership)?;
             }
+            Command::RecordDeletedKeys { session, key_hashes } => self.deleted_keys.insert(session, key_hashes),
             Command::DeleteWithoutTombstone(ownership) => self.delete_session(ownership)?,
             Command::Reserve { ownership, count } => {
                 return Ok(Answer::Ready(Reply::Reserved(self.reserve_packs(ownership, count)?)));

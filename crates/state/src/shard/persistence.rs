@@ -12,6 +12,7 @@ use quirelog_protocol::shard::ShardSequence;
 use quirelog_protocol::version::BASE_VERSION;
 
 use super::archive::Archive;
+use super::deleted_keys::DeletedKeys;
 use super::index::IndexEntry;
 use super::session::Session;
 use super::tail::{UnflushedSegments, decode_segment, decode_segment_headers};
@@ -55,6 +56,7 @@ impl ShardMachine {
     /// Returns everything that changed since the last flush.
     pub fn flush(&mut self) -> StateChanges {
         let mut writes = self.flush_repairs();
+        writes.extend(self.deleted_keys.flush());
         let unflushed = std::mem::take(&mut self.unflushed);
         // In the header's value, so that the version cannot be lost unnoticed.
         writes.push(match self.protocol_version {
@@ -166,6 +168,7 @@ impl ShardMachine {
         storage.scan_prefix(keys::SEGMENT_PREFIX, &mut |key, value| {
             machine.load_segment(key, decode_records(key, value)?)
         })?;
+        machine.deleted_keys = DeletedKeys::load(storage)?;
         machine.archive = Archive::load(storage)?;
         machine.archive.erasure = erasure;
         machine.load_missing_values(storage)?;
@@ -177,8 +180,12 @@ impl ShardMachine {
     }
 
     fn get_totals(&self) -> Totals {
-        // Tombstones share a count, so that a header from before they existed has the same encoding and value.
-        let counts = [self.sessions.len() + self.tombstones.len(), self.slot_versions.len(), self.garbage.len()];
+        // Tombstones and deleted keys share a count, so that a header from before they existed has the same encoding and value.
+        let counts = [
+            self.sessions.len() + self.tombstones.len(),
+            self.slot_versions.len() + self.deleted_keys.records.len(),
+            self.garbage.len(),
+        ];
         (self.index.hot_bytes, counts)
     }
 

@@ -50,6 +50,9 @@ impl ShardMachine {
                 Reply::BulkObjects(self.list_bulk_objects(*after, *limit as usize))
             }
             Query::GetUsage => Reply::Usage(self.get_usage()),
+            Query::FindDeletedKey { session, key_hash } => {
+                self.deleted_keys.contains(session, *key_hash).then_some(Reply::Done).ok_or(Rejection::NotFound)?
+            }
             Query::GetTombstone(id) => {
                 let is_recreated = self.find_visible_session(id).is_ok();
                 Reply::Tombstone(self.tombstones.get(id).map(|&sequence| Tombstone { sequence, is_recreated }))

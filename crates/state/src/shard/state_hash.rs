@@ -21,6 +21,7 @@ impl ShardMachine {
             slot_versions,
             removed_epochs,
             tombstones,
+            deleted_keys,
             garbage,
             archive,
             missing_keys: _,
@@ -47,6 +48,12 @@ impl ShardMachine {
         if *protocol_version == BASE_VERSION {
             return base_hash;
         }
-        xxh3_64(&serialize_value(&(base_hash, &archive.erasure, protocol_version, last_retention_change)))
+        xxh3_64(&serialize_value(&(
+            base_hash,
+            &archive.erasure,
+            protocol_version,
+            last_retention_change,
+            &deleted_keys.records,
+        )))
     }
 }

@@ -1,10 +1,10 @@
 //! An operator's commands that arrive again after later ones, and after a restart.
 
 use quirelog_protocol::control::{ChangeSubject, ControlCommand};
-use quirelog_protocol::shard::{ArchiveCommand, Command, Precondition, Rejection, Reply, RetentionChange};
+use quirelog_protocol::shard::{ArchiveCommand, Command, Precondition, Query, Rejection, Reply, RetentionChange};
 use quirelog_state::{ControlMachine, MemoryStorage, ShardMachine};
 
-use crate::fixture::{SETTINGS, Shard, assert_invalid};
+use crate::fixture::{SETTINGS, Shard, assert_invalid, parse_id};
 
 #[test]
 fn control_group_applies_each_change_once_and_in_sequence() {
@@ -43,4 +43,21 @@ fn shard_applies_each_retention_once_and_in_sequence() {
         assert_eq!(shard.apply(build_change(sequence, 0)), Err(Rejection::Superseded));
     }
     assert_eq!(shard.apply(build_change(5, 60_000)), Ok(Reply::Done));
+}
+
+#[test]
+fn shard_stores_the_keys_of_deleted_sessions_and_drops_the_oldest() {
+    let mut shard = Shard::new();
+    for index in 0..200 {
+        let (session, key_hashes) = (parse_id(&index.to_string()), (0..4_096).collect());
+        shard.apply(Command::RecordDeletedKeys { session, key_hashes }).unwrap();
+        if index % 50 == 49 {
+            shard.restart();
+        }
+    }
+    let has_key = |id, key_hash| shard.query(Query::FindDeletedKey { session: parse_id(id), key_hash }).is_ok();
+    assert_eq!(
+        [has_key("0", 1), has_key("100", 1), has_key("199", 1), has_key("199", 4_096)],
+        [false, true, true, false]
+    );
 }

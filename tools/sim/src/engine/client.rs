@@ -82,6 +82,10 @@ impl Client {
             "unavailable" | "overloaded" | "hot_tier_full" | "bulk_unavailable" | "not_found" => true,
             // Only a write has an outcome.
             "session_deleted" => self.scenario.suite == crate::Suite::Deletes && failure.outcome.is_some(),
+            // These clients bind no sequence, so a retry after a delete is recognized by its key.
+            "idempotency_conflict" => {
+                self.scenario.suite == crate::Suite::Deletes && failure.detail.contains("was used before session")
+            }
             // The target of a move was draining.
             "invalid_request" => failure.detail.ends_with("accepts slots"),
             // Snapshots whose release failed are still alive.

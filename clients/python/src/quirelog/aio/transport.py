@@ -32,6 +32,12 @@ class AsyncTransport(BaseTransport):
             except QuirelogError as error:
                 call.handle_lookup_error(error)
         endpoint = self._router.choose_endpoint(session_id)
+        if fetch_request := self._start_sequence_fetch_if_due(call):
+            try:
+                self._finish_sequence_fetch(endpoint, await self._pool.send_request(endpoint.url, fetch_request))
+            except TransportError:
+                self._finish_sequence_fetch(endpoint, None)
+        call.raise_sequence(self._sequences)
         # The first attempt that stalled can still succeed, so that a wrong suspicion does not restart a slow step.
         stalled_task: asyncio.Task[Response] | None = None
         tasks = []
@@ -62,10 +68,18 @@ class AsyncTransport(BaseTransport):
 
     async def iterate_listing(self, session_id: str | None, listing: Listing[T]) -> AsyncIterator[T]:
         cursor: str | None = ""
+        first_error: QuirelogError | None = None
         while cursor is not None:
-            items, cursor = await self.run_operation(session_id, listing.build_operation(cursor))
+            try:
+                items, cursor = await self.run_operation(session_id, listing.build_operation(cursor))
+            except QuirelogError as error:
+                if error.next_cursor is None:
+                    raise
+                items, cursor, first_error = [], error.next_cursor, first_error or error
             for item in items:
                 yield item
+        if first_error:
+            raise first_error
 
     async def close(self) -> None:
         self._reset_if_forked()

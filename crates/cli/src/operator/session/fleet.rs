@@ -21,6 +21,8 @@ use crate::operator::output::{escape_control_characters, format_items, start_pro
 
 /// After a stall, no more than this much of the missed time is made up.
 const MAX_BURST: Duration = Duration::from_millis(50);
+const VERSION_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct FleetOptions {
@@ -97,13 +99,31 @@ impl ProgressFile {
     }
 }
 
+/// Waits for each serving process to report its schema version or leave the cluster, since a silent one may be older.
+async fn fetch_complete_status(client: &Client) -> anyhow::Result<serde_json::Value> {
+    let deadline = Instant::now() + VERSION_REPORT_TIMEOUT;
+    loop {
+        let cluster = client.get_cluster().await?;
+        let mut nodes = cluster["nodes"].as_array().into_iter().flatten();
+        let Some(silent) = nodes.find(|node| node["role"] == "server" && node["schema_version"].is_null()) else {
+            return Ok(cluster);
+        };
+        ensure!(
+            Instant::now() < deadline,
+            "serving process {} does not report its schema version; restart or remove it, and finish the rollout first",
+            silent["name"]
+        );
+        tokio::time::sleep(VERSION_POLL_INTERVAL).await;
+    }
+}
+
 /// Continues after a session's error, and fails at the end if there was one.
 pub async fn migrate_sessions(
     Connection { client, output }: &Connection,
     options: FleetOptions,
     progress_path: Option<PathBuf>,
 ) -> anyhow::Result<()> {
-    let cluster = client.get_cluster().await?;
+    let cluster = fetch_complete_status(client).await?;
     let nodes = cluster["nodes"].as_array().into_iter().flatten();
     let versions: BTreeSet<_> = nodes.filter_map(|node| node["schema_version"].as_u64()).collect();
     ensure!(

@@ -39,7 +39,15 @@ pub async fn apply_action(connection: &Connection, action: Action, status: &str,
     let progress = start_progress("searching", None);
     let (mut accepted_count, mut errors, mut cursor) = (0_u64, Vec::new(), None);
     loop {
-        let page = client.search_workflows(&filter, cursor.as_deref()).await?;
+        let page = match client.search_workflows(&filter, cursor.as_deref()).await {
+            Ok(page) => page,
+            Err(error) => {
+                errors.push(json!({"session": null, "id": null, "error": error.to_string()}));
+                let Some(next_cursor) = error.get_next_cursor() else { break };
+                cursor = Some(next_cursor.to_owned());
+                continue;
+            }
+        };
         let mut results = stream::iter(&page.workflows)
             .map(|found| async move { (found, send_action(client, action, found).await) })
             .buffer_unordered(REQUEST_CONCURRENCY);
@@ -61,7 +69,7 @@ pub async fn apply_action(connection: &Connection, action: Action, status: &str,
         text = format!("{text}\n{}", format_items(&errors, &["session", "id", "error"]));
     }
     output.print_message(&json!({"accepted_count": accepted_count, "errors": errors}), text)?;
-    anyhow::ensure!(errors.is_empty(), "the request failed for {} workflows", errors.len());
+    anyhow::ensure!(errors.is_empty(), "the request failed for {} workflows or searches", errors.len());
     Ok(())
 }
 

@@ -1,0 +1,59 @@
+//! Commands that visit many sessions, against a mock of a cluster that is partly unreachable.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+
+use serde_json::{Value, json};
+
+use crate::cli::Cli;
+
+/// `build_reply` maps a request line to a status and a body.
+fn start_server(build_reply: fn(&str) -> (u16, Value)) -> Cli {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+            let (status, body) = build_reply(lines.collect::<Vec<_>>().first().map_or("", String::as_str));
+            let _ = write!(&stream, "HTTP/1.1 {status} Status\r\nConnection: close\r\n\r\n{body}");
+        }
+    });
+    Cli::new(&std::env::temp_dir()).with_variable("QUIRELOG_URL", &url)
+}
+
+#[test]
+fn a_search_and_a_bulk_action_continue_after_an_unreadable_session() {
+    let cli = start_server(|request| {
+        let build_page = |session, next_cursor: Option<&str>| {
+            let workflow = json!({"session": session, "id": "w", "name": "close", "status": "failed"});
+            (200, json!({"workflows": [workflow], "next_cursor": next_cursor}))
+        };
+        let detail = r#"session "b": a page is damaged"#;
+        match request {
+            _ if request.contains("cursor=b") => {
+                (500, json!({"code": "corrupt_data", "detail": detail, "retryable": false, "next_cursor": "c"}))
+            }
+            _ if request.contains("cursor=c") => build_page("c", None),
+            _ => build_page("a", Some("b")),
+        }
+    });
+    let run_command = |arguments: &[&str]| {
+        let output = cli.run(arguments);
+        assert_eq!(output.status.code(), Some(1));
+        (serde_json::from_slice::<Value>(&output.stdout).unwrap(), String::from_utf8(output.stderr).unwrap())
+    };
+    let (report, _) = run_command(&["workflow", "retry-all", "--json"]);
+    assert!(report["accepted_count"] == 2 && report["errors"][0].to_string().contains("damaged"), "{report}");
+    let (workflows, message) = run_command(&["workflow", "search", "--json"]);
+    assert!(workflows[1]["session"] == "c" && message.contains("damaged"), "{workflows} {message}");
+}
+
+#[test]
+fn a_migration_is_refused_while_a_serving_process_does_not_report_its_version() {
+    let cli = start_server(|_| {
+        let nodes = [("server-0", Some(2)), ("server-1", None)]
+            .map(|(name, version)| json!({"name": name, "role": "server", "schema_version": version}));
+        (200, json!({"nodes": nodes, "sessions": [], "next_cursor": null}))
+    });
+    cli.expect_error(&["session", "migrate-all"], "server-1");
+}

@@ -1,0 +1,82 @@
+//! Keeps the keyed retry of a client that binds no sequence from running again after a delete.
+//!
+//! A session's keys are deleted with it, so its shard keeps the hashes of the last ones. See
+//! journal/bug-keyed-retry-after-delete.md.
+
+use std::time::Duration;
+
+use quirelog_protocol::StoreError;
+use quirelog_protocol::shard::{Command, Query, Rejection};
+use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Engine;
+use crate::error::{Error, ErrorCode, Result};
+use crate::idempotency_key::canonicalize_key;
+use crate::journal::list_recent_keys;
+use crate::session::Session;
+
+const REQUIRED_CLUSTER_VERSION: u32 = 4;
+const RECORDED_ENTRY_COUNT: u32 = 4_096;
+/// A delete frees space, so it must succeed although the journal is damaged or bulk storage is down.
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Engine {
+    pub async fn record_deleted_keys(&self, session: &Session) -> Result<()> {
+        if !self.supports_deleted_keys() {
+            return Ok(());
+        }
+        let read =
+            async { session.read(|step| list_recent_keys(step.engine(), RECORDED_ENTRY_COUNT)).await?.wait().await? };
+        let keys = match timeout(READ_TIMEOUT, read).await {
+            Ok(Ok(keys)) => keys,
+            Ok(Err(error)) if error.is_ownership_lost => return Err(error),
+            failure => {
+                tracing::warn!(session = %session.id(), ?failure, "cannot read the keys of the session before its delete");
+                Vec::new()
+            }
+        };
+        if !keys.is_empty() {
+            let key_hashes = keys.iter().map(|key| hash_key(key)).collect();
+            let command = Command::RecordDeletedKeys { session: session.id().clone(), key_hashes };
+            self.store.submit(self.find_shard(session.id()), command).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if `key` committed in a deleted incarnation, unless an import has restored it.
+    pub async fn check_deleted_key(&self, session: &Session, key: &str) -> Result<()> {
+        if session.pages().last_delete().is_none() || !self.supports_deleted_keys() {
+            return Ok(());
+        }
+        let query = Query::FindDeletedKey { session: session.id().clone(), key_hash: hash_key(key) };
+        match self.store.query(self.find_shard(session.id()), query).await {
+            Ok(_) => {}
+            Err(StoreError::Rejected(Rejection::NotFound)) => return Ok(()),
+            Err(error) => return Err(Error::from(error).mark_not_committed()),
+        }
+        let read =
+            async { session.read(|step| step.find_keyed_step(key, 0).map(|step| step.is_some())).await?.wait().await? };
+        match read.await {
+            // The step itself compares the request.
+            Ok(true) | Err(Error { code: ErrorCode::IdempotencyConflict, .. }) => Ok(()),
+            Ok(false) | Err(Error { code: ErrorCode::NotFound, .. }) => Err(Error::new(
+                ErrorCode::IdempotencyConflict,
+                format!(
+                    "idempotency key {key:?} was used before session {:?} was deleted; to use it again, send \
+                     Quirelog-Bound-Sequence",
+                    session.id().as_str()
+                ),
+            )),
+            Err(error) => Err(error.mark_not_committed()),
+        }
+    }
+
+    fn supports_deleted_keys(&self) -> bool {
+        self.membership.get_routes().map.cluster_version >= REQUIRED_CLUSTER_VERSION
+    }
+}
+
+fn hash_key(key: &str) -> u64 {
+    xxh3_64(canonicalize_key(key).as_bytes())
+}

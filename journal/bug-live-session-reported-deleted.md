@@ -1,0 +1,22 @@
+# A lost reply reported a live session as deleted
+
+The manual admitted this limit, and an independent model tester reproduced it.
+
+**Symptom.** Any time after an id was deleted and used again, a new client's first write failed with `session_deleted` if its first reply was lost.
+
+**Cause.** The client bound the write to sequence 0 and learned the real one from a refusal. When that refusal was lost, it could not tell whether the attempt had run before the delete, so it could not bind again.
+
+**Fix.** `GET /v1/slots` also returns the sequence that the process knows for each shard. A client fetches these before its first write, and again when they are a second old. The fetch has a short timeout, and any older value is safe.
+
+Rejected:
+
+- Reading the tombstone before every write. It is exact, but doubles the round trips of a step.
+- Reading it once for each session. A long-lived client would stay wrong for any delete after that.
+- Comparing the tombstone's age with the call's. A wrong or suspended clock would then commit a step twice.
+
+**Still open.** A write that starts within about three seconds of another client's delete, and loses its first reply, still fails this way. It has no effect, and reports `unknown`.
+`lost_reply_is_retried_right_after_the_session_was_created_again` is the expected failure.
+
+**Tests.** `lost_reply_is_retried_in_a_session_that_was_deleted_and_created_earlier`, for the Rust client and both Python clients.
+
+**Cost.** One write a second, and the first of each client, waits for one more round trip, or for up to 250 ms (1 s the first time) if its process is silent.
