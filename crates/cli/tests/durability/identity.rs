@@ -129,3 +129,44 @@ async fn server_that_starts_during_an_outage_serves_small_sessions_and_never_wri
     let keys = list_all_keys(&cluster).await;
     assert!(keys.iter().all(|key| key.starts_with("v1/")), "{keys:?}");
 }
+
+async fn reboot_store(cluster: &mut TestCluster) {
+    cluster.kill_node("store-0").unwrap();
+    remove_witness(cluster, "store-0");
+    cluster.start_node("store-0").unwrap();
+    wait_until_node_ready(cluster, "store-0").await;
+}
+
+/// Its shards hold requests until the bucket is checked, and its first claim of the bucket needs the shards.
+#[tokio::test]
+async fn new_cluster_that_reboots_before_its_first_claim_serves() {
+    let mut cluster = start_cluster(1, |_| {}).await;
+    recreate_cluster_with_options(&mut cluster, &["--cluster-id=7".to_owned()]).await;
+    reboot_store(&mut cluster).await;
+    resume_cluster(&mut cluster).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    ledger.promote_packs().await;
+    ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn restore_into_a_rebooted_cluster_needs_no_serving_process() {
+    let configure_cluster = |options: &mut DevOptions| {
+        (options.servers, options.stores, options.shard_count) = (1, Some(1), Some(1));
+    };
+    let source = start_cluster(1, |options| {
+        configure_cluster(options);
+        TestCluster::enable_backup(options);
+    })
+    .await;
+    let ledger = Ledger::create(&source.client, "acme", 20).await;
+    source.wait_for_backup().await;
+    let mut target = source.start_neighbor(configure_cluster).await.unwrap();
+    recreate_cluster_with_options(&mut target, &["--cluster-id=7".to_owned()]).await;
+    reboot_store(&mut target).await;
+
+    let output = source.run_backup_command(&["restore", &target.get_stores_option().unwrap()]).await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    resume_cluster(&mut target).await;
+    ledger.with_client(&target.client).assert_intact().await;
+}
