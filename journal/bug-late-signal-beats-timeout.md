@@ -11,5 +11,6 @@
 Rejected: a new column. It would need a new version of the tables, and so would not work until the cluster version is raised. acb5a70 only orders rows by that number, and continues from the highest.
 
 **Test.** `signals::arrival_time_decides_between_a_signal_and_its_timeout_if_the_workflow_wakes_late`.
+The example's test of a deployment without a marker had asserted the bug: its payment comes after the term, and now follows one reminder.
 
 **Cost.** One more lookup for each insert, not timed. A row that acb5a70 inserted counts as early, as before.

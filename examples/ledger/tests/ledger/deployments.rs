@@ -84,7 +84,9 @@ async fn invoice_that_sleeps_through_a_deployment_without_a_marker_pauses_until_
 
     deploy_release(&mut cluster, "tax_with_marker", PAYMENT_TERM).await?;
     wait_for_status(ledger, "old", "completed").await;
-    assert_eq!(ledger.wait_for_workflow("old", TIMEOUT).await?.output, json!({ "paid": { "reminder_count": 0 } }));
+    // The payment came after the payment term had ended, so the timeout precedes it.
+    assert_eq!(ledger.wait_for_workflow("old", TIMEOUT).await?.output, json!({ "paid": { "reminder_count": 1 } }));
+    wait_for_mail(&cluster, "old").await;
     assert_eq!(list_posted_steps(ledger, "old").await?, "issue record_payment");
     assert!(list_paused_sessions(&cluster).await?.is_empty());
     Ok(())
