@@ -31,4 +31,5 @@ In `http/restore.rs`: `restored_workflow_does_not_repeat_the_messages_that_it_se
 
 ## Cost
 
-Two more lookups for each replay and one for each start, not timed. The time in a callee's id is that of its caller's start. The new rows are in the table of senders, where acb5a70 ignores them.
+Two more lookups for each replay and one for each start, not timed. The time in a callee's id is that of its caller's start. The new rows are in existing tables, where acb5a70 ignores them.
+The session's id was first stored among the senders, and the simulator's check of restored messages took it for one.

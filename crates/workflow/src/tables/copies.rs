@@ -1,8 +1,8 @@
 //! The workflows of an export that was imported under another session id. The source session may run them too, so each
 //! pauses before its next message or external call, until an operator resumes it.
 //!
-//! The rows are among the senders, where earlier releases ignore them: `session:` with the id of the session that has the
-//! tables, and `copy:` with the key of each such workflow.
+//! The rows are where earlier releases ignore them. The input with key 0 is the id of the session that has the tables. The
+//! senders have a row for each such workflow, with the prefix `copy:` and its key.
 
 use quirelog_engine::error::Result;
 use quirelog_format::SessionId;
@@ -14,13 +14,13 @@ pub const PAUSE_REASON: &str = "the workflow was imported from another session, 
     call too; resume it to continue here, or cancel it by force";
 
 pub fn record_session(db: &Connection, session: &SessionId) -> Result<()> {
-    let sql = "INSERT OR IGNORE INTO _quirelog_workflow_senders VALUES ('session:' || ?1, 0)";
+    let sql = "INSERT OR IGNORE INTO _quirelog_workflow_inputs VALUES (0, json_quote(?1))";
     execute(db, sql, [session.as_str()]).map(drop)
 }
 
 /// Marks the workflows that can still run, if the tables come from another session than `session`.
 pub(super) fn mark_copies(db: &Connection, session: &SessionId) -> Result<()> {
-    let sql = "DELETE FROM _quirelog_workflow_senders WHERE origin GLOB 'session:*' AND origin != 'session:' || ?1";
+    let sql = "DELETE FROM _quirelog_workflow_inputs WHERE key = 0 AND input != json_quote(?1)";
     if execute(db, sql, [session.as_str()])? > 0 {
         let sql = "INSERT OR IGNORE INTO _quirelog_workflow_senders \
             SELECT 'copy:' || key, 0 FROM _quirelog_workflows WHERE status NOT IN ('completed', 'cancelled')";
