@@ -39,6 +39,16 @@ pub enum ControlRequest {
     Change(ControlCommand),
     /// Requires cluster version 4. Replies `Location`, from the leader's applied state.
     GetLocation,
+    /// Requires cluster version 4. Replies `Done`. The leader keeps the last report of each process in memory.
+    ReportBucketAccess { server: ServerId, access: BucketAccess },
+}
+
+/// A serving process's latest checks of the bucket that all had the same result. An age counts from the check's start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketAccess {
+    pub has_access: bool,
+    pub first_check_age_ms: u64,
+    pub last_check_age_ms: u64,
 }
 
 /// What the control group's leader needs to find a process that is alive but should get no slots.

@@ -161,6 +161,10 @@ impl Store for MemoryStore {
                 self.tick_control(&mut control);
                 Ok(reply)
             }
+            ControlRequest::ReportBucketAccess { server, access } => {
+                control.supervisor.record_bucket_access(server, access);
+                Ok(ControlReply::Done)
+            }
             ControlRequest::Change(command) => self.apply_control(&mut control, command).map_err(StoreError::from),
             ControlRequest::GetLocation => Ok(control.machine.get_location()),
             ControlRequest::WatchMap { known_version } => {

@@ -3,7 +3,8 @@
 use std::process::Output;
 use std::time::Duration;
 
-use quirelog_testkit::{BucketGateway, DevOptions, TestCluster, build_s3_error, wait_until};
+use quirelog_format::SessionId;
+use quirelog_testkit::{BucketGateway, DevOptions, Role, TestCluster, build_s3_error, wait_until};
 use tokio::process::Command;
 
 use crate::fixture::*;
@@ -88,4 +89,37 @@ async fn expired_catalog_that_cannot_be_deleted_keeps_no_segment_and_stops_no_pu
     session.purge().await.unwrap();
     let is_complete = async || (cluster.get_backup_status().await.ok()?["pending_purge_count"] == 0).then_some(());
     wait_until("the purge is complete", is_complete).await;
+}
+
+#[tokio::test]
+async fn process_that_the_bucket_denies_leaves_the_backup_to_its_peer_and_returns() {
+    let cluster = TestCluster::start(|options| {
+        TestCluster::enable_backup(options);
+        (options.servers, options.stores, options.shard_count) = (2, Some(1), Some(2));
+    });
+    let mut cluster = cluster.await.unwrap();
+    let bucket_url = cluster.find_node("s3").unwrap().url.clone();
+    let gateway = BucketGateway::start(&bucket_url).await.unwrap();
+    let mut node = cluster.find_node("server-1").unwrap().clone();
+    node.command.iter_mut().for_each(|argument| *argument = argument.replace(&bucket_url, &gateway.url));
+    cluster.kill_node("server-1").unwrap();
+    cluster.define_node(node);
+    cluster.start_node("server-1").unwrap();
+    let ready_url = format!("{}/readyz", cluster.list_nodes(Role::Server)[1].url);
+    let wait_for_status = async |expected_status: u16| {
+        let has_status = async || (reqwest::get(&ready_url).await.ok()?.status() == expected_status).then_some(());
+        wait_until(&format!("/readyz of server-1 has status {expected_status}"), has_status).await;
+    };
+    wait_for_status(200).await;
+    // The owner of slot 0 archives the first shard.
+    let mut ids = (0..).map(|index| format!("ledger-{index}"));
+    let session = cluster.client.session(ids.find(|id| SessionId::new(id).unwrap().slot().0 == 0).unwrap());
+    session.transact(&build_document_insert(1)).await.unwrap();
+    session.move_to("server-1").await.unwrap();
+
+    gateway.set_interceptor(|_| Some(build_s3_error(403, "AccessDenied")));
+    wait_for_status(503).await;
+    cluster.wait_for_backup().await;
+    gateway.set_interceptor(|_| None);
+    wait_for_status(200).await;
 }

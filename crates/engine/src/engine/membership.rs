@@ -160,7 +160,7 @@ impl Membership {
         let is_member = |routes: &Routes| routes.map.servers.contains_key(&self.server);
         if previous.map.version < routes.map.version && is_member(&previous) && !is_member(&routes) {
             tracing::warn!(
-                "the control group removed this process as silent, stalled or slow; it rejoins once it is healthy"
+                "the control group removed this process as silent, stalled, slow or without the bucket; it rejoins once it is healthy"
             );
         }
         self.routes_changed.notify_waiters();

@@ -3,11 +3,11 @@
 //! A process is excluded when its workers have stalled, or when its round trips to the store are far slower than those of
 //! its peers. The comparison is with the peers in the same round, so a slow store or network excludes nobody. Slowness
 //! from load is left to the load balancer, because the load would follow the slots. journal/unhealthy-servers.md has the
-//! options and the measurements.
+//! options and the measurements. A process is also excluded while it cannot use the bucket and its peers can.
 
 use std::collections::BTreeMap;
 
-use quirelog_protocol::control::{ClusterMap, FULL_LOAD, ServerHealth, ServerId};
+use quirelog_protocol::control::{BucketAccess, ClusterMap, FULL_LOAD, ServerHealth, ServerId};
 
 const ROUND_DURATION_MS: u64 = 1_000;
 /// A process's round is slow if its longest round trip exceeds this percentage of the peers' median, plus the margin.
@@ -24,6 +24,8 @@ const MEMORY_ROUND_COUNT: u64 = 600;
 /// At most one in this many processes is excluded for being slow, but always one of two.
 const MAX_EXCLUDED_DIVISOR: usize = 3;
 const SATURATED_LOAD: u64 = FULL_LOAD as u64 * 4 / 5;
+/// A process's access to the bucket, or its lack of it, counts once it has lasted this long.
+const STEADY_ACCESS_MS: u64 = 10_000;
 
 pub struct HealthMonitor {
     stall_timeout_ms: u64,
@@ -42,6 +44,7 @@ struct ServerRecord {
     healthy_round_count: u64,
     exclusion_count: u32,
     is_excluded: bool,
+    bucket_access: Option<BucketAccess>,
 }
 
 impl HealthMonitor {
@@ -53,6 +56,10 @@ impl HealthMonitor {
         let record = self.servers.entry(server).or_default();
         record.health = ServerHealth { round_trip_ms: health.round_trip_ms.max(record.health.round_trip_ms), ..health };
         record.last_report_round = self.round;
+    }
+
+    pub fn record_bucket_access(&mut self, server: ServerId, access: BucketAccess) {
+        self.servers.entry(server).and_modify(|record| record.bucket_access = Some(access));
     }
 
     /// Whether a round of the window was slow. That is relative to the median, so it is rare for many processes at once.
@@ -90,7 +97,8 @@ impl HealthMonitor {
         let is_slow = record.slow_rounds.count_ones() >= SLOW_ROUND_COUNT;
         let doubling_count = record.exclusion_count.saturating_sub(1).min(MAX_RECOVERY_DOUBLING_COUNT);
         let is_recovering = record.is_excluded && record.healthy_round_count < RECOVERY_ROUND_COUNT << doubling_count;
-        if !self.is_stalled(record) && !is_slow && !is_recovering {
+        let lacks_bucket = self.lacks_bucket_of_peers(server, candidates);
+        if !self.is_stalled(record) && !is_slow && !is_recovering && !lacks_bucket {
             return false;
         }
         let peers = candidates.iter().filter(|&&peer| peer != server).map(|peer| &self.servers[peer]);
@@ -102,7 +110,23 @@ impl HealthMonitor {
         // Slow steps are better than an overload of the other processes.
         let total_load: u64 = serving.iter().chain([&record]).map(|record| u64::from(record.health.load)).sum();
         let has_capacity = total_load <= SATURATED_LOAD * serving.len() as u64;
-        unavailable.len() < (candidates.len() / MAX_EXCLUDED_DIVISOR).max(1) && (has_capacity || record.is_excluded)
+        // One process without the bucket stops the backup of all, so their number has no limit.
+        let is_within_limit = lacks_bucket || unavailable.len() < (candidates.len() / MAX_EXCLUDED_DIVISOR).max(1);
+        is_within_limit && (has_capacity || record.is_excluded)
+    }
+
+    /// Only peers that had access well before the last failed check count, so the end of an outage excludes nobody. They
+    /// must outnumber those whose result has just changed, so random errors of the bucket exclude nobody either.
+    fn lacks_bucket_of_peers(&self, server: ServerId, candidates: &[ServerId]) -> bool {
+        let is_failing = |access: &BucketAccess| !access.has_access && access.first_check_age_ms >= STEADY_ACCESS_MS;
+        let Some(own) = self.servers[&server].bucket_access.filter(is_failing) else { return false };
+        let records = candidates.iter().map(|peer| &self.servers[peer]);
+        let serving = records.filter(|peer| !peer.is_excluded && !self.is_stalled(peer));
+        let peers = serving.filter_map(|peer| peer.bucket_access).filter(|access| !is_failing(access));
+        let min_age_ms = own.last_check_age_ms.saturating_add(STEADY_ACCESS_MS);
+        let (steady, unsteady): (Vec<_>, Vec<_>) = peers.partition(|access| access.first_check_age_ms >= min_age_ms);
+        // A peer that restarts does not bring an excluded process back.
+        steady.len() > unsteady.len() || (self.servers[&server].is_excluded && !steady.is_empty())
     }
 
     fn is_stalled(&self, record: &ServerRecord) -> bool {

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 
 use quirelog_format::{SLOT_COUNT, SlotId};
-use quirelog_protocol::control::{ControlCommand, ControlReply, NodeId, ServerHealth, ServerId, ServerInfo};
+use quirelog_protocol::control::{
+    BucketAccess, ControlCommand, ControlReply, NodeId, ServerHealth, ServerId, ServerInfo,
+};
 
 use super::ControlMachine;
 use super::alignment::plan_alignment_moves;
@@ -106,6 +108,10 @@ impl ControlSupervisor {
         self.load_balancer.record_load(load);
         self.health_monitor.record_health(server, health);
         ControlReply::Heartbeat { is_suspected: self.health_monitor.is_suspected(server) }
+    }
+
+    pub fn record_bucket_access(&mut self, server: ServerId, access: BucketAccess) {
+        self.health_monitor.record_bucket_access(server, access);
     }
 
     /// The connection that carried the last heartbeat of `server` has closed.

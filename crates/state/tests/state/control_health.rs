@@ -1,6 +1,6 @@
-//! Which serving processes lose their slots for being stalled or slow.
+//! Which serving processes lose their slots for being stalled, slow or without the bucket.
 
-use quirelog_protocol::control::{ControlCommand, ControlReply, FULL_LOAD, ServerHealth, ServerId};
+use quirelog_protocol::control::{BucketAccess, ControlCommand, ControlReply, FULL_LOAD, ServerHealth, ServerId};
 
 use crate::control_slots::{Cluster, create_server_info};
 
@@ -149,4 +149,38 @@ fn forced_recovery_leaves_no_address_in_the_map_and_running_servers_register_aga
     assert!(map.servers.is_empty() && map.stores.values().all(|info| info.address.is_empty()), "{:?}", map.stores);
     assert!(cluster.run_with_health(1_000, &[]).is_empty());
     cluster.assert_balanced();
+}
+
+const WITH_BUCKET: BucketAccess = BucketAccess { has_access: true, first_check_age_ms: 60_000, last_check_age_ms: 0 };
+const WITHOUT_BUCKET: BucketAccess = BucketAccess { has_access: false, ..WITH_BUCKET };
+
+fn run_with_bucket_access(cluster: &mut Cluster, duration_ms: u64, reports: &[BucketAccess]) -> Vec<u64> {
+    (0..).zip(reports).for_each(|(server, access)| cluster.supervisor.record_bucket_access(ServerId(server), *access));
+    cluster.run_with_health(duration_ms, &[])
+}
+
+#[test]
+fn servers_without_the_bucket_lose_their_slots_until_they_have_it_again() {
+    let mut cluster = Cluster::start(3);
+    assert_eq!(run_with_bucket_access(&mut cluster, 200, &[WITHOUT_BUCKET, WITHOUT_BUCKET, WITH_BUCKET]), [0, 1]);
+    cluster.assert_stable(&[]);
+    assert_eq!(run_with_bucket_access(&mut cluster, 200, &[WITH_BUCKET]), [1]);
+    assert!(run_with_bucket_access(&mut cluster, 200, &[WITHOUT_BUCKET; 3]).is_empty());
+}
+
+#[test]
+fn outage_of_the_bucket_and_its_random_errors_move_nothing() {
+    let set_age = |access, first_check_age_ms| BucketAccess { first_check_age_ms, ..access };
+    // This check was sent before the outage ended, and took until its timeout.
+    let unanswered = BucketAccess { last_check_age_ms: 30_000, ..WITHOUT_BUCKET };
+    for reports in [
+        [WITHOUT_BUCKET; 3],
+        [set_age(WITHOUT_BUCKET, 9_000), WITH_BUCKET, WITH_BUCKET],
+        [unanswered, set_age(WITH_BUCKET, 29_000), set_age(WITH_BUCKET, 29_000)],
+        [WITHOUT_BUCKET, WITH_BUCKET, set_age(WITHOUT_BUCKET, 2_000)],
+    ] {
+        let mut cluster = Cluster::start(3);
+        assert!(run_with_bucket_access(&mut cluster, 200, &reports).is_empty(), "{reports:?}");
+        cluster.assert_stable(&[]);
+    }
 }

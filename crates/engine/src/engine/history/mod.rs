@@ -4,6 +4,7 @@
 //! object to processes that were not there to get them, reports a refusal, and keeps the process out of a bucket that
 //! is not the cluster's. Small sessions depend on the bucket only while their shard's history is in doubt.
 
+mod access;
 mod completeness;
 mod evidence;
 mod generation;
@@ -19,6 +20,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use quirelog_format::{ClusterIdentity, ShardId, get_generation};
 use quirelog_pages::bulk::{BulkGate, BulkLocation, BulkStore};
 use quirelog_protocol::Store;
@@ -27,6 +29,7 @@ use quirelog_protocol::shard::{Receipt, Rejection};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use self::access::CheckSeries;
 use self::evidence::EvidenceObjects;
 use self::identity::describe_store_failure;
 use self::location::LocationStatus;
@@ -37,7 +40,7 @@ use crate::error::{Error, Result};
 /// How long a starting process waits for the bucket before it serves small sessions without it.
 const START_TIMEOUT: Duration = Duration::from_secs(3);
 const START_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// The cluster version from which the store knows of holds and of the location.
+/// The cluster version from which the store knows of holds, of the location and of access to the bucket.
 const MIN_CHECK_VERSION: u32 = 4;
 
 pub struct History {
@@ -56,6 +59,7 @@ pub struct History {
     silent_shards: watch::Sender<BTreeSet<ShardId>>,
     /// As of the last listing.
     evidence: watch::Sender<EvidenceObjects>,
+    access_checks: Mutex<Option<CheckSeries>>,
 }
 
 struct Status {
@@ -124,6 +128,7 @@ impl History {
             location_status: Default::default(),
             silent_shards: Default::default(),
             evidence: Default::default(),
+            access_checks: Mutex::default(),
         }
     }
 

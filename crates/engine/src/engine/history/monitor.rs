@@ -120,7 +120,9 @@ impl History {
         let mut is_verified = self.gate.check().is_ok();
         loop {
             let map = membership.get_routes().map.clone();
+            let started_at = Instant::now();
             let marker = self.read_current_marker().await;
+            self.record_access(marker.is_ok(), started_at);
             is_verified |= marker.is_ok();
             if (!is_verified || self.refusal.get().is_some()) && matches!(marker, Err(BucketError::Mismatch(_))) {
                 // The options of this process are wrong, so the others can serve its sessions.

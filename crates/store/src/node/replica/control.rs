@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use quirelog_protocol::codec::encode_message;
-use quirelog_protocol::control::{ControlCommand, ControlRequest, NodeId, ServerId, StoreInfo};
+use quirelog_protocol::control::{ControlCommand, ControlReply, ControlRequest, NodeId, ServerId, StoreInfo};
 use quirelog_protocol::envelope::ResponseBody;
 use quirelog_protocol::net::ConnectionId;
 use quirelog_protocol::shard::Rejection;
@@ -81,6 +81,10 @@ impl Replica {
                 let reply = control.supervisor.record_heartbeat(context.get_now_ms(), server, info, &load, health);
                 control.connections.insert(server, connection);
                 responder(ResponseBody::Control(Ok(reply)));
+            }
+            ControlRequest::ReportBucketAccess { server, access } => {
+                control.supervisor.record_bucket_access(server, access);
+                responder(ResponseBody::Control(Ok(ControlReply::Done)));
             }
             ControlRequest::Change(command) => {
                 match control.member_versions.check_command(context.get_now_ms(), machine.get_map(), &command) {

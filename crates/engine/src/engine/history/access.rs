@@ -1,0 +1,47 @@
+//! Tells the control group whether this process can use the bucket. A process that cannot, while its peers can, loses its
+//! slots, and with them the large sessions that it cannot read and the shards that it cannot archive.
+
+use std::time::Duration;
+
+use quirelog_protocol::control::{BucketAccess, ControlRequest};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{History, MIN_CHECK_VERSION};
+use crate::engine::Membership;
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The latest checks of the marker that all had the same result.
+#[derive(Clone, Copy)]
+pub(super) struct CheckSeries {
+    has_access: bool,
+    first_started_at: Instant,
+    last_started_at: Instant,
+}
+
+impl History {
+    pub(super) fn record_access(&self, has_access: bool, started_at: Instant) {
+        let mut series = self.access_checks.lock();
+        let current = series.filter(|series| series.has_access == has_access);
+        let first_started_at = current.map_or(started_at, |series| series.first_started_at);
+        *series = Some(CheckSeries { has_access, first_started_at, last_started_at: started_at });
+    }
+
+    pub async fn report_access(&self, membership: &Membership) {
+        loop {
+            sleep(REPORT_INTERVAL).await;
+            let series = *self.access_checks.lock();
+            let Some(series) = series.filter(|_| membership.get_routes().map.cluster_version >= MIN_CHECK_VERSION)
+            else {
+                continue;
+            };
+            let access = BucketAccess {
+                has_access: series.has_access,
+                first_check_age_ms: series.first_started_at.elapsed().as_millis() as u64,
+                last_check_age_ms: series.last_started_at.elapsed().as_millis() as u64,
+            };
+            let request = ControlRequest::ReportBucketAccess { server: membership.server, access };
+            let _ = timeout(REPORT_INTERVAL, self.store.call_control(request)).await;
+        }
+    }
+}
