@@ -4,7 +4,7 @@
 //! takes only an acknowledgement that starts where its queue does. So any number of archivers may run, pause and crash.
 
 use std::future::ready;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use object_store::path::Path;
 use quirelog_format::{PinId, ShardId};
 use quirelog_protocol::shard::{ArchiveCommand, ArchiveEvent, ArchiveQuery, Query, Rejection, Reply, RetentionStatus};
 use quirelog_protocol::{Store, StoreError};
+use tokio::time::Instant;
 
 use crate::cutoff::OldestDeletes;
 use crate::layout::{BaseKey, SegmentKey};
@@ -29,12 +30,19 @@ const DELETE_CONCURRENCY: usize = 8;
 const MAX_FAILED_DELETE_COUNT: usize = 64;
 /// After a slow upload the archiver waits this multiple of its duration, if promotions need the bandwidth.
 const SLOW_UPLOAD_DELAY_FACTOR: u32 = 4;
+/// What awaits an upload must fit in the shard's free room. So the interval shrinks, by up to the second factor, until
+/// a segment takes one part in the first of that room. A segment below the third value is not worth the query.
+const FREE_ROOM_DIVISOR: f64 = 8.0;
+const MAX_INTERVAL_DIVISOR: u32 = 16;
+const MIN_PACED_SEGMENT_BYTES: u64 = 256 << 10;
 
 pub struct Archiver {
     pub(crate) store: Arc<dyn Store>,
     pub(crate) archive: ShardArchive,
     pub(crate) shard: ShardId,
     interval: Duration,
+    /// When the last call of `archive_events` started.
+    polled_at: Mutex<Instant>,
 }
 
 /// What one process has found done. It only spares requests.
@@ -56,11 +64,13 @@ impl CleanupState {
 
 impl Archiver {
     pub fn new(store: Arc<dyn Store>, archive: ShardArchive, interval: Duration) -> Self {
-        Self { store, shard: archive.layout.shard, archive, interval }
+        Self { store, shard: archive.layout.shard, archive, interval, polled_at: Mutex::new(Instant::now()) }
     }
 
     /// Uploads one segment, if there are events. Returns the time from the start of this call to the next.
     pub async fn archive_events(&self) -> Result<Duration> {
+        let now = Instant::now();
+        let period = now - std::mem::replace(&mut *self.polled_at.lock().unwrap_or_else(PoisonError::into_inner), now);
         let status = fetch_status(&*self.store, self.shard).await?;
         let start = status.start_position;
         if start == status.end_position {
@@ -89,8 +99,20 @@ impl Archiver {
         } else if status.lacks_base {
             self.interval / 8
         } else {
-            self.interval
+            self.choose_interval(size_bytes, period).await
         })
+    }
+
+    /// The shard produced a segment of `size_bytes` within `period`.
+    async fn choose_interval(&self, size_bytes: u64, period: Duration) -> Duration {
+        if size_bytes >= MIN_PACED_SEGMENT_BYTES
+            && let Ok(Reply::Usage(usage)) = self.query(Query::GetUsage).await
+        {
+            let target_bytes = usage.hot_budget_bytes.saturating_sub(usage.hot_bytes) as f64 / FREE_ROOM_DIVISOR;
+            let interval = Duration::try_from_secs_f64(period.as_secs_f64() * target_bytes / size_bytes as f64);
+            return interval.unwrap_or(self.interval).clamp(self.interval / MAX_INTERVAL_DIVISOR, self.interval);
+        }
+        self.interval
     }
 
     /// Reads events from `start` up to about `limit`, and returns the position after the last one. A base starts a segment.

@@ -150,7 +150,7 @@ impl From<quirelog_pages::Error> for Error {
             SnapshotLimit(_) => {
                 return Self::limit_exceeded(format!("{error}; release some, which GET /snapshots lists"));
             }
-            ShardOverloaded { .. } | PinLimit(_) => ErrorCode::Overloaded,
+            ShardOverloaded { .. } | PinLimit(_) | MemoryExhausted(_) => ErrorCode::Overloaded,
             HotTierFull => ErrorCode::HotTierFull,
             BulkUnavailable(_) => ErrorCode::BulkUnavailable,
             StoreUnavailable(_) => return Self::unavailable(error.to_string()).with_outcome(Outcome::Unknown),

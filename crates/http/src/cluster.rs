@@ -172,6 +172,7 @@ async fn describe_cluster(engine: &Engine, map: &ClusterMap) -> Value {
                     "shard": shard,
                     "hot_bytes": hot_bytes,
                     "hot_budget_bytes": hot_budget_bytes,
+                    "enforced_hot_budget_bytes": hot_budget_bytes,
                     "promotion_backlog_bytes": promotion_backlog_bytes,
                 }));
                 usages.push(usage);

@@ -9,7 +9,7 @@ use quirelog_engine::session::Executor;
 use quirelog_engine::{Engine, PastPoint};
 use quirelog_format::{Epoch, Lsn, PageSource, PinId, SessionId, WorkflowSummary};
 use quirelog_pages::View;
-use quirelog_protocol::shard::{PinStatus, Query, Reply};
+use quirelog_protocol::shard::{PinList, PinStatus, Query, Reply};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -64,10 +64,7 @@ pub async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Resul
 
 /// Includes the pins of running exports and clones. An id that has none gets an empty list, whether or not it exists.
 pub async fn list_snapshots(engine: &Engine, request: &SessionRequest) -> Result<Response> {
-    let query = Query::ListPins(request.session.clone());
-    let Reply::Pins(list) = engine.store.query(engine.find_shard(&request.session), query).await? else {
-        return Err(Error::from_unexpected_reply("ListPins"));
-    };
+    let list = fetch_pins(engine, &request.session).await?;
     let describe_snapshot = |status: &PinStatus| {
         json!({
             "snapshot_id": format_snapshot_id(status.pin, status.is_archived), "lsn": status.lsn, "ttl_ms": status.ttl_ms,
@@ -80,6 +77,13 @@ pub async fn list_snapshots(engine: &Engine, request: &SessionRequest) -> Result
     Ok(build_json_response(&json!({
         "snapshots": snapshots, "retained_bytes": list.retained_bytes, "retained_limit_bytes": list.retained_limit_bytes,
     })))
+}
+
+async fn fetch_pins(engine: &Engine, session: &SessionId) -> Result<PinList> {
+    match engine.store.query(engine.find_shard(session), Query::ListPins(session.clone())).await? {
+        Reply::Pins(list) => Ok(list),
+        _ => Err(Error::from_unexpected_reply("ListPins")),
+    }
 }
 
 pub async fn query_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Response> {
@@ -95,10 +99,13 @@ pub async fn query_snapshot(engine: &Engine, request: &SessionRequest) -> Result
 /// Succeeds if the snapshot is already gone, so that a client can retry.
 pub async fn release_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Response> {
     let (pin, is_archived) = parse_snapshot_id(engine, request)?;
-    // Reading the pin proves that it belongs to this session.
+    // The pin must belong to this session. Opening it would take memory, which a release must not wait for.
     let check = match is_archived {
         true => engine.fetch_hold(&request.session, pin).await.map(drop),
-        false => engine.pages.open_pin(&request.session, pin).await.map(drop).map_err(Error::from),
+        false => fetch_pins(engine, &request.session).await.and_then(|list| {
+            let is_listed = list.pins.iter().any(|status| status.pin == pin && !status.is_archived);
+            if is_listed { Ok(()) } else { Err(quirelog_pages::Error::PinExpired.into()) }
+        }),
     };
     match check {
         Ok(()) => engine.pages.release_pin(pin).await?,

@@ -33,6 +33,9 @@ pub enum Error {
     HotTierFull,
     #[error("the session's shard is saturated: {pending_count} commits of this process await it")]
     ShardOverloaded { pending_count: usize },
+    /// Other work holds the memory that the operation needs.
+    #[error("the serving process has no memory left for {0}")]
+    MemoryExhausted(&'static str),
     #[error("store is unavailable: {0}")]
     StoreUnavailable(String),
     #[error("bulk storage is unavailable: {0}")]

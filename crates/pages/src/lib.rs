@@ -16,6 +16,7 @@ mod garbage;
 mod holds;
 mod maintenance;
 mod memory;
+mod memory_pool;
 mod open_pacer;
 mod pages;
 mod pin;

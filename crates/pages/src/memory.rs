@@ -30,8 +30,14 @@ pub(crate) struct MemoryBudget {
     sweep_task: AbortHandle,
 }
 
+pub(crate) struct MemoryCharge {
+    accounting: Arc<Accounting>,
+    size_bytes: u64,
+}
+
 struct Accounting {
     limit_bytes: u64,
+    borrowable_bytes: u64,
     used_bytes: AtomicU64,
     over_limit: Notify,
     /// The sessions whose tail is in memory.
@@ -42,6 +48,7 @@ impl MemoryBudget {
     pub fn start(config: &PagesConfig, pack_store: PackStore, open_pacer: Arc<OpenPacer>) -> Self {
         let accounting = Arc::new(Accounting {
             limit_bytes: config.tail_memory_bytes,
+            borrowable_bytes: config.read.memory_cache_bytes / 3 * 2,
             used_bytes: AtomicU64::new(0),
             over_limit: Notify::new(),
             sessions: Mutex::default(),
@@ -64,15 +71,19 @@ impl MemoryBudget {
 
     /// Replaces a session's charge of `*charged_bytes` with `size_bytes`.
     pub fn update_charge(&self, charged_bytes: &mut u64, size_bytes: u64) {
-        let difference = size_bytes.wrapping_sub(std::mem::replace(charged_bytes, size_bytes));
-        if difference == 0 {
-            return;
-        }
-        let previous_bytes = self.accounting.used_bytes.fetch_add(difference, Ordering::Relaxed);
-        let limit_bytes = self.accounting.limit_bytes;
-        if previous_bytes <= limit_bytes && previous_bytes.wrapping_add(difference) > limit_bytes {
-            self.accounting.over_limit.notify_one();
-        }
+        self.accounting.update_charge(charged_bytes, size_bytes);
+    }
+
+    /// Charges `size_bytes` of a tail that is not a session's own, until the result is dropped.
+    pub fn create_charge(&self, size_bytes: u64) -> MemoryCharge {
+        let mut charge = MemoryCharge { accounting: self.accounting.clone(), size_bytes: 0 };
+        self.update_charge(&mut charge.size_bytes, size_bytes);
+        charge
+    }
+
+    /// Whether the tails exceed their limit and all that they may borrow.
+    pub fn is_exhausted(&self) -> bool {
+        self.accounting.get_excess_bytes() > self.accounting.borrowable_bytes
     }
 
     pub fn register_session(&self, session: &Arc<Session>) {
@@ -90,7 +101,25 @@ impl Drop for MemoryBudget {
     }
 }
 
+impl Drop for MemoryCharge {
+    fn drop(&mut self) {
+        self.accounting.update_charge(&mut self.size_bytes, 0);
+    }
+}
+
 impl Accounting {
+    fn update_charge(&self, charged_bytes: &mut u64, size_bytes: u64) {
+        let difference = size_bytes.wrapping_sub(std::mem::replace(charged_bytes, size_bytes));
+        if difference == 0 {
+            return;
+        }
+        let previous_bytes = self.used_bytes.fetch_add(difference, Ordering::Relaxed);
+        let limit_bytes = self.limit_bytes;
+        if previous_bytes <= limit_bytes && previous_bytes.wrapping_add(difference) > limit_bytes {
+            self.over_limit.notify_one();
+        }
+    }
+
     fn get_excess_bytes(&self) -> u64 {
         self.used_bytes.load(Ordering::Relaxed).saturating_sub(self.limit_bytes)
     }
@@ -117,7 +146,7 @@ impl Sweeper {
     async fn run(mut self) {
         loop {
             let excess_bytes = self.accounting.get_excess_bytes();
-            let borrowed_bytes = excess_bytes.min(self.get_borrowable_bytes());
+            let borrowed_bytes = excess_bytes.min(self.accounting.borrowable_bytes);
             self.pack_store.set_memory_cache_capacity(self.cache_limit_bytes - borrowed_bytes);
             self.free_sessions().await;
             match excess_bytes {
@@ -127,15 +156,12 @@ impl Sweeper {
         }
     }
 
-    fn get_borrowable_bytes(&self) -> u64 {
-        self.cache_limit_bytes / 3 * 2
-    }
-
     async fn free_sessions(&mut self) {
         self.checkpoints.retain(|(session, _)| session.upgrade().is_some_and(|session| session.is_freeing_memory()));
         let session_count = self.accounting.sessions.lock().len();
         for reclaim_count in 1..=session_count {
-            let (excess_bytes, borrowable_bytes) = (self.accounting.get_excess_bytes(), self.get_borrowable_bytes());
+            let (excess_bytes, borrowable_bytes) =
+                (self.accounting.get_excess_bytes(), self.accounting.borrowable_bytes);
             let pending_bytes: u64 = self.checkpoints.iter().map(|(_, size_bytes)| size_bytes).sum();
             let checkpoint_limit =
                 (1 + self.max_checkpoint_count * excess_bytes / borrowable_bytes.max(1)).min(self.max_checkpoint_count);

@@ -15,8 +15,9 @@ use crate::error::expect_reply;
 use crate::holds::Releaser;
 use crate::maintenance::JobLimits;
 use crate::memory::MemoryBudget;
+use crate::memory_pool::MemoryPools;
 use crate::open_pacer::OpenPacer;
-use crate::pin::PinLease;
+use crate::pin::{PinLease, SharedViews};
 use crate::read::PackStore;
 use crate::session::{ReplyQueues, Session};
 use crate::{OwnedSession, PagesConfig, Result, View, archived, pin};
@@ -33,6 +34,8 @@ pub(crate) struct Services {
     pub config: PagesConfig,
     pub credit: Credit,
     pub memory: MemoryBudget,
+    pub memory_pools: MemoryPools,
+    pub shared_views: SharedViews,
     open_pacer: Arc<OpenPacer>,
     pub releaser: Releaser,
     pub reply_queues: ReplyQueues,
@@ -54,6 +57,8 @@ impl Pages {
         Ok(Self(Arc::new(Services {
             credit: Credit::new(&store, server, &settings),
             memory: MemoryBudget::start(&config, pack_store.clone(), open_pacer.clone()),
+            memory_pools: MemoryPools::new(&config),
+            shared_views: SharedViews::default(),
             pack_store,
             open_pacer,
             releaser: Releaser::start(store.clone(), config.retry_delay),

@@ -1,14 +1,19 @@
 //! Pinned views, which any process can read whoever owns the session. A pin is renewed while a view of it lives.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use quirelog_format::{Lsn, PinId, SessionId};
 use quirelog_protocol::shard::{Command, Query, Reply, SessionImage};
 use quirelog_protocol::{Store, StoreError};
+use tokio::sync::{Mutex as AsyncMutex, OwnedSemaphorePermit};
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
 use crate::error::expect_reply;
+use crate::memory::MemoryCharge;
 use crate::pages::Services;
 use crate::view::{Retention, Snapshot};
 use crate::{Error, Result, View};
@@ -21,6 +26,8 @@ pub struct PinLease {
     store: Arc<dyn Store>,
     pin: PinId,
     renewal_task: AbortHandle,
+    /// Of the view that holds the lease.
+    view_memory: OnceLock<(OwnedSemaphorePermit, MemoryCharge)>,
 }
 
 impl PinLease {
@@ -35,7 +42,7 @@ impl PinLease {
                 }
             }
         });
-        Self { store, pin, renewal_task: renewal_task.abort_handle() }
+        Self { store, pin, renewal_task: renewal_task.abort_handle(), view_memory: OnceLock::new() }
     }
 
     pub(crate) async fn renew_pin(&self) -> Result<()> {
@@ -69,17 +76,73 @@ pub(crate) async fn open_pin(services: &Services, session: &SessionId, pin: PinI
     if pin.shard() != shard {
         return Err(Error::PinExpired);
     }
-    let renewal = services.store.submit(shard, Command::RenewPin(pin));
-    let load = services.store.query(shard, Query::LoadPin { pin, preload_bytes: services.config.preload_bytes });
-    expect_reply!(Reply::PinRenewed { ttl_ms } = renewal.await?);
-    let lease = PinLease::start(services.store.clone(), pin, ttl_ms);
-    expect_reply!(Reply::Image(image) = load.await?);
-    if image.session != *session {
-        return Err(Error::PinExpired);
+    // Every reader renews, which also tells it whether the pin still exists.
+    expect_reply!(Reply::PinRenewed { ttl_ms } = services.store.submit(shard, Command::RenewPin(pin)).await?);
+    let _lease = PinLease::start(services.store.clone(), pin, ttl_ms);
+    let (entry, requested_at) = (services.shared_views.get_entry(session, pin), Instant::now());
+    let mut entry = entry.lock().await;
+    if let Some(snapshot) = entry.snapshot.upgrade() {
+        return Ok(View(snapshot));
     }
-    create_view(services, lease, *image)
+    if let Some((_, error)) = entry.failure.as_ref().filter(|(failed_at, _)| *failed_at > requested_at) {
+        return Err(error.clone());
+    }
+    let result = load_pin(services, session, pin, ttl_ms).await;
+    match &result {
+        Ok(view) => entry.snapshot = Arc::downgrade(&view.0),
+        Err(error) => entry.failure = Some((Instant::now(), error.clone())),
+    }
+    result
+}
+
+/// The size is known only after the load. So it reserves that of a long tail, and loads again if that was too little.
+async fn load_pin(services: &Services, session: &SessionId, pin: PinId, ttl_ms: u64) -> Result<View> {
+    let (pool, preload_bytes) = (&services.memory_pools.snapshot_tails, services.config.preload_bytes);
+    let mut size_bytes = services.config.max_checkpoint_tail_bytes.saturating_add(preload_bytes.into());
+    // One estimate must leave room for the views that are open.
+    size_bytes = size_bytes.min(services.config.tail_memory_bytes / 8);
+    loop {
+        let reservation = pool.reserve(size_bytes).await?;
+        let load = services.store.query(pin.shard(), Query::LoadPin { pin, preload_bytes });
+        expect_reply!(Reply::Image(image) = load.await?);
+        if image.session != *session {
+            return Err(Error::PinExpired);
+        }
+        let blob_bytes: u64 = image.blobs.iter().map(|(_, blob)| blob.len() as u64).sum();
+        let view = create_view(services, PinLease::start(services.store.clone(), pin, ttl_ms), *image)?;
+        size_bytes = blob_bytes + view.0.tail.memory_bytes();
+        if let Some(reservation) = pool.shrink_reservation(reservation, size_bytes)
+            && let Retention::Pin(lease) = &*view.0.retention
+        {
+            lease.view_memory.get_or_init(|| (reservation, services.memory.create_charge(size_bytes)));
+            return Ok(view);
+        }
+    }
 }
 
 fn create_view(services: &Services, lease: PinLease, image: SessionImage) -> Result<View> {
     Ok(View(Arc::new(Snapshot::from_image(&services.pack_store, image, Arc::new(Retention::Pin(lease)))?)))
+}
+
+/// Lets the concurrent readers of a pin share one view, or the failure of its load.
+#[derive(Default)]
+pub(crate) struct SharedViews(Mutex<BTreeMap<(SessionId, PinId), SharedEntry>>);
+
+type SharedEntry = Arc<AsyncMutex<SharedView>>;
+
+#[derive(Default)]
+struct SharedView {
+    snapshot: Weak<Snapshot>,
+    failure: Option<(Instant, Error)>,
+}
+
+impl SharedViews {
+    fn get_entry(&self, session: &SessionId, pin: PinId) -> SharedEntry {
+        let (mut entries, key) = (self.0.lock(), (session.clone(), pin));
+        if !entries.contains_key(&key) {
+            entries
+                .retain(|_, entry| Arc::get_mut(entry).is_none_or(|entry| entry.get_mut().snapshot.strong_count() > 0));
+        }
+        entries.entry(key).or_default().clone()
+    }
 }

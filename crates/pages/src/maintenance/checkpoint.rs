@@ -1,12 +1,15 @@
 //! Checkpoint: the pages that the tail changed become packs, and one edit swaps the tail for them.
 
 use quirelog_format::{Page, Tier};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::merge::publish_merge;
 use super::record_page_usage;
 use super::runner::JobGuard;
 use crate::bulk::Priority;
 use crate::maintenance::PackBuilder;
+use crate::memory::MemoryCharge;
+use crate::session::Session;
 use crate::{Error, Result, View};
 
 /// Pages whose deltas are applied, and whose bases are fetched, at a time.
@@ -17,6 +20,7 @@ pub(super) struct CapturedTail<'a> {
     guard: &'a JobGuard,
     pub view: View,
     record_bytes: u64,
+    _rebuilt_page_memory: Option<(OwnedSemaphorePermit, MemoryCharge)>,
 }
 
 impl<'a> CapturedTail<'a> {
@@ -40,7 +44,8 @@ impl<'a> CapturedTail<'a> {
         };
         let tail_pages = view.0.tail.iterate_pages().map(|(number, page)| (number, page.write_count));
         record_page_usage(session, &view.0.state, tail_pages);
-        Ok(Some(Self { guard, view, record_bytes }))
+        let _rebuilt_page_memory = reserve_rebuilt_pages(session, &view).await?;
+        Ok(Some(Self { guard, view, record_bytes, _rebuilt_page_memory }))
     }
 
     /// Follows the edit that dropped the tail.
@@ -52,6 +57,21 @@ impl<'a> CapturedTail<'a> {
         state.maintenance.last_checkpoint_at = Some(tokio::time::Instant::now());
         metrics::counter!("quirelog_checkpoints_total").increment(1);
     }
+}
+
+/// A loaded tail holds only deltas, and the pages that `load_tail_pages` rebuilds from them can be far larger. Few pages
+/// need no reservation, so a small database never waits behind jobs that wait for bulk storage.
+pub(crate) async fn reserve_rebuilt_pages(
+    session: &Session,
+    view: &View,
+) -> Result<Option<(OwnedSemaphorePermit, MemoryCharge)>> {
+    let services = &session.services;
+    let size_bytes = view.0.tail.count_lazy_pages() * u64::from(view.0.state.page_size);
+    if size_bytes <= services.settings.promotion_threshold_bytes {
+        return Ok(None);
+    }
+    let reservation = services.memory_pools.rebuilt_pages.reserve(size_bytes).await?;
+    Ok(Some((reservation, services.memory.create_charge(size_bytes))))
 }
 
 pub(super) async fn write_checkpoint(guard: &JobGuard) -> Result<()> {

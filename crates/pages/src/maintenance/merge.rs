@@ -1,4 +1,4 @@
-//! Merges within one tier: hot merges, rewrites and bulk compaction.
+//! Hot merges, rewrites, bulk compaction and demotion.
 //!
 //! A merge writes only live pages, those that no newer pack holds. Its output may therefore take the position of its
 //! newest input even if other packs lie between the inputs, and merges of disjoint inputs can run at the same time.
@@ -17,6 +17,7 @@ use roaring::RoaringBitmap;
 use super::checkpoint::CapturedTail;
 use super::plan::{BULK_COST_DIVISOR, Urgency};
 use super::policy::{MergeGoal, MergeLimits, PackSize, select_packs};
+use super::requests::refresh_listing;
 use super::runner::JobGuard;
 use super::{BuiltPack, PackBuilder, load_tail_pages, publish_edit};
 use crate::bulk::Priority;
@@ -243,6 +244,24 @@ pub(super) async fn rewrite_session(guard: &JobGuard) -> Result<()> {
         tail.finish();
     }
     Ok(())
+}
+
+/// Replaces the bulk packs with hot packs of their live pages. It takes no hot permit, because it waits for bulk storage.
+pub(super) async fn demote_packs(guard: &JobGuard) -> Result<()> {
+    let session = &guard.session;
+    // Only the shard knows whether the promotion was requested. No other reason for a listing remains.
+    refresh_listing(session).await;
+    if !session.state.lock().maintenance.is_listed() {
+        return Ok(());
+    }
+    let view = get_packs_view(session).await?;
+    let inputs = find_live_pages(&view, |info| info.tier == Tier::Bulk).await?;
+    if inputs.is_empty() {
+        return Ok(());
+    }
+    let builder = PackBuilder::new(session, Tier::Hot, view.0.state.page_size).with_hot_options(PackOptions::DENSE);
+    let mut packs = MergeInput::new(&view, &inputs, false).write_packs(builder).await?;
+    publish_merge(session, &view, &list_pack_ids(&inputs), &mut packs).await
 }
 
 /// Replaces the packs `input_ids` with `packs`. If `view` has a tail, they hold its pages too, and the edit is a

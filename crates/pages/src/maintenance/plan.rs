@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use quirelog_protocol::shard::{ShardUsage, get_reclaimable_bytes};
+use quirelog_protocol::shard::{
+    ShardUsage, get_demotion_room_bytes, get_max_warm_set_bytes, get_reclaimable_bytes, is_warm_set_oversized,
+};
 
 use crate::PagesConfig;
 
@@ -48,14 +50,18 @@ pub(super) enum Job {
     PackPromotion,
     /// Some bulk objects become fewer.
     Compaction,
+    /// The warm set becomes a smaller one, or none.
+    WarmSetShrink,
+    /// The bulk objects of a small database become hot packs.
+    Demotion,
 }
 
 impl Job {
     pub fn get_lane(self) -> Lane {
         match self {
-            Self::Checkpoint | Self::HotMerge | Self::Rewrite => Lane::Hot,
+            Self::Checkpoint | Self::HotMerge | Self::Rewrite | Self::WarmSetShrink => Lane::Hot,
             Self::TailPromotion | Self::PackPromotion => Lane::Promotion,
-            Self::Compaction => Lane::Compaction,
+            Self::Compaction | Self::Demotion => Lane::Compaction,
         }
     }
 
@@ -64,7 +70,7 @@ impl Job {
     }
 
     pub fn merges_hot_packs(self) -> bool {
-        matches!(self, Self::HotMerge | Self::Rewrite)
+        matches!(self, Self::HotMerge | Self::Rewrite | Self::WarmSetShrink)
     }
 }
 
@@ -140,12 +146,16 @@ pub(super) struct SessionFacts {
     pub hot_pack_bytes: u64,
     pub warm_page_bytes: u64,
     pub rewrite_gain_bytes: u64,
+    /// The pages of the bulk packs per 100 pages of the database, rounded up.
+    pub bulk_page_percent: u64,
     /// Whether a caller waits for the lane's job, indexed by `Lane`.
     pub is_requested: [bool; Lane::ALL.len()],
     /// Whether the shard asks for maintenance.
     pub is_listed: bool,
     /// Whether the shard had no room for the output of the rewrite that it asked for.
     pub is_rewrite_refused: bool,
+    /// Whether that rewrite is done. A busy session always has new garbage, so each request gets only one.
+    pub is_rewritten: bool,
     pub should_check_hot_packs: bool,
     pub should_check_bulk_packs: bool,
     pub previous_hot_job: Option<Job>,
@@ -176,6 +186,9 @@ impl Planner<'_> {
             (Lane::Promotion, false) if self.should_promote_tail() => create_plan(Job::TailPromotion, tail_urgency),
             (Lane::Promotion, false) if self.should_promote_packs() => {
                 create_plan(Job::PackPromotion, Urgency::Deferrable)
+            }
+            (Lane::Compaction, false) if self.find_listed_job() == Some(Job::Demotion) => {
+                create_plan(Job::Demotion, Urgency::Deferrable)
             }
             (Lane::Compaction, false) if session.should_check_bulk_packs => {
                 create_plan(Job::Compaction, Urgency::Deferrable)
@@ -242,11 +255,20 @@ impl Planner<'_> {
             || get_reclaimable_bytes(tail_bytes, session.rewrite_gain_bytes, size_bytes) > 0;
         if may_promote && unpromoted_bytes.min(size_bytes) > self.usage.promotion_threshold_bytes {
             Some(if tail_bytes > 0 { Job::TailPromotion } else { Job::PackPromotion })
-        } else if !may_promote && has_garbage {
+        } else if session.warm_page_bytes > 0 && session.bulk_page_percent == 0 {
+            Some(Job::WarmSetShrink)
+        } else if !may_promote && has_garbage && !session.is_rewritten {
             Some(Job::Rewrite)
-        } else {
+        } else if session.checkpoint_size_bytes > size_bytes {
             // The manifest's page count decides what is garbage, so a shrink must be checkpointed first.
-            (session.checkpoint_size_bytes > size_bytes).then_some(Job::Checkpoint)
+            Some(Job::Checkpoint)
+        } else if is_warm_set_oversized(session.warm_page_bytes, self.usage.promotion_threshold_bytes) {
+            Some(Job::WarmSetShrink)
+        } else {
+            let room_bytes = get_demotion_room_bytes(self.usage.hot_bytes, self.usage.share_bytes);
+            // With more garbage, the shard may have listed the session only for a compaction.
+            ((1..=200).contains(&session.bulk_page_percent) && !may_promote && size_bytes <= room_bytes)
+                .then_some(Job::Demotion)
         }
     }
 
@@ -259,7 +281,8 @@ impl Planner<'_> {
         let warm_set_bytes = get_warm_set_limit_bytes(self.config, &self.usage);
         match job {
             Job::Checkpoint => tail_bytes,
-            Job::Rewrite => session.size_bytes,
+            Job::Rewrite | Job::Demotion => session.size_bytes,
+            Job::WarmSetShrink => warm_set_bytes,
             Job::TailPromotion => (tail_bytes + pack_bytes) / BULK_COST_DIVISOR + warm_set_bytes,
             Job::PackPromotion => pack_bytes / BULK_COST_DIVISOR + warm_set_bytes,
             Job::HotMerge | Job::Compaction => 0,
@@ -268,7 +291,7 @@ impl Planner<'_> {
 }
 
 pub(super) fn get_warm_set_limit_bytes(config: &PagesConfig, usage: &ShardUsage) -> u64 {
-    config.warm_set_bytes.min(usage.promotion_threshold_bytes / 4)
+    config.warm_set_bytes.min(get_max_warm_set_bytes(usage.promotion_threshold_bytes))
 }
 
 #[cfg(test)]

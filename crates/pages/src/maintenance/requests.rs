@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quirelog_format::Tier;
-use quirelog_protocol::shard::{Query, Reply, ShardUsage};
+use quirelog_protocol::shard::{Command, Query, Reply, ShardUsage};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -35,7 +35,8 @@ pub(crate) async fn request_listed_jobs(session: &Arc<Session>) -> Result<()> {
     let state = &mut *session.state.lock();
     let has_bulk_packs = state.manifest.packs.iter().any(|pack| pack.tier == Tier::Bulk);
     state.maintenance.set_merge_check(Tier::Bulk, has_bulk_packs);
-    state.maintenance.listing = Some(Listing { usage, confirmed_at: Instant::now(), is_rewrite_refused: false }.into());
+    state.maintenance.listing =
+        Some(Listing { usage, confirmed_at: Instant::now(), is_rewrite_refused: false, is_rewritten: false }.into());
     dispatch_jobs(session, state);
     Ok(())
 }
@@ -44,6 +45,15 @@ pub(crate) async fn request_listed_jobs(session: &Arc<Session>) -> Result<()> {
 pub(crate) async fn run_listed_jobs(session: &Arc<Session>) -> Result<()> {
     request_listed_jobs(session).await?;
     wait_for_result(session, |schedule| &mut schedule.idle_waiters).await
+}
+
+/// Asks the shard not to list a small session for demotion.
+pub(crate) async fn request_bulk_residency(session: &Session) -> Result<()> {
+    match session.submit_command(Command::KeepInBulk(session.ownership)).await {
+        // The cluster version is too low for the command, and so for demotions.
+        Err(Error::Internal(_)) => Ok(()),
+        result => result.map(drop),
+    }
 }
 
 async fn wait_for_result(
@@ -67,9 +77,13 @@ async fn query_usage(session: &Session) -> Result<ShardUsage> {
 /// Drops an old listing unless the shard repeats it. The jobs of other sessions may have freed enough meanwhile.
 pub(super) async fn confirm_listing(session: &Session) {
     let is_old = |listing: &Listing| listing.confirmed_at.elapsed() > LISTING_VALIDITY;
-    if !session.state.lock().maintenance.listing.as_deref().is_some_and(is_old) {
-        return;
+    if session.state.lock().maintenance.listing.as_deref().is_some_and(is_old) {
+        refresh_listing(session).await;
     }
+}
+
+/// Keeps the listing only if the shard repeats it now.
+pub(super) async fn refresh_listing(session: &Session) {
     let query = Query::ListDue { slots: vec![session.id.slot()], until_ms: 0, limit: u32::MAX };
     let replies = tokio::join!(session.send_query(query), query_usage(session));
     let listing = &mut session.state.lock().maintenance.listing;

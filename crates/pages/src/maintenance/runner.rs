@@ -7,16 +7,18 @@
 use std::sync::{Arc, Weak};
 
 use quirelog_format::{ShardId, Tier};
+use quirelog_protocol::shard::ShardUsage;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use super::checkpoint::write_checkpoint;
-use super::merge::{merge_packs, rewrite_session};
+use super::merge::{demote_packs, merge_packs, rewrite_session};
 use super::pacer::Pacer;
 use super::plan::{Job, Lane, Plan, Planner, Urgency};
 use super::promotion::{promote_packs, promote_tail};
 use super::requests::confirm_listing;
 use super::schedule::{LaneStatus, Waiter, send_result};
+use super::warm_set::shrink_warm_set;
 use crate::session::{Session, State};
 use crate::{PagesConfig, Result};
 
@@ -99,13 +101,18 @@ impl JobGuard {
     }
 }
 
+/// The account of an idle session may have an older use than the shard's request for maintenance.
+pub(super) fn get_planning_usage(session: &Session, state: &State) -> ShardUsage {
+    match &state.maintenance.listing {
+        Some(listing) => listing.usage,
+        None => session.get_account(&state.current).get_usage(),
+    }
+}
+
 fn create_planner<'a>(session: &'a Session, state: &State, has_permit: bool) -> Planner<'a> {
     let services = &session.services;
     let has_promotion_permit = has_permit || services.job_limits.promotion_permits.available_permits() > 0;
-    let usage = match &state.maintenance.listing {
-        Some(listing) => listing.usage,
-        None => session.get_account(&state.current).get_usage(),
-    };
+    let usage = get_planning_usage(session, state);
     Planner { session: state.collect_facts(&services.config, has_promotion_permit), usage, config: &services.config }
 }
 
@@ -209,5 +216,7 @@ async fn execute_job(guard: &JobGuard) -> Result<()> {
         Job::TailPromotion => promote_tail(guard).await,
         Job::PackPromotion => promote_packs(guard).await,
         Job::Compaction => merge_packs(guard, Tier::Bulk).await,
+        Job::WarmSetShrink => shrink_warm_set(guard).await,
+        Job::Demotion => demote_packs(guard).await,
     }
 }

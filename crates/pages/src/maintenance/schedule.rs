@@ -37,6 +37,7 @@ pub(super) struct Listing {
     pub usage: ShardUsage,
     pub confirmed_at: Instant,
     pub is_rewrite_refused: bool,
+    pub is_rewritten: bool,
 }
 
 /// The last attempt of `job` failed.
@@ -161,7 +162,7 @@ impl Schedule {
                 _ => failed == job || (failed == Job::Checkpoint && job.replaces_tail()),
             };
             self.failures.retain(|failure| !is_resolved(failure.job));
-            self.listing.take_if(|_| job == Job::Rewrite);
+            self.listing.iter_mut().for_each(|listing| listing.is_rewritten |= job == Job::Rewrite);
             return false;
         };
         // While bulk storage is down, merging is the only way to free hot bytes.
@@ -173,7 +174,7 @@ impl Schedule {
             Some(_) if job == Job::Checkpoint && is_refused && !was_checkpoint_refused => {}
             // The shard lists the session again.
             _ => {
-                self.listing.take_if(|_| job.replaces_tail() || lane == Lane::Promotion);
+                self.listing.take_if(|_| !matches!(job, Job::HotMerge | Job::Compaction));
                 send_result(std::mem::take(&mut self.idle_waiters), result);
             }
         }
@@ -236,9 +237,11 @@ impl State {
             hot_pack_bytes: self.get_hot_pack_bytes(),
             warm_page_bytes: warm_packs.map(get_page_bytes).sum(),
             rewrite_gain_bytes: self.manifest.estimate_rewrite_gain_bytes(),
+            bulk_page_percent: self.get_bulk_page_percent(),
             is_requested: schedule.waiters.each_ref().map(|waiters| !waiters.is_empty()),
             is_listed: schedule.is_listed(),
             is_rewrite_refused: schedule.listing.as_ref().is_some_and(|listing| listing.is_rewrite_refused),
+            is_rewritten: schedule.listing.as_ref().is_some_and(|listing| listing.is_rewritten),
             should_check_hot_packs: schedule.should_check_hot_packs,
             should_check_bulk_packs: schedule.should_check_bulk_packs,
             previous_hot_job: schedule.previous_hot_job,

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use quirelog_format::{DatabaseState, Page, PageNumber, Tier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::merge::{MergeInput, find_live_pages};
+use super::merge::{MergeInput, find_live_pages, get_packs_view, list_pack_ids, publish_merge};
 use super::plan::get_warm_set_limit_bytes;
+use super::runner::{JobGuard, get_planning_usage};
 use super::{BuiltPack, PackBuilder};
 use crate::btree::{find_rightmost_child, is_index_interior_page, list_children};
 use crate::session::Session;
@@ -127,9 +128,37 @@ impl<'a> WarmSetBuilder<'a> {
     }
 }
 
+/// Replaces the warm set with the best of its pages that fit the current limit. It needs no bulk storage. A session
+/// without bulk packs keeps none, and neither does one whose shard has no room for the new set.
+pub(super) async fn shrink_warm_set(guard: &JobGuard) -> Result<()> {
+    let session = &guard.session;
+    // A promotion replaces the warm set itself, and none can start before this job ends.
+    if session.state.lock().maintenance.promoting_packs.is_some() {
+        session.state.lock().maintenance.listing = None;
+        return Ok(());
+    }
+    let view = get_packs_view(session).await?;
+    let inputs = find_live_pages(&view, |info| info.is_warm_set).await?;
+    if inputs.is_empty() {
+        return Ok(());
+    }
+    let input_ids = list_pack_ids(&inputs);
+    if view.0.packs.manifest().packs.iter().any(|info| info.tier == Tier::Bulk) {
+        let mut input = MergeInput::new(&view, &inputs, false);
+        let mut warm_set = WarmSetBuilder::new(session, view.0.state.page_size);
+        while let Some(page) = input.read_next_page().await? {
+            warm_set.offer_page(&page, true);
+        }
+        match publish_merge(session, &view, &input_ids, &mut warm_set.build_packs().await?).await {
+            Err(Error::HotTierFull) => {}
+            result => return result,
+        }
+    }
+    publish_merge(session, &view, &input_ids, &mut []).await
+}
+
 fn get_warm_set_capacity(session: &Session, page_size: u32) -> usize {
-    let current = session.state.lock().current;
-    let usage = session.get_account(&current).get_usage();
+    let usage = get_planning_usage(session, &session.state.lock());
     (get_warm_set_limit_bytes(&session.services.config, &usage) / u64::from(page_size.max(1))) as usize
 }
 

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{DatabaseState, Lsn, PackInfo, Tier, WorkflowSummary, WriteSet};
 
 use super::Session;
-use crate::maintenance::{BuiltPack, PackBuilder, load_tail_pages, reserve_pack};
+use crate::maintenance::{BuiltPack, PackBuilder, load_tail_pages, reserve_pack, reserve_rebuilt_pages};
 use crate::{CommitError, Error, Result, View};
 
 const MAX_CONCURRENT_COPIES: usize = 8;
@@ -44,6 +44,7 @@ impl Session {
         }
         let packs = async {
             let mut packs = base_packs.await?;
+            let _rebuilt_page_memory = reserve_rebuilt_pages(self, source).await?;
             let tail_pages = load_tail_pages(source).await?;
             packs.extend(PackBuilder::new(self, Tier::Hot, state.page_size).pack_pages(tail_pages).await?);
             if let Some(write_set) = write_set {

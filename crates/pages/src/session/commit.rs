@@ -3,13 +3,18 @@
 //! In the common case neither yields. Slow paths are boxed, which keeps the futures of the common case small.
 
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use quirelog_format::{CommitRecord, DatabaseState, PageWrite, WorkflowSummary, WriteSet, WrittenPages, encode_deltas};
 use quirelog_protocol::shard::get_record_charge;
 
-use super::{Gate, Session};
-use crate::maintenance::dispatch_after_commit;
+use super::{Gate, Session, State};
+use crate::maintenance::{dispatch_after_commit, request_checkpoint};
 use crate::{CommitError, Error, Result, View};
+
+/// A tail below this fraction of `max_checkpoint_page_bytes` never waits for the memory budget.
+const LONG_TAIL_DIVISOR: u64 = 32;
+const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 static COMMIT_COUNT: LazyLock<metrics::Counter> = LazyLock::new(|| metrics::counter!("quirelog_commits_total"));
 static COMMIT_BYTES: LazyLock<metrics::Counter> = LazyLock::new(|| metrics::counter!("quirelog_commit_bytes_total"));
@@ -21,7 +26,7 @@ impl Session {
             let (is_window_full, is_tail_full, durable_lsn, current, unpromoted_bytes) = {
                 let state = self.state.lock();
                 state.check_not_lost()?;
-                let is_tail_full = state.is_tail_full(config);
+                let is_tail_full = state.is_tail_full(config) || self.is_tail_memory_exhausted(&state);
                 let unpromoted_bytes = state.tail_bytes + state.get_hot_pack_bytes();
                 let pipeline = &state.pipeline;
                 (pipeline.is_full(config), is_tail_full, pipeline.durable_lsn, state.current, unpromoted_bytes)
@@ -37,6 +42,15 @@ impl Session {
         }
     }
 
+    /// The memory sweep can neither checkpoint nor evict a session while a job replaces its tail, which takes long if
+    /// bulk storage is slow. Such a tail must stop growing instead.
+    fn is_tail_memory_exhausted(&self, state: &State) -> bool {
+        let min_bytes = self.services.config.max_checkpoint_page_bytes / LONG_TAIL_DIVISOR;
+        self.services.memory.is_exhausted()
+            && state.maintenance.is_replacing_tail()
+            && state.snapshot.as_ref().is_some_and(|snapshot| snapshot.tail.memory_bytes() > min_bytes)
+    }
+
     async fn wait_for_shorter_tail(self: &Arc<Self>) -> Result<()> {
         let config = &self.services.config;
         let deadline = tokio::time::Instant::now() + config.admission_timeout;
@@ -46,16 +60,28 @@ impl Session {
             {
                 let mut state = self.state.lock();
                 state.check_not_lost()?;
-                if !state.is_tail_full(config) {
+                if self.is_tail_memory_exhausted(&state) {
+                    // This also ends a slow upload of the tail.
+                    if !state.maintenance.is_checkpoint_pending() && state.maintenance.can_checkpoint() {
+                        request_checkpoint(self, &mut state);
+                        continue;
+                    }
+                } else if !state.is_tail_full(config) {
                     return Ok(());
                 }
                 // A tail that was loaded at this size has no job yet.
                 dispatch_after_commit(self, &mut state);
+                if tokio::time::Instant::now() >= deadline {
+                    if !state.is_tail_full(config) {
+                        return Err(Error::MemoryExhausted("changes that await a checkpoint (--tail-memory)"));
+                    }
+                    let cause = state.maintenance.get_checkpoint_error();
+                    return Err(cause.unwrap_or(Error::StoreUnavailable("checkpoints are behind the commits".into())));
+                }
             }
-            if tokio::time::timeout_at(deadline, changed).await.is_err() {
-                let cause = self.state.lock().maintenance.get_checkpoint_error();
-                return Err(cause.unwrap_or(Error::StoreUnavailable("checkpoints are behind the commits".into())));
-            }
+            // Memory that other sessions free notifies no one.
+            let poll_at = deadline.min(tokio::time::Instant::now() + MEMORY_POLL_INTERVAL);
+            tokio::time::timeout_at(poll_at, changed).await.ok();
         }
     }
 

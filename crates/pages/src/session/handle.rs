@@ -6,7 +6,7 @@ use quirelog_format::{DatabaseState, Epoch, Lsn, SessionId, SessionUid, Tier, Wo
 use quirelog_protocol::shard::{Command, ShardSequence};
 
 use super::{Gate, ImportWriter, Session, StagedImport, Verification};
-use crate::maintenance::{Lane, request_listed_jobs, run_listed_jobs, run_requested_job};
+use crate::maintenance::{Lane, request_bulk_residency, request_listed_jobs, run_listed_jobs, run_requested_job};
 use crate::{CommitError, Error, Result, View};
 
 /// One epoch of one session. Clones share it. Dropping the last clone frees its memory and sends nothing.
@@ -132,9 +132,10 @@ impl OwnedSession {
         run_requested_job(&self.0, Lane::Hot).await
     }
 
-    /// Checkpoints, then moves all hot packs to bulk storage, whatever their size.
+    /// Checkpoints, then moves all hot packs to bulk storage, whatever their size. A small database is not demoted again.
     pub async fn promote(&self) -> Result<()> {
         self.checkpoint().await?;
+        request_bulk_residency(&self.0).await?;
         run_requested_job(&self.0, Lane::Promotion).await
     }
 

@@ -44,6 +44,8 @@ impl Session {
         let size_bytes = u64::from(source.page_count()) * u64::from(state.page_size);
         let usage = self.get_account(state).get_usage();
         let is_bulk = size_bytes > usage.promotion_threshold_bytes && state.size_bytes() > usage.max_hot_database_bytes;
+        let _reservation =
+            if is_bulk { Some(self.services.memory_pools.staged_uploads.reserve(1).await?) } else { None };
         let mut builder = PackBuilder::new(self, if is_bulk { Tier::Bulk } else { Tier::Hot }, state.page_size);
         let mut warm_set = WarmSetBuilder::new(self, state.page_size);
         loop {

@@ -142,6 +142,10 @@ impl Tail {
         self.pages.len() as u64
     }
 
+    pub fn count_lazy_pages(&self) -> u64 {
+        self.pages.values().filter(|page| matches!(page.version, PageVersion::Lazy(_))).count() as u64
+    }
+
     pub fn memory_bytes(&self) -> u64 {
         self.memory_bytes
     }

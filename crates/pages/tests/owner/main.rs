@@ -11,6 +11,7 @@ mod fixture;
 mod local_copy;
 mod maintenance;
 mod memory;
+mod memory_limits;
 #[allow(dead_code)]
 #[path = "../reads/mock_bulk.rs"]
 mod mock_bulk;
@@ -19,3 +20,4 @@ mod open_rate;
 mod pacing;
 mod random_history;
 mod staged;
+mod tiering;

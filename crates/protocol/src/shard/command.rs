@@ -106,6 +106,9 @@ pub enum Command {
         session: SessionId,
         key_hashes: Vec<u64>,
     },
+    /// Keeps the shard from asking for the demotion of a small session whose promotion an operator requested. It lasts
+    /// until the session exceeds the promotion threshold. Replies `Done`.
+    KeepInBulk(Ownership),
 }
 
 impl Command {
@@ -114,7 +117,7 @@ impl Command {
     pub fn get_required_version(&self) -> u32 {
         match self {
             Self::NextRelease => PROTOCOL_VERSION + 1,
-            Self::ConditionalArchive { .. } | Self::RecordDeletedKeys { .. } => 4,
+            Self::ConditionalArchive { .. } | Self::RecordDeletedKeys { .. } | Self::KeepInBulk(_) => 4,
             Self::Leader(LeaderCommand::SetProtocolVersion(version)) => (*version).max(4),
             Self::Archive(ArchiveCommand::ExtendRetention(_) | ArchiveCommand::DetachHold(_)) => 4,
             Self::Open(_)
@@ -171,6 +174,7 @@ impl Command {
             | Self::CommitBuffered(_)
             | Self::NextRelease
             | Self::RecordDeletedKeys { .. }
+            | Self::KeepInBulk(_)
             | Self::Ensemble(_) => false,
         }
     }

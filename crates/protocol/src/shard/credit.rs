@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 pub const CREDIT_VALIDITY_MS: u64 = 5_000;
 
 const RECORD_OVERHEAD_BYTES: u64 = 64;
+/// Below the use at which small databases are promoted, so that none moves back and forth.
+const DEMOTION_LIMIT_PERCENT: u64 = 70;
 
 /// Small sessions draw on a reserved share of the hot budget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -33,4 +35,20 @@ pub fn get_record_charge(record: &CommitRecord) -> u64 {
 pub fn get_reclaimable_bytes(tail_bytes: u64, rewrite_gain_bytes: u64, database_size_bytes: u64) -> u64 {
     let reclaimable_bytes = tail_bytes + rewrite_gain_bytes;
     if reclaimable_bytes > (32 << 10) + database_size_bytes / 16 { reclaimable_bytes } else { 0 }
+}
+
+/// The most bytes of pages that a warm set should have under the current `promotion_threshold_bytes`.
+pub fn get_max_warm_set_bytes(promotion_threshold_bytes: u64) -> u64 {
+    promotion_threshold_bytes / 4
+}
+
+/// Whether a warm set with `page_bytes` is worth a rewrite. The margin keeps a slowly falling threshold from causing many.
+pub fn is_warm_set_oversized(page_bytes: u64, promotion_threshold_bytes: u64) -> bool {
+    let limit_bytes = get_max_warm_set_bytes(promotion_threshold_bytes);
+    page_bytes > limit_bytes + limit_bytes / 4
+}
+
+/// The bytes that small databases may bring back from bulk storage to a shard that holds `used_bytes`.
+pub fn get_demotion_room_bytes(used_bytes: u64, share_bytes: u64) -> u64 {
+    (share_bytes / 100 * DEMOTION_LIMIT_PERCENT).saturating_sub(used_bytes)
 }

@@ -15,7 +15,10 @@ pub use archive::{
     RestoreCommand, RestorePoint, RestoreStage, RetentionStatus, get_first_position, get_position_generation,
 };
 pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
-pub use credit::{CREDIT_VALIDITY_MS, CreditClass, get_reclaimable_bytes, get_record_charge};
+pub use credit::{
+    CREDIT_VALIDITY_MS, CreditClass, get_demotion_room_bytes, get_max_warm_set_bytes, get_reclaimable_bytes,
+    get_record_charge, is_warm_set_oversized,
+};
 pub use ensemble::{BufferId, Ensemble, EnsembleCommand, MIN_MEMBER_COUNT, Members, Quorum, Votes};
 pub use history::{HistoryStatus, KnownHistory, Receipt, RecordId, WriterId};
 pub use precondition::{Precondition, RetentionChange};

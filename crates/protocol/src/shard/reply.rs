@@ -77,7 +77,8 @@ pub enum Rejection {
     #[error("the session has reached its limit of {limit} snapshots")]
     TooManySnapshots { limit: u32 },
     #[error(
-        "the session's snapshots retain {retained_bytes} bytes in the hot tier, above the limit of {limit_bytes} bytes"
+        "the session's snapshots, or those of its whole shard, retain {retained_bytes} bytes in the hot tier, above the \
+         limit of {limit_bytes} bytes"
     )]
     SnapshotsTooLarge { retained_bytes: u64, limit_bytes: u64 },
     #[error(

@@ -10,6 +10,7 @@ mod deployments;
 mod erasure;
 mod failover;
 mod harness;
+mod hot_budget;
 mod incarnations;
 mod isolation;
 mod key_filters;

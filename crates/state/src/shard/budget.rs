@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use quirelog_format::DatabaseState;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
-use quirelog_protocol::shard::{CreditClass, CreditGrant, Rejection};
+use quirelog_protocol::shard::{CreditClass, CreditGrant, Rejection, ShardUsage};
 use serde::{Deserialize, Serialize};
 
 use super::ShardMachine;
@@ -160,8 +160,9 @@ impl Budget {
 impl ShardMachine {
     pub(super) fn grant_credit(&mut self, key: AccountKey, minimum_bytes: u64, target_bytes: u64) -> CreditGrant {
         let sequence = self.header.allocate_sequence();
+        let charged_bytes = self.get_charged_bytes();
         let budget = &mut self.header.budget;
-        let free_bytes = budget.get_free_bytes(self.index.hot_bytes, Purpose::Step(key.1));
+        let free_bytes = budget.get_free_bytes(charged_bytes, Purpose::Step(key.1));
         let Account { balance_bytes, returned_bytes, .. } = *budget.accounts.entry(key).or_default();
 
         let spare_bytes = take_percent(budget.get_share_bytes(), SPARE_CREDIT_PERCENT);
@@ -178,7 +179,8 @@ impl ShardMachine {
             granted_bytes,
             free_bytes: free_bytes - (granted_bytes - balance_bytes),
             spare_limit_bytes: fair_share_bytes,
-            usage: self.get_usage(),
+            // The server throttles steps by this use.
+            usage: ShardUsage { hot_bytes: charged_bytes, ..self.get_usage() },
         }
     }
 }

@@ -12,7 +12,7 @@ use super::{ShardMachine, ensure_valid};
 impl ShardMachine {
     /// With `may_overdraw`, the record is accepted even if it exceeds its credit and the free room.
     pub(super) fn commit_record(&mut self, record: CommitRecord, may_overdraw: bool) -> Result<(), Rejection> {
-        let lsn = record.state.lsn;
+        let (lsn, charged_bytes) = (record.state.lsn, self.get_charged_bytes());
         let owned_session = self
             .sessions
             .get_mut(&record.uid)
@@ -41,7 +41,7 @@ impl ShardMachine {
         let budget = &mut self.header.budget;
         let account = (owner.server, budget.get_class(&record.state));
         if !may_overdraw {
-            budget.check_credit(self.index.hot_bytes, account, charge_bytes)?;
+            budget.check_credit(charged_bytes, account, charge_bytes)?;
         }
         budget.spend_credit(account, charge_bytes);
 

@@ -45,15 +45,18 @@ impl ShardMachine {
         self.check_edit_room(session, &edit, added_bytes)?;
         let (uid, tail_bytes) = (session.uid, session.bytes.tail);
         let is_commit = matches!(edit.kind, EditKind::Commit { .. });
+        let checkpointed_page_count = count_checkpointed_pages(&edit);
         let manifest = self.apply_edit(edit, edit_hash);
-        self.record_edit(uid, is_commit, tail_bytes - self.sessions[&uid].bytes.tail);
+        self.record_edit(uid, is_commit, tail_bytes - self.sessions[&uid].bytes.tail, checkpointed_page_count);
         Ok(manifest)
     }
 
     /// Charges the edit its net growth: its new blobs, less the records that it frees.
     fn check_edit_room(&self, session: &Session, edit: &Edit, added_bytes: u64) -> Result<(), Rejection> {
         let state = get_edited_state(&session.manifest, &edit.kind);
-        let pinned_ranges: Vec<_> = session.iterate_effective_pins().map(|pin| pin.get_tail_range()).collect();
+        let charged_pins =
+            session.iterate_effective_pins().filter(|pin| !(pin.is_image() && self.are_backup_bytes_exempt()));
+        let pinned_ranges: Vec<_> = charged_pins.map(|pin| pin.get_tail_range()).collect();
         let freed_bytes =
             session.tail.sum_charges(|lsn| lsn <= state.lsn && !pinned_ranges.iter().any(|range| range.contains(&lsn)));
         let removed_bytes: u64 = edit.remove.iter().map(|id| session.packs[id].get_hot_bytes()).sum();
@@ -69,7 +72,7 @@ impl ShardMachine {
             false if is_bulk_only && !is_commit => Purpose::Shrink,
             false => Purpose::Growth(budget.get_class(&state)),
         };
-        budget.check_room(self.index.hot_bytes, purpose, growth_bytes)
+        budget.check_room(self.get_charged_bytes(), purpose, growth_bytes)
     }
 
     fn apply_edit(&mut self, edit: Edit, edit_hash: u64) -> Manifest {
@@ -122,6 +125,16 @@ fn split_new_pack(pack: &NewPack) -> (&PackInfo, Option<&Bytes>) {
         NewPack::Inline { info, blob } => (info, Some(blob)),
         NewPack::Reserved { info, blob } => (info, blob.as_ref()),
     }
+}
+
+/// An upper bound on the pages that the records which `edit` drops have changed.
+fn count_checkpointed_pages(edit: &Edit) -> u64 {
+    let added = edit.add.iter().filter(|_| matches!(edit.kind, EditKind::Checkpoint(_)));
+    added
+        .map(|pack| split_new_pack(pack).0)
+        .filter(|info| !info.is_warm_set)
+        .map(|info| u64::from(info.page_count))
+        .sum()
 }
 
 /// Each `PackInfo` holds a hash of its pack, so the blobs need not be hashed.

@@ -9,6 +9,7 @@ use quirelog_format::{SessionId, SessionUid, SlotId};
 use quirelog_protocol::shard::get_reclaimable_bytes;
 use rustc_hash::FxHashMap;
 
+use super::pinned_bytes::PinnedBytes;
 use super::session::Session;
 
 /// Unpromoted bytes that a session may have on top of twice its size, or twice the threshold, without being due.
@@ -19,6 +20,9 @@ pub const MERGE_SLACK_BYTES: u64 = 64 << 10;
 pub struct IndexEntry {
     hot_bytes: u64,
     reclaimable_bytes: u64,
+    pinned_bytes: PinnedBytes,
+    warm_page_bytes: Option<u64>,
+    bulk_size_class: Option<u32>,
     bulk_bytes: u64,
     bulk_object_count: u64,
     is_visible: bool,
@@ -44,6 +48,9 @@ impl Session {
         IndexEntry {
             hot_bytes: self.bytes.hot,
             reclaimable_bytes: self.get_reclaimable_bytes(),
+            pinned_bytes: self.bytes.pinned,
+            warm_page_bytes: Some(self.bytes.warm_pages).filter(|&size_bytes| size_bytes > 0),
+            bulk_size_class: (self.bytes.bulk_page_count > 0).then(|| self.state.size_bytes().max(1).ilog2()),
             bulk_bytes: self.bytes.bulk,
             bulk_object_count: self.bytes.bulk_object_count,
             is_visible: self.is_visible(),
@@ -64,6 +71,7 @@ pub struct SessionIndex {
     pub hot_bytes: u64,
     /// The part of `hot_bytes` that merges would free.
     pub reclaimable_bytes: u64,
+    pub pinned_bytes: PinnedBytes,
     pub bulk_bytes: u64,
     pub bulk_object_count: u64,
     by_wake_time: BTreeSet<(SlotId, u64, SessionUid)>,
@@ -79,6 +87,10 @@ pub struct SessionIndex {
     pub mergeable: BTreeSet<(SlotId, SessionUid)>,
     /// By the binary logarithm of the bytes that a merge would free.
     pub by_reclaim_class: BTreeSet<(u32, SessionUid)>,
+    /// Sessions with a warm set, by the bytes of its pages.
+    pub by_warm_page_bytes: BTreeSet<(u64, SessionUid)>,
+    /// Sessions with bulk packs, by the binary logarithm of the database's size.
+    pub by_bulk_size_class: BTreeSet<(u32, SessionUid)>,
     /// Sessions with a placeholder, reservation or hold, which would leak if the epoch never ended.
     pub with_epoch_resources: BTreeSet<SessionUid>,
 }
@@ -88,6 +100,7 @@ impl SessionIndex {
         self.session_count = self.session_count + u64::from(new.is_visible) - u64::from(old.is_visible);
         self.hot_bytes = self.hot_bytes + new.hot_bytes - old.hot_bytes;
         self.reclaimable_bytes = self.reclaimable_bytes + new.reclaimable_bytes - old.reclaimable_bytes;
+        self.pinned_bytes.replace_term(old.pinned_bytes, new.pinned_bytes);
         self.bulk_bytes = self.bulk_bytes + new.bulk_bytes - old.bulk_bytes;
         self.bulk_object_count = self.bulk_object_count + new.bulk_object_count - old.bulk_object_count;
 
@@ -102,6 +115,10 @@ impl SessionIndex {
             };
         }
         move_key(&mut self.by_size_class, old.size_class, new.size_class, |size_class| (size_class, uid));
+        move_key(&mut self.by_warm_page_bytes, old.warm_page_bytes, new.warm_page_bytes, |size_bytes| {
+            (size_bytes, uid)
+        });
+        move_key(&mut self.by_bulk_size_class, old.bulk_size_class, new.bulk_size_class, |class| (class, uid));
         toggle_key(&mut self.paused, old.has_paused_workflows, new.has_paused_workflows, || id.clone());
         toggle_key(&mut self.failed, old.has_failed_workflows, new.has_failed_workflows, || id.clone());
         toggle_key(&mut self.needing_compaction, old.needs_compaction, new.needs_compaction, || (id.slot(), uid));

@@ -7,6 +7,7 @@ mod archive;
 mod budget;
 mod commit;
 mod deleted_keys;
+mod demotion;
 mod edit;
 mod ensemble;
 mod epoch;
@@ -16,6 +17,7 @@ mod keys;
 mod merge_order;
 mod packs;
 mod persistence;
+mod pinned_bytes;
 mod pins;
 mod precondition;
 mod pressure;
@@ -90,6 +92,8 @@ pub struct ShardMachine {
     /// rises, so a rule or a stored value that such a release lacks applies only from then on.
     protocol_version: u32,
     last_retention_change: RetentionChange,
+    /// Small sessions whose promotion an operator requested.
+    uids_kept_in_bulk: BTreeSet<SessionUid>,
     history: History,
     direct_commits: DirectCommits,
     /// Includes deleted sessions that still have pins.
@@ -135,6 +139,7 @@ impl ShardMachine {
             header,
             protocol_version,
             last_retention_change: RetentionChange::default(),
+            uids_kept_in_bulk: BTreeSet::new(),
             history: History::default(),
             direct_commits: DirectCommits::default(),
             sessions: FxHashMap::default(),
@@ -198,6 +203,7 @@ impl ShardMachine {
             Command::Stage { ownership, pack, blob } => self.stage_blob(ownership, pack, blob)?,
             Command::Edit(edit) => return Ok(Answer::Ready(Reply::Edited(Box::new(self.edit_manifest(edit)?)))),
             Command::Release { ownership, packs } => self.release_packs(ownership, &packs)?,
+            Command::KeepInBulk(ownership) => self.keep_in_bulk(ownership)?,
             Command::Pin { session, ttl_ms } => return self.create_pin(&session, ttl_ms),
             Command::Snapshot { session, ttl_ms } => return self.create_snapshot(&session, ttl_ms),
             Command::RenewPin(pin) => return Ok(Answer::Ready(Reply::PinRenewed { ttl_ms: self.renew_pin(pin)? })),
@@ -240,6 +246,7 @@ impl ShardMachine {
             }
         }
         session.recount_bytes();
+        self.expire_bulk_request(&session);
         self.index.replace_entry(&session, &entry_before, &session.get_index_entry());
         self.header.budget.observe_usage(self.index.hot_bytes);
 

@@ -89,9 +89,10 @@ impl ShardMachine {
         }
         // An import is still at LSN 0, so its state says nothing of its size.
         let budget = &self.header.budget;
-        let is_large = session.bytes.hot > 2 * budget.settings.promotion_threshold_bytes;
+        let charged_bytes = session.bytes.hot - self.get_exempt_bytes(session.bytes.pinned);
+        let is_large = charged_bytes > 2 * budget.settings.promotion_threshold_bytes;
         let class = if is_large { CreditClass::Large } else { budget.get_class(&session.state) };
-        budget.check_room(self.index.hot_bytes, Purpose::Growth(class), size_bytes as u64)?;
+        budget.check_room(self.get_charged_bytes(), Purpose::Growth(class), size_bytes as u64)?;
         self.update_session(ownership.uid, |machine, session| machine.store_blob(session, id, blob));
         Ok(())
     }

@@ -46,7 +46,7 @@ impl ShardMachine {
         }
         // A pin adds no bytes, but keeps promotion from freeing the session's.
         let budget = &self.header.budget;
-        budget.check_room(self.index.hot_bytes, Purpose::Step(budget.get_class(&session.state)), 1)?;
+        budget.check_room(self.get_charged_bytes(), Purpose::Step(budget.get_class(&session.state)), 1)?;
 
         let uid = session.uid;
         Ok((self.insert_pin(uid, ttl_ms), uid))

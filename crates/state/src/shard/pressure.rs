@@ -3,6 +3,7 @@
 //! Use includes unspent credit, as it does for the limits, or steps could be refused while no maintenance is due.
 
 use quirelog_format::{SessionUid, SlotId};
+use quirelog_protocol::shard::{get_max_warm_set_bytes, is_warm_set_oversized};
 
 use super::ShardMachine;
 use super::budget::take_percent;
@@ -12,7 +13,7 @@ use super::session::Session;
 /// Over this range of use the promotion threshold falls to its floor. From its start, sessions that a merge would halve
 /// are due.
 const PROMOTION_PERCENTS: [u64; 2] = [50, 75];
-/// Above this use, enough sessions that stay hot are due for a merge to get back to it.
+/// Above this use, enough sessions that stay hot are due for a merge to get back to it, and so are oversized warm sets.
 const RECLAIM_PERCENT: u64 = 66;
 /// Over this range of the use that no other maintenance can free, ever smaller databases are promoted. That is the last
 /// resort, because their steps then depend on bulk storage. It ends before the steps of large sessions are refused.
@@ -29,7 +30,7 @@ pub struct Thresholds {
 
 impl ShardMachine {
     fn get_used_bytes(&self) -> u64 {
-        self.index.hot_bytes + self.header.budget.credit_bytes
+        self.get_charged_bytes() + self.header.budget.credit_bytes
     }
 
     fn get_bytes_above(&self, percent: u64) -> u64 {
@@ -56,8 +57,15 @@ impl ShardMachine {
             let promotable_bytes: u64 = (backlog.filter(|session| session.state.size_bytes() > configured_bytes))
                 .map(|session| session.get_unpromoted_bytes() - session.get_reclaimable_bytes())
                 .sum();
-            used_bytes -=
-                self.index.reclaimable_bytes + promotable_bytes + self.header.budget.get_excess_credit_bytes();
+            let warm_limit_bytes = get_max_warm_set_bytes(promotion_bytes);
+            let warm_excess_bytes: u64 =
+                (self.iterate_oversized_warm_sets(promotion_bytes).map(|session| session.bytes))
+                    .map(|bytes| take_percent(bytes.warm_set, 100 - warm_limit_bytes * 100 / bytes.warm_pages))
+                    .sum();
+            used_bytes -= self.index.reclaimable_bytes
+                + promotable_bytes
+                + warm_excess_bytes
+                + self.header.budget.get_excess_credit_bytes();
         }
         Thresholds { promotion_bytes, hot_database_bytes: interpolate(used_bytes, HOT_DATABASE_PERCENTS, floor_bytes) }
     }
@@ -76,10 +84,21 @@ impl ShardMachine {
             std::mem::swap(&mut next, &mut other);
             other.next().or_else(|| next.next())
         };
+        let get_key = |session: &Session| (session.id.slot(), session.uid);
         std::iter::from_fn(alternate)
-            .map(|session| (session.id.slot(), session.uid))
+            .chain(self.iterate_oversized_warm_sets(thresholds.promotion_bytes))
+            .map(get_key)
             .chain(mergeable.into_iter().flatten().copied())
             .chain(self.index.needing_compaction.iter().copied())
+            .chain(self.iterate_demotable().map(get_key))
+    }
+
+    /// Largest first. A serving process at version 3 has no job that would take such a session off the list.
+    fn iterate_oversized_warm_sets(&self, promotion_bytes: u64) -> impl Iterator<Item = &Session> {
+        let is_needed = self.protocol_version >= 4 && self.get_bytes_above(RECLAIM_PERCENT) > 0;
+        let is_listed = move |page_bytes| is_needed && is_warm_set_oversized(page_bytes, promotion_bytes);
+        let entries = self.index.by_warm_page_bytes.iter().rev();
+        entries.take_while(move |(page_bytes, _)| is_listed(*page_bytes)).map(|(_, uid)| &*self.sessions[uid])
     }
 
     /// Returns the sessions that stay hot and free the most, and no more than the excess calls for. Merging all at once

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::epoch::EndedEpochs;
 use super::packs::{Pack, PackState};
+use super::pinned_bytes::PinnedBytes;
 use super::pins::Pin;
 use super::tail::{LsnRange, Tail};
 
@@ -38,6 +39,11 @@ pub struct SessionBytes {
     pub hot_packs: u64,
     /// The part of `hot_packs` that a rewrite would free.
     pub rewrite_gain: u64,
+    /// The manifest's warm set, as stored.
+    pub warm_set: u64,
+    /// The pages in it, uncompressed.
+    pub warm_pages: u64,
+    pub pinned: PinnedBytes,
     pub bulk: u64,
     pub bulk_object_count: u64,
     /// Pages in the manifest's bulk packs, superseded ones included.
@@ -115,6 +121,7 @@ impl Session {
             hot: self.tail.sum_charges(|_| true),
             tail: self.tail.sum_charges(|lsn| lsn > self.manifest.state.lsn),
             rewrite_gain: self.manifest.estimate_rewrite_gain_bytes(),
+            pinned: self.count_pinned_bytes(),
             ..SessionBytes::default()
         };
         for pack in self.packs.values() {
@@ -125,7 +132,10 @@ impl Session {
         }
         for info in &self.manifest.packs {
             match info.tier {
-                Tier::Hot if info.is_warm_set => {}
+                Tier::Hot if info.is_warm_set => {
+                    bytes.warm_set += info.size_bytes;
+                    bytes.warm_pages += u64::from(info.page_count) * u64::from(self.manifest.state.page_size);
+                }
                 Tier::Hot => bytes.hot_packs += info.size_bytes,
                 Tier::Bulk => bytes.bulk_page_count += u64::from(info.page_count),
             }

@@ -1,4 +1,4 @@
-//! Snapshots: the pins that clients hold, and the limits that keep one session's from filling its shard.
+//! Snapshots: the pins that clients hold, and the limits that keep them from filling their shard.
 //!
 //! A pin names a fixed set of packs and records, so pinned bytes grow only when a pin is created. Checking then bounds
 //! them by the limit plus one state of the session. The limits cover the deleted incarnations of the id too.
@@ -9,7 +9,6 @@ use quirelog_format::{PinId, SessionId, Tier};
 use quirelog_protocol::shard::{PinList, PinStatus, Rejection, Reply};
 
 use super::budget::take_percent;
-use super::packs::PackState;
 use super::pins::{MAX_PINS_PER_SESSION, Pin};
 use super::session::Session;
 use super::{Answer, ShardMachine};
@@ -18,6 +17,10 @@ use super::{Answer, ShardMachine};
 const MAX_SNAPSHOT_COUNT: usize = MAX_PINS_PER_SESSION - 24;
 /// Of the shard's share. It fits between the use that maintenance aims for and the use at which steps are refused.
 const RETAINED_LIMIT_PERCENT: u64 = 8;
+/// All of a shard's snapshots may name as many bytes as keep its use within the first value once their sessions have been
+/// rewritten, but at least `RETAINED_LIMIT_PERCENT`, and at most the second value, which leaves room to grow.
+const REWRITTEN_USE_PERCENT: u64 = 75;
+const MAX_PINNED_PERCENT: u64 = 33;
 
 impl ShardMachine {
     pub(super) fn create_snapshot(&mut self, id: &SessionId, ttl_ms: u64) -> Result<Answer, Rejection> {
@@ -30,9 +33,24 @@ impl ShardMachine {
         if retained_bytes > limit_bytes {
             return Err(Rejection::SnapshotsTooLarge { retained_bytes, limit_bytes });
         }
+        if self.protocol_version >= 4 {
+            self.check_shard_limit()?;
+        }
         // An image would carry the whole tail, and the shard's commits would wait behind it on their connection.
         let (pin, uid) = self.admit_client_pin(id, ttl_ms)?;
         Ok(Answer::Ready(Reply::SnapshotCreated { pin, lsn: self.sessions[&uid].state.lsn }))
+    }
+
+    /// Bytes that a snapshot still shares with its session count too, because no later step is refused for unsharing them.
+    fn check_shard_limit(&self) -> Result<(), Rejection> {
+        let (pinned, share_bytes) = (self.index.pinned_bytes, self.header.budget.get_share_bytes());
+        let live_bytes = self.get_charged_bytes() - pinned.retained_by_clients;
+        let limit_bytes = (take_percent(share_bytes, REWRITTEN_USE_PERCENT).saturating_sub(live_bytes))
+            .clamp(self.get_retained_limit_bytes(), take_percent(share_bytes, MAX_PINNED_PERCENT));
+        if pinned.by_clients > limit_bytes {
+            return Err(Rejection::SnapshotsTooLarge { retained_bytes: pinned.by_clients, limit_bytes });
+        }
+        Ok(())
     }
 
     pub(super) fn list_pins(&self, id: &SessionId) -> PinList {
@@ -60,17 +78,7 @@ impl ShardMachine {
 
 /// The hot bytes that pins name and the current state does not.
 fn sum_retained_bytes(sessions: &[&Session]) -> u64 {
-    let count_bytes = |session: &&Session| {
-        let pinned_ids: BTreeSet<_> =
-            session.iterate_client_pins().flat_map(|(_, pin)| &pin.manifest.packs).map(|info| info.id).collect();
-        let packs =
-            session.packs.iter().filter(|(id, pack)| pack.state != PackState::Published && pinned_ids.contains(id));
-        let tail_range = session.get_tail_range();
-        let is_pinned = |lsn| session.iterate_client_pins().any(|(_, pin)| pin.get_tail_range().contains(&lsn));
-        packs.map(|(_, pack)| pack.get_hot_bytes()).sum::<u64>()
-            + session.tail.sum_charges(|lsn| !tail_range.contains(&lsn) && is_pinned(lsn))
-    };
-    sessions.iter().map(count_bytes).sum()
+    sessions.iter().map(|session| session.bytes.pinned.retained_by_clients).sum()
 }
 
 fn describe_pin(session: &Session, id: PinId, pin: &Pin) -> PinStatus {

@@ -15,6 +15,7 @@ impl ShardMachine {
             header,
             protocol_version,
             last_retention_change,
+            uids_kept_in_bulk,
             history,
             direct_commits,
             sessions,
@@ -54,6 +55,7 @@ impl ShardMachine {
             protocol_version,
             last_retention_change,
             &deleted_keys.records,
+            uids_kept_in_bulk,
         )))
     }
 }

@@ -114,3 +114,18 @@ fn idle_small_session_is_due_in_a_nearly_full_shard_until_it_is_recompressed() {
         assert_eq!(list_due(&shard, &["idle"], 0, 9), expected);
     }
 }
+
+#[test]
+fn request_to_keep_a_small_session_in_bulk_storage_survives_a_restart() {
+    let mut shard = Shard::new();
+    let mut owner = shard.create_session("a", SMALL_PAGE_COUNT);
+    shard.promote_session(&mut owner).unwrap();
+    let count_listed = |shard: &Shard| {
+        let query = Query::ListDue { slots: vec![parse_id("a").slot()], until_ms: 0, limit: 10 };
+        expect_reply!(shard.query(query), Reply::Due { sessions, .. } => sessions.len())
+    };
+    assert_eq!(count_listed(&shard), 1);
+    shard.apply(Command::KeepInBulk(owner.ownership)).unwrap();
+    shard.restart();
+    assert_eq!(count_listed(&shard), 0);
+}

@@ -12,6 +12,7 @@ mod invariants;
 mod late_copies;
 mod memory_store;
 mod persistence;
+mod pinned_bytes;
 mod pins;
 mod shard_versions;
 mod tombstones;

@@ -14,8 +14,8 @@ use crate::shard::{ShardMachine, ensure_valid};
 /// Bounds a replica's memory. It covers about half a minute of a shard at the fleet's peak.
 const MAX_QUEUE_BYTES: u64 = 128 << 20;
 const MAX_IMAGE_PINS_PER_SESSION: usize = 256;
-/// Pins keep promotion from freeing bytes, so above this use of the share, which is below that at which steps are
-/// refused, one that has outlived this many cuts ends the recording.
+/// At protocol version 3 the bytes of pins count against steps. So above this use of the share, which is below that at
+/// which steps are refused, a pin that has outlived this many cuts ends the recording.
 const PRESSURE_PERCENT: u64 = 70;
 const MAX_PIN_AGE_MARK_COUNT: u64 = 15;
 
@@ -24,6 +24,9 @@ const MAX_PIN_AGE_MARK_COUNT: u64 = 15;
 const IMAGE_FACTOR: u64 = 2;
 const MIN_IMAGE_INTERVAL_BYTES: u64 = 256 << 10;
 const MAX_IMAGE_INTERVAL_BYTES: u64 = 12 << 20;
+/// Small records can change many pages, and a session takes no step while its tail has too many. Records that change
+/// this many bytes of pages count as the upper bound.
+const MAX_IMAGE_INTERVAL_PAGE_BYTES: u64 = 64 << 20;
 
 /// A base starts once the events since the last one reach this multiple of the hot bytes, which bounds what a restore
 /// reads. The other two bound the indexes that a lookup reads, and how long a deleted session outlives the retention.
@@ -151,6 +154,7 @@ impl ShardMachine {
         }
         let oldest_pin = state.recording.as_ref().and_then(|recording| recording.pins.front());
         if oldest_pin.is_some_and(|pin| state.mark_count - pin.mark_count > MAX_PIN_AGE_MARK_COUNT)
+            && !self.are_backup_bytes_exempt()
             && self.index.hot_bytes > take_percent(self.header.budget.get_share_bytes(), PRESSURE_PERCENT)
         {
             self.stop_recording();
@@ -163,8 +167,20 @@ impl ShardMachine {
         Ok(())
     }
 
-    /// Call it after a manifest edit that dropped `dropped_bytes` of the tail. No record describes a staged commit.
-    pub(in crate::shard) fn record_edit(&mut self, uid: SessionUid, is_commit: bool, dropped_bytes: u64) {
+    /// Call it after a manifest edit that dropped `dropped_bytes` of the tail, which changed up to `page_count` pages. No
+    /// record describes a staged commit.
+    pub(in crate::shard) fn record_edit(
+        &mut self,
+        uid: SessionUid,
+        is_commit: bool,
+        mut dropped_bytes: u64,
+        page_count: u64,
+    ) {
+        let state = &self.sessions[&uid].state;
+        if self.protocol_version >= 4 && state.size_bytes() > MAX_IMAGE_INTERVAL_PAGE_BYTES {
+            let page_bytes = (page_count * u64::from(state.page_size)).min(MAX_IMAGE_INTERVAL_PAGE_BYTES);
+            dropped_bytes = dropped_bytes.max(page_bytes * MAX_IMAGE_INTERVAL_BYTES / MAX_IMAGE_INTERVAL_PAGE_BYTES);
+        }
         let Some(recording) = &mut self.archive.state.recording else { return };
         let checkpointed_bytes = recording.checkpointed_bytes.entry(uid).or_default();
         *checkpointed_bytes += dropped_bytes;

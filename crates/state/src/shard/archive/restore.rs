@@ -84,7 +84,7 @@ impl ShardMachine {
     }
 
     fn check_restore_room(&self, size_bytes: u64) -> Result<(), Rejection> {
-        self.header.budget.check_room(self.index.hot_bytes, Purpose::Step(CreditClass::Small), size_bytes)
+        self.header.budget.check_room(self.get_charged_bytes(), Purpose::Step(CreditClass::Small), size_bytes)
     }
 
     fn restore_session(

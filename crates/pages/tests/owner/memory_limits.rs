@@ -1,0 +1,136 @@
+//! The memory of snapshot reads, and of steps while bulk storage is slow.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use quirelog_format::{PageNumber, PageSource};
+use quirelog_pages::{Error, Outcome, PagesConfig};
+use quirelog_protocol::shard::Command;
+
+use crate::faulty_store::Delivery;
+use crate::fixture::*;
+use crate::model::{Model, spill, start_commit};
+
+const TTL: Duration = Duration::from_secs(3600);
+
+#[tokio::test(start_paused = true)]
+async fn readers_of_one_snapshot_share_its_tail() {
+    let (cluster, id) = (Cluster::new(), create_id("a"));
+    let server = cluster.start_server(create_manual_config());
+    let (session, mut model) = (server.open_session("a").await, Model::new(1));
+    model.resize(&session, 40).await;
+    let (pin, _) = server.pages.create_snapshot(id.clone(), TTL).await.unwrap();
+    let views = try_join_all((0..20).map(|_| server.pages.open_pin(&id, pin))).await.unwrap();
+    assert!(views.iter().all(|view| Arc::ptr_eq(&view.to_source(), &views[0].to_source())));
+    model.assert_matches(&views[19]).await;
+
+    let mut other_ids = (0..).map(|index| create_id(&format!("other-{index}")));
+    let other_id = other_ids.find(|other_id| other_id.slot() == id.slot()).unwrap();
+    assert_eq!(server.pages.open_pin(&other_id, pin).await.err(), Some(Error::PinExpired));
+    server.pages.release_pin(pin).await.unwrap();
+    assert_eq!(server.pages.open_pin(&id, pin).await.err(), Some(Error::PinExpired));
+}
+
+#[tokio::test(start_paused = true)]
+async fn tails_of_open_snapshots_stay_within_the_tail_memory() {
+    let (cluster, id, tail_memory_bytes) = (Cluster::new(), create_id("a"), 256 << 10);
+    let (session, mut model) = (cluster.start_server(create_manual_config()).open_session("a").await, Model::new(1));
+    model.resize(&session, 40).await;
+    let pages = cluster.start_server(PagesConfig { tail_memory_bytes, preload_bytes: 0, ..create_config() }).pages;
+    let mut views = Vec::new();
+    let (refused_pin, error) = loop {
+        let (pin, _) = pages.create_snapshot(id.clone(), TTL).await.unwrap();
+        match pages.open_pin(&id, pin).await {
+            Ok(view) => views.push(view),
+            Err(error) => break (pin, error),
+        }
+        assert!(views.len() as u64 * cluster.get_status("a").await.tail_bytes <= tail_memory_bytes);
+    };
+    assert!(error.to_string().contains("snapshots") && views.len() > 2, "{error} after {} views", views.len());
+    assert!(pages.get_tail_memory_bytes() > tail_memory_bytes / 4);
+    views.clear();
+    assert_eq!(pages.get_tail_memory_bytes(), 0);
+    assert_eq!(pages.open_pin(&id, refused_pin).await.unwrap().read_page(PageNumber(40)), Ok(model.pages[39].clone()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn few_staged_commits_upload_at_once() {
+    let cluster = Cluster::new();
+    let server = cluster.start_server(PagesConfig { bulk_job_count: 2, ..create_config() });
+    cluster.bulk.state.lock().median_latency = Duration::from_millis(500);
+    let run_step = async |index: u64| {
+        let (session, mut model) = (server.open_session(&format!("s{index}")).await, Model::new(index));
+        start_commit(&session, spill(model.create_write_set(100, []), None)).await?.await
+    };
+    let count_uploads = async {
+        tokio::time::sleep(Duration::from_millis(400)).await;
+        cluster.count_bulk_requests("put")
+    };
+    let (results, upload_count) = tokio::join!(join_all((0..100).map(run_step)), count_uploads);
+    assert_eq!(upload_count, 2);
+    let errors: Vec<_> = results.into_iter().filter_map(Result::err).collect();
+    assert!((1..80).contains(&errors.len()), "{} steps were refused", errors.len());
+    assert!(errors.iter().all(|error| error.outcome == Outcome::NotCommitted), "{errors:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn tails_stop_growing_while_their_checkpoints_are_stalled_above_the_budget() {
+    let (cluster, tail_memory_bytes) = (Cluster::new(), 256 << 10);
+    let mut config = PagesConfig {
+        tail_memory_bytes,
+        min_checkpoint_tail_bytes: 1 << 10,
+        max_checkpoint_page_bytes: 1 << 20,
+        ..create_manual_config()
+    };
+    config.read.memory_cache_bytes = 96 << 10;
+    let server = cluster.start_server(config);
+    let (session, mut model) = (server.open_session("a").await, Model::new(1));
+    start_commit(&session, spill(model.create_write_set(1600, []), None)).await.unwrap().await.unwrap();
+    server.store.intercept(Delivery::DelayRequest, |command| matches!(command, Command::Edit(_)));
+    let mut refusal = None;
+    for first_number in (1..1600).step_by(20) {
+        refusal = session.admit_step().await.err();
+        if refusal.is_some() {
+            break;
+        }
+        model.start_update(&session, first_number..first_number + 20).await.await.unwrap();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        let used_bytes = server.pages.get_tail_memory_bytes();
+        assert!(used_bytes <= tail_memory_bytes + (96 << 10), "the tail takes {used_bytes} bytes");
+    }
+    assert!(refusal.is_some_and(|error| error.to_string().contains("--tail-memory")));
+    let (small, mut small_model) = (server.open_session("small").await, Model::new(2));
+    small_model.resize(&small, 8).await;
+
+    server.store.resume();
+    model.update_pages(&session, [1]).await;
+    model.assert_session_matches(&session).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn few_loaded_tails_are_rebuilt_at_once() {
+    let cluster = Cluster::new();
+    let mut models = Vec::new();
+    for index in 0..8 {
+        let session = cluster.start_server(create_manual_config()).open_session(&format!("s{index}")).await;
+        let mut model = Model::new(index);
+        model.resize(&session, 200).await;
+        session.checkpoint().await.unwrap();
+        model.update_pages(&session, 1..=200).await;
+        models.push(model);
+    }
+    // Half of it holds the 100 KiB of pages of two tails.
+    let server = cluster.start_server(PagesConfig { tail_memory_bytes: 512 << 10, ..create_manual_config() });
+    let sessions = join_all((0..8).map(async |index| server.open_session(&format!("s{index}")).await)).await;
+    server.store.intercept(Delivery::DelayRequest, |command| matches!(command, Command::Stage { .. }));
+    let count_jobs = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(server.store.count_delayed(), 2);
+        server.store.resume();
+    };
+    tokio::join!(try_join_all(sessions.iter().map(|session| session.checkpoint())), count_jobs).0.unwrap();
+    for (session, model) in sessions.iter().zip(&models) {
+        model.assert_session_matches(session).await;
+    }
+}

@@ -1,0 +1,73 @@
+//! The hot bytes that pins keep, by who holds the pins.
+//!
+//! Bytes that only the backup keeps take room that nothing else uses, like its queue. They count against no limit or
+//! threshold, and the recording stops once they no longer fit in the budget.
+
+use std::collections::BTreeSet;
+
+use super::ShardMachine;
+use super::packs::PackState;
+use super::session::Session;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PinnedBytes {
+    /// Named by a snapshot, an export or a clone.
+    pub by_clients: u64,
+    /// The part of `by_clients` that the current state does not name.
+    pub retained_by_clients: u64,
+    /// Freed if the recording stops.
+    pub backup_only: u64,
+}
+
+impl PinnedBytes {
+    /// Updates a sum in which `old` is replaced with `new`.
+    pub fn replace_term(&mut self, old: Self, new: Self) {
+        self.by_clients = self.by_clients + new.by_clients - old.by_clients;
+        self.retained_by_clients = self.retained_by_clients + new.retained_by_clients - old.retained_by_clients;
+        self.backup_only = self.backup_only + new.backup_only - old.backup_only;
+    }
+}
+
+impl Session {
+    /// Call it after everything that nothing names has been freed. A commit does not change the result.
+    pub fn count_pinned_bytes(&self) -> PinnedBytes {
+        let mut bytes = PinnedBytes::default();
+        if self.pins.is_empty() {
+            return bytes;
+        }
+        let client_pins = || self.iterate_client_pins().map(|(_, pin)| pin);
+        let client_pack_ids: BTreeSet<_> =
+            client_pins().flat_map(|pin| &pin.manifest.packs).map(|info| info.id).collect();
+        for (id, pack) in &self.packs {
+            if client_pack_ids.contains(id) {
+                bytes.by_clients += pack.get_hot_bytes();
+                bytes.retained_by_clients += if pack.state == PackState::Published { 0 } else { pack.get_hot_bytes() };
+            } else if pack.state == PackState::Unlinked {
+                bytes.backup_only += pack.get_hot_bytes();
+            }
+        }
+        let tail_range = self.get_tail_range();
+        let is_client_pinned = |lsn| client_pins().any(|pin| pin.get_tail_range().contains(&lsn));
+        let retained_record_bytes = self.tail.sum_charges(|lsn| !tail_range.contains(&lsn) && is_client_pinned(lsn));
+        bytes.by_clients += self.tail.sum_charges(is_client_pinned);
+        bytes.retained_by_clients += retained_record_bytes;
+        bytes.backup_only += self.tail.sum_charges(|lsn| !tail_range.contains(&lsn)) - retained_record_bytes;
+        bytes
+    }
+}
+
+impl ShardMachine {
+    /// Replicas at version 3 count the backup's bytes like any others.
+    pub(super) fn are_backup_bytes_exempt(&self) -> bool {
+        self.protocol_version >= 4
+    }
+
+    pub(super) fn get_exempt_bytes(&self, pinned: PinnedBytes) -> u64 {
+        if self.are_backup_bytes_exempt() { pinned.backup_only } else { 0 }
+    }
+
+    /// The stored bytes that count against the limits and thresholds.
+    pub(super) fn get_charged_bytes(&self) -> u64 {
+        self.index.hot_bytes - self.get_exempt_bytes(self.index.pinned_bytes)
+    }
+}
