@@ -69,6 +69,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_hung_threads", "Threads in workflow code that has exceeded the hang timeout"),
     ("quirelog_maintenance_failures_total", "Maintenance jobs that failed"),
     ("quirelog_maintenance_paced_bytes_total", "Bytes charged to the shards' maintenance rate limits"),
+    ("quirelog_receipt_file_failures_total", "Failed opens and writes of the file of receipts in the cache directory"),
     ("quirelog_marker_failures_total", "Failed checks of the marker object in the bucket"),
     ("quirelog_memory_cache_bytes", "Bytes in the memory cache of pages"),
     ("quirelog_merged_reads_total", "Reads that joined an identical read in progress"),

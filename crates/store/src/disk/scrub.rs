@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use super::direct_io::{AlignedBuffer, open_direct};
-use super::sector::{SECTOR_BYTES, compute_syndrome, is_media_error};
+use super::sector::{SECTOR_BYTES, compute_syndrome};
 use super::value_file::ValueFile;
 use super::value_map::ValueMap;
 use crate::storage::{DiskError, GroupId};
@@ -59,14 +59,11 @@ impl ScrubCursor {
     }
 }
 
-/// The first sector in the range that fails its CRC or is absent, or the first of all if the device cannot read the range.
+/// The first sector in the range that fails its CRC or is absent.
 fn find_damaged_sector(file: &ValueFile, offset: u64, size_bytes: usize) -> io::Result<Option<usize>> {
     let mut buffer = AlignedBuffer::new(RANGE_BYTES);
     let buffer = buffer.get_prefix(RANGE_BYTES);
-    match open_direct(File::options().read(true), &file.location.path)?.read_at(buffer, offset) {
-        Err(error) if is_media_error(&error) => return Ok(Some(offset as usize / SECTOR_BYTES)),
-        result => result?,
-    };
+    open_direct(File::options().read(true), &file.location.path)?.read_at(buffer, offset)?;
     metrics::counter!("quirelog_store_scrubbed_bytes_total").increment(size_bytes as u64);
     let index = buffer[..size_bytes].as_chunks().0.iter().position(|sector| compute_syndrome(sector) != 0);
     Ok(index.map(|index| offset as usize / SECTOR_BYTES + index))

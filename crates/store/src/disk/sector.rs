@@ -10,7 +10,6 @@ use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 
 use quirelog_faults::{Defect, has_defect};
-use rustix::io::Errno;
 
 pub const SECTOR_BYTES: usize = 512;
 const CRC_BYTES: usize = 4;
@@ -42,39 +41,15 @@ impl SectorFile for File {
     }
 
     fn read_range(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        read_or_zero_sectors(buffer, offset, |buffer, offset| self.read_at(buffer, offset), || self.get_size_bytes())
-    }
-}
-
-pub(super) fn is_media_error(error: &io::Error) -> bool {
-    error.raw_os_error() == Some(Errno::IO.raw_os_error())
-}
-
-/// A sector that the device cannot read is returned as zeros. Those fail their CRC, so it is handled as any other damage.
-fn read_or_zero_sectors(
-    buffer: &mut [u8],
-    offset: u64,
-    read_at: impl Fn(&mut [u8], u64) -> io::Result<usize>,
-    get_file_bytes: impl Fn() -> io::Result<u64>,
-) -> io::Result<usize> {
-    let (mut size_bytes, mut has_failed) = (0, false);
-    while size_bytes < buffer.len() {
-        let position = offset + size_bytes as u64;
-        let end = if has_failed { size_bytes + SECTOR_BYTES - position as usize % SECTOR_BYTES } else { usize::MAX };
-        let end = end.min(buffer.len());
-        let part = &mut buffer[size_bytes..end];
-        match read_at(part, position) {
-            Ok(0) => break,
-            Ok(read_bytes) => size_bytes += read_bytes,
-            Err(error) if !is_media_error(&error) => return Err(error),
-            Err(_) if !has_failed => has_failed = true,
-            Err(_) => {
-                part.fill(0);
-                size_bytes = end;
+        let mut size_bytes = 0;
+        while size_bytes < buffer.len() {
+            match self.read_at(&mut buffer[size_bytes..], offset + size_bytes as u64)? {
+                0 => break,
+                read_bytes => size_bytes += read_bytes,
             }
         }
+        Ok(size_bytes)
     }
-    Ok(if has_failed { size_bytes.min(get_file_bytes()?.saturating_sub(offset) as usize) } else { size_bytes })
 }
 
 impl SectorFile for &[u8] {
@@ -173,23 +148,4 @@ pub fn read_payload(
     let mut payload = sectors.into_flattened();
     payload.truncate(size_bytes.min(to_payload_bytes(read_bytes).saturating_sub(skipped_bytes)));
     Ok(payload)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_unreadable_sectors_are_read_as_zeros() {
-        let (contents, unreadable) = (vec![7; 5 * SECTOR_BYTES + 100], SECTOR_BYTES..3 * SECTOR_BYTES);
-        let read_at = |buffer: &mut [u8], offset: u64| {
-            let overlaps = unreadable.start < offset as usize + buffer.len() && (offset as usize) < unreadable.end;
-            if overlaps { Err(Errno::IO.into()) } else { (&contents[..]).read_range(buffer, offset) }
-        };
-        let mut buffer = vec![1; 8 * SECTOR_BYTES];
-        let size_bytes = read_or_zero_sectors(&mut buffer, 0, read_at, || Ok(contents.len() as u64)).unwrap();
-        let mut expected = contents.clone();
-        expected[unreadable].fill(0);
-        assert_eq!(buffer[..size_bytes], expected);
-    }
 }

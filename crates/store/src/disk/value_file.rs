@@ -284,12 +284,7 @@ impl ValueFile {
 
     /// Keeps a copy of the file, whose damaged values are about to be deleted and may exist nowhere else.
     pub fn quarantine_copy(&self) -> DiskResult<()> {
-        let read_contents = |file: File| {
-            let mut contents = vec![0; file.get_size_bytes()? as usize];
-            file.read_range(&mut contents, 0).map(|_| contents)
-        };
-        let contents = File::open(&self.location.path).and_then(read_contents);
-        let contents = contents.map_err(|error| describe_io_error(&self.location.path, error))?;
+        let contents = fs::read(&self.location.path).map_err(|error| describe_io_error(&self.location.path, error))?;
         let map_name = self.directory.path.file_name().unwrap_or_default().display();
         let directory = create_directory(&self.directory.path.with_file_name(QUARANTINE_DIRECTORY_NAME))?;
         let path = directory.join(format!("{map_name}-{}.{FILE_EXTENSION}", self.id));
