@@ -2,15 +2,18 @@
 #![cfg(debug_assertions)]
 
 use quirelog_faults::{Defect, set_thread_defect};
-use quirelog_sim::{Check, Suite};
+use quirelog_sim::{Check, Suite, Violation};
 
 const MAX_SEED_COUNT: u64 = 300;
 
 fn assert_defect_caught(suite: Suite, defect: Defect, expected_check: Check) {
+    assert_defect_causes(suite, defect, |violation| violation.check == expected_check);
+}
+
+fn assert_defect_causes(suite: Suite, defect: Defect, is_expected: impl Fn(&Violation) -> bool) {
     set_thread_defect(Some(defect));
-    let is_caught =
-        |seed: u64| suite.run_seed(seed).violation.is_some_and(|violation| violation.check == expected_check);
-    let seed = (0..MAX_SEED_COUNT).find(|&seed| is_caught(seed)).expect("a seed fails expected_check");
+    let is_caught = |seed: u64| suite.run_seed(seed).violation.is_some_and(|violation| is_expected(&violation));
+    let seed = (0..MAX_SEED_COUNT).find(|&seed| is_caught(seed)).expect("a seed has the expected violation");
     set_thread_defect(None);
     assert_eq!(suite.run_seed(seed).violation, None, "seed {seed} also fails without the defect");
 }
@@ -52,7 +55,12 @@ fn vote_before_fsync_is_caught() {
 
 #[test]
 fn collection_from_the_leader_alone_is_caught() {
-    assert_defect_caught(Suite::Pages, Defect::CollectFromLeaderOnly, Check::Durability);
+    // A successor that opens without an acknowledged record is a loss. It is reported as `SingleOwner` if the checker
+    // learns of the open before the acknowledgement, which is about twenty times as common.
+    assert_defect_causes(Suite::Pages, Defect::CollectFromLeaderOnly, |violation| {
+        violation.check == Check::Durability
+            || (violation.check == Check::SingleOwner && violation.detail.contains("started at"))
+    });
 }
 
 #[test]
