@@ -12,19 +12,27 @@ With `EIO` on reads of one value file, the node exited at 3 of 3 starts beside t
 
 Only a failed checksum, a short file and a missing file counted as damage. Any other error of a read was fatal.
 
+## A first fix that lost data
+
+It returned zeros for each sector that failed twice, in every file, so that all the handling of damage applied. A model tester of that fix then made reads fail for
+3 s on every replica, as a reset of shared storage would. The repair deleted intact values, their quarantined copy was all zeros, and recovery truncated an intact log.
+Sessions answered `corrupt_data` for good, where the release before had lost nothing. A failed checksum proves that bytes are gone; `EIO` does not.
+
 ## Fix
 
-After `EIO`, a read is repeated sector by sector, and a sector that fails again is returned as zeros. Those fail their CRC, so parity, the copies from peers, the
-quarantine and the log's detection of lost writes all apply unchanged, to value files, the log and `log-mark`. The background pass reports such a range as
-damage, so the file is rewritten. A failed write or sync still stops the node.
+`EIO` causes no destructive step unless a replacement is in hand (`disk/unreadable.rs`).
 
-Rejected: mapping `EIO` to `Corrupt` for the whole read. One bad 4 KiB block, which parity can rebuild, would then need a peer.
+- In a value file, unreadable sectors are rebuilt from parity, and the file is rewritten.
+- If parity cannot, the node marks the file and exits, as before. A start that still cannot read a marked file leaves its map in place, and the replica waits for a
+  leader's snapshot while the node's other replicas serve. If the file becomes readable first, the node exits so that its next start loads it.
+- raft-engine takes any error in its newest file for a torn write and cuts the file, so a passing `EIO` could already lose entries. A file whose read has failed now refuses the cut.
+
+An unreadable log still keeps the node from starting. Giving the log up would be safe only with proof that a peer has everything, which a node that has not started cannot get.
 
 ## Test
 
-`value_file_that_cannot_be_read_is_damage_and_stops_no_other_group` in `crates/store/tests/disk/correction.rs`, which fails without the fix, and
-`only_unreadable_sectors_are_read_as_zeros` in `crates/store/src/disk/sector.rs`.
+`crates/store/tests/disk/unreadable.rs`, whose last test is the expected failure for the log; the unit test in `disk/unreadable.rs`; and `file_is_not_cut_after_a_failed_read` in `disk/log_file.rs`.
 
 ## Cost
 
-A device that fails two reads of a sector in a row and then recovers causes a repair that was not needed.
+An empty marker file, which earlier releases ignore. The replaced map stays on disk until the following start.

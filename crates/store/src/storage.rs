@@ -143,6 +143,11 @@ pub trait AppliedStorage: Send + Sync {
     /// later `write` to the group removes damage that the storage can correct.
     fn scrub_next_range(&self) -> Option<(GroupId, DiskError)>;
 
+    /// Fails once the device can read a map that it could not at the start, since only a start loads a replica.
+    fn check_unreadable_maps(&self) -> DiskResult<()> {
+        Ok(())
+    }
+
     /// Does a bounded part of removing deleted values from the disk. The default is for a storage that keeps none.
     fn erase_dead_values(&self) -> DiskResult<()> {
         Ok(())

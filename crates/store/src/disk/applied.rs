@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use super::directory::{DataDirectory, create_directory, describe_io_error, quarantine_directory, replace_file};
 use super::erasure::ErasureTimer;
 use super::scrub::ScrubCursor;
+use super::unreadable::has_unreadable_file;
 use super::value_file::WritePacer;
 use super::value_map::ValueMap;
 use crate::storage::{AppliedStorage, AppliedView, DiskError, DiskResult, GroupId, ValueCheck};
@@ -30,6 +31,8 @@ pub(super) struct FileStorage {
     pacer: Arc<WritePacer>,
     current: Maps,
     staged: Maps,
+    /// The maps that the start could not read. They count as absent, and stay until a later generation is installed.
+    unreadable_paths: BTreeMap<GroupId, PathBuf>,
     next_generation: AtomicU64,
     scrub_cursor: Mutex<ScrubCursor>,
     erasure_timer: ErasureTimer,
@@ -50,9 +53,15 @@ impl FileStorage {
                 fs::remove_dir_all(&unused_path).map_err(|error| describe_io_error(&unused_path, error))?;
             }
         }
-        let mut current = BTreeMap::new();
+        let (mut current, mut unreadable_paths) = (BTreeMap::new(), BTreeMap::new());
         for (group, map_path) in installed_paths {
-            match ValueMap::open(map_path.clone(), &pacer) {
+            let result = ValueMap::open(map_path.clone(), &pacer);
+            if has_unreadable_file(&map_path).map_err(|error| describe_io_error(&map_path, error))? {
+                tracing::error!(%group, path = %map_path.display(), "cannot read a value file; replace the disk");
+                unreadable_paths.insert(group, map_path);
+                continue;
+            }
+            match result {
                 Ok(map) => drop(current.insert(group, Arc::new(map))),
                 Err(DiskError::Corrupt(reason)) => {
                     quarantine_directory(&map_path, &path.join(format!("{}.corrupt", group.0)), &reason)?;
@@ -66,6 +75,7 @@ impl FileStorage {
             pacer,
             current: current.into(),
             staged: Maps::default(),
+            unreadable_paths,
             next_generation,
             scrub_cursor: Mutex::default(),
             _directory: directory,
@@ -138,6 +148,16 @@ impl AppliedStorage for FileStorage {
             }
         }
         if maps.values().any(|map| map.may_be_erasing()) { Ok(()) } else { self.erasure_timer.record_completion() }
+    }
+
+    fn check_unreadable_maps(&self) -> DiskResult<()> {
+        for (group, path) in &self.unreadable_paths {
+            let is_replaced = self.current.lock().contains_key(group);
+            if !is_replaced && !has_unreadable_file(path).map_err(|error| describe_io_error(path, error))? {
+                return Err(describe_io_error(path, "the files can be read again; start the node to load them"));
+            }
+        }
+        Ok(())
     }
 
     fn scrub_next_range(&self) -> Option<(GroupId, DiskError)> {

@@ -57,11 +57,18 @@ pub(super) struct LogFile {
     damage: DamageFlag,
     /// Initially set, because a killed process may have left such a write.
     has_unsynced_write: AtomicBool,
+    has_failed_read: AtomicBool,
 }
 
 impl LogFile {
     fn new(file: File, path: &Path) -> Self {
-        Self { file, path: path.to_owned(), damage: DamageFlag::default(), has_unsynced_write: true.into() }
+        Self {
+            file,
+            path: path.to_owned(),
+            damage: DamageFlag::default(),
+            has_unsynced_write: true.into(),
+            has_failed_read: false.into(),
+        }
     }
 
     fn read_payload(&self, offset: usize, size_bytes: usize) -> io::Result<Vec<u8>> {
@@ -72,6 +79,7 @@ impl LogFile {
             }
             Ok(())
         })
+        .inspect_err(|_| self.has_failed_read.store(true, Ordering::Relaxed))
     }
 
     /// The payload between `offset` and the preceding multiple of `alignment`.
@@ -144,6 +152,10 @@ impl FileSystem for DirectFileSystem {
 
 impl Handle for LogFile {
     fn truncate(&self, size_bytes: usize) -> io::Result<()> {
+        // Recovery takes any error in the newest file for a torn write, but that of a read may pass.
+        if self.has_failed_read.load(Ordering::Relaxed) {
+            return Err(io::Error::other(format!("{}: a read has failed", self.path.display())));
+        }
         let payload = self.read_preceding_payload(size_bytes, PAYLOAD_BYTES)?;
         if !payload.is_empty() {
             let mut sector = [0; SECTOR_BYTES];
@@ -273,5 +285,21 @@ fn get_absolute_offset(position: SeekFrom) -> io::Result<u64> {
     match position {
         SeekFrom::Start(offset) => Ok(offset),
         _ => Err(io::Error::other(format!("position is {position:?}, expected an offset from the start"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_is_not_cut_after_a_failed_read() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("log");
+        fs::write(&path, [1; SECTOR_BYTES]).unwrap();
+        let write_only_file = LogFile::new(File::options().write(true).open(&path).unwrap(), &path);
+        assert!(write_only_file.read_payload(0, 1).is_err());
+        assert!(write_only_file.truncate(0).is_err());
+        assert_eq!(fs::read(path).unwrap(), [1; SECTOR_BYTES]);
     }
 }

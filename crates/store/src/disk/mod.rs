@@ -15,6 +15,7 @@ pub mod parity;
 mod scrub;
 pub mod sector;
 mod sync_mark;
+mod unreadable;
 mod value_file;
 mod value_map;
 mod witness;

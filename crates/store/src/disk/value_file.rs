@@ -21,6 +21,7 @@ use super::damage::DamageFlag;
 use super::directory::{create_directory, describe_io_error, replace_file, sync_parent};
 use super::parity::{correct_sector, count_payload_bytes, encode_file};
 use super::sector::{PAYLOAD_BYTES, SECTOR_BYTES, Sector, SectorFile, read_payload};
+use super::unreadable::{ZeroFillingFile, mark_if_unreadable};
 use crate::storage::{DiskError, DiskResult};
 
 pub const FILE_EXTENSION: &str = "values";
@@ -292,8 +293,13 @@ impl ValueFile {
     }
 
     fn read_exact(&self, file: &File, offset: u64, size_bytes: u64) -> io::Result<Bytes> {
+        let file = &ZeroFillingFile::new(file);
         let bytes = read_payload(file, offset as usize, size_bytes as usize, |index, sector| {
-            self.damage.record_sector(&self.location.path, index, correct_sector(file, index, sector)?);
+            let is_corrected = correct_sector(file, index, sector)?;
+            if !is_corrected {
+                file.require_complete_reads()?;
+            }
+            self.damage.record_sector(&self.location.path, index, is_corrected);
             Ok(())
         })?;
         if bytes.len() as u64 == size_bytes { Ok(bytes.into()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
@@ -305,7 +311,10 @@ impl ValueFile {
             io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData | io::ErrorKind::NotFound => {
                 DiskError::Corrupt(format!("{}: {error}", path.display()))
             }
-            _ => describe_io_error(path, error),
+            _ => {
+                mark_if_unreadable(path, &error);
+                describe_io_error(path, error)
+            }
         })
     }
 }

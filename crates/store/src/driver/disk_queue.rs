@@ -163,7 +163,8 @@ impl DiskQueues {
     pub async fn reclaim_log_space(self: &Arc<Self>, config: &NodeConfig) -> Infallible {
         loop {
             tokio::time::sleep(RECLAIM_INTERVAL).await;
-            self.run_read_task(|disks| disks.applied.erase_dead_values()).await;
+            self.run_read_task(|disks| disks.applied.check_unreadable_maps().and(disks.applied.erase_dead_values()))
+                .await;
             let groups = self.run_read_task(|disks| match disks.log.reclaim_space() {
                 // An entry that cannot be moved to a newer file stops mattering once it is truncated.
                 Err(DiskError::Corrupt(error)) => {

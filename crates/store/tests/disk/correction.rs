@@ -118,22 +118,3 @@ fn background_scrub_finds_damage_in_any_file_despite_writes_and_a_write_removes_
     }
     assert_eq!((0..100).find_map(|_| disks.applied.scrub_next_range()), None);
 }
-
-#[test]
-fn value_file_that_cannot_be_read_is_damage_and_stops_no_other_group() {
-    let (root, other_group) = (tempdir().unwrap(), GroupId(2));
-    let pair = (Bytes::from_static(b"key"), Some(Bytes::from_static(b"value")));
-    let disks = open_node(root.path()).unwrap();
-    for group in [GROUP, other_group] {
-        disks.applied.write(group, std::slice::from_ref(&pair)).unwrap();
-    }
-    drop(disks);
-    let path = list_value_files(&root).remove(0);
-    fs::remove_file(&path).unwrap();
-    // No process maps its first page, so a read fails with EIO.
-    std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
-
-    let disks = open_node(root.path()).unwrap();
-    assert_eq!(disks.applied.list_groups(), [other_group]);
-    assert_eq!(disks.applied.open_view(other_group).get(&pair.0).unwrap(), pair.1);
-}

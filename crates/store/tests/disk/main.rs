@@ -6,6 +6,7 @@
 mod correction;
 mod erasure;
 mod log_damage;
+mod unreadable;
 
 use std::collections::BTreeMap;
 use std::fs;
