@@ -126,6 +126,9 @@ pub async fn change_cluster(engine: &Engine, command: ControlCommand) -> Result<
             Ok(map.version)
         }
         Ok(_) => Err(Error::from_unexpected_reply("Change")),
+        Err(StoreError::Rejected(rejection @ Rejection::SequenceUnallocated)) => {
+            Err(StoreError::Unavailable(rejection.to_string()).into())
+        }
         Err(StoreError::Rejected(rejection)) if rejection != Rejection::Superseded => {
             Err(Error::invalid_request(rejection.to_string()))
         }

@@ -90,6 +90,9 @@ pub enum Rejection {
     Restoring,
     #[error("a later change has taken effect")]
     Superseded,
+    /// The control group has lost the allocation, as after a restore of its disks.
+    #[error("the sequence of the change has not been allocated")]
+    SequenceUnallocated,
 }
 
 /// One complete state of a session.

@@ -6,7 +6,6 @@ use quirelog_protocol::control::{ChangeSubject, ControlCommand, ControlReply};
 use quirelog_protocol::shard::Rejection;
 
 use super::ControlMachine;
-use crate::shard::ensure_valid;
 
 /// The sequence and the command of each subject's last change.
 pub type LastChanges = BTreeMap<ChangeSubject, (u64, ControlCommand)>;
@@ -18,7 +17,9 @@ impl ControlMachine {
         sequence: u64,
         command: ControlCommand,
     ) -> Result<ControlReply, Rejection> {
-        ensure_valid!(sequence <= self.map.version, "sequence {sequence} has not been allocated");
+        if sequence > self.map.version {
+            return Err(Rejection::SequenceUnallocated);
+        }
         let change = (sequence, command.clone());
         match self.last_changes.get(&subject) {
             Some(last_change) if *last_change == change => Ok(ControlReply::Map(self.map.clone())),

@@ -4,7 +4,7 @@ use quirelog_protocol::control::{ChangeSubject, ControlCommand};
 use quirelog_protocol::shard::{ArchiveCommand, Command, Precondition, Query, Rejection, Reply, RetentionChange};
 use quirelog_state::{ControlMachine, MemoryStorage, ShardMachine};
 
-use crate::fixture::{SETTINGS, Shard, assert_invalid, parse_id};
+use crate::fixture::{SETTINGS, Shard, parse_id};
 
 #[test]
 fn control_group_applies_each_change_once_and_in_sequence() {
@@ -18,7 +18,7 @@ fn control_group_applies_each_change_once_and_in_sequence() {
         machine.apply(ControlCommand::AllocateSequence).unwrap();
         machine.get_map().version
     });
-    assert_invalid(machine.apply(build_change(second + 1, 1 << 30)), "not been allocated");
+    assert_eq!(machine.apply(build_change(second + 1, 1 << 30)), Err(Rejection::SequenceUnallocated));
     machine.apply(build_change(second, 1 << 30)).unwrap();
     storage.write_changes(machine.flush());
     let mut machine = ControlMachine::load(&storage).unwrap().unwrap();

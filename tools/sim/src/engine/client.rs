@@ -86,6 +86,8 @@ impl Client {
             "idempotency_conflict" => {
                 self.scenario.suite == crate::Suite::Deletes && failure.detail.contains("was used before session")
             }
+            // A concurrent move of the slot took effect first. Only a move can be superseded here.
+            "superseded" => true,
             // The target of a move was draining.
             "invalid_request" => failure.detail.ends_with("accepts slots"),
             // Snapshots whose release failed are still alive.
