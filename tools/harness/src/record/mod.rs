@@ -163,9 +163,10 @@ impl<'a> Ledger<'a> {
 
     pub async fn move_to(&self, route: Route, server_name: &str) -> Option<()> {
         let request = build_request(Method::POST, &self.id, "/move").with_body(json!({ "server": server_name }));
-        // A serving process that is down or draining is refused.
-        let attempt =
-            async || self.servers.call_once::<IgnoredAny>(route, &request, &["not_found", "invalid_request"]).await;
+        // A serving process that is down or draining is refused, and so is the earlier of two concurrent moves.
+        let attempt = async || {
+            self.servers.call_once::<IgnoredAny>(route, &request, &["not_found", "invalid_request", "superseded"]).await
+        };
         self.servers.retry(&request.path, attempt).await?;
         self.servers.report.add_count("moves", 1);
         Some(())
