@@ -10,6 +10,8 @@ also failed on a survivor that had no group to recover, although the manual says
 **Fix.** Without `--lost-nodes`, the [common plan](bug-two-sole-voters.md) recovers every group from its longest log. With it, a shard that has recorded a rollback is recovered too.
 The other restored replicas are deleted, because two of them could elect a leader of the old generation. Every survivor takes part, so the command succeeds on each.
 
-**Tests.** `restored_backups_of_four_nodes_resume_with_every_shard`, `survivor_without_an_affected_group_takes_part_and_one_that_was_left_out_is_awaited`.
+A first version of the plan left a sole voter unchanged when `--lost-nodes` named only former members, although its disk may be a backup. Such a group is recovered too.
+
+**Tests.** `restored_backups_of_four_nodes_resume_with_every_shard`, `restored_backup_of_a_sole_survivor_is_recovered_with_the_same_lost_nodes`, `survivor_without_an_affected_group_takes_part_and_one_that_was_left_out_is_awaited`.
 
 **Cost.** Each group has one copy until the others have received a snapshot.

@@ -1,5 +1,8 @@
 //! Fills an empty cluster from a plan. It only reads the source's objects: bulk packs are copied to the new cluster's keys.
 
+use std::collections::BTreeMap;
+use std::time::{Duration, UNIX_EPOCH};
+
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -17,8 +20,12 @@ const SESSION_CONCURRENCY: usize = 32;
 const COPY_CONCURRENCY: usize = 512;
 const MAX_RECORDS_BYTES: usize = 512 << 10;
 const MAX_TOMBSTONE_COUNT: usize = 2048;
+const MAX_UID_COUNT: usize = 16_384;
 /// The part of a shard's share that the restored bytes may fill. Steps of large sessions are refused a little above it.
 const MAX_USE_PERCENT: u64 = 70;
+
+/// Why each session is left out.
+type Omissions = BTreeMap<SessionUid, String>;
 
 /// The cluster that is being filled.
 struct Target<'a> {
@@ -48,20 +55,32 @@ impl RestorePlan {
         let statuses = try_join_all((0..settings.shard_count).map(|shard| fetch_status(store, ShardId(shard)))).await?;
         let interrupted_point = statuses.iter().find_map(|status| match status.restore_stage {
             RestoreStage::Restoring(point) => Some(point),
-            RestoreStage::Running | RestoreStage::Paused(_) => None,
+            RestoreStage::Running | RestoreStage::Paused(_) | RestoreStage::Awaiting => None,
         });
         let is_available = statuses.iter().all(|status| match status.restore_stage {
-            RestoreStage::Running => status.is_empty,
+            RestoreStage::Running | RestoreStage::Awaiting => status.is_empty,
             RestoreStage::Restoring(point) | RestoreStage::Paused(point) => Some(point) == interrupted_point,
         });
         if !is_available {
-            return Err(Error::Refused("the cluster has had sessions; restore into a newly created one".into()));
+            let has_finished = statuses.iter().all(|status| matches!(status.restore_stage, RestoreStage::Paused(_)));
+            let advice = match has_finished {
+                true => "a restore into it has already finished",
+                false => "restore into a new one, created with --await-restore",
+            };
+            return Err(Error::Refused(format!("the cluster has had sessions; {advice}")));
         }
         let number = interrupted_point.map_or(u64::MAX, |point| point.cut.number);
+        let is_for_latest = interrupted_point.is_none() && max_time_ms.is_none();
+        let latest_cut_ms = if is_for_latest { bucket.read_latest_cut(source).await? } else { None };
         let plan = Self::create(bucket, source, Cut { number, time_ms: max_time_ms.unwrap_or(u64::MAX) }).await?;
         if interrupted_point.is_some_and(|point| point != plan.point) {
             let advice = "repeat its options, or restore into a newly created cluster";
             return Err(Error::Refused(format!("the cluster holds part of another restore; {advice}")));
+        }
+        if is_for_latest && let Some(evidence) = plan.find_later_history(latest_cut_ms).await? {
+            let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(plan.point.cut.time_ms));
+            let advice = format!("try again later, or pass --at {time} to accept the loss of the later steps");
+            return Err(Error::Refused(format!("the last complete state is from {time}, but {evidence}; {advice}")));
         }
         plan.check_settings(settings).map(|()| plan)
     }
@@ -85,27 +104,45 @@ impl RestorePlan {
     }
 
     /// No session opens until every shard is complete. `report_progress` gets each finished part of `get_size_bytes`.
+    /// Returns one line for each session that is left out because a bulk object of it is lost.
     pub async fn restore_cluster(
         &self,
         store: &dyn Store,
         cluster: ClusterId,
+        cluster_version: u32,
         report_progress: &(dyn Fn(u64) + Sync),
-    ) -> Result<()> {
+    ) -> Result<Vec<String>> {
         let target = Target { store, cluster, copy_permits: Semaphore::new(COPY_CONCURRENCY), report_progress };
-        let mut unfinished_shards = Vec::new();
-        for shard in &self.shards {
-            let id = shard.archive.layout.shard;
-            if fetch_status(store, id).await?.restore_stage != RestoreStage::Paused(self.point) {
+        let statuses = try_join_all(self.shards.iter().map(|shard| fetch_status(store, shard.get_id()))).await?;
+        let shards = self.shards.iter().zip(statuses);
+        let unfinished_shards: Vec<_> = shards
+            .filter_map(|(shard, status)| (status.restore_stage != RestoreStage::Paused(self.point)).then_some(shard))
+            .collect();
+        let mut omissions = Omissions::new();
+        // Otherwise all shards are complete, and a serving process may finish one at any time.
+        if unfinished_shards.len() == self.shards.len() {
+            let begin = |shard: &ShardPlan| {
                 let generation = get_generation(shard.mark.last_sequence.0) + 1;
-                target.submit(id, RestoreCommand::Begin { point: self.point, generation }).await?;
-                unfinished_shards.push(shard);
-            }
+                target.submit(shard.get_id(), RestoreCommand::Begin { point: self.point, generation })
+            };
+            try_join_all(self.shards.iter().map(begin)).await?;
+            let restores: Vec<_> = self.shards.iter().map(|shard| target.restore_shard(shard)).collect();
+            let restores = stream::iter(restores).buffer_unordered(SHARD_CONCURRENCY);
+            omissions.extend(restores.try_collect::<Vec<_>>().await?.into_iter().flatten());
         }
-        let restores: Vec<_> = unfinished_shards.iter().map(|shard| target.restore_shard(shard)).collect();
-        stream::iter(restores).buffer_unordered(SHARD_CONCURRENCY).try_collect::<()>().await?;
+        if cluster_version >= 4 {
+            try_join_all(unfinished_shards.iter().map(|shard| target.prepare_shard(shard, &omissions))).await?;
+        }
         quirelog_faults::reach("restore.copied");
-        let finish = |shard: &&ShardPlan| target.submit(shard.archive.layout.shard, RestoreCommand::Finish);
-        try_join_all(unfinished_shards.iter().map(finish)).await.map(drop)
+        let finish = |shard: &&ShardPlan| target.submit(shard.get_id(), RestoreCommand::Finish);
+        try_join_all(unfinished_shards.iter().map(finish)).await?;
+        Ok(omissions.into_values().collect())
+    }
+}
+
+impl ShardPlan {
+    fn get_id(&self) -> ShardId {
+        self.archive.layout.shard
     }
 }
 
@@ -114,7 +151,8 @@ impl Target<'_> {
         submit_command(self.store, shard, ArchiveCommand::Restore(command))
     }
 
-    async fn restore_shard(&self, plan: &ShardPlan) -> Result<()> {
+    async fn restore_shard(&self, plan: &ShardPlan) -> Result<Omissions> {
+        let mut omissions = Omissions::new();
         let tombstones: Vec<_> = plan.tombstones.clone().into_iter().collect();
         for tombstones in tombstones.chunks(MAX_TOMBSTONE_COUNT) {
             self.submit(plan.archive.layout.shard, RestoreCommand::AddTombstones(tombstones.to_vec())).await?;
@@ -122,25 +160,59 @@ impl Target<'_> {
         for chains in plan.iterate_batches() {
             let images = plan.archive.load_images(chains).await?;
             // A serving process that starts now expects an object for each bulk pack that a shard has.
-            let copies = images
-                .iter()
-                .flat_map(|image| list_bulk_packs(image).map(|info| self.copy_pack(plan, image.uid, info)));
-            try_join_all(copies.collect::<Vec<_>>()).await?;
+            let copies: Vec<_> = images.iter().map(|image| self.copy_session_packs(plan, image)).collect();
+            omissions.extend(try_join_all(copies).await?.into_iter().flatten());
+            let images: Vec<_> = images.into_iter().filter(|image| !omissions.contains_key(&image.uid)).collect();
             let restores = stream::iter(images).map(|image| self.restore_session(image));
             restores.buffer_unordered(SESSION_CONCURRENCY).try_collect::<()>().await?;
             (self.report_progress)(chains.iter().map(|chain| chain.get_size_bytes()).sum());
         }
+        Ok(omissions)
+    }
+
+    /// Removes what an interrupted run added and this one lacks, and checks that the rest is complete.
+    async fn prepare_shard(&self, plan: &ShardPlan, omissions: &Omissions) -> Result<()> {
+        let uids: Vec<_> =
+            plan.chains.iter().map(|chain| chain.uid).filter(|uid| !omissions.contains_key(uid)).collect();
+        let mut after = None;
+        for start in (0..uids.len().max(1)).step_by(MAX_UID_COUNT) {
+            let end = uids.len().min(start + MAX_UID_COUNT);
+            let command =
+                RestoreCommand::Prepare { after, uids: uids[start..end].to_vec(), is_last: end == uids.len() };
+            self.submit(plan.get_id(), command).await?;
+            after = uids[..end].last().copied();
+        }
         Ok(())
     }
 
-    async fn copy_pack(&self, plan: &ShardPlan, uid: SessionUid, info: &PackInfo) -> Result<()> {
+    /// Returns the session's omission if one of its bulk objects is lost.
+    async fn copy_session_packs(&self, plan: &ShardPlan, image: &SessionImage) -> Result<Option<(SessionUid, String)>> {
+        let copies: Vec<_> = list_bulk_packs(image).map(|info| self.copy_pack(plan, image.uid, info)).collect();
+        let problem = try_join_all(copies).await?.into_iter().flatten().next();
+        Ok(problem.map(|error| (image.uid, format!("session {:?} was left out: {error}", image.session.as_str()))))
+    }
+
+    /// Returns what is wrong with the source's object, if the target cannot get an intact copy.
+    async fn copy_pack(&self, plan: &ShardPlan, uid: SessionUid, info: &PackInfo) -> Result<Option<Error>> {
         let _permit = self.copy_permits.acquire().await;
         let bucket = &plan.archive.bucket;
         let [source, target] =
             [plan.archive.layout.cluster, self.cluster].map(|cluster| get_pack_path(cluster, uid, info));
-        bucket.copy_object(&source, &target, info.size_bytes).await?;
+        match bucket.copy_object(&source, &target, info.size_bytes).await {
+            // An interrupted run may have copied it.
+            Ok(()) | Err(Error::Missing(_)) => {}
+            Err(error) => return Err(error),
+        }
         // S3 sends status 200 before a copy finishes.
-        check_pack_size(bucket, &target, info).await
+        let Err(error) = check_pack_size(bucket, &target, info).await else { return Ok(None) };
+        match check_pack_size(bucket, &source, info).await {
+            Err(damage @ (Error::Missing(_) | Error::Corrupt(_)))
+                if matches!(error, Error::Missing(_) | Error::Corrupt(_)) =>
+            {
+                Ok(Some(damage))
+            }
+            _ => Err(error),
+        }
     }
 
     async fn restore_session(&self, image: SessionImage) -> Result<()> {

@@ -82,14 +82,7 @@ impl ShardPlan {
         let first_base =
             if options.include_history { bases.first().map(|base| base.position) } else { self.mark.base_position };
         let segments = self.archive.list_segments(first_base.unwrap_or_default()..u64::MAX).await?;
-        let mut known_starts: BTreeSet<_> = bases.iter().map(|base| base.position).collect();
-        for (key, _) in &segments {
-            if !known_starts.contains(&key.start) {
-                let path = self.archive.layout.get_segment_path(*key);
-                verification.problems.push(format!("the segment or catalog before {path} is missing"));
-            }
-            known_starts.insert(key.end);
-        }
+        verification.problems.extend(self.describe_holes(&bases, &segments));
         let mut ends: BTreeSet<_> = segments.iter().map(|(key, _)| key.end).collect();
         let read_segment = |(key, size_bytes)| async move { (key, self.archive.read_segment(key, size_bytes).await) };
         let mut results = stream::iter(segments).map(read_segment).buffered(READ_CONCURRENCY);

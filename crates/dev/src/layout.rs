@@ -234,6 +234,7 @@ impl NodeBuilder<'_> {
                 format!("--hot-budget={}", settings.initial_hot_budget_bytes),
                 format!("--promotion-threshold={}", settings.promotion_threshold_bytes),
             ])
+            .args(self.options.await_restore.then_some("--await-restore"))
             .env_remove("QUIRELOG_CONFIG")
             // Unlike a flag, a variable does no harm to a binary of an earlier release.
             .env(

@@ -35,6 +35,9 @@ pub struct DevOptions {
     /// How long the backup keeps every past state; 0 turns it off [default: 0, or the current retention]
     #[arg(long, env = "QUIRELOG_BACKUP_RETENTION", value_name = "DURATION", value_parser = parse_duration)]
     pub backup_retention: Option<Duration>,
+    /// Refuse all sessions until `quirelog backup restore` has filled the cluster; applies at creation
+    #[arg(long, env = "QUIRELOG_AWAIT_RESTORE")]
+    pub await_restore: bool,
     /// Leave a node that died down, for fault tests
     #[arg(long, env = "QUIRELOG_NO_RESTART")]
     pub no_restart: bool,

@@ -50,6 +50,7 @@ fn start_store(directory: &Path, members: &[FoundingMember], index: usize, optio
     let (node_id, data_dir) = (members[index].node.0, directory.join(format!("data-{index}")));
     initialize_store(InitOptions {
         backup_retention: std::time::Duration::ZERO,
+        await_restore: false,
         data_dir: data_dir.clone(),
         node_id,
         cluster_id: None,

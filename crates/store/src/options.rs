@@ -102,6 +102,9 @@ pub struct InitOptions {
     /// How long the backup in the bucket keeps every past state. 0 turns it off.
     #[arg(long, env = "QUIRELOG_BACKUP_RETENTION", value_name = "DURATION", default_value = "7days", value_parser = parse_duration)]
     pub backup_retention: Duration,
+    /// Refuse all sessions until `quirelog backup restore` has filled the cluster.
+    #[arg(long, env = "QUIRELOG_AWAIT_RESTORE")]
+    pub await_restore: bool,
 }
 
 /// Options of [`recover_store`](crate::recover_store).

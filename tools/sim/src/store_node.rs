@@ -26,8 +26,15 @@ impl StoreNode {
     pub fn format(scenario: &Scenario, node: u64) -> Self {
         let disk = Arc::<MemoryDisk>::default();
         let stores = (1..=scenario.store_count).map(|node| (NodeId(node), create_store_info(node))).collect();
-        format_disks_with_backup(&disk.to_disks(), NodeId(node), scenario.settings, stores, scenario.backup_retention)
-            .expect("an empty disk can be formatted");
+        format_disks_with_backup(
+            &disk.to_disks(),
+            NodeId(node),
+            scenario.settings,
+            stores,
+            scenario.backup_retention,
+            false,
+        )
+        .expect("an empty disk can be formatted");
         let backup = disk.image.lock().clone();
         Self { node, disk, backup, seeds: scenario.list_store_addresses(), running: None }
     }

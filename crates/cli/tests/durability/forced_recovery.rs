@@ -1,9 +1,10 @@
 //! Forced recovery after a majority of a group's store nodes is lost for good, or of restored backups.
 
 use std::process::{Command, Output};
+use std::time::Duration;
 
 use futures::future::join_all;
-use quirelog_client::{Method, Request};
+use quirelog_client::{Method, Request, Statement};
 use quirelog_testkit::{Role, TestCluster, wait_until};
 
 use crate::bucket::list_object_keys;
@@ -219,4 +220,49 @@ async fn survivor_without_an_affected_group_takes_part_and_one_that_was_left_out
     survivors.iter().for_each(|name| cluster.start_node(name).unwrap());
     ledger.assert_intact().await;
     ledger.append_rows(1).await;
+}
+
+#[tokio::test]
+async fn restored_backup_of_a_sole_survivor_is_recovered_with_the_same_lost_nodes() {
+    let mut cluster = start_cluster(1, |_| {}).await;
+    cluster.kill_node("store-0").unwrap();
+    assert!(recover_store(&cluster, &["--lost-nodes=2,3", "--accept-data-loss"]).status.success());
+    resume_cluster(&mut cluster).await;
+    Ledger::create(&cluster.client, "acme", 20).await.promote_packs().await;
+    let keys = list_object_keys(&cluster).await;
+    assert!(!keys.is_empty() && keys.iter().all(|key| key.contains("/r01_")), "{keys:?}");
+}
+
+/// The store nodes cannot read the marker, so the second recovery takes the generation that the first one has used.
+#[tokio::test]
+#[should_panic(expected = "the second recovery of one backup had to be repeated")]
+async fn second_recovery_of_one_backup_resumes_at_once() {
+    let mut cluster = start_cluster(1, |options| options.shard_count = Some(1)).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 2).await;
+    let (data_directory, backup_directory) =
+        (get_data_directory(&cluster, "store-0"), cluster.directory().join("backup"));
+    cluster.kill_node("store-0").unwrap();
+    replace_directory(&data_directory, &backup_directory);
+    recover_survivors(&mut cluster, &[]);
+    resume_cluster(&mut cluster).await;
+    ledger.clone().append_rows(1).await;
+    cluster.kill_node("store-0").unwrap();
+    replace_directory(&backup_directory, &data_directory);
+    recover_survivors(&mut cluster, &[]);
+    cluster.start_node("store-0").unwrap();
+
+    let session = create_single_attempt_client(&cluster, "server-0", Duration::from_secs(30)).session("acme");
+    let is_rolled_back =
+        wait_until("the shard has answered", async || match session.query(&[Statement::new("SELECT 1")]).await {
+            Ok(_) => Some(false),
+            Err(error) => error.to_string().contains("rolled back").then_some(true),
+        })
+        .await;
+    if is_rolled_back {
+        stop_node(&mut cluster, "store-0").await;
+        recover_survivors(&mut cluster, &[]);
+        resume_cluster(&mut cluster).await;
+    }
+    ledger.assert_intact().await;
+    assert!(!is_rolled_back, "the second recovery of one backup had to be repeated");
 }

@@ -19,3 +19,4 @@ mod nodes;
 mod old_disks;
 mod recovery;
 mod rehearsal;
+mod restore;

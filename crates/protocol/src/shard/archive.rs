@@ -138,6 +138,13 @@ pub enum RestoreCommand {
     /// Sessions open, but their workflows stay paused.
     Finish,
     ReleaseWorkflows,
+    /// Removes each session that is not in `uids` and whose uid is above `after`, up to the last of `uids` or, with
+    /// `is_last`, without a limit. With `is_last` it also fails if `Finish` would. `uids` is in ascending order.
+    Prepare {
+        after: Option<SessionUid>,
+        uids: Vec<SessionUid>,
+        is_last: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,6 +160,15 @@ pub enum RestoreStage {
     Running,
     Restoring(RestorePoint),
     Paused(RestorePoint),
+    /// The shard was created for a restore that has not begun.
+    Awaiting,
+}
+
+impl RestoreStage {
+    /// Whether the shard opens no session.
+    pub fn is_incomplete(self) -> bool {
+        matches!(self, Self::Restoring(_) | Self::Awaiting)
+    }
 }
 
 /// A past state that a snapshot or a clone reads.

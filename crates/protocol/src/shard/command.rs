@@ -6,7 +6,7 @@ use quirelog_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ArchiveCommand, CreditClass, EnsembleCommand, KnownHistory, Precondition, WriterId};
+use super::{ArchiveCommand, CreditClass, EnsembleCommand, KnownHistory, Precondition, RestoreCommand, WriterId};
 use crate::control::ServerId;
 use crate::version::{BASE_VERSION, PROTOCOL_VERSION};
 
@@ -118,6 +118,7 @@ impl Command {
         match self {
             Self::NextRelease => PROTOCOL_VERSION + 1,
             Self::ConditionalArchive { .. } | Self::RecordDeletedKeys { .. } | Self::KeepInBulk(_) => 4,
+            Self::Archive(ArchiveCommand::Restore(RestoreCommand::Prepare { .. })) => 4,
             Self::Leader(LeaderCommand::SetProtocolVersion(version)) => (*version).max(4),
             Self::Archive(ArchiveCommand::ExtendRetention(_) | ArchiveCommand::DetachHold(_)) => 4,
             Self::Open(_)

@@ -160,7 +160,7 @@ impl ShardMachine {
     }
 
     /// Empties the session, so that only its pins keep anything.
-    fn remove_session(&mut self, uid: SessionUid, is_delete: bool) {
+    pub(super) fn remove_session(&mut self, uid: SessionUid, is_delete: bool) {
         self.update_session(uid, |machine, session| {
             session.end_epoch(is_delete);
             for ended in session.ended_epochs.0.drain(..) {

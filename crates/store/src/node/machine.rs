@@ -99,7 +99,7 @@ pub fn format_disks(
     settings: ClusterSettings,
     stores: BTreeMap<NodeId, StoreInfo>,
 ) -> DiskResult<()> {
-    format_disks_with_backup(disks, node, settings, stores, Duration::ZERO)
+    format_disks_with_backup(disks, node, settings, stores, Duration::ZERO, false)
 }
 
 /// Writes the initial replicas of `node`, one of the founding `stores`, to empty `disks`.
@@ -111,11 +111,15 @@ pub fn format_disks_with_backup(
     settings: ClusterSettings,
     stores: BTreeMap<NodeId, StoreInfo>,
     backup_retention: Duration,
+    is_awaiting_restore: bool,
 ) -> DiskResult<()> {
     let control = ControlMachine::create(settings, stores);
     let map = control.get_map().clone();
     let shards = (0..).map(ShardId).zip(&map.shard_replicas).map(|(shard, replicas)| {
         let mut machine = ShardMachine::create(shard, settings);
+        if is_awaiting_restore {
+            machine.await_restore();
+        }
         // The founding members must write equal states, so the first cut supplies the time.
         machine.configure_archive(backup_retention.as_millis().try_into().unwrap_or(u64::MAX), 0);
         (GroupId::from(shard), replicas, Machine::Shard(machine.into()))

@@ -52,6 +52,7 @@ pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
         hot_budget_bytes,
         promotion_threshold_bytes,
         backup_retention,
+        await_restore,
     } = options;
     let mut stores = BTreeMap::new();
     for member in members {
@@ -79,7 +80,8 @@ pub fn initialize_store(options: InitOptions) -> anyhow::Result<()> {
         node,
     )?;
     let settings = ClusterSettings { cluster_id, shard_count, hot_budget_bytes, promotion_threshold_bytes };
-    format_disks_with_backup(&disks, node, settings, stores, backup_retention).with_context(describe_directory)
+    format_disks_with_backup(&disks, node, settings, stores, backup_retention, await_restore)
+        .with_context(describe_directory)
 }
 
 /// Runs a store node until SIGINT, SIGTERM or a fatal error.

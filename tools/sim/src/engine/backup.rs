@@ -15,6 +15,7 @@ use quirelog_pages::{Pages, PagesConfig};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
 use quirelog_protocol::shard::{ArchiveCommand, ArchiveStatus};
+use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_state::MemoryStore;
 use serde_json::{Value, json};
 
@@ -94,7 +95,8 @@ async fn check_restore(scenario: &Scenario, bucket: &Bucket, first_ms: u64, time
         Ok(plan) if plan.point.cut.time_ms < first_ms => return Ok(()),
         plan => plan?,
     };
-    plan.restore_cluster(&*store, settings.cluster_id, &|_| {}).await?;
+    let omissions = plan.restore_cluster(&*store, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await?;
+    anyhow::ensure!(omissions.is_empty(), "{omissions:?}");
     let mut config = PagesConfig::default();
     config.read.use_blocking_threads = false;
     let pages = Pages::new(store as Arc<dyn Store>, bucket.store.clone(), settings, ServerId(1), config)?;

@@ -90,9 +90,15 @@ impl SourceOptions {
         bail!("the backup does not cover {at}. Its last state before that is from {time}; pass --at {time} to use it")
     }
 
-    fn print_result(&self, verb: &str, plan: &RestorePlan, problems: &[String]) -> anyhow::Result<()> {
+    fn print_result(
+        &self,
+        verb: &str,
+        plan: &RestorePlan,
+        session_count: usize,
+        problems: &[String],
+    ) -> anyhow::Result<()> {
         let (source, at) = (format!("{:016x}", plan.point.source.0), format_time(plan.point.cut.time_ms));
-        let (session_count, size_bytes) = (plan.count_sessions(), plan.get_size_bytes());
+        let size_bytes = plan.get_size_bytes();
         let summary =
             format!("{verb} {session_count} sessions ({} hot) of cluster {source} as of {at}", ByteSize(size_bytes));
         let result = json!({
@@ -112,7 +118,8 @@ impl VerifyCommand {
         let progress = start_progress("verifying", Some(plan.get_size_bytes()));
         let problems = plan.verify(options, &|size_bytes| progress.inc(size_bytes)).await?.problems;
         drop(progress);
-        self.source.print_result(if problems.is_empty() { "verified" } else { "checked" }, &plan, &problems)?;
+        let verb = if problems.is_empty() { "verified" } else { "checked" };
+        self.source.print_result(verb, &plan, plan.count_sessions(), &problems)?;
         ensure!(problems.is_empty(), "the backup has {} problems", problems.len());
         Ok(())
     }
@@ -133,11 +140,15 @@ impl RestoreCommand {
             "cannot restore here; if another cluster has this id, create the new one with another --cluster-id",
         )?;
         let progress = start_progress("restoring", Some(plan.get_size_bytes()));
-        let result = plan.restore_cluster(&store, settings.cluster_id, &|size_bytes| progress.inc(size_bytes)).await;
-        result.context("the restore is incomplete; the same command continues it")?;
+        let cluster_version = store.watch_map().borrow().cluster_version;
+        let result = plan
+            .restore_cluster(&store, settings.cluster_id, cluster_version, &|size_bytes| progress.inc(size_bytes))
+            .await;
+        let omissions = result.context("the restore is incomplete; the same command continues it")?;
         drop(progress);
-        let problems = plan.describe_omissions();
-        self.source.print_result("restored", &plan, &problems)?;
+        let session_count = plan.count_sessions() - omissions.len();
+        let problems = [plan.describe_omissions(), omissions].concat();
+        self.source.print_result("restored", &plan, session_count, &problems)?;
         eprintln!("note: workflows stay paused until you run `quirelog backup release-workflows`");
         ensure!(problems.is_empty(), "{} sessions could not be restored", problems.len());
         Ok(())

@@ -11,7 +11,8 @@ use std::time::Duration;
 use futures::future::try_join_all;
 pub use past_states::PastPoint;
 use quirelog_backup::{
-    Archiver, Bucket, CleanupState, CutClock, ShardArchive, fetch_status, get_cutoff_ms, submit_command,
+    Archiver, Bucket, CleanupState, CutClock, ShardArchive, fetch_status, finish_remaining_shards, get_cutoff_ms,
+    is_restore_incomplete, submit_command,
 };
 use quirelog_format::{SessionId, ShardId, get_generation};
 use quirelog_protocol::shard::{ArchiveCommand, Command, Precondition, Rejection, RestoreCommand, RestoreStage};
@@ -37,6 +38,8 @@ pub struct Backup {
     released_generations: Vec<AtomicU64>,
     /// By `ShardId`: notified when a workflow waits for that knowledge.
     release_requests: Vec<Notify>,
+    /// The time of the last cut that this process has seen archived by all shards.
+    latest_cut_ms: AtomicU64,
 }
 
 impl Backup {
@@ -47,6 +50,7 @@ impl Backup {
             images: Default::default(),
             released_generations: (0..shard_count).map(|_| AtomicU64::new(0)).collect(),
             release_requests: (0..shard_count).map(|_| Notify::new()).collect(),
+            latest_cut_ms: AtomicU64::new(0),
         }
     }
 }
@@ -95,7 +99,14 @@ impl Engine {
         .await
     }
 
+    /// A released shard forgets its restore, so none is released before all have finished.
     pub async fn release_workflows(&self) -> Result<()> {
+        let statuses = try_join_all(self.list_shards().map(|shard| fetch_status(&*self.store, shard))).await?;
+        let statuses: Vec<_> = statuses.into_iter().map(Some).collect();
+        if is_restore_incomplete(&statuses) {
+            return Err(Error::unavailable("the restore has not finished; run `quirelog backup restore`"));
+        }
+        finish_remaining_shards(&*self.store, &statuses).await?;
         self.submit_to_all_shards(ArchiveCommand::Restore(RestoreCommand::ReleaseWorkflows), None).await
     }
 
@@ -127,6 +138,7 @@ impl Engine {
 
     pub(super) fn spawn_backup_tasks(self: &Arc<Self>, runtime: &Handle) {
         self.spawn_task(runtime, create_cuts);
+        self.spawn_task(runtime, record_latest_cuts);
         for shard in self.list_shards() {
             self.spawn_task(runtime, |engine| archive_shard(engine, shard));
             self.spawn_task(runtime, |engine| clean_up_archive(engine, shard));
@@ -181,11 +193,35 @@ async fn create_cuts(engine: Arc<Engine>) {
             let now_ms = engine.clock.read_checked_ms();
             status::publish_metrics(Some(&age.complete_status(BackupStatus::summarize(&statuses, now_ms), now_ms)));
             engine.backup.cuts.create_cut(&statuses, now_ms).await;
+            if let Some(&(_, time_ms)) =
+                status::list_common_ranges(&statuses).last().filter(|_| !statuses.contains(&None))
+            {
+                engine.backup.latest_cut_ms.store(time_ms, Ordering::Relaxed);
+            }
+            if let Err(error) = finish_remaining_shards(&*engine.store, &statuses).await {
+                tracing::warn!(%error, "cannot finish the restore of a shard");
+            }
         } else {
             age = Default::default();
             status::publish_metrics(None);
         }
         sleep_until(next_cut_at).await;
+    }
+}
+
+/// Apart from `create_cuts`, which must not wait for the bucket.
+async fn record_latest_cuts(engine: Arc<Engine>) {
+    let cluster = engine.membership.get_routes().map.settings.cluster_id;
+    let mut recorded_ms = 0;
+    loop {
+        sleep(engine.config.backup_interval).await;
+        let time_ms = engine.backup.latest_cut_ms.load(Ordering::Relaxed);
+        if time_ms != recorded_ms && engine.owns_first_slot(ShardId(0)) {
+            match engine.backup.bucket.write_latest_cut(cluster, time_ms).await {
+                Ok(()) => recorded_ms = time_ms,
+                Err(error) => tracing::warn!(%error, "cannot record the latest cut"),
+            }
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! The state of the whole cluster's backup, from those of its shards.
 
+use quirelog_backup::is_restore_incomplete;
 use quirelog_protocol::shard::{ArchiveStatus, RestoreStage};
 use serde::Serialize;
 
@@ -48,7 +49,7 @@ impl BackupStatus {
     /// `statuses` has `None` for a shard that did not answer.
     pub(super) fn summarize(statuses: &[Option<ArchiveStatus>], now_ms: u64) -> Self {
         let shards = || statuses.iter().flatten();
-        let state = if shards().any(|shard| matches!(shard.restore_stage, RestoreStage::Restoring(_))) {
+        let state = if is_restore_incomplete(statuses) {
             BackupState::Restoring
         } else if shards().any(|shard| shard.retention_ms == 0) {
             BackupState::Off
@@ -59,7 +60,7 @@ impl BackupStatus {
         } else {
             BackupState::On
         };
-        let ranges = shards().map(|shard| shard.ranges_ms.clone()).reduce(intersect_ranges).unwrap_or_default();
+        let ranges = list_common_ranges(statuses);
         let enabled_at_ms = shards().map(|shard| shard.enabled_at_ms).max().filter(|time_ms| *time_ms > 0);
         let covered_ms = ranges.last().map(|range| range.1).or(enabled_at_ms).filter(|_| state != BackupState::Off);
         let is_complete = !statuses.contains(&None);
@@ -104,6 +105,11 @@ pub fn publish_metrics(status: Option<&BackupStatus>) {
     metrics::gauge!("quirelog_backup_age_seconds").set(get_value(|status| status.age_ms.unwrap_or(0)) / 1000.0);
     metrics::gauge!("quirelog_backup_gaps").set(get_value(|status| status.gaps.len() as u64));
     metrics::gauge!("quirelog_backup_queued_bytes").set(get_value(|status| status.queued_bytes));
+}
+
+/// The times that every shard with a status has archived, in ascending order.
+pub fn list_common_ranges(statuses: &[Option<ArchiveStatus>]) -> Vec<(u64, u64)> {
+    statuses.iter().flatten().map(|shard| shard.ranges_ms.clone()).reduce(intersect_ranges).unwrap_or_default()
 }
 
 /// Both lists and the result are in ascending order.

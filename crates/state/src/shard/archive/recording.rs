@@ -3,9 +3,7 @@
 use std::ops::Range;
 
 use quirelog_format::{CommitRecord, Lsn, SessionId, SessionUid, get_generation};
-use quirelog_protocol::shard::{
-    ArchiveEvent, Catalog, Cut, CutMark, Rejection, RestoreStage, ShardSequence, get_first_position,
-};
+use quirelog_protocol::shard::{ArchiveEvent, Catalog, Cut, CutMark, Rejection, ShardSequence, get_first_position};
 
 use super::{Archive, Base, IMAGE_PIN_TTL_MS, ImagePin, Recording};
 use crate::shard::budget::take_percent;
@@ -94,10 +92,7 @@ impl ShardMachine {
 
     pub(super) fn start_recording(&mut self, time_ms: u64) {
         let state = &mut self.archive.state;
-        if state.retention_ms == 0
-            || state.recording.is_some()
-            || matches!(state.restore_stage, RestoreStage::Restoring(_))
-        {
+        if state.retention_ms == 0 || state.recording.is_some() || state.restore_stage.is_incomplete() {
             return;
         }
         // The unused position keeps a reader from taking the new events for the continuation of the old.

@@ -1,5 +1,7 @@
 //! Fills an empty shard from a backup. Nothing can read it until it is complete.
 
+use std::collections::BTreeSet;
+
 use quirelog_format::{
     CommitRecord, Manifest, SessionId, SessionUid, Tier, WorkflowSummary, get_generation, skip_to_next_generation,
 };
@@ -19,7 +21,12 @@ impl ShardMachine {
     }
 
     pub(in crate::shard) fn is_restoring(&self) -> bool {
-        matches!(self.archive.state.restore_stage, RestoreStage::Restoring(_))
+        self.archive.state.restore_stage.is_incomplete()
+    }
+
+    /// Makes a shard that was just created refuse all sessions until a restore into it has finished.
+    pub fn await_restore(&mut self) {
+        self.archive.state.restore_stage = RestoreStage::Awaiting;
     }
 
     pub(in crate::shard) fn are_workflows_paused(&self) -> bool {
@@ -29,17 +36,28 @@ impl ShardMachine {
     pub(super) fn apply_restore_command(&mut self, command: RestoreCommand) -> Result<(), Rejection> {
         match (command, self.archive.state.restore_stage) {
             (RestoreCommand::Begin { point, generation }, _) => self.begin_restore(point, generation)?,
-            (RestoreCommand::ReleaseWorkflows, RestoreStage::Restoring(_)) => return Err(Rejection::Restoring),
+            (RestoreCommand::ReleaseWorkflows, RestoreStage::Restoring(_) | RestoreStage::Awaiting) => {
+                return Err(Rejection::Restoring);
+            }
             (RestoreCommand::ReleaseWorkflows, _) => self.archive.state.restore_stage = RestoreStage::Running,
-            (RestoreCommand::Finish, RestoreStage::Paused(_)) => {}
-            (_, RestoreStage::Running | RestoreStage::Paused(_)) => {
+            (RestoreCommand::Finish | RestoreCommand::Prepare { .. }, RestoreStage::Paused(_)) => {}
+            (_, RestoreStage::Running | RestoreStage::Paused(_) | RestoreStage::Awaiting) => {
                 return Err(Rejection::Invalid("the shard is not being restored".into()));
             }
             (RestoreCommand::Finish, RestoreStage::Restoring(point)) => {
-                let mut packs = self.sessions.values().flat_map(|session| session.packs.values());
-                ensure_valid!(packs.all(|pack| pack.blob_size_bytes.is_some()), "a restored pack has no blob");
+                self.check_restored_packs()?;
                 self.archive.state.restore_stage = RestoreStage::Paused(point);
                 self.start_recording(self.archive.state.marked.time_ms);
+            }
+            (RestoreCommand::Prepare { after, uids, is_last }, _) => {
+                let is_surplus = |uid: &SessionUid| {
+                    Some(*uid) > after && (is_last || Some(uid) <= uids.last()) && uids.binary_search(uid).is_err()
+                };
+                let surplus_uids: BTreeSet<_> = self.sessions.keys().copied().filter(is_surplus).collect();
+                surplus_uids.into_iter().for_each(|uid| self.remove_session(uid, false));
+                if is_last {
+                    self.check_restored_packs()?;
+                }
             }
             (RestoreCommand::AddTombstones(tombstones), _) => {
                 for (id, sequence) in tombstones {
@@ -63,12 +81,19 @@ impl ShardMachine {
         Ok(())
     }
 
+    fn check_restored_packs(&self) -> Result<(), Rejection> {
+        let mut packs = self.sessions.values().flat_map(|session| session.packs.values());
+        ensure_valid!(packs.all(|pack| pack.blob_size_bytes.is_some()), "a restored pack has no blob");
+        Ok(())
+    }
+
     fn begin_restore(&mut self, point: RestorePoint, generation: u64) -> Result<(), Rejection> {
         let stage = self.archive.state.restore_stage;
         if stage == RestoreStage::Restoring(point) {
             return Ok(());
         }
-        ensure_valid!(stage == RestoreStage::Running && self.is_empty(), "the shard is not empty");
+        let is_unused = matches!(stage, RestoreStage::Running | RestoreStage::Awaiting);
+        ensure_valid!(is_unused && self.is_empty(), "the shard is not empty");
         ensure_valid!(generation <= MAX_GENERATION, "generation {generation} exceeds {MAX_GENERATION}");
         self.stop_recording();
         let state = &mut self.archive.state;

@@ -74,7 +74,8 @@ impl SurvivingReplica {
         let has_majority = voters.iter().filter(|&&voter| is_intact(voter)).count() > voters.len() / 2;
         // The change may take the majority away once it is applied.
         let is_stable = !self.has_unapplied_change || self.membership.list_nodes().all(&is_intact);
-        has_majority && is_stable && !self.requires_recovery
+        // A sole voter has no peer that would notice that its disk is a backup.
+        has_majority && is_stable && voters.len() > 1 && !self.requires_recovery
     }
 }
 

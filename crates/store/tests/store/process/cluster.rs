@@ -93,6 +93,7 @@ impl ProcessCluster {
         });
         InitOptions {
             backup_retention: std::time::Duration::ZERO,
+            await_restore: false,
             data_dir: self.get_data_directory(node_id),
             node_id,
             cluster_id: None,

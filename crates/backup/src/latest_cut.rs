@@ -1,0 +1,63 @@
+//! Keeps a restore from taking an older state for the latest, because a segment is lost or the listing omits it.
+//!
+//! A segment's key cannot be derived without the listing, so the cluster also writes the time of its latest archived cut
+//! to a fixed key. That record may lag, but is never ahead of the segments that were stored.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use object_store::path::Path;
+use quirelog_format::{ClusterId, ObjectKey};
+
+use crate::layout::{BaseKey, SegmentKey};
+use crate::plan::ShardPlan;
+use crate::{Bucket, Error, RestorePlan, Result};
+
+fn get_record_path(cluster: ClusterId) -> Path {
+    Path::from(format!("{}/meta/latest-cut", ObjectKey::format_cluster_prefix(cluster)))
+}
+
+impl Bucket {
+    /// Records that all shards of `cluster` have archived a cut at `time_ms`.
+    pub async fn write_latest_cut(&self, cluster: ClusterId, time_ms: u64) -> Result<()> {
+        self.put_object(&get_record_path(cluster), format!("{time_ms}\n").into()).await.map(drop)
+    }
+
+    /// Returns `None` for a backup of a release that did not write it. Call it before the segments are listed.
+    pub(crate) async fn read_latest_cut(&self, cluster: ClusterId) -> Result<Option<u64>> {
+        let parse_time = |bytes: Bytes| Ok(str::from_utf8(&bytes).ok().and_then(|text| text.trim().parse().ok()));
+        match self.read_object(&get_record_path(cluster), None, 0, parse_time).await {
+            Err(Error::Missing(_)) => Ok(None),
+            result => result,
+        }
+    }
+}
+
+impl RestorePlan {
+    /// Returns the evidence, if any, that the backup reached further than this plan for its latest state.
+    pub(crate) async fn find_later_history(&self, latest_cut_ms: Option<u64>) -> Result<Option<String>> {
+        let holes = try_join_all(self.shards.iter().map(ShardPlan::find_hole)).await?;
+        let lag_ms = latest_cut_ms.unwrap_or_default().saturating_sub(self.point.cut.time_ms);
+        let describe_lag = || format!("the cluster archived another {lag_ms} ms, which the bucket's listing lacks");
+        Ok(holes.into_iter().flatten().next().or_else(|| (lag_ms > 0).then(describe_lag)))
+    }
+}
+
+impl ShardPlan {
+    async fn find_hole(&self) -> Result<Option<String>> {
+        // A base is written before its segments, so this order shows no hole in a live backup.
+        let segments = self.archive.list_segments(self.mark.base_position.unwrap_or_default()..u64::MAX).await?;
+        Ok(self.describe_holes(&self.archive.list_bases().await?, &segments).into_iter().next())
+    }
+
+    /// One line for each of `segments` that follows neither a base nor another segment.
+    pub(crate) fn describe_holes(&self, bases: &[BaseKey], segments: &[(SegmentKey, u64)]) -> Vec<String> {
+        let starts = bases.iter().map(|base| base.position).chain(segments.iter().map(|(key, _)| key.end));
+        let known_starts: BTreeSet<_> = starts.collect();
+        let keys = segments.iter().map(|(key, _)| *key).filter(|key| !known_starts.contains(&key.start));
+        let describe_hole =
+            |key| format!("the segment or catalog before {} is missing", self.archive.layout.get_segment_path(key));
+        keys.map(describe_hole).collect()
+    }
+}
