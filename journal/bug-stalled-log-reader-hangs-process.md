@@ -15,7 +15,8 @@ Each line was written on the thread that logged it, so every further warning blo
 ## Fix
 
 Serving processes, store nodes and the stand-in pass lines to a thread through a bounded queue that drops the excess. The error that ends a process takes the same
-way, and the exit waits about a second at most for the queue. Commands and the simulator still write directly, because they must not lose a line.
+way, and the exit waits two seconds at most for the queue. That wait has a thread of its own, because a tester read that the library reports a full queue on
+standard output, which can be the same pipe. Commands and the simulator still write directly, because they must not lose a line.
 
 ## Test
 

@@ -2,6 +2,8 @@
 
 use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
@@ -9,6 +11,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::MakeWriter;
 
 const MAX_QUEUED_LINE_COUNT: usize = 16_384;
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Dropping the guard waits for about a second at most, until the queued lines are written.
 static QUEUE: Mutex<Option<(NonBlocking, WorkerGuard)>> = Mutex::new(None);
@@ -38,11 +41,22 @@ fn install_subscriber(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'stati
 
 /// Prints an error with its causes, flushes the log, and converts the result to an exit code.
 pub fn report_exit(result: anyhow::Result<()>) -> ExitCode {
-    let mut queue = QUEUE.lock().take();
-    let Err(error) = result else { return ExitCode::SUCCESS };
-    match &mut queue {
-        Some((writer, _)) => _ = writer.write_all(format!("error: {error:#}\n").as_bytes()),
-        None => eprintln!("error: {error:#}"),
+    let message = result.err().map(|error| format!("error: {error:#}\n"));
+    match (QUEUE.lock().take(), &message) {
+        (Some((mut writer, guard)), _) => {
+            _ = message.as_ref().map(|message| writer.write_all(message.as_bytes()));
+            flush_queue(guard);
+        }
+        (None, Some(message)) => eprint!("{message}"),
+        (None, None) => {}
     }
-    ExitCode::FAILURE
+    if message.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS }
+}
+
+/// With a full queue the guard prints to standard output, which may be the same stalled pipe.
+fn flush_queue(guard: WorkerGuard) {
+    let (sender, receiver) = mpsc::channel::<()>();
+    if std::thread::Builder::new().spawn(move || drop((guard, sender))).is_ok() {
+        _ = receiver.recv_timeout(FLUSH_TIMEOUT);
+    }
 }

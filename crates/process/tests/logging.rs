@@ -1,7 +1,7 @@
 //! Logging while standard error cannot be written.
 
 use std::fs::File;
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 const CHILD_VARIABLE: &str = "IS_LOGGING_CHILD";
@@ -23,18 +23,20 @@ fn failed_log_write_does_not_panic() {
     assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
 }
 
-/// Runs itself in a child process whose standard error is a pipe that nobody reads.
+/// Runs itself in a child process whose standard output and error are one pipe that nobody reads.
 #[test]
 fn stalled_log_reader_blocks_neither_logging_nor_the_exit() {
     if std::env::var_os(CHILD_VARIABLE).is_some() {
         quirelog_process::init_queued_logging();
-        (0..50_000).for_each(|index| tracing::error!(index, "a line that nobody reads"));
+        (0..50_000).for_each(|index| tracing::error!(index, "a line"));
         quirelog_process::report_exit(Err(anyhow::anyhow!("an error that nobody reads")));
-        return;
+        // The test harness would print its result.
+        std::process::exit(0);
     }
     let mut command = Command::new(std::env::current_exe().unwrap());
     command.args(["--nocapture", "stalled_log_reader"]).env(CHILD_VARIABLE, "1");
-    let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let (_reader, writer) = std::io::pipe().unwrap();
+    let mut child = command.stdout(writer.try_clone().unwrap()).stderr(writer).spawn().unwrap();
     let deadline = Instant::now() + Duration::from_secs(60);
     while child.try_wait().unwrap().is_none() && Instant::now() < deadline {
         std::thread::sleep(Duration::from_millis(10));
