@@ -21,7 +21,7 @@ cannot end within a step. Exporting and importing it again builds the list.
 **Tests.** `repair_of_an_imported_violation_does_not_hide_a_new_one`, `imported_violations_are_tracked_across_renames_until_the_last_is_repaired` and
 `clone_of_an_import_with_an_orphan_row_refuses_another_in_its_place`. `repair_of_an_unlisted_violation_does_not_hide_a_new_one` is expected to fail.
 
-**Cost.** An import reads all tables that have a foreign key. The previous release refuses `engine_state=keep` for an export that has the list. One run on a loaded machine, with a child table of a million rows;
+**Cost.** [A later fix](bug-orphan-list-refuses-files-and-slows-steps.md) limits the lookups to steps that write the tables of a violated key. An import reads all tables that have a foreign key. The previous release refuses `engine_state=keep` for an export that has the list. One run on a loaded machine, with a child table of a million rows;
 the old figures are from a release build and the new ones from a development build:
 
 | Orphan rows | Import before | After | Median step before | After |

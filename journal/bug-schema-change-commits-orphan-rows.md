@@ -8,7 +8,7 @@ Found by an independent model tester of SQL execution.
 or a pragma, and SQLite does not check existing rows against a generated column's new key.
 
 **Fix.** Every `ALTER TABLE` is recorded. A step that both drops and alters checks the keys of all tables that it changed. Any other that alters checks new keys on generated columns.
-Checking every new key was rejected, because `ADD COLUMN ... REFERENCES` would then read a large cold table to find only NULLs.
+Checking every new key was rejected, because `ADD COLUMN ... REFERENCES` would then read a large cold table to find only NULLs. [A later fix](bug-column-change-commits-orphan-rows.md) covers dropped columns.
 
 The refusal of a `DROP TABLE` that would cascade still goes by name, so a rename or a rolled-back drop of the child can avoid it. Such a step changes no child row and is checked for orphans.
 

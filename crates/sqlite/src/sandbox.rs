@@ -6,6 +6,7 @@
 mod enforcement;
 mod foreign_keys;
 mod orphan_rows;
+mod parent_key;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -15,7 +16,7 @@ use std::sync::LazyLock;
 pub(crate) use enforcement::UncheckedChanges;
 pub(crate) use foreign_keys::check_foreign_keys;
 pub use orphan_rows::ORPHAN_TABLE;
-pub(crate) use orphan_rows::{are_orphan_rows_unchanged, has_orphan_table, record_orphan_rows};
+pub(crate) use orphan_rows::{StepChanges, find_outdated_keys, has_orphan_table, record_orphan_rows};
 use rusqlite::{Connection, Row, ffi};
 
 use crate::error::create_sql_error;

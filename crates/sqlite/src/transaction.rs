@@ -1,5 +1,6 @@
 //! A running transaction, as the engine's closure sees it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rusqlite::{Connection, ffi};
@@ -8,7 +9,7 @@ use crate::connection::SchemaProperties;
 use crate::error::{Failure, create_sql_error};
 use crate::ffi::{Handle, RESET_CHANGES_SQL};
 use crate::sandbox::{
-    UncheckedChanges, are_orphan_rows_unchanged, check_foreign_keys, check_user_schema, count_reserved_objects,
+    StepChanges, UncheckedChanges, check_foreign_keys, check_user_schema, count_reserved_objects, find_outdated_keys,
     has_orphan_table, record_orphan_rows,
 };
 
@@ -127,6 +128,7 @@ impl<'a> Transaction<'a> {
         let result = body(self.handle.user()).and_then(|value| Ok(self.flush_virtual_tables().map(|()| value)?));
         self.handle.context().sandbox.is_active.set(false);
         self.handle.set_max_value_size(u32::MAX);
+        let targets = std::mem::take(&mut self.handle.context().sandbox.enforcement.borrow_mut().compiled_targets);
         let unchecked_changes = self.handle.context().sandbox.enforcement.borrow_mut().take_changes();
         if unchecked_changes.is_some() {
             self.handle.restore_foreign_keys();
@@ -136,8 +138,9 @@ impl<'a> Transaction<'a> {
             false => Ok(()),
         };
         let result = result.and_then(|value| Ok(target_check.map(|()| value)?));
-        result
-            .and_then(|value| Ok(self.check_user_changes(reserved_object_count, unchecked_changes).map(|()| value)?))
+        result.and_then(|value| {
+            Ok(self.check_user_changes(reserved_object_count, unchecked_changes, &targets).map(|()| value)?)
+        })
     }
 
     /// FTS tables buffer their writes until the next savepoint or the commit, and writing them can fire triggers.
@@ -157,6 +160,10 @@ impl<'a> Transaction<'a> {
             true => count_reserved_objects(handle.engine(), "main")?,
             false => self.properties.reserved_object_count,
         };
+        if self.properties.has_orphan_table && !context.is_read_only.get() {
+            // That expires the cached statements, so the authorizer sees each table that this step writes.
+            handle.restore_foreign_keys();
+        }
         reset_changes(handle)?;
         handle.reset_last_insert_rowid();
         context.total_changes_at_start.set(handle.engine().total_changes());
@@ -181,18 +188,24 @@ impl<'a> Transaction<'a> {
         &self,
         reserved_object_count: i64,
         mut unchecked_changes: Option<UncheckedChanges>,
+        targets: &BTreeSet<String>,
     ) -> rusqlite::Result<()> {
         self.check_alive()?;
         // SQLite takes no lock on the TEMP database, so the VFS cannot refuse that write.
         if self.handle.context().is_read_only.get() && self.handle.has_written() {
             return Err(create_sql_error(ffi::SQLITE_READONLY, "attempt to write a readonly database"));
         }
-        let has_changed_orphan_rows = self.properties.has_orphan_table
-            && self.handle.has_written()
-            && has_orphan_table(self.engine())?
-            && !are_orphan_rows_unchanged(self.engine())?;
-        if has_changed_orphan_rows {
-            unchecked_changes.get_or_insert_default().affects_all_tables = true;
+        let has_run_ddl = self.handle.context().sandbox.has_compiled_ddl.get();
+        let changes = StepChanges { targets, unchecked: unchecked_changes.as_ref(), has_run_ddl };
+        let outdated_keys =
+            match self.properties.has_orphan_table && self.handle.has_written() && has_orphan_table(self.engine())? {
+                true => find_outdated_keys(self.engine(), &changes)?,
+                false => None,
+            };
+        if outdated_keys.is_some() {
+            let changes = unchecked_changes.get_or_insert_default();
+            changes.has_changed_orphan_rows = true;
+            changes.changed_tables.extend(targets.iter().cloned());
         }
         if let Some(changes) = unchecked_changes.filter(|_| self.handle.has_written()) {
             self.check_unchecked_changes(changes)?;
@@ -201,13 +214,10 @@ impl<'a> Transaction<'a> {
         if self.handle.has_deferred_violations() {
             return Err(create_sql_error(ffi::SQLITE_CONSTRAINT_FOREIGNKEY, "FOREIGN KEY constraint failed"));
         }
-        if self.handle.context().sandbox.has_compiled_ddl.get() {
+        if has_run_ddl {
             check_user_schema(self.engine(), reserved_object_count)?;
         }
-        if has_changed_orphan_rows {
-            record_orphan_rows(self.engine(), self.engine())?;
-        }
-        Ok(())
+        outdated_keys.map_or(Ok(()), |keys| keys.update_list(self.engine(), targets))
     }
 
     /// Replaces SQLite's count of deferred violations, which has missed `changes`, with a check of the tables.

@@ -60,7 +60,7 @@ unsafe extern "C" fn authorize_action(
     action: c_int,
     first: *const c_char,
     second: *const c_char,
-    _database_name: *const c_char,
+    third: *const c_char,
     trigger_name: *const c_char,
 ) -> c_int {
     // SAFETY: `install_hooks` registered a live authorizer and context.
@@ -69,8 +69,9 @@ unsafe extern "C" fn authorize_action(
         (authorizer.database, &*authorizer.context)
     };
     // SAFETY: each argument is null or a C string that is valid during this call.
-    let [first, second] = [first, second].map(|text| (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }));
-    let [first, second] = [first, second].map(|text| text.map(CStr::to_string_lossy));
+    let [first, second, third] =
+        [first, second, third].map(|text| (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }));
+    let [first, second, third] = [first, second, third].map(|text| text.map(CStr::to_string_lossy));
     // A series of short unprepared statements never reaches the progress handler, so each also checks the clock here.
     let starts_statement = !matches!(action, ffi::SQLITE_READ | ffi::SQLITE_FUNCTION);
     let (sandbox, first, second) = (&context.sandbox, first.as_deref().unwrap_or_default(), second.as_deref());
@@ -91,7 +92,8 @@ unsafe extern "C" fn authorize_action(
     if sandbox.is_active.get() {
         // SAFETY: the connection is open, and this only reads two counters.
         let has_violations = || unsafe { get_status(database, ffi::SQLITE_DBSTATUS_DEFERRED_FKS) } != 0;
-        if let Some(is_enabled) = sandbox.enforcement.borrow_mut().observe_action(action, first, second, has_violations)
+        if let Some(is_enabled) =
+            sandbox.enforcement.borrow_mut().observe_action(action, first, second, third.as_deref(), has_violations)
         {
             // SAFETY: the connection is open. This sets a flag and expires statements, as a flag pragma does while it
             // is compiled.

@@ -17,7 +17,17 @@ pub(crate) struct UncheckedChanges {
     pub has_disabled_enforcement: bool,
     /// Any table may hold a violation, for example because SQLite's count of them was not zero when it became unreliable.
     pub affects_all_tables: bool,
+    /// The step may have repaired an imported violation, which SQLite subtracts from its count.
+    pub has_changed_orphan_rows: bool,
+    /// The step has run an ALTER TABLE other than DROP COLUMN.
     pub has_altered_table: bool,
+    has_altered_temporary_table: bool,
+    /// SQLite's count of deferred violations was not zero at an ALTER TABLE.
+    pub had_violations_at_alter: bool,
+    /// Their names before the rename.
+    pub renamed_tables: BTreeSet<String>,
+    /// Of any table.
+    pub dropped_columns: BTreeSet<String>,
     /// Written, altered or dropped since the first unchecked change.
     pub changed_tables: BTreeSet<String>,
     pub dropped_tables: BTreeSet<String>,
@@ -25,11 +35,22 @@ pub(crate) struct UncheckedChanges {
     pub tables_dropped_without_pragma: BTreeSet<String>,
 }
 
+impl UncheckedChanges {
+    /// Whether the step may have had a key, or a name for a parent, that neither its first nor its last schema shows.
+    pub fn may_have_intermediate_schema(&self) -> bool {
+        let has_dropped = !self.dropped_tables.is_empty() || !self.dropped_columns.is_empty();
+        (self.has_altered_table && has_dropped) || self.has_altered_temporary_table
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Enforcement {
     is_disabled_by_pragma: bool,
     is_compiling_drop: bool,
+    last_altered_table: String,
     changes: Option<UncheckedChanges>,
+    /// The tables that the statements compiled in this step write, alter, drop, or drop an index of.
+    pub compiled_targets: BTreeSet<String>,
 }
 
 impl Enforcement {
@@ -40,6 +61,7 @@ impl Enforcement {
         action: c_int,
         first: &str,
         second: Option<&str>,
+        third: Option<&str>,
         has_deferred_violations: impl Fn() -> bool,
     ) -> Option<bool> {
         let was_enabled = self.is_enabled();
@@ -72,12 +94,27 @@ impl Enforcement {
             // because SQLite decides whether a DELETE needs it before it calls the authorizer.
             (ffi::SQLITE_DELETE, _) if self.is_compiling_drop && !self.is_deleted_by_drop(first) => {
                 self.start_recording(true);
+                self.record_change(first);
             }
             (ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE, _) => self.record_change(first),
             (ffi::SQLITE_ALTER_TABLE, Some(table)) => {
-                self.start_recording(false).has_altered_table = true;
+                let changes = self.start_recording(false);
+                changes.had_violations_at_alter |= has_deferred_violations();
+                changes.has_altered_temporary_table |= first == "temp";
+                match third {
+                    // ALTER COLUMN names its column too, and adds or renames nothing.
+                    Some(column) => drop(changes.dropped_columns.insert(column.to_ascii_lowercase())),
+                    None => changes.has_altered_table = true,
+                }
+                self.last_altered_table = table.to_ascii_lowercase();
                 self.record_change(table);
             }
+            // RENAME TO calls this function, which user SQL cannot.
+            (ffi::SQLITE_FUNCTION, Some("sqlite_rename_table")) => {
+                let table = self.last_altered_table.clone();
+                self.start_recording(false).renamed_tables.insert(table);
+            }
+            (ffi::SQLITE_DROP_INDEX, Some(table)) => drop(self.compiled_targets.insert(table.to_ascii_lowercase())),
             _ => {}
         }
         (self.is_enabled() != was_enabled).then_some(!was_enabled)
@@ -105,6 +142,7 @@ impl Enforcement {
     }
 
     fn record_change(&mut self, table: &str) {
+        self.compiled_targets.insert(table.to_ascii_lowercase());
         if let Some(changes) = &mut self.changes {
             changes.changed_tables.insert(table.to_ascii_lowercase());
         }

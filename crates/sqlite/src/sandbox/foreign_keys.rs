@@ -9,6 +9,7 @@ use std::ops::ControlFlow;
 use rusqlite::{Connection, ffi};
 
 use super::enforcement::UncheckedChanges;
+use super::parent_key::{IndexedColumn, ParentKey, resolve_parent_key};
 use super::{get_lossy_text, quote_identifier};
 use crate::error::create_sql_error;
 
@@ -20,21 +21,21 @@ pub(crate) fn check_foreign_keys(
     changes: &UncheckedChanges,
 ) -> rusqlite::Result<()> {
     let (before, after) = (Schema::read(before)?, Schema::read(after)?);
-    let has_dropped_parent =
-        before.keys.iter().chain(&after.keys).any(|key| changes.dropped_tables.contains(&key.parent));
-    // A table that the step renamed may have been a parent under a name that neither schema has.
-    let may_have_dropped_parent =
-        has_dropped_parent || (changes.has_altered_table && !changes.dropped_tables.is_empty());
-    let has_escaped_enforcement =
-        may_have_dropped_parent || changes.has_disabled_enforcement || changes.affects_all_tables;
     check_skipped_actions(&before, &after, changes)?;
-    let comparison = Comparison { before: &before, after: &after, changes };
+    let mut comparison =
+        Comparison { before: &before, after: &after, changes, affects_all_tables: changes.affects_all_tables };
+    let may_have_added_generated_key = comparison.may_have_added_generated_key()?;
+    comparison.affects_all_tables |= may_have_added_generated_key && changes.had_violations_at_alter;
+    if !(may_have_added_generated_key
+        || comparison.may_have_dropped_parent_key()
+        || comparison.affects_all_tables
+        || changes.has_disabled_enforcement
+        || changes.has_changed_orphan_rows)
+    {
+        return Ok(());
+    }
     let mut old_violations = None;
     for key in after.keys.iter().filter(|key| comparison.is_affected(key)) {
-        // SQLite does not check the existing rows when ALTER TABLE adds a generated column with a foreign key.
-        if !has_escaped_enforcement && (before.keys.contains(key) || !after.has_generated_column(key)?) {
-            continue;
-        }
         let new_violation = after.scan_violations(key, |values| {
             let old_violations = match &mut old_violations {
                 Some(old_violations) => old_violations,
@@ -84,21 +85,42 @@ struct Comparison<'a> {
     before: &'a Schema<'a>,
     after: &'a Schema<'a>,
     changes: &'a UncheckedChanges,
+    affects_all_tables: bool,
 }
 
 impl<'a> Comparison<'a> {
+    fn may_have_dropped_parent_key(&self) -> bool {
+        let UncheckedChanges { dropped_tables, dropped_columns, .. } = self.changes;
+        let is_dropped = |key: &ForeignKey| {
+            dropped_tables.contains(&key.parent) || key.parent_columns.iter().any(|name| dropped_columns.contains(name))
+        };
+        self.before.keys.iter().chain(&self.after.keys).any(is_dropped) || self.changes.may_have_intermediate_schema()
+    }
+
+    /// SQLite does not count the violations of existing rows when ALTER TABLE adds a generated column with a foreign
+    /// key, but subtracts them from its count when they disappear.
+    fn may_have_added_generated_key(&self) -> rusqlite::Result<bool> {
+        for key in self.after.keys.iter().filter(|key| self.changes.has_altered_table && self.is_affected(key)) {
+            if !self.before.keys.contains(key) && self.after.has_generated_column(key)? {
+                return Ok(true);
+            }
+        }
+        Ok(self.changes.may_have_intermediate_schema())
+    }
+
     fn is_affected(&self, key: &ForeignKey) -> bool {
         // The authorizer is not told the new name in a rename.
         let is_changed = |table: &String| {
             self.changes.changed_tables.contains(table)
                 || self.before.tables.contains(table) != self.after.tables.contains(table)
         };
-        self.changes.affects_all_tables || is_changed(&key.child) || is_changed(&key.parent)
+        self.affects_all_tables || is_changed(&key.child) || is_changed(&key.parent)
     }
 
     fn identify_violation(&self, key: &'a ForeignKey, values: &[u8]) -> Violation<'a> {
         let get_stable_name = |table: &'a String| {
-            (self.before.tables.contains(table) && self.after.tables.contains(table)).then_some(table.as_str())
+            let is_kept = self.before.tables.contains(table) && self.after.tables.contains(table);
+            (is_kept && !self.changes.renamed_tables.contains(table)).then_some(table.as_str())
         };
         (get_stable_name(&key.child), get_stable_name(&key.parent), values.to_vec())
     }
@@ -119,10 +141,10 @@ impl<'a> Comparison<'a> {
 #[derive(PartialEq)]
 pub(super) struct ForeignKey {
     pub child: String,
-    parent: String,
-    child_columns: Vec<String>,
+    pub parent: String,
+    pub child_columns: Vec<String>,
     /// Empty if the key refers to the parent's primary key.
-    parent_columns: Vec<String>,
+    pub parent_columns: Vec<String>,
     on_delete: String,
 }
 
@@ -135,12 +157,12 @@ impl ForeignKey {
     }
 
     /// Selects the key values, as one text, and `extra_column` of the child rows that need a parent row.
-    fn build_reference_query(&self, extra_column: &str) -> String {
+    fn build_reference_query(&self, extra_column: &str, join: &str) -> String {
         let columns = self.child_columns.iter().map(|column| format!("child.{}", quote_identifier(column)));
         let values = columns.clone().map(|column| format!("CAST({column} AS TEXT)")).collect::<Vec<_>>();
         let conditions = columns.map(|column| format!("{column} IS NOT NULL")).collect::<Vec<_>>();
         let (values, child) = (values.join(" || ', ' || "), quote_identifier(&self.child));
-        format!("SELECT {values}, {extra_column} FROM main.{child} AS child WHERE {}", conditions.join(" AND "))
+        format!("SELECT {values}, {extra_column} FROM main.{child} AS child {join} WHERE {}", conditions.join(" AND "))
     }
 }
 
@@ -183,8 +205,8 @@ impl<'a> Schema<'a> {
         Ok(Self { connection, tables, keys })
     }
 
-    fn has_references(&self, key: &ForeignKey) -> rusqlite::Result<bool> {
-        self.connection.prepare(&key.build_reference_query("NULL"))?.exists([])
+    pub fn has_references(&self, key: &ForeignKey) -> rusqlite::Result<bool> {
+        self.connection.prepare(&key.build_reference_query("NULL", ""))?.exists([])
     }
 
     fn has_generated_column(&self, key: &ForeignKey) -> rusqlite::Result<bool> {
@@ -215,35 +237,44 @@ impl<'a> Schema<'a> {
 
     /// Like `ForeignKey::build_reference_query`, for the child rows that have no parent row.
     pub fn build_violation_query(&self, key: &ForeignKey, extra_column: &str) -> rusqlite::Result<String> {
-        let mut sql = key.build_reference_query(extra_column);
-        if let Some(parent_columns) = self.resolve_parent_columns(key)? {
-            // The operand order and the unary plus select the parent's collation and affinity, as SQLite's check does.
-            let conditions = parent_columns.iter().zip(&key.child_columns).map(|(parent, child)| {
-                format!("parent.{} = +child.{}", quote_identifier(parent), quote_identifier(child))
-            });
-            let (parent, condition) = (quote_identifier(&key.parent), conditions.collect::<Vec<_>>().join(" AND "));
-            sql += &format!(" AND NOT EXISTS (SELECT 1 FROM main.{parent} AS parent WHERE {condition})");
-        }
-        Ok(sql)
+        let parent = quote_identifier(&key.parent);
+        // The operand order and the unary plus select the parent's collation and affinity, as SQLite's check does.
+        let build_condition = |operands: Vec<String>| {
+            let conditions = operands.iter().zip(&key.child_columns);
+            let conditions = conditions.map(|(parent, child)| format!("{parent} = +child.{}", quote_identifier(child)));
+            conditions.collect::<Vec<_>>().join(" AND ")
+        };
+        Ok(match self.resolve_parent_key(key)? {
+            ParentKey::Missing => key.build_reference_query(extra_column, ""),
+            // SQLite builds an automatic index for a join, but not for a correlated subquery.
+            ParentKey::Unindexed(names) => {
+                let columns: Vec<_> = names.iter().map(|name| format!("parent.{}", quote_identifier(name))).collect();
+                let (distinct_columns, first_column) = (columns.join(", "), columns[0].clone());
+                let join = format!(
+                    "LEFT JOIN (SELECT DISTINCT {distinct_columns} FROM main.{parent} AS parent) AS parent ON {}",
+                    build_condition(columns)
+                );
+                format!("{} AND {first_column} IS NULL", key.build_reference_query(extra_column, &join))
+            }
+            ParentKey::Indexed(columns) => {
+                let operands = columns.iter().map(|IndexedColumn { name, collation }| {
+                    format!("parent.{} COLLATE {}", quote_identifier(name), quote_identifier(collation))
+                });
+                let (query, condition) =
+                    (key.build_reference_query(extra_column, ""), build_condition(operands.collect()));
+                format!("{query} AND NOT EXISTS (SELECT 1 FROM main.{parent} AS parent WHERE {condition})")
+            }
+        })
     }
 
-    /// Returns `None` if the parent table or its key does not exist.
-    fn resolve_parent_columns(&self, key: &ForeignKey) -> rusqlite::Result<Option<Vec<String>>> {
-        let mut columns: Vec<(i64, String)> = Vec::new();
-        if self.tables.contains(&key.parent) {
-            self.connection.pragma(Some("main"), "table_xinfo", &key.parent, |row| {
-                columns.push((row.get("pk")?, get_lossy_text(row, "name")?.to_ascii_lowercase()));
-                Ok(())
-            })?;
+    pub fn is_enforceable(&self, key: &ForeignKey) -> rusqlite::Result<bool> {
+        Ok(matches!(self.resolve_parent_key(key)?, ParentKey::Indexed(_)))
+    }
+
+    fn resolve_parent_key(&self, key: &ForeignKey) -> rusqlite::Result<ParentKey> {
+        match self.tables.contains(&key.parent) {
+            true => resolve_parent_key(self.connection, key),
+            false => Ok(ParentKey::Missing),
         }
-        columns.sort();
-        columns.retain(|(primary_key_position, name)| match key.parent_columns.is_empty() {
-            true => *primary_key_position > 0,
-            false => key.parent_columns.contains(name),
-        });
-        Ok((columns.len() == key.child_columns.len()).then(|| match key.parent_columns.is_empty() {
-            true => columns.into_iter().map(|(_, name)| name).collect(),
-            false => key.parent_columns.clone(),
-        }))
     }
 }

@@ -280,3 +280,57 @@ fn repair_of_an_unlisted_violation_does_not_hide_a_new_one() {
     let result = database.execute("INSERT INTO line VALUES (9, 90); DELETE FROM line WHERE id = 2");
     assert!(result.is_err(), "the new orphan row was committed");
 }
+
+#[test]
+fn replaced_parent_column_is_checked() {
+    let schema = "CREATE TABLE account (id, number); CREATE UNIQUE INDEX account_number ON account (number);
+        CREATE TABLE entry (account REFERENCES account (number));
+        INSERT INTO account VALUES (1, 40); INSERT INTO entry VALUES (40)";
+    for replacement in [
+        "DROP COLUMN number; ALTER TABLE account ADD COLUMN number DEFAULT 41",
+        "RENAME number TO old; ALTER TABLE account DROP old; ALTER TABLE account ADD old DEFAULT 41",
+    ] {
+        let mut database = TestDatabase::create(&create_pool(), schema);
+        database.execute("DROP INDEX account_number").unwrap();
+        expect_sql_error(database.execute("ALTER TABLE account DROP COLUMN NUMBER"), "FOREIGN KEY");
+        expect_sql_error(database.execute(&format!("ALTER TABLE account {replacement}")), "FOREIGN KEY");
+        database.execute(&format!("ALTER TABLE account {}", replacement.replace("41", "40"))).unwrap();
+    }
+}
+
+#[test]
+fn redefined_generated_column_is_checked() {
+    let mut database = create_ledger("");
+    let add_column = |offset: u32| format!("ALTER TABLE tax ADD COLUMN b AS (line + {offset}) REFERENCES line");
+    database.execute(&add_column(0)).unwrap();
+    expect_sql_error(database.execute(&format!("ALTER TABLE tax DROP COLUMN b; {}", add_column(8))), "FOREIGN KEY");
+    database.execute(&format!("ALTER TABLE tax DROP COLUMN b; {}", add_column(1))).unwrap();
+}
+
+#[test]
+fn removed_violation_of_an_added_generated_column_does_not_hide_another() {
+    const ORPHAN: &str = "INSERT INTO tax VALUES (9);";
+    let add_column = format!("ALTER TABLE draft ADD COLUMN b AS (a) REFERENCES draft {DEFERRED};");
+    let create_draft = "TABLE draft (id INTEGER PRIMARY KEY, a); INSERT INTO draft VALUES (1, 7);";
+    for start in [format!("{add_column} {ORPHAN}"), format!("{ORPHAN} {add_column}")] {
+        for end in ["", "ALTER TABLE draft DROP COLUMN b", "DROP TABLE draft"] {
+            for prefix in [String::new(), format!("CREATE TEMP {create_draft}")] {
+                let script = format!("{prefix} {start} DELETE FROM draft WHERE id = 1; {end}");
+                println!("{script}");
+                let mut database = create_ledger(DEFERRED);
+                database.execute(&format!("CREATE {create_draft}")).unwrap();
+                expect_sql_error(database.execute(&script), "FOREIGN KEY");
+                database.execute(&script.replace("(9)", "(2)")).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn adding_or_dropping_an_unrelated_column_reads_no_child_table() {
+    let mut database = create_ledger("");
+    database.snapshot.missing_numbers.insert(database.query("SELECT rootpage FROM sqlite_schema WHERE name = 'line'"));
+    for change in ["ADD COLUMN note", "RENAME COLUMN note TO remark", "DROP COLUMN remark"] {
+        database.execute(&format!("ALTER TABLE invoice {change}")).unwrap();
+    }
+}

@@ -1,0 +1,144 @@
+//! The cost of an imported file's foreign key violations, and keys that SQLite cannot enforce.
+
+use std::time::Duration;
+
+use quirelog_sqlite::Limits;
+
+use crate::fixture::*;
+use crate::import::{create_file, import_file};
+
+const DEFERRED: &str = "DEFERRABLE INITIALLY DEFERRED";
+
+fn import_sql(sql: &str) -> TestDatabase {
+    let limits = Limits { execution_timeout: Duration::from_secs(3), ..Limits::default() };
+    let file = create_file(&format!("PRAGMA foreign_keys = OFF; {sql}"));
+    TestDatabase { limits, ..import_file(&create_pool(), &file, &limits).unwrap() }
+}
+
+/// Makes each read of the rows of `table` fail.
+fn remove_root_page(database: &mut TestDatabase, table: &str) {
+    let sql = format!("SELECT rootpage FROM sqlite_schema WHERE name = '{table}'");
+    database.snapshot.missing_numbers.insert(database.query(&sql));
+    database.database = create_pool().create_database();
+}
+
+#[test]
+fn key_without_a_usable_parent_index_is_checked_in_less_than_quadratic_time() {
+    let integers = select_integers(50_000);
+    for (parent_definition, reference) in [
+        ("(number TEXT)", "(number)"),
+        ("(number TEXT, UNIQUE (number COLLATE NOCASE))", "(number)"),
+        ("(number TEXT, PRIMARY KEY (number COLLATE NOCASE))", ""),
+    ] {
+        let mut database = import_sql(&format!(
+            "CREATE TABLE account {parent_definition}; INSERT INTO account SELECT n FROM {integers};
+             CREATE TABLE entry (account REFERENCES account {reference}); INSERT INTO entry SELECT * FROM account"
+        ));
+        database.execute("PRAGMA foreign_keys = OFF; INSERT INTO entry VALUES (7)").unwrap();
+        expect_sql_error(database.execute("PRAGMA foreign_keys = OFF; INSERT INTO entry VALUES (0)"), "FOREIGN KEY");
+    }
+}
+
+#[test]
+fn rows_of_a_key_without_a_parent_table_are_not_listed() {
+    let mut database = import_sql(&format!(
+        "CREATE TABLE entry (account REFERENCES dropped, memo); INSERT INTO entry SELECT n, '' FROM {}",
+        select_integers(1_000)
+    ));
+    assert_eq!(database.query::<i64>("SELECT count(*) FROM _quirelog_orphan_rows"), 1);
+    database.execute("UPDATE entry SET memo = 'a' WHERE rowid = 1").unwrap();
+    remove_root_page(&mut database, "entry");
+    database.execute("ALTER TABLE entry ADD COLUMN note").unwrap();
+}
+
+#[test]
+fn violation_of_a_key_that_becomes_enforceable_does_not_hide_a_new_one() {
+    const CREATE_TABLE: &str = "CREATE TABLE account (number);";
+    const CREATE_INDEX: &str = "CREATE UNIQUE INDEX account_number ON account (number);";
+    const EXCHANGE: &str = "INSERT INTO line VALUES (9); DELETE FROM entry WHERE account = 5;";
+    let create_parent = format!("{CREATE_TABLE} {CREATE_INDEX}");
+    let rename_entry = format!(
+        "ALTER TABLE entry RENAME TO item; CREATE TABLE entry (account REFERENCES account (number) {DEFERRED})"
+    );
+    for (imported_sql, earlier_steps, step) in [
+        ("", vec![&*create_parent], EXCHANGE.to_owned()),
+        ("", vec![], format!("{create_parent} {EXCHANGE}")),
+        ("", vec![], format!("{create_parent} {EXCHANGE} DROP TABLE account")),
+        ("", vec![&rename_entry, &create_parent], EXCHANGE.replace("entry", "item")),
+        (CREATE_TABLE, vec![CREATE_INDEX], EXCHANGE.to_owned()),
+        (CREATE_TABLE, vec![], format!("{CREATE_INDEX} {EXCHANGE} DROP INDEX account_number")),
+        (&create_parent, vec!["DROP INDEX account_number", CREATE_INDEX], EXCHANGE.to_owned()),
+    ] {
+        println!("{imported_sql} {earlier_steps:?} {step}");
+        let mut database = import_sql(&format!(
+            "{imported_sql} CREATE TABLE entry (account REFERENCES account (number) {DEFERRED});
+             INSERT INTO entry VALUES (5); CREATE TABLE invoice (id INTEGER PRIMARY KEY);
+             CREATE TABLE line (invoice REFERENCES invoice {DEFERRED})"
+        ));
+        earlier_steps.into_iter().for_each(|sql| database.execute(sql).unwrap());
+        expect_sql_error(database.execute(&step), "FOREIGN KEY");
+        database.execute(&step.replace("(9)", "(NULL)")).unwrap();
+    }
+}
+
+#[test]
+fn key_is_enforceable_exactly_if_sqlite_enforces_it() {
+    for (parent_definition, reference) in [
+        ("(a INTEGER PRIMARY KEY, b)", "(a) REFERENCES parent"),
+        ("(a INTEGER PRIMARY KEY, b)", "(a) REFERENCES parent (A)"),
+        ("(a INTEGER PRIMARY KEY, b)", "(a) REFERENCES parent (b)"),
+        ("(a INTEGER PRIMARY KEY, b)", "(a, b) REFERENCES parent"),
+        ("(a INTEGER PRIMARY KEY, b, UNIQUE (b, a))", "(a, b) REFERENCES parent (a, b)"),
+        ("(a INTEGER PRIMARY KEY DESC, b)", "(a) REFERENCES parent"),
+        ("(a UNIQUE, b)", "(a) REFERENCES parent"),
+        ("(a UNIQUE, b)", "(a, b) REFERENCES parent (a, b)"),
+        ("(a UNIQUE, b)", "(a) REFERENCES parent (c)"),
+        ("(a COLLATE nocase, b, UNIQUE (a COLLATE NOCASE))", "(a) REFERENCES parent (a)"),
+        ("(a, b, PRIMARY KEY (a COLLATE NOCASE))", "(a) REFERENCES parent (a)"),
+        ("(a, b, PRIMARY KEY (a COLLATE NOCASE))", "(a) REFERENCES parent"),
+        ("(a, b, PRIMARY KEY (b, a)) WITHOUT ROWID", "(a, b) REFERENCES parent"),
+        ("(a, b, PRIMARY KEY (b, a)) WITHOUT ROWID", "(a) REFERENCES parent (b)"),
+        ("(a, b, PRIMARY KEY (a, a))", "(a, b) REFERENCES parent"),
+        ("(a, b AS (a) UNIQUE)", "(a) REFERENCES parent (b)"),
+        ("(a, b); CREATE INDEX i ON parent (a)", "(a) REFERENCES parent (a)"),
+        ("(a, b); CREATE UNIQUE INDEX i ON parent (a) WHERE b", "(a) REFERENCES parent (a)"),
+        ("(a, b); CREATE UNIQUE INDEX i ON parent (a + 0)", "(a) REFERENCES parent (a)"),
+    ] {
+        let database = import_sql(&format!(
+            "CREATE TABLE parent {parent_definition}; CREATE TABLE child (a, b, FOREIGN KEY {reference});
+             INSERT INTO child VALUES (1, 1), (2, 2)"
+        ));
+        let is_enforced = database.read(|db| query_rows(db, "PRAGMA foreign_key_check")).is_ok();
+        let row_count: i64 = database.query("SELECT count(*) FROM _quirelog_orphan_rows");
+        assert_eq!(row_count, if is_enforced { 2 } else { 1 }, "{parent_definition}; {reference}");
+    }
+}
+
+const TWO_KEYS: &str = "CREATE TABLE account (id INTEGER PRIMARY KEY); CREATE TABLE entry (account REFERENCES account);
+    CREATE TABLE invoice (id INTEGER PRIMARY KEY); CREATE TABLE line (invoice REFERENCES invoice);
+    INSERT INTO entry VALUES (5); INSERT INTO invoice VALUES (1); INSERT INTO line VALUES (1), (70), (80);";
+
+#[test]
+fn step_reads_only_the_orphan_rows_of_the_tables_that_it_writes() {
+    let mut database = import_sql(TWO_KEYS);
+    database.execute("INSERT INTO entry VALUES (NULL)").unwrap();
+    remove_root_page(&mut database, "entry");
+    for sql in ["CREATE TABLE note (a)", "INSERT INTO note VALUES (1)", "INSERT INTO invoice VALUES (70)"] {
+        database.execute(sql).unwrap_or_else(|error| panic!("{sql}: {error}"));
+    }
+    let sql = "SELECT group_concat(key_values ORDER BY key_values) FROM _quirelog_orphan_rows";
+    assert_eq!(database.query::<String>(sql), "5,80");
+}
+
+#[test]
+fn write_by_a_cached_statement_or_a_trigger_does_not_hide_a_new_violation() {
+    const UPDATE: &str = "UPDATE line SET invoice = iif(invoice = 1, 90, 1) WHERE invoice < 80 AND";
+    let mut database = import_sql(&format!(
+        "{TWO_KEYS} CREATE TABLE note (a); CREATE TRIGGER t AFTER INSERT ON note BEGIN {UPDATE} new.a; END"
+    ));
+    for sql in [&format!("{UPDATE} ?"), "INSERT INTO note VALUES (?)"] {
+        let mut run_cached = |is_applied: bool| database.run_step(|db| db.prepare_cached(sql)?.execute([is_applied]));
+        run_cached(false).unwrap();
+        expect_sql_error(run_cached(true), "FOREIGN KEY");
+    }
+}
