@@ -92,7 +92,11 @@ impl Router {
         if self.engine.membership.get_routes().get_assignment(&request.session) != expected {
             return Err(Error::ownership_lost(format!("this process does not hold slot assignment {version}")));
         }
-        self.serve_on_owner(request).await
+        self.serve_on_owner(request).await.map_err(|mut error| {
+            // A process that has stopped still has its assignment, but the sender can retry on its successor.
+            error.is_ownership_lost |= error.code == ErrorCode::Unavailable && !self.engine.is_owner(&request.session);
+            error
+        })
     }
 
     /// Only the owner knows the state of its local copy. If it does not answer, the status omits that.

@@ -21,22 +21,36 @@ use super::{Response, Router, SessionRequest, build_json_response, build_raw_jso
 const DEFAULT_PAGE_SIZE: u32 = 1_000;
 const MAX_PAGE_SIZE: u32 = 10_000;
 
+enum MigrationStatus {
+    Skipped,
+    /// The session was absent and no migration has created it, so an import or a clone can precede the step.
+    Unverified,
+    Finished(Result<()>),
+}
+
 pub async fn run_transaction(router: &Router, request: &SessionRequest) -> Result<Response> {
     let (engine, list, skips_migrations) = (&router.engine, parse_statements(request)?, skips_migrations(request)?);
     let session = engine.open_bound_session(request.get_target(), true).await?;
     if request.has_unbound_key && session.pages().last_delete().is_some() {
         Box::pin(engine.check_deleted_key(&session, &request.idempotency_key)).await?;
     }
-    let migration = if skips_migrations { Ok(()) } else { session.migrate(&router.registry.migrations).await? };
+    let may_be_imported_later = router.registry.migrations.is_empty() && !session.exists();
+    let migration = match skips_migrations {
+        true => MigrationStatus::Skipped,
+        false => match session.migrate(&router.registry.migrations).await? {
+            Ok(()) if may_be_imported_later => MigrationStatus::Unverified,
+            result => MigrationStatus::Finished(result),
+        },
+    };
     session.warm_up_statements(&list.statements).await;
     if !session.is_busy() {
-        return commit_statements(engine, &session, request, list, migration, skips_migrations).await;
+        return commit_statements(engine, &session, request, list, migration).await;
     }
     drop(list);
     let (engine, queued_session, copy) = (engine.clone(), session.clone(), request.copy_without_upload());
     let step = async move {
         let result = match copy.parse_body() {
-            Ok(list) => commit_statements(&engine, &queued_session, &copy, list, migration, skips_migrations).await,
+            Ok(list) => commit_statements(&engine, &queued_session, &copy, list, migration).await,
             Err(error) => Err(error),
         };
         (result, copy.reply_memory)
@@ -51,8 +65,7 @@ async fn commit_statements(
     session: &Arc<Session>,
     request: &SessionRequest,
     list: StatementList<'_>,
-    migration: Result<()>,
-    skips_migrations: bool,
+    migration: MigrationStatus,
 ) -> Result<Response> {
     let (key, request_hash) = (&request.idempotency_key, list.compute_hash());
     let run_statements = |step: &mut Step<'_>| {
@@ -61,7 +74,11 @@ async fn commit_statements(
             reply.extend(restore_results(&recorded.reply));
             return finish_reply(engine, request, reply);
         }
-        migration.clone()?;
+        match &migration {
+            MigrationStatus::Finished(result) => result.clone()?,
+            MigrationStatus::Unverified if step.lsn() > Lsn(1) => step.check_no_breaking_migration()?,
+            MigrationStatus::Unverified | MigrationStatus::Skipped => {}
+        }
         let mut reply = start_reply(step.lsn());
         let results_offset = reply.len();
         step.execute_statements(&list.statements, &mut reply)?;
@@ -71,7 +88,7 @@ async fn commit_statements(
     let gated = session.write_with_prefetch(run_statements, Some(&|| start_prefetch(session, request))).await?;
     // The next request reuses this memory while it is still in the CPU's cache.
     drop(list);
-    if skips_migrations {
+    if matches!(migration, MigrationStatus::Skipped) {
         Box::pin(session.reset_migration_state()).await;
     }
     Ok(build_raw_json_response(gated.wait().await??))

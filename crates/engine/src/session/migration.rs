@@ -46,6 +46,18 @@ pub struct SchemaVersion {
     pub min_version: u32,
 }
 
+impl SchemaVersion {
+    fn check_supported(self, latest_version: u32) -> Result<()> {
+        if self.min_version > latest_version {
+            return Err(Error::unavailable(format!(
+                "the session has the breaking migration {}, but its owner has migrations only up to {latest_version}",
+                self.min_version
+            )));
+        }
+        Ok(())
+    }
+}
+
 /// Why a migration's transaction was rolled back.
 enum Rollback {
     Engine(Error),
@@ -72,6 +84,7 @@ impl From<rusqlite::Error> for Rollback {
 
 impl Session {
     /// Commits the migrations that the session lacks, without waiting for durability, and creates it if it is absent.
+    /// Without migrations it stays absent, so the caller's step needs `Step::check_no_breaking_migration`.
     ///
     /// The inner error says why application SQL must not run. Return it from a transaction, whose gate then covers it.
     pub async fn migrate(self: &Arc<Self>, migrations: &Migrations) -> Result<Result<()>> {
@@ -124,11 +137,8 @@ impl Session {
             Err(_) if migrations.is_empty() => SchemaVersion::default(),
             Err(error) => return Ok(Err(error)),
         };
-        if schema.min_version > latest_version {
-            return Ok(Err(Error::unavailable(format!(
-                "the session has the breaking migration {}, but its owner has migrations only up to {latest_version}",
-                schema.min_version
-            ))));
+        if let Err(error) = schema.check_supported(latest_version) {
+            return Ok(Err(error));
         }
         let Some(migration) = migrations.get(schema.version as usize) else { return Ok(Ok(true)) };
         let version = schema.version + 1;
@@ -181,6 +191,11 @@ fn apply_migration(
 }
 
 impl Step<'_> {
+    /// For a process without migrations. An import or a clone may have created the session since `Session::migrate`.
+    pub fn check_no_breaking_migration(&mut self) -> Result<()> {
+        self.read_schema_version().unwrap_or_default().check_supported(0)
+    }
+
     /// Reads in the sandbox, because a client can define the view.
     pub fn read_schema_version(&mut self) -> Result<SchemaVersion> {
         let result = self.user(|connection| {

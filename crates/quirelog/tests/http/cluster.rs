@@ -4,6 +4,8 @@ use http_body_util::BodyExt;
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ControlReply, ControlRequest};
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::harness::{Cluster, wait_until};
 
@@ -76,6 +78,33 @@ async fn server_stays_ready_while_sessions_commit_without_the_control_group() {
         Instant::now() > deadline
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn owner_that_has_stopped_tells_the_forwarder_to_retry() {
+    const BODY: &str = r#"{"statements": [{"sql": "SELECT 1"}]}"#;
+    const INTERIM_RESPONSE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
+    let mut cluster = Cluster::start(1).await;
+    cluster.create_ledger("a", 0).await;
+    let reply = cluster.nodes[0].link.call_control(ControlRequest::WatchMap { known_version: 0 }).await;
+    let Ok(ControlReply::Map(map)) = reply else { panic!("expected a map: {reply:?}") };
+    let mut stream = TcpStream::connect(cluster.api(0).url.trim_start_matches("http://")).await.unwrap();
+    let head = format!(
+        "POST /v1/sessions/a/query HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\nExpect: 100-continue\r\n\
+         Connection: close\r\nQuirelog-Assignment-Version: {}\r\nQuirelog-Protocol-Versions: 3-4\r\n\r\n",
+        BODY.len(),
+        map.slots[0].version
+    );
+    stream.write_all(head.as_bytes()).await.unwrap();
+    let mut interim_response = [0; INTERIM_RESPONSE.len()];
+    stream.read_exact(&mut interim_response).await.unwrap();
+    assert_eq!(interim_response, INTERIM_RESPONSE);
+
+    drop(cluster.nodes.remove(0).server);
+    stream.write_all(BODY.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(response.contains("has stopped") && response.contains(r#""is_ownership_lost":true"#), "{response}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,9 +3,11 @@
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use futures::future::join_all;
 use quirelog::{App, Migration};
 use rusqlite::Connection;
 use serde_json::json;
+use tokio::sync::Notify;
 
 use crate::harness::{Api, Cluster, HttpReply, wait_until};
 
@@ -110,6 +112,33 @@ async fn import_with_a_breaking_migration_is_not_used_by_a_process_without_it() 
     let sql = "CREATE VIEW quirelog_schema (version, min_version) AS SELECT 1, 1";
     import_schema(&cluster.api(0), "a", "", sql).await.expect_ok();
     cluster.api(0).query("a", "SELECT 1").await.expect_error(503, "unavailable");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn step_that_waits_behind_an_import_obeys_its_breaking_migration() {
+    let cluster = Cluster::start(1).await;
+    let (api, slow_query) = (cluster.api(0), ENDLESS_QUERY.replace("FROM n)", "FROM n WHERE i < 200000)"));
+    let sql = "CREATE TABLE items (value); CREATE VIEW quirelog_schema (version, min_version) AS SELECT 1, 1";
+    for session in ["a", "b", "c"] {
+        let first_failure = Notify::new();
+        // Each step holds the session's lock for a while, so the others wait when the import takes it.
+        let clients = (0..4).map(async |_| {
+            loop {
+                let reply = api.transact(session, &[&slow_query, "INSERT INTO items VALUES (1)"]).await;
+                if reply.status != 400 {
+                    return reply;
+                }
+                first_failure.notify_one();
+            }
+        });
+        let import = async {
+            first_failure.notified().await;
+            import_schema(&api, session, "", sql).await.expect_ok();
+        };
+        for reply in tokio::join!(join_all(clients), import).0 {
+            reply.expect_error(503, "unavailable");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
