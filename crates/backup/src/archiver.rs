@@ -196,9 +196,17 @@ impl Archiver {
         }
     }
 
-    /// Lets history expire, deletes its objects, and runs the pending purges.
-    pub async fn clean_up(&self, now_ms: u64, cluster_version: u32, state: &mut CleanupState) -> Result<()> {
+    /// Lets history expire, deletes its objects, and runs the pending purges. A restore needs a cut that all shards have, so
+    /// the one at `common_cut_ms` does not expire.
+    pub async fn clean_up(
+        &self,
+        now_ms: u64,
+        common_cut_ms: u64,
+        cluster_version: u32,
+        state: &mut CleanupState,
+    ) -> Result<()> {
         let mut status = fetch_status(&*self.store, self.shard).await?;
+        let now_ms = now_ms.min(common_cut_ms.saturating_add(status.retention_ms).saturating_sub(1));
         if status.next_expiry_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms) {
             self.submit(ArchiveCommand::Expire { now_ms }).await?;
             status = fetch_status(&*self.store, self.shard).await?;

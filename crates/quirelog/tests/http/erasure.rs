@@ -251,3 +251,24 @@ async fn shorter_retention_ends_older_history_within_a_base() {
     assert!(backup.plan_restore(early_time_ms).await.is_err_and(|error| error.to_string().contains("has expired")));
     assert_eq!(backup.query_on_new_node(&snapshot, LIST_SQL).await, "held");
 }
+
+/// A known issue: objects expire a base at a time, and only deleted sessions are purged sooner.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the overwritten row is in the bucket")]
+async fn shorter_retention_erases_overwritten_rows_at_once() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["first session"]).await;
+    backup.delete_session().await;
+    backup.insert_values(&[SECRET]).await;
+    backup.api.transact("a", &["DELETE FROM items"]).await.expect_ok();
+    backup.api.run_maintenance("a", "vacuum").await;
+    backup.wait_for_backup().await;
+    backup.cluster.clock.offset_ms.store(DAY_MS, std::sync::atomic::Ordering::Relaxed);
+    backup.wait_for_backup().await;
+    backup.set_retention(DAY_MS / 24).await;
+    backup.wait_for_backup().await;
+    // This purge of the first session completes in a cleanup that knows the new retention.
+    backup.api.post("/v1/sessions/a/purge", json!({})).await.expect_ok();
+    wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
+    assert!(backup.find_secret_objects().await.is_empty(), "the overwritten row is in the bucket");
+}

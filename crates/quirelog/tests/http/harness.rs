@@ -50,6 +50,8 @@ pub struct StoreLink {
     pub reject_query: watch::Sender<fn(&Query) -> Option<Rejection>>,
     /// While true, commands that do not only prepare a write are applied, and then fail as after a timeout.
     pub are_replies_lost: AtomicBool,
+    /// Every command and query for this shard fails, as without a quorum.
+    pub unavailable_shard: Mutex<Option<ShardId>>,
     /// The commands for the control group, and those that change the backup's retention or request a purge.
     pub operator_commands: Mutex<Vec<OperatorCommand>>,
 }
@@ -67,8 +69,15 @@ fn hold_reply<T: Send + 'static>(is_held: &watch::Sender<bool>, reply: StoreFutu
     })
 }
 
+fn fail_without_quorum() -> StoreFuture<Reply> {
+    Box::pin(std::future::ready(Err(StoreError::Unavailable("the shard has no quorum".into()))))
+}
+
 impl Store for StoreLink {
     fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
+        if *self.unavailable_shard.lock() == Some(shard) {
+            return fail_without_quorum();
+        }
         let is_commit = matches!(command, Command::Commit(_));
         let is_preparation = matches!(
             command,
@@ -103,6 +112,9 @@ impl Store for StoreLink {
     }
 
     fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
+        if *self.unavailable_shard.lock() == Some(shard) {
+            return fail_without_quorum();
+        }
         if let Some(rejection) = self.reject_query.borrow()(&query) {
             return Box::pin(std::future::ready(Err(rejection.into())));
         }
@@ -202,6 +214,7 @@ impl Cluster {
             are_tombstones_held: watch::Sender::new(false),
             reject_query: watch::Sender::new(|_| None),
             are_replies_lost: AtomicBool::new(false),
+            unavailable_shard: Mutex::default(),
             operator_commands: Mutex::default(),
         });
         let mut server = Server::listen(listener, &config.limits, Security::default()).unwrap();

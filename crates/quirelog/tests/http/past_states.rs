@@ -266,3 +266,41 @@ async fn verification_of_all_history_misses_no_lost_object() {
         backup.cluster.bulk.put(path, bytes.into()).await.unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn last_cut_of_all_shards_outlives_the_retention_while_one_shard_is_down() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let other_shard = quirelog_format::ShardId(1 - backup.shard.0);
+    *backup.cluster.nodes[0].link.unavailable_shard.lock() = Some(other_shard);
+    for _ in 0..4 {
+        let last_base = backup.list_paths("bases").await.pop();
+        backup.cluster.clock.offset_ms.fetch_add(5 * DAY_MS, Ordering::Relaxed);
+        wait_until(async || backup.list_paths("bases").await.pop() > last_base).await;
+    }
+    // A purge completes in the cleanup that also lets history expire.
+    backup.delete_session().await;
+    backup.api.post("/v1/sessions/a/purge", json!({})).await.expect_ok();
+    wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
+    backup.plan_restore(u64::MAX).await.unwrap();
+
+    let expired_position = backup.fetch_status().await.expired_position;
+    *backup.cluster.nodes[0].link.unavailable_shard.lock() = None;
+    wait_until(async || backup.fetch_status().await.expired_position > expired_position).await;
+}
+
+/// A known issue: the backup has no trace of the newer session.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the LSN selected an older session")]
+async fn lsn_of_a_session_that_lived_only_in_a_gap_selects_no_older_one() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["old"; 2]).await;
+    let replace_session = async {
+        backup.delete_session().await;
+        backup.insert_values(&["new"; 2]).await;
+        backup.delete_session().await;
+    };
+    backup.run_in_gap(replace_session).await;
+    assert_ne!(backup.list_values_at_lsn(2).await, "old,old", "the LSN selected an older session");
+}

@@ -15,7 +15,9 @@ use quirelog_backup::{
     is_restore_incomplete, submit_command,
 };
 use quirelog_format::{SessionId, ShardId, get_generation};
-use quirelog_protocol::shard::{ArchiveCommand, Command, Precondition, Rejection, RestoreCommand, RestoreStage};
+use quirelog_protocol::shard::{
+    ArchiveCommand, ArchiveStatus, Command, Precondition, Rejection, RestoreCommand, RestoreStage,
+};
 use quirelog_protocol::{Store, StoreError};
 pub use status::BackupStatus;
 use tokio::runtime::Handle;
@@ -40,6 +42,8 @@ pub struct Backup {
     release_requests: Vec<Notify>,
     /// The time of the last cut that this process has seen archived by all shards.
     latest_cut_ms: AtomicU64,
+    /// When the cleanups of this process's shards last refreshed `latest_cut_ms`.
+    refreshed_at: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Backup {
@@ -51,7 +55,24 @@ impl Backup {
             released_generations: (0..shard_count).map(|_| AtomicU64::new(0)).collect(),
             release_requests: (0..shard_count).map(|_| Notify::new()).collect(),
             latest_cut_ms: AtomicU64::new(0),
+            refreshed_at: Default::default(),
         }
+    }
+
+    fn update_latest_cut(&self, statuses: &[Option<ArchiveStatus>]) {
+        if let Some(&(_, time_ms)) = status::list_common_ranges(statuses).last().filter(|_| !statuses.contains(&None)) {
+            self.latest_cut_ms.store(time_ms, Ordering::Relaxed);
+        }
+    }
+
+    /// Asks the shards at most once in `interval`. The result stays the same while one of them is down.
+    async fn fetch_latest_cut_ms(&self, interval: Duration) -> u64 {
+        let mut refreshed_at = self.refreshed_at.lock().await;
+        if refreshed_at.is_none_or(|time| time.elapsed() >= interval) {
+            self.update_latest_cut(&self.cuts.fetch_statuses().await);
+            *refreshed_at = Some(Instant::now());
+        }
+        self.latest_cut_ms.load(Ordering::Relaxed)
     }
 }
 
@@ -193,11 +214,7 @@ async fn create_cuts(engine: Arc<Engine>) {
             let now_ms = engine.clock.read_checked_ms();
             status::publish_metrics(Some(&age.complete_status(BackupStatus::summarize(&statuses, now_ms), now_ms)));
             engine.backup.cuts.create_cut(&statuses, now_ms).await;
-            if let Some(&(_, time_ms)) =
-                status::list_common_ranges(&statuses).last().filter(|_| !statuses.contains(&None))
-            {
-                engine.backup.latest_cut_ms.store(time_ms, Ordering::Relaxed);
-            }
+            engine.backup.update_latest_cut(&statuses);
             if let Err(error) = finish_remaining_shards(&*engine.store, &statuses).await {
                 tracing::warn!(%error, "cannot finish the restore of a shard");
             }
@@ -252,8 +269,9 @@ async fn clean_up_archive(engine: Arc<Engine>, shard: ShardId) {
             next_sweep_at = Instant::now() + engine.config.sweep_interval;
         }
         let cluster_version = engine.membership.get_routes().map.cluster_version;
-        if let Err(error) = archiver.clean_up(engine.clock.read_time().earliest_ms(), cluster_version, &mut state).await
-        {
+        let common_cut_ms = engine.backup.fetch_latest_cut_ms(engine.config.backup_interval).await;
+        let now_ms = engine.clock.read_time().earliest_ms();
+        if let Err(error) = archiver.clean_up(now_ms, common_cut_ms, cluster_version, &mut state).await {
             tracing::warn!(%shard, %error, "cannot clean up the shard's backup");
         }
     }
