@@ -9,7 +9,7 @@ The same happened with the export imported beside its source.
 
 ## Fix
 
-The id is now a hash of the run (the session's origin when its journal was created, and that journal's key), the step, the target and the input. A receiver that has a workflow with that id
+The id is now a hash of the run (the session's origin when its journal was created, and that journal's key), the session's id, the step, the target and the input. A receiver that has a workflow with that id
 does not start another, and answers a `call` with its result.
 
 Under another session id the input often differs, as in the example, and the source may still run. Such a copy of a workflow now pauses before its next message or new external call, until it is resumed (`tables/copies.rs`).

@@ -165,7 +165,7 @@ impl Context {
             return Err(Error::new(format!("input has {} bytes, over the limit of {MAX_PAYLOAD_BYTES}", input.len())));
         }
         let step = self.shared.operations.lock().get_next_step_id(kind, name);
-        let workflow_id = self.shared.message_seed.derive_callee_id(&step, &target, &input);
+        let workflow_id = self.shared.message_seed.derive_callee_id(&self.shared.session_id, &step, &target, &input);
         let outcome = Ok(format!("\"{workflow_id}\""));
         let message = Message::Start { workflow_id, name: name.into(), input, caller, binding: Binding::Unresolved };
         self.register(kind, name, Request::Record(outcome, Some(OutgoingMessage { target, message }))).wait().await

@@ -146,12 +146,14 @@ pub struct MessageSeed {
 
 impl MessageSeed {
     /// The id of the workflow that `step` starts. A restored workflow that repeats the step with the same `target` and
-    /// `input` derives the same id, which the receiver takes for a duplicate.
-    pub fn derive_callee_id(&self, step: &StepId, target: &SessionId, input: &str) -> String {
+    /// `input` derives the same id, which the receiver takes for a duplicate. A copy in another `session` does not.
+    pub fn derive_callee_id(&self, session: &SessionId, step: &StepId, target: &SessionId, input: &str) -> String {
         let Self { origin, journal_key, created_at_ms } = self;
         let mut hasher = Xxh3::new();
         let StepId { kind, name, occurrence } = step;
-        for part in [&format!("{origin} {journal_key} {kind} {occurrence}"), &**name, target.as_str(), input] {
+        for part in
+            [&format!("{origin} {journal_key} {kind} {occurrence}"), session.as_str(), &**name, target.as_str(), input]
+        {
             hasher.update(&(part.len() as u64).to_le_bytes());
             hasher.update(part.as_bytes());
         }

@@ -393,3 +393,64 @@ async fn restored_workflow_does_not_repeat_a_message_whose_input_has_changed() {
         "the restored workflow repeated its call"
     );
 }
+
+async fn send_after_approval(context: Context, (): ()) -> quirelog::Result<usize> {
+    context.wait_for_signal::<()>("approval").await?;
+    context.call("target", "record", &"charge").await
+}
+
+/// Sends `action` to the workflow `id` of `session`, and returns the status that it reaches.
+async fn continue_workflow(api: &Api, session: &str, id: &str, action: &str) -> Value {
+    let path = format!("/v1/sessions/{session}/workflows/{id}");
+    api.post(&format!("{path}/{action}"), Value::Null).await.expect_ok();
+    api.get(&format!("{path}?wait_ms=30000")).await.expect_ok()["status"].take()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resumed_copy_sends_its_own_message_although_the_input_equals_that_of_its_source() {
+    let cluster = Cluster::start_app(1, || create_messaging_app().workflow("main", send_after_approval), |_| {}).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("target", 0).await;
+    run_workflow(&api, "a", "w", "main", Value::Null, "waiting").await;
+    import_session(&api, "b", "?engine_state=keep", export_session(&api, "a").await).await.expect_ok();
+    assert_eq!(continue_workflow(&api, "a", "w", "signals/approval").await, "completed");
+    assert_eq!(continue_workflow(&api, "b", "w", "signals/approval").await, "paused");
+    assert_eq!(continue_workflow(&api, "b", "w", "resume").await, "completed");
+    assert_eq!(api.query_value("target", "SELECT count(*) FROM items").await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_of_a_called_workflow_does_not_answer_the_caller_of_its_source() {
+    let create_app = || {
+        let callee = async |context: Context, (): ()| context.wait_for_signal::<()>("approval").await;
+        let caller = async |context: Context, (): ()| context.call::<()>("payee", "callee", &()).await;
+        App::new().workflow("callee", callee).workflow("caller", caller)
+    };
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("payee", 0).await;
+    run_workflow(&api, "payer", "w", "caller", Value::Null, "waiting").await;
+    let list_callees = async || api.get("/v1/sessions/payee/workflows").await.expect_ok()["workflows"].take();
+    wait_until(async || list_callees().await[0]["status"] == "waiting").await;
+    let id = api.query_value("payee", "SELECT id FROM _quirelog_workflows").await.as_str().unwrap().to_owned();
+    import_session(&api, "copy", "?engine_state=keep", export_session(&api, "payee").await).await.expect_ok();
+
+    assert_eq!(continue_workflow(&api, "copy", &id, "cancel").await, "paused");
+    assert_eq!(continue_workflow(&api, "copy", &id, "cancel?force=true").await, "cancelled");
+    wait_until(async || api.query_value("copy", "SELECT count(*) FROM _quirelog_workflow_outbox").await == 0).await;
+    assert_eq!(continue_workflow(&api, "payee", &id, "signals/approval").await, "completed");
+    assert_eq!(api.get("/v1/sessions/payer/workflows/w?wait_ms=30000").await.expect_ok()["status"], "completed");
+}
+
+/// A known issue: the tables of earlier releases do not name their session, so a copy looks like a restore.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the copy ran on")]
+async fn copy_of_a_workflow_from_an_earlier_release_pauses_before_its_message() {
+    let cluster = Cluster::start_app(1, || create_messaging_app().workflow("main", send_after_approval), |_| {}).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("target", 0).await;
+    run_workflow(&api, "a", "w", "main", Value::Null, "waiting").await;
+    let file = edit_file(&export_session(&api, "a").await, "DELETE FROM _quirelog_workflow_inputs WHERE key = 0");
+    import_session(&api, "b", "?engine_state=keep", file).await.expect_ok();
+    assert_eq!(continue_workflow(&api, "b", "w", "signals/approval").await, "paused", "the copy ran on");
+}

@@ -373,8 +373,14 @@ impl Executor<'_> {
     async fn exit(&mut self, exit: &Exit) -> Result<Progress> {
         let retention_ms = convert_to_ms(self.runtime.engine.config.limits.retention);
         let release = &self.runtime.registry.release;
+        let pause = (self.is_copy && matches!(exit, Exit::Returned(_)))
+            .then(|| Exit::Paused(Defect(copies::PAUSE_REASON.into())));
         let write = self.writer.write(|transaction| {
             let (db, row) = (transaction.step.engine(), &transaction.row);
+            let exit = match &pause {
+                Some(pause) if copies::is_copy_of_callee(db, row.key)? => pause,
+                _ => exit,
+            };
             match exit {
                 Exit::Returned(outcome) => {
                     transaction.tasks.extend(row.finish(transaction.step, outcome, retention_ms)?)
@@ -387,9 +393,12 @@ impl Executor<'_> {
             }
             transaction.is_summary_stale = true;
             // The workflow has neither ended nor begun to wait.
-            if matches!(exit, Exit::ContinuedAsNew { .. }) { Ok(()) } else { transaction.release_successor() }
+            if !matches!(exit, Exit::ContinuedAsNew { .. }) {
+                transaction.release_successor()?;
+            }
+            Ok(exit)
         });
-        if write.await.0?.is_some() {
+        if let Some(exit) = write.await.0? {
             let (session, id) = (self.session.id(), self.instance.get_workflow_id());
             match exit {
                 Exit::Returned(outcome) => events::report_finish(session, id, outcome.as_ref().err()),

@@ -1,5 +1,5 @@
 //! The workflows of an export that was imported under another session id. The source session may run them too, so each
-//! pauses before its next message or external call, until an operator resumes it.
+//! pauses before its next message, reply or external call, until an operator resumes it.
 //!
 //! The rows are where earlier releases ignore them. The input with key 0 is the id of the session that has the tables. The
 //! senders have a row for each such workflow, with the prefix `copy:` and its key.
@@ -31,6 +31,12 @@ pub(super) fn mark_copies(db: &Connection, session: &SessionId) -> Result<()> {
 
 pub fn is_copy(db: &Connection, key: i64) -> Result<bool> {
     query_value(db, "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin = 'copy:' || ?1)", [key])
+}
+
+/// Whether the workflow would answer a call that was made to its source.
+pub fn is_copy_of_callee(db: &Connection, key: i64) -> Result<bool> {
+    Ok(query_value(db, "SELECT caller IS NOT NULL FROM _quirelog_workflows WHERE key = ?1", [key])?
+        && is_copy(db, key)?)
 }
 
 /// Lets the workflow continue, if it is paused with `PAUSE_REASON`.

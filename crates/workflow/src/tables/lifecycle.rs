@@ -259,7 +259,7 @@ impl WorkflowRow {
         Ok(Some(Task::Execute(key)))
     }
 
-    /// Stores the result. If the workflow has a caller, enqueues the reply and returns the task that delivers it.
+    /// Stores the result. If the workflow has a caller and is no copy, enqueues the reply and returns the task that delivers it.
     pub fn finish(&self, step: &Step<'_>, outcome: &Outcome, retention_ms: u64) -> Result<Option<Task>> {
         self.finish_with_reply(step, outcome, outcome, retention_ms)
     }
@@ -296,7 +296,12 @@ impl WorkflowRow {
             calls::delete_all(db, self.key)?;
         }
 
-        caller.map(|Json(caller)| enqueue_reply(step, caller, callee_id, reply, None)).transpose()
+        match caller {
+            Some(Json(caller)) if !copies::is_copy(db, self.key)? => {
+                enqueue_reply(step, caller, callee_id, reply, None).map(Some)
+            }
+            _ => Ok(None),
+        }
     }
 
     /// Gives the workflow a new input and an empty journal, and runs it from `start_ms`. The old journal is left to
