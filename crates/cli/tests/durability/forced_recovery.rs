@@ -40,6 +40,19 @@ fn recover_survivors(cluster: &mut TestCluster, lost_indexes: &[u64]) -> Vec<Str
     survivor_indexes.map(recover).collect()
 }
 
+/// Makes `--peers` of each survivor list exactly `survivors`. Returns their addresses.
+fn set_peers(cluster: &mut TestCluster, survivors: &[String]) -> Vec<String> {
+    let find_address = |name: &String| {
+        let command = &cluster.find_node(name).unwrap().command;
+        command.iter().find_map(|argument| argument.strip_prefix("--listen=")).unwrap().to_owned()
+    };
+    let addresses: Vec<_> = survivors.iter().map(find_address).collect();
+    for name in survivors {
+        set_option(cluster, name, "peers", Some(&addresses.join(",")));
+    }
+    addresses
+}
+
 fn kill_stores(cluster: &mut TestCluster) {
     for store in cluster.list_nodes(Role::Store) {
         if cluster.is_running(&store.name) {
@@ -156,14 +169,7 @@ async fn stale_survivor_waits_for_a_newer_one_that_it_has_never_heard_of() {
     ledger.append_rows(3).await;
 
     let survivors = recover_survivors(&mut cluster, &[1, 2]);
-    let find_address = |name: &String| {
-        let command = &cluster.find_node(name).unwrap().command;
-        command.iter().find_map(|argument| argument.strip_prefix("--listen=")).unwrap().to_owned()
-    };
-    let addresses: Vec<_> = survivors.iter().map(find_address).collect();
-    for name in &survivors {
-        set_option(&mut cluster, name, "peers", Some(&addresses.join(",")));
-    }
+    let addresses = set_peers(&mut cluster, &survivors);
     cluster.start_node("store-0").unwrap();
     wait_for_recovery_cause(&cluster, "store-0", &format!("{} has not answered", addresses[1])).await;
     cluster.start_node("store-3").unwrap();
@@ -198,6 +204,28 @@ async fn restored_backups_of_four_nodes_resume_with_every_shard() {
         ledger.append_rows(1).await;
     }
     wait_until_replicated_on(&cluster, &[0, 1, 2, 3]).await;
+}
+
+#[tokio::test]
+async fn two_rebooted_survivors_of_four_nodes_resume_with_every_shard() {
+    let mut cluster = start_cluster(4, |_| {}).await;
+    let sessions: Vec<_> = (0..12).map(|index| format!("ledger-{index}")).collect();
+    let mut ledgers = join_all(sessions.iter().map(|id| Ledger::create(&cluster.client, id, 2))).await;
+    // Each shard's last step is on both remaining voters or on a majority of three, which includes a survivor.
+    cluster.kill_node("store-1").unwrap();
+    for ledger in &mut ledgers {
+        ledger.append_rows(1).await;
+    }
+    let survivors = recover_survivors(&mut cluster, &[1, 3]);
+    set_peers(&mut cluster, &survivors);
+    for name in survivors {
+        remove_witness(&cluster, &name);
+        cluster.start_node(&name).unwrap();
+    }
+    for ledger in &mut ledgers {
+        ledger.assert_intact().await;
+        ledger.append_rows(1).await;
+    }
 }
 
 #[tokio::test]

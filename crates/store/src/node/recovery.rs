@@ -19,7 +19,7 @@ use super::machine::{LoadedState, Machine};
 use super::record::{AppliedRecord, LogPosition, LogRecord, Membership};
 use super::replica::read_readable_entries;
 use super::state_view::create_flush_batch;
-use super::writer::{FORMATTED_STAMP, read_log_records};
+use super::writer::{FORMATTED_STAMP, is_log_intact, read_log_records};
 use crate::storage::{DiskError, DiskResult, Disks, GroupId, LogWrite};
 
 /// More terms and entries than the lost members can have been ahead.
@@ -75,6 +75,11 @@ pub fn create_report(disks: &Disks) -> DiskResult<SurvivorReport> {
     Ok(report)
 }
 
+/// Whether the node's next start leaves its replicas verified. `disks` must have the node's own witness.
+pub fn has_witness(disks: &Disks) -> DiskResult<bool> {
+    Ok(disks.log.read_stamp()?.is_some_and(|stamp| is_log_intact(disks, stamp, disks.witness.read())))
+}
+
 fn read_resumed_records(disks: &Disks) -> DiskResult<BTreeMap<GroupId, LogRecord>> {
     let mut records: BTreeMap<_, _> = read_log_records(disks)?.into_iter().collect();
     records.values_mut().for_each(LogRecord::resume_log);
@@ -109,6 +114,8 @@ fn replay_log(disks: &Disks, group: GroupId, record: &LogRecord) -> DiskResult<O
     let replica = SurvivingReplica {
         last_position,
         has_loss: record.loss.is_some() || damage.is_some(),
+        is_verified: record.vote_floor.is_some(),
+        partner: record.restrictions.get_own().map(|restriction| restriction.partner),
         damage,
         membership,
         has_unapplied_change,

@@ -16,6 +16,13 @@ pub struct LogWriter {
     is_witnessed: bool,
 }
 
+/// Whether the log, which ends at `stamp`, has every write up to `witnessed_stamp`.
+pub(super) fn is_log_intact(disks: &Disks, stamp: WriteStamp, witnessed_stamp: Option<WriteStamp>) -> bool {
+    !disks.log.has_lost_writes()
+        && witnessed_stamp
+            .is_some_and(|witnessed| witnessed.lineage == stamp.lineage && witnessed.sequence <= stamp.sequence)
+}
+
 impl LogWriter {
     /// Compares the log with the witness. Unless they agree, marks every replica as unverified, stores any evidence of a
     /// loss, and starts the lineage `new_lineage`, which must be random. Call it once per start, before
@@ -23,12 +30,7 @@ impl LogWriter {
     pub fn open(disks: Disks, new_lineage: u64) -> DiskResult<Self> {
         let witnessed_stamp = disks.witness.read();
         let stored_stamp = disks.log.read_stamp()?;
-        let is_damaged = disks.log.has_lost_writes();
-        let intact_stamp = stored_stamp.filter(|stamp| {
-            !is_damaged
-                && witnessed_stamp
-                    .is_some_and(|witnessed| witnessed.lineage == stamp.lineage && witnessed.sequence <= stamp.sequence)
-        });
+        let intact_stamp = stored_stamp.filter(|stamp| is_log_intact(&disks, *stamp, witnessed_stamp));
         let mut writes = Vec::new();
         if intact_stamp.is_none() {
             tracing::info!(

@@ -19,6 +19,8 @@ pub struct SurvivorReport {
     pub store_addresses: BTreeMap<NodeId, String>,
     /// 0 without a control replica.
     pub shard_count: u16,
+    /// Whether the witness vouches for the log. `None` before the node's first start after `recover-store`.
+    pub has_witness: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +33,10 @@ pub struct SurvivingReplica {
     /// Whether the log holds a membership change that `membership` does not reflect.
     pub(super) has_unapplied_change: bool,
     pub(super) has_loss: bool,
+    /// An unverified replica votes only after every other voter has answered.
+    pub(super) is_verified: bool,
+    /// The only voter with which the replica forms a quorum, if it is restricted.
+    pub(super) partner: Option<NodeId>,
     /// Whether the shard was rolled back, or an earlier forced recovery has yet to take effect.
     pub(super) requires_recovery: bool,
     /// The applied position that a recovery on this node writes.
@@ -102,9 +108,14 @@ impl RecoveryPlan {
     /// recovered.
     pub fn create(reports: &SurvivorReports, lost_nodes: &[NodeId]) -> Self {
         let plan_group = |(group, (node, newest)): (GroupId, (NodeId, &SurvivingReplica))| {
+            let has_all_voters = newest.membership.voters.iter().all(|voter| reports.contains_key(voter));
             let is_intact = |voter| {
-                let replica = reports.get(&voter).and_then(|report| report.replicas.get(&group));
-                replica.is_some_and(|replica| !replica.has_loss)
+                let Some(report) = reports.get(&voter) else { return false };
+                report.replicas.get(&group).is_some_and(|replica| {
+                    let is_verified = replica.is_verified && report.has_witness != Some(false);
+                    let has_partner = replica.partner.is_none_or(|partner| reports.contains_key(&partner));
+                    !replica.has_loss && (has_all_voters || (is_verified && has_partner))
+                })
             };
             let holders = reports.iter().filter(|(other, report)| **other != node && report.has_group(group));
             let other_holders = holders.map(|(&other, _)| other).collect();
@@ -132,6 +143,8 @@ mod tests {
             membership: Membership { index: 1, voters, learners },
             has_unapplied_change: false,
             has_loss: false,
+            is_verified: true,
+            partner: None,
             requires_recovery: false,
             recovered_position: LogPosition::default(),
         };
@@ -163,6 +176,23 @@ mod tests {
     #[test]
     fn group_with_a_surviving_majority_is_unchanged_although_a_stale_copy_has_none() {
         assert_eq!(find_recovering_node(create_report(3, &[1, 2, 3], &[]), create_report(9, &[1, 2, 4], &[])), None);
+    }
+
+    #[test]
+    fn majority_that_would_wait_for_a_lost_voter_is_recovered() {
+        let create_intact_report = || create_report(9, &[1, 2, 4], &[]);
+        let change_replica = |change: fn(&mut SurvivingReplica)| {
+            let mut report = create_intact_report();
+            report.replicas.values_mut().for_each(change);
+            find_recovering_node(create_intact_report(), report)
+        };
+        assert_eq!(change_replica(|replica| replica.is_verified = false), Some(1));
+        assert_eq!(change_replica(|replica| replica.partner = Some(NodeId(2))), Some(1));
+        assert_eq!(change_replica(|replica| replica.partner = Some(NodeId(1))), None);
+        let rebooted_report = SurvivorReport { has_witness: Some(false), ..create_intact_report() };
+        assert_eq!(find_recovering_node(create_intact_report(), rebooted_report), Some(1));
+        let rebooted_report = SurvivorReport { has_witness: Some(false), ..create_report(9, &[1, 4], &[]) };
+        assert_eq!(find_recovering_node(rebooted_report.clone(), rebooted_report), None);
     }
 
     #[test]

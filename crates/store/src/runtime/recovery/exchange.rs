@@ -28,7 +28,8 @@ use super::file::{RecoveryState, Stage};
 use super::survivors::{Answers, PeerStatus};
 use crate::disk::open_disks;
 use crate::node::recovery::{
-    RecoveryPlan, SurvivorReports, create_report, discard_replaced_replicas, read_buffered_records, recover_group,
+    RecoveryPlan, SurvivorReport, SurvivorReports, create_report, discard_replaced_replicas, has_witness,
+    read_buffered_records, recover_group,
 };
 use crate::options::StoreOptions;
 use crate::storage::{DiskResult, Disks, GroupId};
@@ -52,8 +53,6 @@ pub struct PendingRecovery {
     transport: TcpTransport,
     /// `None` once the recovery has finished.
     disks: Mutex<Option<Disks>>,
-    /// The node's own witness is for its start.
-    _runtime_directory: tempfile::TempDir,
     state: Mutex<RecoveryState>,
     /// Those of callers and of other survivors' peers.
     learned_addresses: Mutex<BTreeSet<String>>,
@@ -64,12 +63,18 @@ impl PendingRecovery {
     /// Returns `None` unless `recover-store` has run. Blocks on the disks.
     pub fn open(options: &StoreOptions, cluster_id: ClusterId, address: String) -> anyhow::Result<Option<Arc<Self>>> {
         let Some(mut state) = RecoveryState::read(&options.data_dir)? else { return Ok(None) };
-        let runtime_directory = tempfile::tempdir().context("cannot create a temporary directory")?;
-        let disks = open_disks(&options.data_dir, runtime_directory.path())?;
+        // The recovery only reads the witness.
+        let disks = open_disks(&options.data_dir, &options.runtime_dir)?;
         ensure!(
-            state.stage != Stage::Requested || create_report(&disks)? == state.report,
+            state.stage != Stage::Requested
+                || SurvivorReport { has_witness: state.report.has_witness, ..create_report(&disks)? } == state.report,
             "the replicas have changed since recover-store ran; run it again, or delete recovery.json to cancel it"
         );
+        if state.report.has_witness.is_none() {
+            // Stored before any survivor can read it, so that all plan with the same reports even after a reboot.
+            state.report.has_witness = Some(has_witness(&disks)?);
+            state.write(&options.data_dir)?;
+        }
         state.addresses.extend(options.peers.iter().cloned());
         Ok(Some(Arc::new(Self {
             node: NodeId(options.node_id),
@@ -78,7 +83,6 @@ impl PendingRecovery {
             data_directory: options.data_dir.clone(),
             transport: TcpTransport::new(&options.tls)?,
             disks: Mutex::new(Some(disks)),
-            _runtime_directory: runtime_directory,
             state: Mutex::new(state),
             learned_addresses: Mutex::default(),
             wait_cause: Mutex::default(),
