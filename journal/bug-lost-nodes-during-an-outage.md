@@ -14,7 +14,8 @@ catches the reported case by itself; the rule covers a process on a new machine.
 
 **What remains.** A process that has run since before the recovery, and has since reached neither the bucket nor the survivor, still serves the lost nodes. It has
 the inputs of a process in an outage with one store node down, which must serve. Refusing both was rejected: every outage would then turn the loss of
-one node into a stop of all sessions.
+one node into a stop of all sessions. Distrusting a shard only after a long silence would catch lost nodes that restart, but not a partition, in which they never fall silent; it was not built.
+The expected failure `nodes_that_a_forced_recovery_declared_lost_serve_no_process_that_has_run_since_before_it` shows the case.
 
 **Tests.** `nodes_that_a_forced_recovery_declared_lost_serve_no_process_that_starts_during_an_outage`, and for availability
 `process_that_starts_during_an_outage_serves_beside_a_dead_store_if_a_peer_has_read_the_marker`.

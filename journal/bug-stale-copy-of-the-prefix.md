@@ -25,7 +25,8 @@ process now sends heartbeats as a draining one, which is never registered.
 
 **What remains.** Other contents behind the same endpoint, bucket and prefix are not noticed. A process that is cut off from the control group alone, and so runs through a move, keeps its
 open sessions on the old location until they are taken over. A missing segment directly before a base looks like a gap. The first move after a forced recovery is not checked for missing
-objects, because a rehearsal's disk and objects are of different times.
+objects, because a rehearsal's disk and objects are of different times. The expected failures `stale_copy_is_refused_directly_after_a_forced_recovery` and
+`stale_copy_behind_the_recorded_names_is_refused` show the last case and the first, and `stale_copy_is_refused_before_set_version` shows cluster version 3.
 
 **Tests.** `durability/location.rs`.
 

@@ -113,7 +113,7 @@ impl Bucket {
     }
 
     /// Returns the keys under `prefix` after `after`, with their metadata, up to the first that fails `is_included`.
-    pub(crate) async fn list_objects(
+    pub async fn list_objects(
         &self,
         prefix: &Path,
         mut after: Path,

@@ -11,7 +11,7 @@ use quirelog_engine::clock::format_time;
 use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
 use quirelog_engine::session::Session;
 use quirelog_engine::task::run_to_completion;
-use quirelog_format::{Lsn, SessionId, Tier};
+use quirelog_format::{Lsn, SessionId, ShardId, Tier};
 use quirelog_protocol::control::{ChangeSubject, ControlCommand};
 use quirelog_protocol::shard::{Command, Ownership, Precondition, Query, Reply, SessionFilter, SessionStatus};
 use serde::Deserialize;
@@ -41,9 +41,14 @@ pub fn count_uncached_bytes(engine: &Engine, status: &SessionStatus) -> Option<u
     is_known.then(|| engine.pages.pack_store().count_uncached_bulk_bytes(status.uid, &status.manifest))
 }
 
+/// For a query whose reply reaches the client although no session was opened.
+pub async fn query_shard(engine: &Engine, shard: ShardId, query: Query) -> Result<Reply> {
+    engine.history.wait_for_current_history(shard).await?;
+    Ok(engine.store.query(shard, query).await?)
+}
+
 pub async fn fetch_status(engine: &Engine, session: &SessionId) -> Result<SessionStatus> {
-    let reply = engine.store.query(engine.find_shard(session), Query::GetSession(session.clone())).await;
-    match reply.map_err(Error::from) {
+    match query_shard(engine, engine.find_shard(session), Query::GetSession(session.clone())).await {
         Ok(Reply::Status(status)) if status.state.lsn != Lsn(0) => Ok(*status),
         Ok(Reply::Status(_)) | Err(Error { code: ErrorCode::NotFound, .. }) => Err(Error::session_not_found(session)),
         Ok(_) => Err(Error::from_unexpected_reply("GetSession")),
@@ -119,7 +124,7 @@ pub async fn fetch_statuses(
 ) -> Result<Vec<SessionStatus>> {
     let list = Query::ListSessions { prefix, after, filter, limit };
     let mut statuses = Vec::new();
-    for reply in try_join_all(engine.list_shards().map(|shard| engine.store.query(shard, list.clone()))).await? {
+    for reply in try_join_all(engine.list_shards().map(|shard| query_shard(engine, shard, list.clone()))).await? {
         let Reply::Sessions(shard_statuses) = reply else { return Err(Error::from_unexpected_reply("ListSessions")) };
         statuses.extend(shard_statuses);
     }

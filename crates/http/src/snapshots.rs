@@ -14,6 +14,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::incarnation::check_last_delete;
+use super::sessions::query_shard;
 use super::transactions::{execute_query, parse_statements};
 use super::{Response, SessionRequest, build_json_response};
 
@@ -80,7 +81,7 @@ pub async fn list_snapshots(engine: &Engine, request: &SessionRequest) -> Result
 }
 
 async fn fetch_pins(engine: &Engine, session: &SessionId) -> Result<PinList> {
-    match engine.store.query(engine.find_shard(session), Query::ListPins(session.clone())).await? {
+    match query_shard(engine, engine.find_shard(session), Query::ListPins(session.clone())).await? {
         Reply::Pins(list) => Ok(list),
         _ => Err(Error::from_unexpected_reply("ListPins")),
     }

@@ -10,6 +10,7 @@ use crate::bucket::{delete_objects, list_all_keys, list_object_keys};
 use crate::files::replace_directory;
 use crate::forced_recovery::recover_store;
 use crate::ledger::Ledger;
+use crate::location::put_object;
 use crate::membership::{add_store, wait_until_replicated_on};
 use crate::nodes::*;
 
@@ -50,10 +51,6 @@ fn replace_server(cluster: &mut TestCluster, name: &str) {
     cluster.kill_node(name).unwrap();
     std::fs::remove_dir_all(cluster.find_node(name).unwrap().cache_dir.as_ref().unwrap()).unwrap();
     cluster.start_node(name).unwrap();
-}
-
-async fn set_outage(cluster: &TestCluster, outage: bool) {
-    cluster.get_bulk_probe().unwrap().set_faults(FaultSettings { outage, ..Default::default() }).await.unwrap();
 }
 
 /// Asserts that no read succeeds until one is refused with `expected_detail`.
@@ -188,6 +185,28 @@ async fn rebooted_stores_resume_once_the_bucket_is_back_and_then_need_it_no_long
 }
 
 #[tokio::test]
+async fn rebooted_store_resumes_although_the_bucket_has_many_receipts_and_fails_some_requests() {
+    let mut cluster = start_cluster(1, |options| options.shard_count = Some(1)).await;
+    let mut ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    stop_node(&mut cluster, "server-0").await;
+    cluster.kill_node("store-0").unwrap();
+    remove_witness(&cluster, "store-0");
+    let key = list_evidence_keys(&cluster).await.remove(0);
+    let client = create_single_attempt_client(&cluster, "s3", REQUEST_TIMEOUT);
+    let response = client.send(Request::new(Method::GET, format!("/quirelog/{key}"))).await.unwrap();
+    let contents = response.bytes().await.unwrap();
+    for index in 0..60 {
+        put_object(&format!("{}/quirelog/{key}-{index}", cluster.find_node("s3").unwrap().url), contents.to_vec())
+            .await;
+    }
+    let faults = FaultSettings { error_rate: 0.3, ..Default::default() };
+    cluster.get_bulk_probe().unwrap().set_faults(faults).await.unwrap();
+    cluster.start_stopped_nodes().unwrap();
+    wait_until("the shard serves", async || ledger.check_rows().await.ok()).await;
+    ledger.append_rows(1).await;
+}
+
+#[tokio::test]
 async fn process_that_starts_during_an_outage_serves_beside_a_dead_store_if_a_peer_has_read_the_marker() {
     let mut cluster = start_cluster(3, |options| (options.servers, options.shard_count) = (2, Some(1))).await;
     let mut ledger = Ledger::create(&cluster.client, "acme", 20).await;
@@ -294,4 +313,55 @@ async fn nodes_that_a_forced_recovery_declared_lost_serve_no_process_that_starts
     wait_for_refusal(&cluster, "server-1", &ledger, "only the marker can show").await;
     set_outage(&cluster, false).await;
     assert_refused_as_rolled_back(&cluster, "server-1", &ledger).await;
+}
+
+#[tokio::test]
+async fn nodes_that_a_forced_recovery_declared_lost_report_no_status_during_an_outage() {
+    let (mut cluster, _) = recover_without_lost_nodes().await;
+    set_outage(&cluster, true).await;
+    ["store-1", "store-2", "server-1"].iter().for_each(|name| cluster.start_node(name).unwrap());
+    wait_until_node_ready(&cluster, "server-1").await;
+    let client = &create_single_attempt_client(&cluster, "server-1", REQUEST_TIMEOUT);
+    let wait_for_error = async |path: &'static str| {
+        wait_until(&format!("GET {path} is refused"), async || {
+            let error = client.send(Request::new(Method::GET, path)).await.expect_err("the stale state was served");
+            error.to_string().contains("only the marker can show").then_some(())
+        })
+        .await
+    };
+    tokio::join!(
+        wait_for_error("/v1/sessions"),
+        wait_for_error("/v1/sessions/acme"),
+        wait_for_error("/v1/sessions/acme/snapshots")
+    );
+}
+
+/// A known issue: see journal/bug-lost-nodes-during-an-outage.md.
+#[tokio::test]
+#[should_panic(expected = "the stale state was served")]
+async fn nodes_that_a_forced_recovery_declared_lost_serve_no_process_that_has_run_since_before_it() {
+    let mut cluster = start_cluster(3, |options| (options.servers, options.shard_count) = (2, Some(1))).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    // Only a process that has read the marker can promote packs.
+    wait_until("the session has moved", async || ledger.session.move_to("server-1").await.ok()).await;
+    ledger.promote_packs().await;
+    let ledger = Ledger::create(&cluster.client, "small", 20).await;
+    // The last step is on both remaining nodes, so `store-0` has the ledger.
+    cluster.kill_node("store-1").unwrap();
+    cluster.client.session("other").transact(&[Statement::new("CREATE TABLE t (value)")]).await.unwrap();
+    cluster.signal_node("server-1", Signal::STOP).unwrap();
+    ["server-0", "store-0", "store-2"].iter().for_each(|name| cluster.kill_node(name).unwrap());
+    let output = recover_store(&cluster, &["--lost-nodes=2,3", "--accept-data-loss"]);
+    assert!(output.status.success(), "{output:?}");
+    set_option(&mut cluster, "store-0", "peers", None);
+    ["store-0", "server-0"].iter().for_each(|name| cluster.start_node(name).unwrap());
+    wait_until_node_ready(&cluster, "server-0").await;
+    let mut current_ledger = ledger.with_client(&create_single_attempt_client(&cluster, "server-0", REQUEST_TIMEOUT));
+    wait_until("the survivor has committed", async || current_ledger.try_append_rows(1).await.ok()).await;
+
+    ["server-0", "store-0"].iter().for_each(|name| cluster.kill_node(name).unwrap());
+    set_outage(&cluster, true).await;
+    ["store-1", "store-2"].iter().for_each(|name| cluster.start_node(name).unwrap());
+    cluster.signal_node("server-1", Signal::CONT).unwrap();
+    wait_for_refusal(&cluster, "server-1", &ledger, "only the marker can show").await;
 }

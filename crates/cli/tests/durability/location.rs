@@ -6,6 +6,7 @@ use quirelog_client::{Method, Request};
 use quirelog_testkit::{Signal, TcpProxy, TestCluster, wait_until};
 
 use crate::bucket::{delete_objects, list_all_keys};
+use crate::forced_recovery::recover_store;
 use crate::identity::assert_start_is_refused;
 use crate::ledger::Ledger;
 use crate::nodes::*;
@@ -24,7 +25,7 @@ pub async fn copy_objects(cluster: &TestCluster, prefix: &str) {
     }
 }
 
-async fn put_object(url: &str, contents: Vec<u8>) {
+pub async fn put_object(url: &str, contents: Vec<u8>) {
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
     client.put(url).body(contents).send().await.unwrap().error_for_status().unwrap();
 }
@@ -132,4 +133,125 @@ async fn another_endpoint_is_accepted_beside_a_running_process_only_if_it_leads_
         ledger.promote_packs().await;
         ledger.assert_intact().await;
     }
+}
+
+#[tokio::test]
+async fn move_that_starts_during_an_outage_finishes_once_the_bucket_is_back() {
+    const SERVERS: [&str; 2] = ["server-0", "server-1"];
+    let mut cluster = start_cluster(1, |options| options.servers = 2).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    ledger.promote_packs().await;
+    for name in SERVERS {
+        stop_node(&mut cluster, name).await;
+        set_option(&mut cluster, name, "bulk-prefix", Some(PREFIX));
+    }
+    copy_objects(&cluster, PREFIX).await;
+    set_outage(&cluster, true).await;
+    resume_cluster(&mut cluster).await;
+    set_outage(&cluster, false).await;
+    for name in SERVERS {
+        wait_until_packs_are_readable(&ledger, name).await;
+    }
+}
+
+#[tokio::test]
+async fn process_that_starts_on_a_copy_during_an_outage_does_not_move_a_running_cluster() {
+    let mut cluster = start_cluster(1, |options| options.servers = 2).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    stop_node(&mut cluster, "server-1").await;
+    copy_objects(&cluster, PREFIX).await;
+    set_option(&mut cluster, "server-1", "bulk-prefix", Some(PREFIX));
+    set_outage(&cluster, true).await;
+    resume_cluster(&mut cluster).await;
+    set_outage(&cluster, false).await;
+    wait_until_unready(&cluster, "server-1", "not a member").await;
+    ledger.promote_packs().await;
+    ledger.assert_intact().await;
+    let keys = list_all_keys(&cluster).await;
+    assert!(!keys.iter().any(|key| key.starts_with(PREFIX) && key.ends_with(".pack")), "{keys:?}");
+}
+
+#[tokio::test]
+async fn endpoint_that_is_confirmed_late_is_accepted() {
+    let mut cluster = start_cluster(1, |options| options.servers = 2).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    stop_node(&mut cluster, "server-1").await;
+    stop_node(&mut cluster, "server-0").await;
+    let address = cluster.find_node("s3").unwrap().url.strip_prefix("http://").unwrap().parse().unwrap();
+    let proxy = TcpProxy::start(address).unwrap();
+    set_option(&mut cluster, "server-0", "bulk-endpoint", Some(&format!("http://{}", proxy.address)));
+    cluster.start_node("server-0").unwrap();
+    wait_until_node_ready(&cluster, "server-0").await;
+    ledger.promote_packs().await;
+
+    // Only the proxy's endpoint is recorded, and the only process that uses it cannot read an announcement.
+    let closed_socket = tokio::net::TcpSocket::new_v4().unwrap();
+    closed_socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    stop_node(&mut cluster, "server-0").await;
+    proxy.set_target(closed_socket.local_addr().unwrap());
+    set_outage(&cluster, true).await;
+    resume_cluster(&mut cluster).await;
+    set_outage(&cluster, false).await;
+    let log_file = &cluster.find_node("server-1").unwrap().log_file;
+    wait_until("server-1 has made all its attempts", async || {
+        let log = std::fs::read_to_string(log_file).ok()?;
+        assert!(!log.contains("refusing the bucket"), "{log}");
+        log.contains("server-0 may still use the recorded location").then_some(())
+    })
+    .await;
+    proxy.set_target(address);
+    wait_until_packs_are_readable(&ledger, "server-1").await;
+}
+
+async fn wait_until_packs_are_readable(ledger: &Ledger, server: &str) {
+    wait_until(&format!("{server} reads the packs"), async || {
+        ledger.session.move_to(server).await.ok()?;
+        ledger.session.verify().await.ok().filter(|verification| verification.ok)?;
+        ledger.session.get_status().await.ok().filter(|status| status.owner.as_deref() == Some(server))
+    })
+    .await;
+    ledger.check_rows().await.unwrap();
+}
+
+/// Stops `server-0`, and gives it a copy of the objects that lacks the packs of a new ledger.
+pub async fn switch_to_stale_copy(cluster: &mut TestCluster) {
+    let ledger = Ledger::create(&cluster.client, "late", 20).await;
+    copy_objects(cluster, PREFIX).await;
+    ledger.promote_packs().await;
+    stop_node(cluster, "server-0").await;
+    set_option(cluster, "server-0", "bulk-prefix", Some(PREFIX));
+}
+
+pub async fn assert_stale_copy_is_refused(cluster: &mut TestCluster) {
+    cluster.start_stopped_nodes().unwrap();
+    let client = create_single_attempt_client(cluster, "server-0", REQUEST_TIMEOUT);
+    wait_until("the serving process has exited", async || {
+        let is_ready = client.send(Request::new(Method::GET, "/readyz")).await.is_ok();
+        assert!(!is_ready, "the stale copy was accepted");
+        cluster.take_exited_nodes().pop()
+    })
+    .await;
+}
+
+/// A known issue: see journal/bug-stale-copy-of-the-prefix.md.
+#[tokio::test]
+#[should_panic(expected = "the stale copy was accepted")]
+async fn stale_copy_is_refused_directly_after_a_forced_recovery() {
+    let mut cluster = start_cluster(1, |_| {}).await;
+    switch_to_stale_copy(&mut cluster).await;
+    cluster.kill_node("store-0").unwrap();
+    let output = recover_store(&cluster, &["--accept-data-loss"]);
+    assert!(output.status.success(), "{output:?}");
+    assert_stale_copy_is_refused(&mut cluster).await;
+}
+
+/// A known issue: see journal/bug-stale-copy-of-the-prefix.md.
+#[tokio::test]
+#[should_panic(expected = "the stale copy was accepted")]
+async fn stale_copy_behind_the_recorded_names_is_refused() {
+    let mut cluster = start_cluster(1, |_| {}).await;
+    Ledger::create(&cluster.client, "acme", 20).await.promote_packs().await;
+    stop_node(&mut cluster, "server-0").await;
+    delete_objects(&cluster, ".pack").await;
+    assert_stale_copy_is_refused(&mut cluster).await;
 }

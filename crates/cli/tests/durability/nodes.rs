@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use quirelog_client::{Client, ClientOptions, Method, Request};
-use quirelog_testkit::{DevOptions, Role, Signal, TestCluster, wait_until};
+use quirelog_testkit::{DevOptions, FaultSettings, Role, Signal, TestCluster, wait_until};
 use serde_json::{Value, json};
 
 /// Starts one serving process and `store_count` store nodes, with a promotion threshold of 256 KiB.
@@ -101,4 +101,8 @@ pub async fn wait_until_node_ready(cluster: &TestCluster, name: &str) {
     let client = create_single_attempt_client(cluster, name, Duration::from_secs(10));
     wait_until(&format!("{name} is ready"), async || client.send(Request::new(Method::GET, "/readyz")).await.ok())
         .await;
+}
+
+pub async fn set_outage(cluster: &TestCluster, outage: bool) {
+    cluster.get_bulk_probe().unwrap().set_faults(FaultSettings { outage, ..Default::default() }).await.unwrap();
 }

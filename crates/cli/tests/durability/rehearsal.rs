@@ -1,12 +1,17 @@
 //! A forced recovery of a copied disk leaves the running original alone.
 
-use quirelog_testkit::TestCluster;
+use std::time::Duration;
+
+use quirelog_testkit::{TestCluster, wait_until};
 
 use crate::files::replace_directory;
 use crate::forced_recovery::recover_store;
 use crate::ledger::Ledger;
 use crate::location::copy_objects;
 use crate::nodes::*;
+
+/// Longer than the time without an update of the marker after which a generation counts as stopped.
+const OUTAGE_DURATION: Duration = Duration::from_secs(7);
 
 /// Returns the original and its recovered copy, whose nodes are stopped and use the original's bucket.
 async fn create_rehearsal() -> (TestCluster, TestCluster, Ledger) {
@@ -60,4 +65,42 @@ async fn rehearsal_on_the_prefix_of_a_running_cluster_is_refused() {
     resume_cluster(&mut original).await;
     ledger.append_rows(1).await;
     ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn rehearsal_does_not_take_an_outage_of_the_bucket_for_a_stop_of_the_original() {
+    let (original, mut rehearsal, mut ledger) = create_rehearsal().await;
+    rehearsal.start_node("store-0").unwrap();
+    wait_until_node_ready(&rehearsal, "store-0").await;
+    rehearsal.start_node("server-0").unwrap();
+    let client = create_single_attempt_client(&rehearsal, "server-0", Duration::from_secs(10));
+    wait_until("the rehearsal's process answers", async || client.get_cluster().await.ok()).await;
+    set_outage(&original, true).await;
+    tokio::time::sleep(OUTAGE_DURATION).await;
+    set_outage(&original, false).await;
+    wait_until_unready(&rehearsal, "server-0", "the cluster from before the forced recovery still runs").await;
+    ledger.append_rows(1).await;
+    ledger.assert_intact().await;
+}
+
+/// A known issue: see journal/bug-rehearsal-on-the-live-prefix.md.
+#[tokio::test]
+#[should_panic(expected = "the rehearsal has stopped the original")]
+async fn rehearsal_on_the_prefix_of_a_stopped_cluster_leaves_it_usable() {
+    let (mut original, mut rehearsal, ledger) = create_rehearsal().await;
+    stop_node(&mut original, "server-0").await;
+    resume_cluster(&mut rehearsal).await;
+    let rehearsed_ledger = ledger.with_client(&rehearsal.client);
+    wait_until("the rehearsal serves", async || rehearsed_ledger.check_rows().await.ok()).await;
+    rehearsal.kill_all_nodes().unwrap();
+
+    original.start_node("server-0").unwrap();
+    let ledger = ledger.with_client(&create_single_attempt_client(&original, "server-0", Duration::from_secs(60)));
+    wait_until("the original serves", async || {
+        let result = ledger.check_rows().await;
+        let is_rolled_back = result.as_ref().is_err_and(|error| error.to_string().contains("rolled back"));
+        assert!(!is_rolled_back, "the rehearsal has stopped the original");
+        result.ok()
+    })
+    .await;
 }

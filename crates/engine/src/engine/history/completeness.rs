@@ -1,5 +1,7 @@
 //! Checks that a copy of the cluster's objects has all that the shards name, before the cluster moves to it.
 
+use std::collections::BTreeMap;
+
 use futures::future::try_join_all;
 use object_store::path::Path;
 use quirelog_backup::{ShardArchive, fetch_status};
@@ -34,7 +36,12 @@ impl History {
     }
 
     async fn list_missing_objects(&self, shard: ShardId) -> Result<Vec<String>, BucketError> {
-        let (cluster, sizes) = (self.bucket.cluster, self.bucket.list_pack_sizes(shard).await?);
+        // Unlike `self.bucket`, it repeats a request that fails.
+        let (cluster, bucket) = (self.bucket.cluster, quirelog_backup::Bucket::new(self.bucket.store.clone()));
+        let prefix = Path::from(ObjectKey::format_shard_prefix(cluster, shard));
+        let listing = bucket.list_objects(&prefix, prefix.clone(), |_| true).await;
+        let listing = listing.map_err(|error| BucketError::Unavailable(error.to_string()))?;
+        let sizes: BTreeMap<_, _> = listing.into_iter().map(|object| (object.location, object.size)).collect();
         let (mut missing_objects, mut after) = (Vec::new(), None);
         loop {
             let objects =
@@ -49,7 +56,7 @@ impl History {
                 missing_objects.extend((sizes.get(&Path::from(&*key)) != Some(&size_bytes)).then_some(key));
             }
         }
-        let archive = ShardArchive::new(quirelog_backup::Bucket::new(self.bucket.store.clone()), cluster, shard);
+        let archive = ShardArchive::new(bucket, cluster, shard);
         let check_archive = async { archive.find_missing_segment_end(&fetch_status(&*self.store, shard).await?).await };
         let position = check_archive.await.map_err(|error| BucketError::Unavailable(error.to_string()))?;
         missing_objects

@@ -7,31 +7,40 @@ use std::time::Duration;
 
 use quirelog_format::{Epoch, ShardId, get_generation};
 use quirelog_protocol::shard::Receipt;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::History;
 use super::marker::{BucketError, Marker, ShardRecord};
+use super::quiet_period::QuietPeriod;
 use crate::error::{Error, Result};
 
 const GENERATION_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// A running cluster updates each record about every 2 s, and within 4 s if the process that does so fails.
-const UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
 /// One change may be the last write of a generation that has ended.
 const MAX_CHANGE_COUNT: u32 = 1;
 
 /// The marker's records of the shards whose current generation it lacks.
+#[derive(Default)]
 pub(super) struct OldRecords {
     records: Vec<(ShardId, ShardRecord)>,
-    changed_at: Instant,
+    pub quiet_period: QuietPeriod,
     change_count: u32,
 }
 
 impl History {
     /// Waits until no other history of `shard` than that of `epoch` can be the current one.
     pub async fn wait_for_generation(&self, shard: ShardId, epoch: Epoch) -> Result<()> {
+        self.wait_until_open(shard, get_generation(epoch.0)).await
+    }
+
+    /// For a query that opens no session. Waits until nodes that a forced recovery has replaced would refuse it.
+    pub async fn wait_for_current_history(&self, shard: ShardId) -> Result<()> {
+        self.wait_until_open(shard, 0).await
+    }
+
+    async fn wait_until_open(&self, shard: ShardId, generation: u64) -> Result<()> {
         let wait = async {
-            while !self.is_generation_open(shard, get_generation(epoch.0)).await {
+            while !self.is_generation_open(shard, generation).await {
                 sleep(RETRY_DELAY).await;
             }
         };
@@ -92,17 +101,18 @@ impl History {
         marker: &Marker,
         previous: &mut Option<OldRecords>,
     ) -> Result<Option<Vec<ShardId>>, BucketError> {
-        let (records, now) = (self.list_unrecorded_shards(marker), Instant::now());
+        let records = self.list_unrecorded_shards(marker);
         let shards: Vec<_> = records.iter().map(|(shard, _)| *shard).collect();
         if shards.is_empty() {
             *previous = None;
             return Ok(Some(shards));
         }
-        let old = previous.get_or_insert_with(|| OldRecords { records: Vec::new(), changed_at: now, change_count: 0 });
+        let old = previous.get_or_insert_default();
         if old.records != records {
             let has_changed = |entry: &(ShardId, ShardRecord)| shards.contains(&entry.0) && !records.contains(entry);
             old.change_count += u32::from(old.records.iter().any(has_changed));
-            (old.records, old.changed_at) = (records, now);
+            old.records = records;
+            old.quiet_period.restart();
         }
         if old.change_count > MAX_CHANGE_COUNT {
             return Err(self.refuse_bucket(
@@ -111,6 +121,6 @@ impl History {
                     .to_owned(),
             ));
         }
-        Ok(Some(shards).filter(|_| now - old.changed_at >= UPDATE_TIMEOUT))
+        Ok(Some(shards).filter(|_| old.quiet_period.has_elapsed()))
     }
 }

@@ -2,7 +2,8 @@
 
 use std::convert::Infallible;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
 use quirelog_format::ShardId;
 use quirelog_protocol::shard::{HistoryStatus, KnownHistory, Query, Reply};
 use tokio::time::{sleep, timeout};
@@ -11,6 +12,8 @@ use super::evidence::{EXCHANGE_INTERVAL, Evidence};
 use super::marker::BucketError;
 use super::monitor::SHARD_TIMEOUT;
 use super::{History, MIN_CHECK_VERSION};
+
+const MAX_CONCURRENT_READS: usize = 64;
 
 impl History {
     pub async fn watch_holds(&self) {
@@ -57,17 +60,35 @@ impl History {
         }
     }
 
+    /// An object never changes, so only those that no earlier call has read are requested. Otherwise a bucket that fails a
+    /// share of its requests would fail nearly every call.
+    async fn read_all_evidence(&self) -> Result<Vec<Evidence>, BucketError> {
+        let mut objects = self.hold_evidence.lock().await;
+        let paths = self.bucket.list_evidence().await?;
+        objects.retain(|path, _| paths.contains(path));
+        let new_paths: Vec<_> = paths.into_iter().filter(|path| !objects.contains_key(path)).collect();
+        let read_object = async |path| (self.bucket.read_object::<Evidence>(&path).await, path);
+        let mut reads = stream::iter(new_paths).map(read_object).buffer_unordered(MAX_CONCURRENT_READS);
+        let mut last_error = None;
+        while let Some((result, path)) = reads.next().await {
+            match result {
+                Ok(evidence) => objects.extend(evidence.map(|evidence| (path, evidence))),
+                Err(error) => last_error = Some(error),
+            }
+        }
+        last_error.map_or_else(|| Ok(objects.values().cloned().collect()), Err)
+    }
+
     /// Fails unless every object can be read.
     async fn read_all_receipts(&self) -> Result<Vec<(ShardId, KnownHistory)>, BucketError> {
         // The first claim of a bucket needs the shards, and nothing is written before it.
         if self.bucket.read_marker().await?.is_none() && self.record_identity(None).await?.is_none() {
             return Ok(Vec::new());
         }
-        let paths = self.bucket.list_evidence().await?;
-        let objects = try_join_all(paths.iter().map(|path| self.bucket.read_object::<Evidence>(path))).await?;
+        let objects = self.read_all_evidence().await?;
         // The marker implies each object that was deleted meanwhile, so it is read last.
         let marker = self.load_marker().await?;
-        let objects = objects.into_iter().flatten().filter(|evidence| evidence.identity == marker.identity);
+        let objects = objects.into_iter().filter(|evidence| evidence.identity == marker.identity);
         let recorded_histories =
             marker.shards.iter().map(|record| KnownHistory { recorded: record.receipt, ..KnownHistory::default() });
         Ok(self.list_shards().zip(recorded_histories).chain(objects.flat_map(|evidence| evidence.shards)).collect())

@@ -1,19 +1,21 @@
 //! Keeps all serving processes on one copy of the cluster's objects.
 //!
 //! A copy has the cluster's marker too, so the control group records which location is in use. A process with another one
-//! moves the cluster there only if no other process is a member, and the copy lacks no object. The location thus never
-//! moves while a process stays a member, and a process checks it again before it uses a newly assigned slot.
+//! moves the cluster there only if the copy lacks no object, and every other member has written a move request to it. The
+//! location thus never moves while one of its users stays a member, and a process checks it again before it uses a newly
+//! assigned slot.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use quirelog_format::get_generation;
 use quirelog_pages::bulk::BulkLocation;
 use quirelog_protocol::control::{
-    ControlCommand, ControlReply, ControlRequest, RecordedLocation, ServerId, ServerInfo,
+    ClusterMap, ControlCommand, ControlReply, ControlRequest, RecordedLocation, ServerId, ServerInfo,
 };
 use quirelog_protocol::version::VersionRange;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::identity::describe_store_failure;
 use super::marker::{BucketError, Marker};
@@ -22,8 +24,9 @@ use crate::engine::Membership;
 use crate::engine::heartbeat::HEARTBEAT_INTERVAL;
 use crate::error::{Error, Result};
 
-/// For stopped processes to leave the map, or for a running one to find this process's endpoint in the marker.
-const MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
+/// For stopped processes to leave the map, or for a running one to find this process's endpoint in the marker. An attempt
+/// takes 1 s plus its requests to the bucket, so a slow bucket extends the wait.
+const MAX_MEMBER_ATTEMPT_COUNT: u32 = 10;
 /// They last longer than the silence after which the control group removes a process.
 const EXPIRY_HEARTBEAT_COUNT: u32 = 10;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -78,7 +81,7 @@ impl History {
     /// Returns once this process may use its location, in which it has read `marker`.
     pub(super) async fn check_location(&self, marker: &Marker) -> Result<(), BucketError> {
         let Some(own) = &self.location else { return Ok(()) };
-        let deadline = Instant::now() + MEMBER_TIMEOUT;
+        let mut attempt_count = 0;
         loop {
             let map = self.fetch_map().await?;
             if map.cluster_version < MIN_CHECK_VERSION {
@@ -108,12 +111,27 @@ impl History {
                 RecordedLocation { path: own.path.clone(), endpoint_hashes, move_count, generation }
             };
             let (expected, _) = self.call_location(ControlRequest::GetLocation).await?;
-            let other_member = map.servers.iter().find(|(server, _)| **server != self.server);
-            let (location, map_version) = match (&expected, other_member) {
-                (None, _) => (create_location(0), None),
-                (Some(recorded), _) if is_current(recorded) => return Ok(()),
-                (Some(recorded), _) if includes_location(recorded, own) => (update_location(recorded), None),
-                (Some(recorded), None) if recorded.path == own.path || !self.status.borrow().has_read_marker => {
+            let (location, map_version) = match &expected {
+                None => (create_location(0), None),
+                Some(recorded) if is_current(recorded) => return Ok(()),
+                Some(recorded) if includes_location(recorded, own) => (update_location(recorded), None),
+                Some(recorded) => {
+                    let can_move = recorded.path == own.path || !self.status.borrow().has_read_marker;
+                    if can_move && map.servers.contains_key(&self.server) {
+                        self.bucket.write_move_request(recorded, self.server).await?;
+                    }
+                    let other_user = self.find_other_user(&map, recorded).await?;
+                    if !can_move || other_user.is_some() {
+                        attempt_count += 1;
+                        if attempt_count > MAX_MEMBER_ATTEMPT_COUNT {
+                            return Err(self.reject_copy(recorded, other_user, can_move));
+                        }
+                        if recorded.path == own.path {
+                            self.announce_endpoint((recorded.move_count, own.endpoint_hash)).await?;
+                        }
+                        self.expire_silent_members().await;
+                        continue;
+                    }
                     // A forced recovery has accepted that its disks and the objects are of different times.
                     if recorded.generation >= generation {
                         self.check_completeness(recorded).await?;
@@ -121,25 +139,39 @@ impl History {
                     tracing::info!(from = recorded.path, to = own.path, "moving the cluster's location");
                     (create_location(recorded.move_count + 1), Some(map.version))
                 }
-                (Some(recorded), _) => {
-                    if Instant::now() >= deadline {
-                        let name = other_member.map_or("another process", |(_, info)| &info.name);
-                        return Err(self.refuse_bucket(format!(
-                            "this is a copy of the objects that {name} uses in {}; to move them, stop all serving \
-                             processes and then copy them again",
-                            recorded.path
-                        )));
-                    }
-                    if recorded.path == own.path {
-                        self.announce_endpoint((recorded.move_count, own.endpoint_hash)).await?;
-                    }
-                    self.expire_silent_members().await;
-                    continue;
-                }
             };
             let command = ControlCommand::RecordLocation { expected, location, map_version };
             self.call_location(ControlRequest::Change(command)).await?;
         }
+    }
+
+    /// Returns a member that may use `recorded`. One that started during an outage is a member whatever its location is.
+    async fn find_other_user<'a>(
+        &self,
+        map: &'a ClusterMap,
+        recorded: &RecordedLocation,
+    ) -> Result<Option<&'a ServerInfo>, BucketError> {
+        for (server, info) in map.servers.iter().filter(|(server, _)| **server != self.server) {
+            if !self.bucket.has_move_request(recorded, *server).await? {
+                return Ok(Some(info));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A starting process exits. A running one with `can_move` tries again, because `other_user` may only be late to reach
+    /// the bucket. It loses its slots meanwhile if other processes can use theirs.
+    fn reject_copy(&self, recorded: &RecordedLocation, other_user: Option<&ServerInfo>, can_move: bool) -> BucketError {
+        let (name, path) = (other_user.map_or("another process", |info| &info.name), &recorded.path);
+        if can_move && self.has_started.load(Ordering::Relaxed) {
+            let error = BucketError::Unavailable(format!("{name} may still use the recorded location, {path}"));
+            tracing::warn!(%error, "cannot move the cluster's location yet");
+            return error;
+        }
+        self.refuse_bucket(format!(
+            "this is a copy of the objects that {name} uses in {path}; to move them, stop all serving processes and then \
+             copy them again"
+        ))
     }
 
     /// The control group removes a silent process only while it hears some other. A draining one is never registered.

@@ -1,6 +1,6 @@
 //! The objects that tie a bucket and prefix to one cluster and one history. See docs/formats.md.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,8 +8,9 @@ use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use quirelog_format::{ClusterId, ClusterIdentity, ObjectKey, ShardId};
+use quirelog_format::{ClusterId, ClusterIdentity, ObjectKey};
 use quirelog_pages::bulk::BulkStore;
+use quirelog_protocol::control::{RecordedLocation, ServerId};
 use quirelog_protocol::shard::Receipt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -142,19 +143,25 @@ impl Bucket {
         Ok(send_request(path, self.store.head(path).map(allow_absence)).await?.is_some())
     }
 
-    /// Returns the size of each object of a pack of `shard`.
-    pub async fn list_pack_sizes(&self, shard: ShardId) -> Result<BTreeMap<Path, u64>, BucketError> {
-        let prefix = Path::from(ObjectKey::format_shard_prefix(self.cluster, shard));
-        let (mut listing, mut sizes) = (self.store.list(Some(&prefix)), BTreeMap::new());
-        while let Some(object) = send_request(&prefix, listing.try_next()).await? {
-            sizes.insert(object.location, object.size);
-        }
-        Ok(sizes)
-    }
-
     pub async fn write_claim(&self, identity: ClusterIdentity) -> Result<(), BucketError> {
         let path = self.get_claim_path(identity);
         send_request(&path, self.store.put(&path, format!("{:016x}\n", identity.0).into())).await.map(drop)
+    }
+
+    /// States that `server` does not use `recorded`.
+    pub async fn write_move_request(&self, recorded: &RecordedLocation, server: ServerId) -> Result<(), BucketError> {
+        let path = self.get_move_request_path(recorded, server);
+        send_request(&path, self.store.put(&path, format!("{}\n", recorded.path).into())).await.map(drop)
+    }
+
+    pub async fn has_move_request(&self, recorded: &RecordedLocation, server: ServerId) -> Result<bool, BucketError> {
+        self.has_object(&self.get_move_request_path(recorded, server)).await
+    }
+
+    /// The name changes with each move and each accepted endpoint, either of which can make `server` a user.
+    fn get_move_request_path(&self, recorded: &RecordedLocation, server: ServerId) -> Path {
+        let (move_count, endpoint_count) = (recorded.move_count, recorded.endpoint_hashes.len());
+        self.get_metadata_path(&format!("move-request-{move_count}-{endpoint_count}-{:016x}", server.0))
     }
 
     /// Returns the first packs that are stored under this cluster's id.

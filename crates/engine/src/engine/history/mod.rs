@@ -13,9 +13,11 @@ mod identity;
 mod location;
 mod marker;
 mod monitor;
+mod quiet_period;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -53,12 +55,15 @@ pub struct History {
     receipt_directory: Option<PathBuf>,
     identity: OnceLock<ClusterIdentity>,
     refusal: OnceLock<BucketError>,
+    has_started: AtomicBool,
     status: watch::Sender<Status>,
     location_status: watch::Sender<LocationStatus>,
     /// The shards whose poll is overdue.
     silent_shards: watch::Sender<BTreeSet<ShardId>>,
     /// As of the last listing.
     evidence: watch::Sender<EvidenceObjects>,
+    /// As of the last listing during a hold. Unlike `evidence`, it is read before the marker has been verified.
+    hold_evidence: tokio::sync::Mutex<EvidenceObjects>,
     access_checks: Mutex<Option<CheckSeries>>,
 }
 
@@ -124,10 +129,12 @@ impl History {
             receipt_directory: config.receipt_directory.clone(),
             identity: OnceLock::new(),
             refusal: OnceLock::new(),
+            has_started: AtomicBool::new(false),
             status: watch::Sender::new(status),
             location_status: Default::default(),
             silent_shards: Default::default(),
             evidence: Default::default(),
+            hold_evidence: Default::default(),
             access_checks: Mutex::default(),
         }
     }
@@ -159,6 +166,7 @@ impl History {
             }
         }
         self.publish_marker(marker);
+        self.has_started.store(true, Ordering::Relaxed);
         Ok(())
     }
 

@@ -123,6 +123,9 @@ impl History {
             let started_at = Instant::now();
             let marker = self.read_current_marker().await;
             self.record_access(marker.is_ok(), started_at);
+            if let Some(old_records) = &mut writer.old_records {
+                old_records.quiet_period.record_read(marker.is_ok(), started_at, Instant::now());
+            }
             is_verified |= marker.is_ok();
             if (!is_verified || self.refusal.get().is_some()) && matches!(marker, Err(BucketError::Mismatch(_))) {
                 // The options of this process are wrong, so the others can serve its sessions.
