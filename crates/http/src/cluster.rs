@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use http::Uri;
 use quirelog_engine::Engine;
-use quirelog_engine::error::{Error, Result};
+use quirelog_engine::error::{Error, Outcome, Result};
 use quirelog_protocol::StoreError;
 use quirelog_protocol::control::{
     ChangeSubject, ClusterMap, ControlCommand, ControlReply, ControlRequest, NodeId, ServerId, StoreInfo,
@@ -88,7 +88,7 @@ pub async fn handle_request(
             let hot_budget_bytes = parse_body::<HotBudget>(body)?.hot_budget_bytes.get();
             (ChangeSubject::HotBudget, ControlCommand::SetHotBudget { hot_budget_bytes })
         }
-        // The version never falls, so a late copy changes nothing.
+        // The version never falls, so a late copy undoes nothing.
         Route::SetClusterVersion => {
             let command = ControlCommand::SetClusterVersion(parse_body::<ClusterVersion>(body)?.cluster_version);
             return change_cluster(engine, command).await.map(|_| describe_result());
@@ -116,6 +116,9 @@ pub async fn handle_request(
 
 /// Returns the version of the resulting map, by which this process then routes.
 pub async fn change_cluster(engine: &Engine, command: ControlCommand) -> Result<u64> {
+    // The control group remembers a refusal only by its sequence. Without one, a late copy of the command is judged again.
+    let refusal_outcome =
+        if matches!(command, ControlCommand::Sequenced { .. }) { Outcome::NotCommitted } else { Outcome::Unknown };
     match engine.store.call_control(ControlRequest::Change(command)).await {
         Ok(ControlReply::Map(map)) => {
             if map.cluster_version > engine.membership.get_routes().map.cluster_version {
@@ -130,7 +133,7 @@ pub async fn change_cluster(engine: &Engine, command: ControlCommand) -> Result<
             Err(StoreError::Unavailable(rejection.to_string()).into())
         }
         Err(StoreError::Rejected(rejection)) if rejection != Rejection::Superseded => {
-            Err(Error::invalid_request(rejection.to_string()))
+            Err(Error::invalid_request(rejection.to_string()).with_outcome(refusal_outcome))
         }
         Err(error) => Err(error.into()),
     }

@@ -10,8 +10,8 @@ use super::ShardSequence;
 pub enum Precondition {
     /// `session` has no tombstone above `sequence`.
     NoLaterDelete { session: SessionId, sequence: ShardSequence },
-    /// The shard has applied no change of the retention with this sequence or a higher one. A copy of the last succeeds
-    /// without effect.
+    /// The shard has applied no change of the retention with this sequence or a higher one. If it has, a change to the
+    /// current `retention_ms` succeeds without effect.
     NoLaterRetentionChange(RetentionChange),
 }
 

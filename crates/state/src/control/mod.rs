@@ -27,7 +27,7 @@ use quirelog_protocol::version::{BASE_VERSION, VersionRange};
 use serde::{Deserialize, Serialize};
 
 use self::placement::{REPLICA_COUNT, place_replicas};
-use self::sequenced::LastChanges;
+use self::sequenced::{LastChanges, Refusals};
 use self::slots::{assign_slot, is_accepting_slots, plan_count_moves, reassign_orphaned_slots};
 pub use self::supervisor::{ControlSupervisor, SupervisorConfig};
 pub use self::versions::{Member, MemberVersions};
@@ -40,6 +40,7 @@ const LOCATION_KEY: &[u8] = b"l";
 /// Absent at `BASE_VERSION`.
 const CLUSTER_VERSION_KEY: &[u8] = b"p";
 const LAST_CHANGES_KEY: &[u8] = b"o";
+const REFUSALS_KEY: &[u8] = b"n";
 const MIN_SHARD_BUDGET_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +59,9 @@ pub struct ControlMachine {
     /// Stored under its own key, from cluster version 4 on.
     #[serde(skip)]
     last_changes: LastChanges,
+    /// The same.
+    #[serde(skip)]
+    refusals: Refusals,
     /// The same.
     #[serde(skip)]
     location: Option<RecordedLocation>,
@@ -87,6 +91,7 @@ impl ControlMachine {
             is_starting: true,
             identity: None,
             last_changes: LastChanges::new(),
+            refusals: Refusals::new(),
             location: None,
             is_dirty: true,
         }
@@ -102,6 +107,9 @@ impl ControlMachine {
         Arc::make_mut(&mut machine.map).cluster_version = cluster_version.unwrap_or(Ok(BASE_VERSION))?;
         if let Some(value) = storage.get(LAST_CHANGES_KEY)? {
             machine.last_changes = decode_value(LAST_CHANGES_KEY, value)?;
+        }
+        if let Some(value) = storage.get(REFUSALS_KEY)? {
+            machine.refusals = decode_value(REFUSALS_KEY, value)?;
         }
         Ok(Some(machine))
     }
@@ -121,10 +129,13 @@ impl ControlMachine {
             let cluster_version = cluster_version.map(|version| encode_value(CLUSTER_VERSION_KEY.to_vec(), &version));
             let last_changes = Some(&machine.last_changes).filter(|changes| !changes.is_empty());
             let last_changes = last_changes.map(|changes| encode_value(LAST_CHANGES_KEY.to_vec(), changes));
+            let refusals = Some(&machine.refusals).filter(|refusals| !refusals.is_empty());
+            let refusals = refusals.map(|refusals| encode_value(REFUSALS_KEY.to_vec(), refusals));
             std::iter::once(encode_value(STATE_KEY.to_vec(), &machine))
                 .chain(identity)
                 .chain(cluster_version)
                 .chain(last_changes)
+                .chain(refusals)
                 .chain(location)
         }))
     }

@@ -18,7 +18,11 @@ impl ShardMachine {
             Precondition::NoLaterRetentionChange(change) if change.sequence > self.last_retention_change.sequence => {
                 self.apply_archive_command(command).inspect(|_| self.last_retention_change = change)
             }
-            Precondition::NoLaterRetentionChange(change) if change == self.last_retention_change => Ok(Reply::Done),
+            Precondition::NoLaterRetentionChange(change)
+                if change.retention_ms == self.last_retention_change.retention_ms =>
+            {
+                Ok(Reply::Done)
+            }
             Precondition::NoLaterRetentionChange(_) => Err(Rejection::Superseded),
         }
     }

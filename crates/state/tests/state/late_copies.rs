@@ -1,10 +1,11 @@
 //! An operator's commands that arrive again after later ones, and after a restart.
 
-use quirelog_protocol::control::{ChangeSubject, ControlCommand};
+use quirelog_format::SlotId;
+use quirelog_protocol::control::{ChangeSubject, ControlCommand, ServerId, ServerInfo};
 use quirelog_protocol::shard::{ArchiveCommand, Command, Precondition, Query, Rejection, Reply, RetentionChange};
 use quirelog_state::{ControlMachine, MemoryStorage, ShardMachine};
 
-use crate::fixture::{SETTINGS, Shard, parse_id};
+use crate::fixture::{SETTINGS, Shard, assert_invalid, parse_id};
 
 #[test]
 fn control_group_applies_each_change_once_and_in_sequence() {
@@ -25,8 +26,34 @@ fn control_group_applies_each_change_once_and_in_sequence() {
     for sequence in [first, second] {
         assert_eq!(machine.apply(build_change(sequence, 1 << 29)), Err(Rejection::Superseded));
     }
-    machine.apply(build_change(second, 1 << 30)).unwrap();
+    for sequence in [second, first] {
+        machine.apply(build_change(sequence, 1 << 30)).unwrap();
+    }
+    assert_eq!(machine.apply(build_change(second, 1 << 29)), Err(Rejection::Superseded));
     assert_eq!(machine.get_map().settings.hot_budget_bytes, 1 << 30);
+}
+
+#[test]
+fn copy_of_a_refused_change_is_refused_after_the_reason_has_ended() {
+    let (mut machine, mut storage) = (ControlMachine::create(SETTINGS, [].into()), MemoryStorage::default());
+    let build_move = |sequence| ControlCommand::Sequenced {
+        subject: ChangeSubject::Slot(SlotId(0)),
+        sequence,
+        command: Box::new(ControlCommand::MoveSlot { slot: SlotId(0), server_name: "server-1".into() }),
+    };
+    let [first, second] = [(); 2].map(|()| {
+        machine.apply(ControlCommand::AllocateSequence).unwrap();
+        machine.get_map().version
+    });
+    storage.write_changes(machine.flush());
+    assert_invalid(machine.apply(build_move(second)), "accepts slots");
+    storage.write_changes(machine.flush());
+    let mut machine = ControlMachine::load(&storage).unwrap().unwrap();
+    let info = ServerInfo { name: "server-1".into(), url: "http://server-1".into(), is_draining: false };
+    machine.apply(ControlCommand::AddServer { server: ServerId(1), info }).unwrap();
+    assert_invalid(machine.apply(build_move(second)), "accepts slots");
+    // A refused change supersedes nothing.
+    machine.apply(build_move(first)).unwrap();
 }
 
 #[test]
@@ -42,7 +69,10 @@ fn shard_applies_each_retention_once_and_in_sequence() {
     for sequence in [4, 5] {
         assert_eq!(shard.apply(build_change(sequence, 0)), Err(Rejection::Superseded));
     }
-    assert_eq!(shard.apply(build_change(5, 60_000)), Ok(Reply::Done));
+    for sequence in [5, 3] {
+        assert_eq!(shard.apply(build_change(sequence, 60_000)), Ok(Reply::Done));
+    }
+    assert_eq!(shard.apply(build_change(4, 0)), Err(Rejection::Superseded));
 }
 
 #[test]

@@ -1,0 +1,20 @@
+# A change that was refused with `not_committed` took effect later
+
+Found by an independent model tester who reviewed the fix for [late copies](bug-late-copy-of-a-write.md).
+
+**Symptom.** With a serving process cut off from the control group's leader for 2 s, a move to a draining process was refused, and happened after that process had restarted. A refused `set-version` did the same.
+
+**Cause.** The store client sent the command again through a relay, and that copy was refused. The first copy was still in a TCP buffer. The control group recorded only the changes that succeeded, so it judged the late copy again.
+
+**Fix.** The control group keeps the reasons for its last 256 refusals by sequence and subject, and gives a copy the same answer. It refuses a change that is older than all of them. The refusal of a command without a sequence has the outcome `unknown`.
+
+Rejected:
+
+- Recording a refusal as the subject's last change. An invalid request would then supersede a valid concurrent one.
+- Checking the nodes' protocol versions with a read before `set-version`. The previous release has no such read.
+
+**Limit.** At cluster version 3 there are no sequences, and the previous release may lead the control group. So the late copy of a refused `set-version` can still apply once every node is upgraded. The reply no longer denies that.
+
+**Tests.** `copy_of_a_refused_change_is_refused_after_the_reason_has_ended` and `cluster_names_itself_and_remembers_refusals_only_from_version_4`.
+
+**Cost.** One stored value at cluster version 4. The command line prefixes every refusal of `set-version` with "the request may have committed".
