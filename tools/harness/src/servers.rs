@@ -1,5 +1,6 @@
 //! Sends single attempts to serving processes, and retries above them, so that the outcome of each is observed.
 
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use quirelog_client::{Client, ClientOptions, Error, Outcome, Request};
@@ -41,6 +42,8 @@ pub struct Servers<'a> {
     clients: Vec<Client>,
     retry_timeout: Duration,
     pub report: &'a Report,
+    pub started_move_count: AtomicU64,
+    pub ended_move_count: AtomicU64,
 }
 
 impl<'a> Servers<'a> {
@@ -54,7 +57,7 @@ impl<'a> Servers<'a> {
             ..options
         };
         let clients = urls.iter().map(|url| Client::with_options([url], options.clone())).collect::<Result<_, _>>()?;
-        Ok(Self { clients, retry_timeout, report })
+        Ok(Self { clients, retry_timeout, report, started_move_count: 0.into(), ended_move_count: 0.into() })
     }
 
     /// Makes one attempt. An error that is not retryable is a violation unless its code is in `expected_codes`.

@@ -165,7 +165,19 @@ impl<'a> Ledger<'a> {
         let request = build_request(Method::POST, &self.id, "/move").with_body(json!({ "server": server_name }));
         // A serving process that is down or draining is refused, and so is the earlier of two concurrent moves.
         let attempt = async || {
-            self.servers.call_once::<IgnoredAny>(route, &request, &["not_found", "invalid_request", "superseded"]).await
+            let Servers { started_move_count, ended_move_count, report, .. } = self.servers;
+            let earlier_move_count = ended_move_count.load(Ordering::SeqCst);
+            started_move_count.fetch_add(1, Ordering::SeqCst);
+            let expected_codes = ["not_found", "invalid_request", "superseded"];
+            let result = self.servers.call_once::<IgnoredAny>(route, &request, &expected_codes).await;
+            // An attempt that has ended has a lower sequence than this one, even if its outcome is unknown.
+            let is_concurrent = started_move_count.load(Ordering::SeqCst) > earlier_move_count + 1;
+            ended_move_count.fetch_add(1, Ordering::SeqCst);
+            if !is_concurrent && result.as_ref().is_err_and(|failure| failure.code == "superseded") {
+                let detail = format!("{} was superseded, but no other move was concurrent", request.path);
+                report.add_violation(Rule::UnexpectedError, detail);
+            }
+            result
         };
         self.servers.retry(&request.path, attempt).await?;
         self.servers.report.add_count("moves", 1);

@@ -70,14 +70,14 @@ impl Client {
             return Ok(serde_json::from_slice(&body).expect("a reply is JSON"));
         }
         let failure: Failure = serde_json::from_slice(&body).expect("an error reply has the documented fields");
-        if !self.is_expected_failure(&failure) {
+        if !self.is_expected_failure(path, &failure) {
             world.record_violation(Check::ErrorClasses, format!("{method} {path} failed with {failure:?}"));
         }
         Err(failure)
     }
 
     /// Every request is valid, and no fault gets damaged data past the store.
-    fn is_expected_failure(&self, failure: &Failure) -> bool {
+    fn is_expected_failure(&self, path: &str, failure: &Failure) -> bool {
         match failure.code.as_str() {
             "unavailable" | "overloaded" | "hot_tier_full" | "bulk_unavailable" | "not_found" => true,
             // Only a write has an outcome.
@@ -86,8 +86,8 @@ impl Client {
             "idempotency_conflict" => {
                 self.scenario.suite == crate::Suite::Deletes && failure.detail.contains("was used before session")
             }
-            // A concurrent move of the slot took effect first. Only a move can be superseded here.
-            "superseded" => true,
+            // `move_session` checks that another move was concurrent.
+            "superseded" => path.ends_with("/move"),
             // The target of a move was draining.
             "invalid_request" => failure.detail.ends_with("accepts slots"),
             // Snapshots whose release failed are still alive.
@@ -104,7 +104,7 @@ impl Client {
         (method, path, body): (Method, &str, &Value),
     ) -> Reply {
         let Scenario { world, effects, .. } = &*self.scenario;
-        let mut attempt_count = 0;
+        let (mut attempt_count, mut may_have_committed) = (0, false);
         loop {
             attempt_count += 1;
             effects.record_attempt(operation);
@@ -113,6 +113,13 @@ impl Client {
                 Ok(_) => world.count_event("requests.acknowledged"),
                 Err(failure) if failure.is_not_committed() => effects.record_not_committed(operation),
                 Err(_) => world.count_event("requests.unknown"),
+            }
+            if let Err(failure) = &reply {
+                if failure.code == "idempotency_conflict" && !may_have_committed {
+                    let detail = format!("no earlier attempt of {operation} can have committed, but got {failure:?}");
+                    world.record_violation(Check::ErrorClasses, detail);
+                }
+                may_have_committed |= !failure.is_not_committed();
             }
             if attempt_count == max_attempt_count || !reply.as_ref().is_err_and(|failure| failure.retryable) {
                 return reply;

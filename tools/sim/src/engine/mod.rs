@@ -4,6 +4,7 @@
 mod audit;
 mod backup;
 mod client;
+mod moves;
 mod process;
 mod workflow;
 mod workload;

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use futures::future::{join_all, join3};
 use http::Method;
+use parking_lot::Mutex;
 use quirelog_format::SessionId;
 use serde_json::{Value, json};
 
 use super::client::Client;
+use super::moves::Move;
 use super::workflow::{Action, SIGNAL_NAME, WORKFLOW_NAME};
 use crate::Suite;
 use crate::checker::OperationId;
@@ -23,7 +25,8 @@ pub async fn run_workload(scenario: Arc<Scenario>) {
     // In some runs the last of three sessions gets only messages.
     let written_session_count = client.scenario.world.draw_item(&[2, client.scenario.sessions.len()]);
     let written_sessions = &client.scenario.sessions[..written_session_count];
-    let operations = join_all((0..CLIENT_COUNT).map(|_| client.run_operations(written_sessions)));
+    let moves = Mutex::default();
+    let operations = join_all((0..CLIENT_COUNT).map(|_| client.run_operations(written_sessions, &moves)));
     let past_reads = join_all((0..CLIENT_COUNT / 2).map(|_| client.read_past_states()));
     join3(operations, client.delete_sessions(), past_reads).await;
 }
@@ -37,7 +40,7 @@ impl Client {
         self.scenario.world.draw_item(&self.scenario.sessions).to_string()
     }
 
-    async fn run_operations(&self, written_sessions: &[SessionId]) {
+    async fn run_operations(&self, written_sessions: &[SessionId], moves: &Mutex<Vec<Move>>) {
         let world = &self.scenario.world;
         while self.is_fault_phase() {
             let (session, max_attempt_count) = (self.draw_session(), world.draw_item(&[1, 4]));
@@ -51,12 +54,7 @@ impl Client {
                     let route = world.draw_item(&["checkpoint", "promote", "compact", "cleanup"]);
                     drop(self.send_request(Method::POST, &format!("/{session}/{route}"), None, &Value::Null).await);
                 }
-                _ => {
-                    let body = json!({"server": format!("{:?}", world.draw_item(&self.scenario.list_servers()))});
-                    if self.send_request(Method::POST, &format!("/{session}/move"), None, &body).await.is_ok() {
-                        world.count_event("sessions.moved");
-                    }
-                }
+                _ => self.move_session(&session, moves).await,
             }
             world.sleep_randomly(0..150).await;
         }
