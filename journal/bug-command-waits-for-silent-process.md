@@ -17,4 +17,4 @@ Giving `sql` the ordinary attempt timeout was rejected: a step may take 30 s, or
 
 **Tests.** The two `long_running_request_` tests in `crates/client/tests/replies.rs`.
 
-**Cost.** Behind a load balancer, a request that takes over 10 s is sent again, and a later error of it has the outcome `unknown`.
+**Cost.** Behind a load balancer, a request that takes over 10 s is sent again, and a later error of it had the outcome `unknown`, until [the cluster refused such copies](bug-slow-step-ran-twice.md).

@@ -15,11 +15,13 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::balancer::send_with_copies;
 use crate::binding::{BOUND_SEQUENCE, Binding, SequenceReply};
 use crate::endpoint::Endpoint;
 use crate::export::check_export;
 use crate::router::Router;
 use crate::throttle::Throttle;
+use crate::upload::report_progress;
 use crate::{Error, Outcome, Problem, Session, SlotMap};
 
 const SESSION_CACHE_CAPACITY: usize = 100_000;
@@ -128,12 +130,12 @@ struct ClientState {
 }
 
 /// How one attempt failed.
-struct Failure {
-    error: Error,
+pub(crate) struct Failure {
+    pub error: Error,
     /// The least delay before a retry.
-    retry_after: Duration,
+    pub retry_after: Duration,
     /// The session's current sequence, if the attempt was refused for an outdated one.
-    current_sequence: Option<u64>,
+    pub current_sequence: Option<u64>,
 }
 
 impl<E: Into<Error>> From<E> for Failure {
@@ -224,8 +226,9 @@ impl Client {
     ) -> Result<T, Error> {
         let binding = Binding::choose(&request);
         let sequence = self.find_sequence(&binding).await?;
-        let attach_body = |builder| binding.add_header(builder, sequence).header(CONTENT_TYPE, content_type).body(body);
         let endpoint = self.0.router.choose_endpoint(request.session.as_deref());
+        let body = report_progress(body, endpoint.clone());
+        let attach_body = |builder| binding.add_header(builder, sequence).header(CONTENT_TYPE, content_type).body(body);
         let attempt =
             async { Ok(self.send_attempt(&request, &endpoint, &binding, false, attach_body).await?.json().await?) };
         fail_on_silence(&endpoint, self.0.options.attempt_timeout, attempt).await.map_err(|failure| failure.error)
@@ -256,28 +259,35 @@ impl Client {
         let (router, session) = (&self.0.router, request.session.as_deref());
         let started_at = Instant::now();
         let has_time_for = |delay| started_at.elapsed() + delay < self.0.options.retry_timeout;
-        let run_attempt = |endpoint: Arc<Endpoint>, bound_sequence, timeout, is_retry| {
-            let (request, read_response) = (&request, &read_response);
-            let configure = move |builder| {
-                let builder = binding.add_header(builder, bound_sequence);
-                if request.is_long_running { builder } else { builder.timeout(timeout) }
-            };
-            Box::pin(async move {
-                let attempt = async {
-                    let response = self.send_attempt(request, &endpoint, binding, is_retry, configure).await?;
-                    Ok(read_response(response).await?)
-                };
-                if request.is_long_running {
-                    fail_on_silence(&endpoint, self.0.options.attempt_timeout, attempt).await
-                } else {
-                    attempt.await
-                }
-            })
-        };
         // A long-running attempt can stall at any age.
         let may_copy = || match request.is_long_running {
             true => request.is_idempotent && !self.0.options.retry_timeout.is_zero(),
             false => request.is_idempotent && has_time_for(Duration::ZERO),
+        };
+        let run_attempt = |endpoint: Arc<Endpoint>, bound_sequence, timeout, is_retry| {
+            let (request, read_response) = (&request, &read_response);
+            Box::pin(async move {
+                let endpoint = &endpoint;
+                // Only a long-running request has an id, and only another has a timeout.
+                let send_request = move |id_header: Option<(HeaderName, String)>| async move {
+                    let configure = move |builder| match id_header {
+                        Some((name, id)) => binding.add_header(builder, bound_sequence).header(name, id),
+                        None => binding.add_header(builder, bound_sequence).timeout(timeout),
+                    };
+                    let response = self.send_attempt(request, endpoint, binding, is_retry, configure).await?;
+                    Ok(read_response(response).await?)
+                };
+                if !request.is_long_running {
+                    return send_request(None).await;
+                }
+                let try_start_copy = || {
+                    let is_due = may_copy() && endpoint.may_be_load_balancer() && !endpoint.is_suspected();
+                    self.0.retry_count.fetch_add(is_due.into(), Ordering::Relaxed);
+                    is_due
+                };
+                let attempt = send_with_copies(|id_header| send_request(Some(id_header)), timeout, try_start_copy);
+                fail_on_silence(endpoint, self.0.options.attempt_timeout, attempt).await
+            })
         };
         let mut attempt_timeout = self.0.options.attempt_timeout;
         let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF);
@@ -294,11 +304,6 @@ impl Client {
         loop {
             let mut attempt = run_attempt(endpoint.clone(), bound_sequence, attempt_timeout, is_retry);
             let wait_for_stall = router.wait_for_stall(&endpoint, session, stalled_attempt.is_some());
-            // A load balancer answers the probes also if it has sent the attempt to a process that is silent.
-            let wait_for_balancer = async {
-                tokio::time::sleep(attempt_timeout).await;
-                endpoint.may_be_load_balancer() && !endpoint.is_suspected()
-            };
             let Failure { error, retry_after, current_sequence } = tokio::select! {
                 biased;
                 Some(Ok(value)) = OptionFuture::from(stalled_attempt.as_mut()) => return Ok(value),
@@ -309,12 +314,6 @@ impl Client {
                 Some(other) = wait_for_stall.map(|other| may_copy().then_some(other)), if may_copy() => {
                     stalled_attempt.get_or_insert(attempt.fuse());
                     (endpoint, may_have_committed) = (other, true);
-                    self.0.retry_count.fetch_add(1, Ordering::Relaxed);
-                    continue;
-                }
-                true = wait_for_balancer, if request.is_long_running && may_copy() => {
-                    stalled_attempt.get_or_insert(attempt.fuse());
-                    (attempt_timeout, may_have_committed) = (attempt_timeout.saturating_mul(2), true);
                     self.0.retry_count.fetch_add(1, Ordering::Relaxed);
                     continue;
                 }

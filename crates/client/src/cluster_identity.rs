@@ -1,11 +1,12 @@
-//! The cluster that a client belongs to: the first that a reply from a given URL names.
+//! The cluster that a client belongs to: the first that a trusted URL names. That is a given URL, or one that was in use
+//! before the cluster finished its upgrade and began to name itself.
 
 use std::sync::OnceLock;
 
 use reqwest::header::{HeaderName, HeaderValue};
 use reqwest::{RequestBuilder, Response};
 
-use crate::endpoint::Origin;
+use crate::endpoint::{Endpoint, Origin};
 
 const CLUSTER_IDENTITY: HeaderName = HeaderName::from_static("quirelog-cluster-identity");
 
@@ -21,20 +22,21 @@ impl ClusterIdentity {
         }
     }
 
-    /// Takes the identity in `response` from a given URL, unless there is one already. Returns whether it did.
-    pub fn adopt_first(&self, response: &Response) -> bool {
+    /// Takes the identity in `response` from a trusted URL, unless there is one already. Returns whether it did.
+    pub fn adopt_first(&self, source: &Endpoint, response: &Response) -> bool {
         self.0.get().is_none()
+            && source.is_trusted()
             && response.headers().get(CLUSTER_IDENTITY).is_some_and(|identity| self.0.set(identity.clone()).is_ok())
     }
 
     /// A reply without an identity is from a proxy or an older release. Only a given URL may succeed with one, unless the
     /// whole cluster is of such a release.
-    pub fn is_foreign(&self, origin: Origin, response: &Response) -> bool {
+    pub fn is_foreign(&self, source: &Endpoint, response: &Response) -> bool {
         match (self.0.get(), response.headers().get(CLUSTER_IDENTITY)) {
             (Some(own), Some(other)) => own != other,
             (None, None) => false,
-            (Some(_), None) => origin != Origin::Given && response.status().is_success(),
-            (None, Some(_)) => origin != Origin::Given,
+            (Some(_), None) => source.origin != Origin::Given && response.status().is_success(),
+            (None, Some(_)) => !source.is_trusted(),
         }
     }
 }

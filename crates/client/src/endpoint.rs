@@ -58,6 +58,7 @@ struct State {
     /// The round trip of the slowest recent probe, and when it ended.
     slowest_probe: (Duration, Instant),
     reply_count: u64,
+    uploaded_chunk_count: u64,
     /// Set once `get_shared_pool` has waited for the current connection.
     handshake: Arc<OnceCell<()>>,
 }
@@ -82,9 +83,15 @@ impl Endpoint {
             probe_backoff: create_probe_backoff(),
             slowest_probe: (Duration::ZERO, Instant::now()),
             reply_count: 0,
+            uploaded_chunk_count: 0,
             handshake: Arc::default(),
         };
         Arc::new(Self { url, origin, pools, cluster, state: state.into() })
+    }
+
+    /// Whether a client that knows no cluster identity may take this endpoint's.
+    pub fn is_trusted(&self) -> bool {
+        self.origin == Origin::Given || self.state.lock().reply_count > 0
     }
 
     pub fn is_suspected(&self) -> bool {
@@ -106,6 +113,11 @@ impl Endpoint {
         state.reply_count += 1;
         state.next_probe_at = Instant::now() + LATE_REPLY_DELAY;
         state.probe_backoff = create_probe_backoff();
+    }
+
+    /// Does not end a suspicion, because the socket buffers of a paused process take the first chunks too.
+    pub fn record_upload_progress(&self) {
+        self.state.lock().uploaded_chunk_count += 1;
     }
 
     pub fn mark_suspected(&self) {
@@ -142,17 +154,47 @@ impl Endpoint {
         pool
     }
 
-    /// Resolves once the endpoint has been suspected, and has sent no reply to a probe or a request, for `timeout`.
+    /// Resolves once the endpoint has been suspected for `timeout`, and has neither replied to a probe or a request nor
+    /// taken a chunk of an upload.
     pub async fn wait_for_silence(self: &Arc<Self>, timeout: Duration) {
-        // A pause of the client counts as one check.
-        let (mut silent_check_count, mut last_reply_count) = (0, self.state.lock().reply_count);
-        while silent_check_count < SILENCE_CHECK_COUNT {
-            sleep(timeout.max(PROBE_TIMEOUT) / SILENCE_CHECK_COUNT).await;
-            self.start_probe_if_due();
-            let State { is_suspected, reply_count, .. } = *self.state.lock();
-            let has_replied = std::mem::replace(&mut last_reply_count, reply_count) != reply_count;
-            silent_check_count = if is_suspected && !has_replied { silent_check_count + 1 } else { 0 };
+        let timeout = timeout.max(PROBE_TIMEOUT);
+        let count_silent_checks = async {
+            // A pause of the client counts as one check.
+            let (mut silent_check_count, mut last_counts) = (0, None);
+            while silent_check_count < SILENCE_CHECK_COUNT {
+                sleep(timeout / SILENCE_CHECK_COUNT).await;
+                self.start_probe_if_due();
+                let State { is_suspected, reply_count, uploaded_chunk_count, .. } = *self.state.lock();
+                let counts = (reply_count, uploaded_chunk_count);
+                let is_silent = last_counts.replace(counts) == Some(counts) && is_suspected;
+                silent_check_count = if is_silent { silent_check_count + 1 } else { 0 };
+            }
+        };
+        // On a link that an upload fills, a round trip can exceed `PROBE_TIMEOUT`.
+        let probe_with_long_timeout = async {
+            loop {
+                sleep(timeout / SILENCE_CHECK_COUNT).await;
+                if self.is_suspected() && self.measure_round_trip(timeout).await.is_some() {
+                    self.record_reply();
+                }
+            }
+        };
+        tokio::select! {
+            () = count_silent_checks => {}
+            never = probe_with_long_timeout => never,
         }
+    }
+
+    /// Returns `None` unless a health check gets a valid reply within `timeout`.
+    async fn measure_round_trip(&self, timeout: Duration) -> Option<Duration> {
+        let pool = self.get_shared_pool().await;
+        let started_at = Instant::now();
+        let response = self.send_health_check(&pool, timeout).await.ok()?;
+        // A load balancer need not route `/healthz`, but a named URL may lead to another service from here.
+        let is_valid = (self.origin == Origin::Given || response.status().is_success())
+            && !self.cluster.is_foreign(self, &response);
+        // A connection returns to the pool only once its reply is read.
+        (response.bytes().await.is_ok() && is_valid).then(|| started_at.elapsed())
     }
 
     /// Does nothing while a probe runs, or within `LATE_REPLY_DELAY` of a reply.
@@ -186,16 +228,6 @@ impl Probe {
             let mut state = endpoint.state.lock();
             state.is_suspected |= state.reply_count == reply_count;
         };
-        let measure_round_trip = async {
-            let pool = endpoint.get_shared_pool().await;
-            let started_at = Instant::now();
-            let response = endpoint.send_health_check(&pool, PROBE_TIMEOUT).await.ok()?;
-            // A load balancer need not route `/healthz`, but a named URL may lead to another service from here.
-            let is_valid = (endpoint.origin == Origin::Given || response.status().is_success())
-                && !endpoint.cluster.is_foreign(endpoint.origin, &response);
-            // A connection returns to the pool only once its reply is read.
-            (response.bytes().await.is_ok() && is_valid).then(|| started_at.elapsed())
-        };
         let suspect_when_overdue = async {
             for _ in 0..PROBE_TICK_COUNT {
                 sleep(tick).await;
@@ -205,7 +237,7 @@ impl Probe {
         };
         let round_trip = tokio::select! {
             biased;
-            round_trip = measure_round_trip => round_trip,
+            round_trip = endpoint.measure_round_trip(PROBE_TIMEOUT) => round_trip,
             never = suspect_when_overdue => never,
         };
         if let Some(round_trip) = round_trip {

@@ -18,6 +18,7 @@
 //! # }
 //! ```
 
+mod balancer;
 mod binding;
 mod client;
 mod cluster_identity;
@@ -32,6 +33,7 @@ mod session;
 mod shard_sequences;
 mod throttle;
 mod types;
+mod upload;
 mod workflow_search;
 
 pub use client::{Client, ClientOptions, Request};

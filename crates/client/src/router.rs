@@ -77,7 +77,7 @@ impl Router {
 
     /// Returns whether `response` from `source` is the cluster's. Otherwise `source` is suspected.
     pub fn verify_reply(&self, source: &Endpoint, response: &Response) -> bool {
-        if source.origin == Origin::Given && self.cluster.adopt_first(response) {
+        if self.cluster.adopt_first(source, response) {
             let table = self.table.read();
             table
                 .members
@@ -85,7 +85,7 @@ impl Router {
                 .filter(|member| member.origin != Origin::Given)
                 .for_each(|member| member.mark_suspected());
         }
-        let is_foreign = self.cluster.is_foreign(source.origin, response);
+        let is_foreign = self.cluster.is_foreign(source, response);
         if is_foreign {
             source.mark_suspected();
         }

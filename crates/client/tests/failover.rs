@@ -29,6 +29,7 @@ struct Server {
     mode: watch::Sender<Mode>,
     slot_map: Arc<Mutex<SlotMap>>,
     requests: Mutex<Vec<ReceivedRequest>>,
+    identity: Mutex<Option<&'static str>>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -48,10 +49,11 @@ impl Server {
         let may_reply = |mode: &Mode| *mode == Mode::Replying || (*mode == Mode::HoldingSteps && !is_step);
         self.mode.subscribe().wait_for(may_reply).await.unwrap();
         let slot_map = self.slot_map.lock().clone();
-        match path.as_str() {
+        let response = match path.as_str() {
             "/v1/slots" => Json(slot_map).into_response(),
             _ => ([("quirelog-owner", &slot_map.urls[0])], Json(json!({"lsn": 1, "results": []}))).into_response(),
-        }
+        };
+        (self.identity.lock().map(|identity| [("quirelog-cluster-identity", identity)]), response).into_response()
     }
 
     fn list_requests(&self, path_prefix: &str) -> Vec<ReceivedRequest> {
@@ -83,7 +85,13 @@ async fn start_servers<const COUNT: usize>() -> [Arc<Server>; COUNT] {
     for _ in 0..COUNT {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (url, mode) = (format!("http://{}", listener.local_addr().unwrap()), watch::Sender::new(Mode::Replying));
-        let server = Arc::new(Server { url, mode, slot_map: slot_map.clone(), requests: Mutex::default() });
+        let server = Arc::new(Server {
+            url,
+            mode,
+            slot_map: slot_map.clone(),
+            requests: Mutex::default(),
+            identity: Mutex::default(),
+        });
         servers.push(server.clone());
         let router = Router::new().fallback(move |uri, headers| server.clone().handle_request(uri, headers));
         tokio::spawn(axum::serve(listener, router).into_future());
@@ -266,4 +274,16 @@ async fn late_request_behind_a_load_balancer_is_sent_again_when_a_process_leaves
     wait_until(async || balancer.list_steps("late").len() == 2).await;
     balancer.mode.send_replace(Mode::Replying);
     step.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn client_outlives_its_given_url_and_the_end_of_an_upgrade() {
+    let [owner, other, given] = start_servers().await;
+    let client = create_client(&[&given], false);
+    learn_slot_map(&client, &owner).await;
+    *other.identity.lock() = Some("1-1");
+    given.mode.send_replace(Mode::Silent);
+    *owner.identity.lock() = Some("1-1");
+    send_step(client, "upgraded").await.unwrap();
+    assert_eq!(owner.list_steps("upgraded").len(), 1);
 }

@@ -27,6 +27,7 @@ pub enum ErrorCode {
     HotTierFull,
     BulkUnavailable,
     Unavailable,
+    InProgress,
     CorruptData,
     InternalError,
 }
@@ -119,7 +120,7 @@ impl Error {
     /// Whether the same request may succeed later.
     pub fn is_retryable(&self) -> bool {
         use ErrorCode::*;
-        matches!(self.code, Overloaded | HotTierFull | BulkUnavailable | Unavailable)
+        matches!(self.code, Overloaded | HotTierFull | BulkUnavailable | Unavailable | InProgress)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Keeps a request within its cluster, although an address can lead to a process of another one.
 //!
-//! Every reply names the cluster in a header. A client or a peer repeats that value in its requests, and a process of
+//! From cluster version 4, every reply names the cluster in a header. A client or a peer repeats that value in its requests, and a process of
 //! another cluster refuses them.
 
 use std::sync::{Arc, OnceLock};
@@ -42,6 +42,16 @@ impl IdentityHeader {
         }
     }
 
+    /// The value for the reply to a request without one. While a member may be of a release that sends none, a client
+    /// that had learned it would take that member for another cluster's.
+    pub fn find_advertised_value(&self) -> Option<HeaderValue> {
+        self.is_sent_by_all_members().then(|| self.get_value())
+    }
+
+    fn is_sent_by_all_members(&self) -> bool {
+        self.engine.membership.get_routes().map.cluster_version >= HEADER_VERSION
+    }
+
     /// Compares the parts that both values have.
     pub fn matches(&self, other: &HeaderValue) -> bool {
         let own = self.get_value();
@@ -56,7 +66,7 @@ impl IdentityHeader {
                 let detail = format!("the URL leads to another cluster, {value:?}");
                 Err(if is_success { TransportError::NoReply(detail) } else { TransportError::NotSent(detail) })
             }
-            None if is_success && self.engine.membership.get_routes().map.cluster_version >= HEADER_VERSION => {
+            None if is_success && self.is_sent_by_all_members() => {
                 Err(TransportError::NoReply(format!("the reply lacks the header {CLUSTER_IDENTITY}")))
             }
             _ => Ok(response),

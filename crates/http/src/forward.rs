@@ -14,6 +14,7 @@ use quirelog_protocol::version::VersionRange;
 use serde::de::IgnoredAny;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::cluster_identity::CLUSTER_IDENTITY;
 use super::{Response, SessionRequest, Transport, TransportError};
 
 pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
@@ -87,7 +88,7 @@ impl Forwarder {
     ) -> Result<Response> {
         self.request_counter.increment(1);
         let path = request.uri.path_and_query().map_or("", |path| path.as_str());
-        let builder = Request::builder();
+        let builder = request.id.iter().fold(Request::builder(), |builder, id| builder.header(&id.name, &id.value));
         let forwarded = if request.has_unbound_key { builder.header(UNBOUND_KEY, 1) } else { builder }
             .method(request.route.method())
             .uri(format!("{owner_url}{path}"))
@@ -122,7 +123,7 @@ impl Forwarder {
         {
             serde_json::from_slice::<IgnoredAny>(&body).map_err(|error| fail(&error, Outcome::Unknown))?;
         }
-        for name in [CONNECTION, TRANSFER_ENCODING] {
+        for name in [CONNECTION, TRANSFER_ENCODING, CLUSTER_IDENTITY] {
             parts.headers.remove(name);
         }
         Ok(Response::from_parts(parts, body.into()))

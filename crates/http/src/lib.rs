@@ -24,6 +24,7 @@ mod request;
 mod response;
 mod route;
 mod routing;
+mod running_requests;
 pub mod security;
 mod service;
 mod sessions;

@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use super::incarnation::BoundSequence;
 use super::reply::ReplyMemory;
 use super::route::{Route, SESSIONS_PREFIX};
+use super::running_requests::RequestId;
 
 const ENCODED_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-');
 
@@ -36,6 +37,7 @@ pub struct SessionRequest {
     /// Whether the client chose the key but no sequence, so that only the key shows a retry from before a delete.
     pub(super) has_unbound_key: bool,
     pub(super) change_sequence: Option<u64>,
+    pub(super) id: Option<Box<RequestId>>,
     pub(super) reply_memory: ReplyMemory,
 }
 
@@ -58,6 +60,7 @@ impl SessionRequest {
             bound_sequence: BoundSequence::default(),
             has_unbound_key: false,
             change_sequence: None,
+            id: None,
         })
     }
 
@@ -73,6 +76,7 @@ impl SessionRequest {
             bound_sequence: BoundSequence::from_header(Some(self.bound_sequence.get().0)),
             has_unbound_key: self.has_unbound_key,
             change_sequence: self.change_sequence,
+            id: self.id.clone(),
             reply_memory: ReplyMemory::new((&self.session).into()),
         }
     }

@@ -106,7 +106,7 @@ fn get_status(code: ErrorCode) -> StatusCode {
         LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,
         StepTimeout => StatusCode::UNPROCESSABLE_ENTITY,
         Overloaded => StatusCode::TOO_MANY_REQUESTS,
-        HotTierFull | BulkUnavailable | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        HotTierFull | BulkUnavailable | Unavailable | InProgress => StatusCode::SERVICE_UNAVAILABLE,
         CorruptData | InternalError => StatusCode::INTERNAL_SERVER_ERROR,
     }
 }

@@ -33,6 +33,7 @@ use super::refusal::RefusalReplies;
 use super::reply::ReplyMemory;
 use super::request::{parse_body, parse_session_id};
 use super::response::{build_problem_response, get_error_counter};
+use super::running_requests::{RequestId, RunningRequests};
 use super::transfer::TransferTimer;
 use super::{Response, Route, Router, SessionRequest, build_json_response, cluster, database};
 use crate::security::{Security, SessionPrefix};
@@ -52,6 +53,7 @@ pub struct Service {
     pub(super) limits: Limits,
     pub(super) security: Security,
     refusal_replies: RefusalReplies,
+    running_requests: RunningRequests,
     transaction_durations: Histogram,
     query_durations: Histogram,
 }
@@ -63,6 +65,7 @@ impl Service {
             limits: limits.clone(),
             security,
             refusal_replies: RefusalReplies::new(),
+            running_requests: RunningRequests::default(),
             transaction_durations: histogram!("quirelog_request_duration_seconds", "route" => "transactions"),
             query_durations: histogram!("quirelog_request_duration_seconds", "route" => "query"),
         }
@@ -79,7 +82,7 @@ impl Service {
         // The sender compares for equality, also if only one side knows the second part of the value.
         let accepted_identity = expected_identity.filter(|_| cluster_check.is_ok());
         self.serve_request(request, connection, cluster_check).map(move |mut response| {
-            if let Some(identity) = accepted_identity.or_else(|| Some(self.router.get()?.identity.get_value())) {
+            if let Some(identity) = accepted_identity.or_else(|| self.router.get()?.identity.find_advertised_value()) {
                 response.headers_mut().insert(CLUSTER_IDENTITY, identity);
             }
             if is_head { remove_body(response) } else { response }
@@ -124,6 +127,13 @@ impl Service {
                     response.headers_mut().insert(http::header::ALLOW, methods);
                 }
                 return response;
+            }
+        };
+        let _registration = match self.running_requests.register_request(&parts.headers) {
+            Ok(registration) => registration,
+            Err(error) => {
+                skip_body(body).await;
+                return build_error_response(error);
             }
         };
         if !route.is_session_route() {
@@ -187,6 +197,7 @@ impl Service {
             bound_sequence: BoundSequence::from_header(read_integer_header(&parts.headers, BOUND_SEQUENCE)?),
             has_unbound_key: has_unbound_key(&parts.headers),
             change_sequence: read_integer_header(&parts.headers, CHANGE_SEQUENCE)?,
+            id: RequestId::from_headers(&parts.headers),
         };
         if route == Route::ImportDatabase {
             if let Err(error) = database::authorize_import(&request, &prefix) {

@@ -35,6 +35,8 @@ class Endpoint:
     def __init__(self, url: str, origin: Origin, cluster: ClusterIdentity) -> None:
         self.url = url
         self.is_given = origin == "given"
+        # Whether a client that knows no cluster identity may take this endpoint's.
+        self.is_trusted = origin == "given"
         # A URL that is not given may be unreachable from here.
         self.is_suspected = origin != "given"
         # True until a serving process has named the URL.
@@ -55,6 +57,7 @@ class Endpoint:
         self._next_probe_at = self._last_reply_at + LATE_REPLY_DELAY_S
         self._probe_backoff = Backoff(LATE_REPLY_DELAY_S, MAX_PROBE_DELAY_S)
         self.is_suspected = False
+        self.is_trusted = True
 
     @contextmanager
     def suspect_on_connection_failure(self) -> Iterator[None]:
@@ -85,7 +88,7 @@ class Endpoint:
         if (
             response
             and (self.is_given or response.is_success)
-            and not self._cluster.is_foreign(self.is_given, response)
+            and not self._cluster.is_foreign(self.is_given, self.is_trusted, response)
         ):
             self.record_reply()
             self._slowest_probe = (max(now - self._probe_started_at, self._estimate_round_trip_s()), now)

@@ -158,10 +158,10 @@ class Router:
 
     def verify_response(self, source: Endpoint, response: Response) -> bool:
         """Returns whether `response` is the cluster's. Otherwise `source` is suspected."""
-        if source.is_given and self._cluster.adopt_first(response):
+        if source.is_trusted and self._cluster.adopt_first(response):
             for member in list(self._members.values()):
                 member.is_suspected |= not member.is_given
-        if is_foreign := self._cluster.is_foreign(source.is_given, response):
+        if is_foreign := self._cluster.is_foreign(source.is_given, source.is_trusted, response):
             source.is_suspected = True
         return not is_foreign
 

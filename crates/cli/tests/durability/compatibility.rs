@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use quirelog_client::{PastPoint, Session, Statement};
+use quirelog_client::{Method, Outcome, PastPoint, Request, Session, Statement};
 use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_testkit::{TestCluster, wait_until};
 use serde_json::json;
@@ -79,6 +79,29 @@ async fn data_of_format_version_5_opens_and_keeps_its_backup_across_set_version(
     resume_cluster(&mut cluster).await;
     ledger.assert_intact().await;
     assert_stored_history_is_readable(&cluster).await;
+}
+
+async fn has_identity_header(cluster: &TestCluster) -> bool {
+    let response = reqwest::get(format!("{}/v1/slots", cluster.find_node("server-0").unwrap().url)).await.unwrap();
+    response.headers().contains_key("quirelog-cluster-identity")
+}
+
+#[tokio::test]
+async fn cluster_names_itself_and_remembers_refusals_only_from_version_4() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    resume_cluster(&mut cluster).await;
+    let set_invalid_budget = async || {
+        let request = Request::new(Method::PUT, "/v1/cluster/hot_budget").with_body(json!({"hot_budget_bytes": 1}));
+        let error = cluster.client.send(request).await.unwrap_err();
+        (error.code() == Some("invalid_request")).then(|| error.outcome())
+    };
+    assert!(!has_identity_header(&cluster).await);
+    assert_eq!(wait_until("the budget is refused", &set_invalid_budget).await, Outcome::Unknown);
+
+    wait_until("the version is set", async || cluster.client.set_cluster_version(PROTOCOL_VERSION).await.ok()).await;
+    wait_until("the cluster names itself", async || has_identity_header(&cluster).await.then_some(())).await;
+    let is_definite = async || set_invalid_budget().await.filter(|outcome| *outcome == Outcome::NotCommitted);
+    wait_until("the refusal is definite", is_definite).await;
 }
 
 #[tokio::test]

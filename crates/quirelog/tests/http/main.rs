@@ -19,6 +19,7 @@ mod other_cluster;
 mod overload;
 mod past_states;
 mod released_workflows;
+mod request_copies;
 mod request_forms;
 mod restore;
 mod security;
