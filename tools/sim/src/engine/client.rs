@@ -91,7 +91,7 @@ impl Client {
             // The target of a move was draining.
             "invalid_request" => failure.detail.ends_with("accepts slots"),
             // Snapshots whose release failed are still alive.
-            "limit_exceeded" => failure.detail.contains("snapshots retain"),
+            "limit_exceeded" => failure.detail.contains("snapshots, or those of its whole shard, retain"),
             _ => failure.is_missing_table(),
         }
     }
