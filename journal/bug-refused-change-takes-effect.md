@@ -7,6 +7,7 @@ Found by an independent model tester who reviewed the fix for [late copies](bug-
 **Cause.** The store client sent the command again through a relay, and that copy was refused. The first copy was still in a TCP buffer. The control group recorded only the changes that succeeded, so it judged the late copy again.
 
 **Fix.** The control group keeps the reasons for its last 256 refusals by sequence and subject, and gives a copy the same answer. It refuses a change that is older than all of them. The refusal of a command without a sequence has the outcome `unknown`.
+A purge of a session that was never deleted had the same fault at cluster version 3. It is now refused after a read, and sends no command.
 
 Rejected:
 
@@ -15,6 +16,6 @@ Rejected:
 
 **Limit.** At cluster version 3 there are no sequences, and the previous release may lead the control group. So the late copy of a refused `set-version` can still apply once every node is upgraded. The reply no longer denies that.
 
-**Tests.** `copy_of_a_refused_change_is_refused_after_the_reason_has_ended` and `cluster_names_itself_and_remembers_refusals_only_from_version_4`.
+**Tests.** `copy_of_a_refused_change_is_refused_after_the_reason_has_ended`, `refused_purge_sends_no_command_that_could_arrive_after_a_delete` and `cluster_names_itself_and_remembers_refusals_only_from_version_4`.
 
 **Cost.** One stored value at cluster version 4. The command line prefixes every refusal of `set-version` with "the request may have committed".

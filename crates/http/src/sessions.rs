@@ -219,7 +219,13 @@ pub async fn run_maintenance(
 
 /// Returns once the shard has recorded the purge. The cluster's status counts it until it is complete.
 pub async fn purge_session(engine: &Engine, request: &SessionRequest) -> Result<Response> {
-    let sequence = check_last_delete(engine, request).await?.unwrap_or_default();
+    // Until cluster version 4, the late copy of a refused command would purge the session after its delete.
+    let Some(sequence) = check_last_delete(engine, request).await? else {
+        return Err(Error::not_found(format!(
+            "session {:?} was never deleted; delete it first",
+            request.session.as_str()
+        )));
+    };
     let precondition = Precondition::NoLaterDelete { session: request.session.clone(), sequence };
     engine.request_purge(&request.session, supports_sequences(engine).then_some(precondition)).await?;
     Ok(build_json_response(&json!({})))

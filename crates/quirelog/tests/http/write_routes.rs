@@ -325,3 +325,13 @@ async fn late_copy_of_a_snapshot_request_creates_no_second_snapshot() {
     let (_, has_effect) = RecordedWrite::send(&cluster, &route).await.replay(&cluster).await;
     assert!(!has_effect, "the copy created a second snapshot");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_purge_sends_no_command_that_could_arrive_after_a_delete() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_ledger("a", 0).await;
+    let reply = cluster.api(0).send("POST", "/v1/sessions/a/purge", None, "").await;
+    assert_eq!(reply.expect_error(404, "not_found")["outcome"], "not_committed");
+    let is_purge = |command: &OperatorCommand| matches!(command, OperatorCommand::Shard(_, command) if format!("{command:?}").contains("RequestPurge"));
+    assert!(!cluster.nodes[0].link.operator_commands.lock().iter().any(is_purge));
+}
