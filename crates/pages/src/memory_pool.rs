@@ -13,8 +13,12 @@ const RESERVATION_TIMEOUT: Duration = Duration::from_secs(15);
 const UNIT_BYTES: u64 = 1 << 10;
 
 pub(crate) struct MemoryPools {
-    /// The tails and preloaded blobs of open snapshots.
-    pub snapshot_tails: MemoryPool,
+    /// Snapshots whose load is in flight, at an estimate of their size.
+    pub snapshot_loads: MemoryPool,
+    /// The tails and preloaded blobs of open snapshots. Small ones have their own, so that large ones cannot block them.
+    snapshot_tails: MemoryPool,
+    small_snapshot_tails: MemoryPool,
+    max_small_snapshot_bytes: u64,
     /// The pages that jobs rebuild from the records of a loaded tail.
     pub rebuilt_pages: MemoryPool,
     /// In uploads. Each buffers several parts before it waits for bulk storage.
@@ -25,10 +29,21 @@ impl MemoryPools {
     pub fn new(config: &PagesConfig) -> Self {
         let create_tail_pool = |purpose| MemoryPool::new(config.tail_memory_bytes / 2, UNIT_BYTES, purpose);
         Self {
+            snapshot_loads: create_tail_pool("the loads of snapshots (--tail-memory)"),
             snapshot_tails: create_tail_pool("the tails of open snapshots (--tail-memory)"),
+            small_snapshot_tails: MemoryPool::new(
+                config.tail_memory_bytes / 8,
+                UNIT_BYTES,
+                "the tails of small open snapshots (--tail-memory)",
+            ),
+            max_small_snapshot_bytes: config.tail_memory_bytes / 128,
             rebuilt_pages: create_tail_pool("the checkpoints of loaded tails (--tail-memory)"),
             staged_uploads: MemoryPool::new(config.bulk_job_count as u64, 1, "the uploads of large transactions"),
         }
+    }
+
+    pub fn get_snapshot_pool(&self, size_bytes: u64) -> &MemoryPool {
+        if size_bytes <= self.max_small_snapshot_bytes { &self.small_snapshot_tails } else { &self.snapshot_tails }
     }
 }
 
@@ -56,8 +71,7 @@ impl MemoryPool {
         permit.ok_or(Error::MemoryExhausted(self.purpose))
     }
 
-    /// Returns `None` if `reservation` is smaller than `size`.
-    pub fn shrink_reservation(&self, mut reservation: OwnedSemaphorePermit, size: u64) -> Option<OwnedSemaphorePermit> {
-        reservation.split(self.count_permits(size) as usize)
+    pub fn try_reserve(&self, size: u64) -> Option<OwnedSemaphorePermit> {
+        self.semaphore.clone().try_acquire_many_owned(self.count_permits(size)).ok()
     }
 }

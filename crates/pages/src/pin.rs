@@ -95,14 +95,10 @@ pub(crate) async fn open_pin(services: &Services, session: &SessionId, pin: PinI
     result
 }
 
-/// The size is known only after the load. So it reserves that of a long tail, and loads again if that was too little.
+/// The size is known only after the load. If there is no room for it then, the view is dropped and loaded again after the wait.
 async fn load_pin(services: &Services, session: &SessionId, pin: PinId, ttl_ms: u64) -> Result<View> {
-    let (pool, preload_bytes) = (&services.memory_pools.snapshot_tails, services.config.preload_bytes);
-    let mut size_bytes = services.config.max_checkpoint_tail_bytes.saturating_add(preload_bytes.into());
-    // One estimate must leave room for the views that are open.
-    size_bytes = size_bytes.min(services.config.tail_memory_bytes / 8);
-    loop {
-        let reservation = pool.reserve(size_bytes).await?;
+    let (pools, preload_bytes) = (&services.memory_pools, services.config.preload_bytes);
+    let load_view = async || {
         let load = services.store.query(pin.shard(), Query::LoadPin { pin, preload_bytes });
         expect_reply!(Reply::Image(image) = load.await?);
         if image.session != *session {
@@ -110,14 +106,24 @@ async fn load_pin(services: &Services, session: &SessionId, pin: PinId, ttl_ms: 
         }
         let blob_bytes: u64 = image.blobs.iter().map(|(_, blob)| blob.len() as u64).sum();
         let view = create_view(services, PinLease::start(services.store.clone(), pin, ttl_ms), *image)?;
-        size_bytes = blob_bytes + view.0.tail.memory_bytes();
-        if let Some(reservation) = pool.shrink_reservation(reservation, size_bytes)
-            && let Retention::Pin(lease) = &*view.0.retention
-        {
-            lease.view_memory.get_or_init(|| (reservation, services.memory.create_charge(size_bytes)));
-            return Ok(view);
+        Ok((blob_bytes + view.0.tail.memory_bytes(), view))
+    };
+    let estimated_bytes = services.config.max_checkpoint_tail_bytes.saturating_add(preload_bytes.into());
+    let load_reservation =
+        pools.snapshot_loads.reserve(estimated_bytes.min(services.config.tail_memory_bytes / 8)).await?;
+    let (size_bytes, view) = load_view().await?;
+    let pool = pools.get_snapshot_pool(size_bytes);
+    let (reservation, view) = match pool.try_reserve(size_bytes) {
+        Some(reservation) => (reservation, view),
+        None => {
+            drop((view, load_reservation));
+            (pool.reserve(size_bytes).await?, load_view().await?.1)
         }
+    };
+    if let Retention::Pin(lease) = &*view.0.retention {
+        lease.view_memory.get_or_init(|| (reservation, services.memory.create_charge(size_bytes)));
     }
+    Ok(view)
 }
 
 fn create_view(services: &Services, lease: PinLease, image: SessionImage) -> Result<View> {

@@ -134,3 +134,28 @@ async fn few_loaded_tails_are_rebuilt_at_once() {
         model.assert_session_matches(session).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn small_snapshot_opens_while_large_ones_fill_their_pool() {
+    let (cluster, tail_memory_bytes) = (Cluster::new(), 1 << 20);
+    let writer = cluster.start_server(create_manual_config());
+    for (name, page_count) in [("large", 40), ("small", 1)] {
+        Model::new(1).resize(&writer.open_session(name).await, page_count).await;
+    }
+    let pages = cluster.start_server(PagesConfig { tail_memory_bytes, preload_bytes: 0, ..create_config() }).pages;
+    let open_snapshot = async |name: &str| {
+        let (pin, _) = pages.create_snapshot(create_id(name), TTL).await.unwrap();
+        pages.open_pin(&create_id(name), pin).await
+    };
+    let mut views = Vec::new();
+    while let Ok(view) = open_snapshot("large").await {
+        views.push(view);
+    }
+    let started_at = tokio::time::Instant::now();
+    let open_small_snapshot = async { open_snapshot("small").await.map(|_| started_at.elapsed()) };
+    let (large_result, small_duration) = tokio::join!(open_snapshot("large"), open_small_snapshot);
+    assert!(
+        large_result.is_err() && small_duration.as_ref().is_ok_and(|duration| duration.as_secs() == 0),
+        "{small_duration:?}"
+    );
+}
