@@ -92,6 +92,9 @@ impl FileStorage {
         if let Some(map) = self.current.lock().get(&group) {
             return Ok(map.clone());
         }
+        if let Some(path) = self.unreadable_paths.get(&group) {
+            return Err(describe_io_error(path, "the map is unreadable, so only a complete snapshot may replace it"));
+        }
         let map = self.create_map(group)?;
         self.install_map(group, map.clone())?;
         Ok(map)
@@ -120,7 +123,10 @@ impl AppliedStorage for FileStorage {
 
     fn begin_staging(&self, group: GroupId) -> DiskResult<()> {
         // If a later first write created the current map, it would have a higher generation than the staged one.
-        self.get_or_create_current(group)?;
+        // An unreadable map refuses that write, and must outlast a transfer that fails.
+        if !self.unreadable_paths.contains_key(&group) {
+            self.get_or_create_current(group)?;
+        }
         replace_map(&self.staged, group, self.create_map(group)?);
         Ok(())
     }

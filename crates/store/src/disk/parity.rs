@@ -48,7 +48,7 @@ pub fn correct_sector(file: &impl SectorFile, index: usize, sector: &mut Sector)
     if correct_bit(sector) {
         return Ok(true);
     }
-    let errors = find_group_errors(file, index)?;
+    let errors = find_group_errors(file, index, sector)?;
     let mut rebuilt_sector = *sector;
     xor_sector(&mut rebuilt_sector, &errors);
     if compute_syndrome(&rebuilt_sector) == 0 {
@@ -58,15 +58,19 @@ pub fn correct_sector(file: &impl SectorFile, index: usize, sector: &mut Sector)
     Ok(correct_bit_subset(sector, &errors))
 }
 
-/// The XOR of the errors in the group of the sector at `index`, apart from single flipped bits.
-fn find_group_errors(file: &impl SectorFile, index: usize) -> io::Result<Sector> {
+/// The XOR of the errors in the group of `sector`, which is at `index`, apart from single flipped bits.
+fn find_group_errors(file: &impl SectorFile, index: usize, sector: &Sector) -> io::Result<Sector> {
     let file_bytes = file.get_size_bytes()? as usize;
     let group_count = count_groups(file_bytes);
     // A CRC is linear apart from a constant, which is the CRC of zeros.
     let (empty_sector, mut errors) = (create_empty_sector(), [0; SECTOR_BYTES]);
     for member_index in (index % group_count..file_bytes / SECTOR_BYTES).step_by(group_count) {
         let mut member = [0; SECTOR_BYTES];
-        file.read_range(&mut member, (member_index * SECTOR_BYTES) as u64)?;
+        if member_index == index {
+            member = *sector;
+        } else {
+            file.read_range(&mut member, (member_index * SECTOR_BYTES) as u64)?;
+        }
         correct_bit(&mut member);
         xor_sector(&mut errors, &member);
         xor_sector(&mut errors, &empty_sector);

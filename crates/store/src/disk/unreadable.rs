@@ -11,7 +11,8 @@ use std::path::Path;
 
 use rustix::io::Errno;
 
-use super::sector::{SECTOR_BYTES, SectorFile};
+use super::parity::correct_sector;
+use super::sector::{SECTOR_BYTES, Sector, SectorFile};
 use super::value_file::FILE_EXTENSION;
 
 const MARK_EXTENSION: &str = "unreadable";
@@ -32,9 +33,17 @@ impl<'a, F> ZeroFillingFile<'a, F> {
         Self { file, has_failed: Cell::new(false) }
     }
 
-    /// Call it if a sector cannot be corrected, which proves damage only if the device has read every sector.
+    /// Call it if a sector or a value fails its check, which proves damage only if the device has read every sector.
     pub fn require_complete_reads(&self) -> io::Result<()> {
         if self.has_failed.get() { Err(Errno::IO.into()) } else { Ok(()) }
+    }
+}
+
+impl<F: SectorFile> ZeroFillingFile<'_, F> {
+    /// Returns whether `sector`, which is at `index`, passes its CRC now. The rest of its group must be readable: an odd
+    /// number of zero-filled sectors would give a wrong sector with a valid CRC.
+    pub fn correct_sector(&self, index: usize, sector: &mut Sector) -> io::Result<bool> {
+        if correct_sector(self.file, index, sector)? { Ok(true) } else { self.require_complete_reads().map(|()| false) }
     }
 }
 
@@ -98,7 +107,7 @@ mod tests {
     use std::ops::Range;
 
     use super::*;
-    use crate::disk::parity::{correct_sector, encode_file};
+    use crate::disk::parity::encode_file;
     use crate::disk::sector::read_payload;
 
     struct FailingFile {
@@ -123,13 +132,12 @@ mod tests {
     #[test]
     fn parity_rebuilds_an_unreadable_block_and_a_longer_range_stays_an_error_of_the_device() {
         let payload: Vec<u8> = (0..20_000).map(|index| (index % 251) as u8).collect();
-        for (unreadable_sectors, is_rebuilt) in [(8..16, true), (8..24, false)] {
+        for (unreadable_sectors, is_rebuilt) in [(8..16, true), (8..24, false), (8..32, false)] {
             let contents = encode_file([&payload[..]].into_iter(), payload.len()).flatten().collect();
             let file = FailingFile { contents, unreadable_sectors };
             let file = ZeroFillingFile::new(&file);
-            let result = read_payload(&file, 0, payload.len(), |index, sector| {
-                if correct_sector(&file, index, sector)? { Ok(()) } else { file.require_complete_reads() }
-            });
+            let result =
+                read_payload(&file, 0, payload.len(), |index, sector| file.correct_sector(index, sector).map(drop));
             assert_eq!(
                 result.map_err(|error| is_device_error(&error)),
                 is_rebuilt.then(|| payload.clone()).ok_or(true)

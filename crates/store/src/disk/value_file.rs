@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::damage::DamageFlag;
 use super::directory::{create_directory, describe_io_error, replace_file, sync_parent};
-use super::parity::{correct_sector, count_payload_bytes, encode_file};
+use super::parity::{count_payload_bytes, encode_file};
 use super::sector::{PAYLOAD_BYTES, SECTOR_BYTES, Sector, SectorFile, read_payload};
 use super::unreadable::{ZeroFillingFile, mark_if_unreadable};
 use crate::storage::{DiskError, DiskResult};
@@ -292,22 +292,21 @@ impl ValueFile {
         replace_file(&path, &contents).map_err(|error| describe_io_error(&path, error))
     }
 
-    fn read_exact(&self, file: &File, offset: u64, size_bytes: u64) -> io::Result<Bytes> {
-        let file = &ZeroFillingFile::new(file);
+    fn read_exact(&self, file: &ZeroFillingFile<File>, offset: u64, size_bytes: u64) -> io::Result<Bytes> {
         let bytes = read_payload(file, offset as usize, size_bytes as usize, |index, sector| {
-            let is_corrected = correct_sector(file, index, sector)?;
-            if !is_corrected {
-                file.require_complete_reads()?;
-            }
-            self.damage.record_sector(&self.location.path, index, is_corrected);
+            self.damage.record_sector(&self.location.path, index, file.correct_sector(index, sector)?);
             Ok(())
         })?;
         if bytes.len() as u64 == size_bytes { Ok(bytes.into()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
-    fn read_file<T>(&self, read: impl FnOnce(&File) -> io::Result<T>) -> DiskResult<T> {
+    fn read_file<T>(&self, read: impl FnOnce(&ZeroFillingFile<File>) -> io::Result<T>) -> DiskResult<T> {
         let path = &self.location.path;
-        File::open(path).and_then(|file| read(&file)).map_err(|error| match error.kind() {
+        let read_checked = |file| {
+            let file = ZeroFillingFile::new(&file);
+            read(&file).or_else(|error| file.require_complete_reads().and(Err(error)))
+        };
+        File::open(path).and_then(read_checked).map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData | io::ErrorKind::NotFound => {
                 DiskError::Corrupt(format!("{}: {error}", path.display()))
             }

@@ -59,6 +59,20 @@ fn read_errors_that_pass_discard_no_value() {
     assert_eq!(open_node(root.path()).unwrap().applied.open_view(GROUP).get(&KEY).unwrap(), Some(VALUE));
 }
 
+#[test]
+fn unfinished_snapshot_does_not_replace_an_unreadable_map() {
+    let (root, path) = create_maps();
+    let contents_path = make_unreadable(&root, &path);
+    let disks = open_node(root.path()).unwrap();
+    disks.applied.begin_staging(GROUP).unwrap();
+    disks.applied.stage(GROUP, &[(KEY, Bytes::from_static(b"staged"))]).unwrap();
+    assert!(matches!(disks.applied.write(GROUP, &[(KEY, None)]), Err(DiskError::Io(_))));
+    fs::rename(contents_path, path).unwrap();
+    assert!(matches!(disks.applied.check_unreadable_maps(), Err(DiskError::Io(_))));
+    drop(disks);
+    assert_eq!(open_node(root.path()).unwrap().applied.open_view(GROUP).get(&KEY).unwrap(), Some(VALUE));
+}
+
 /// A known issue. The node cannot tell whether the error will pass, and giving up its log could lose the only copy.
 #[test]
 #[should_panic(expected = "the node starts")]
