@@ -142,3 +142,15 @@ fn write_by_a_cached_statement_or_a_trigger_does_not_hide_a_new_violation() {
         expect_sql_error(run_cached(true), "FOREIGN KEY");
     }
 }
+
+#[test]
+fn imported_violation_that_is_deleted_and_inserted_again_does_not_hide_a_new_one() {
+    const REINSERT: &str = "DELETE FROM entry; PRAGMA foreign_keys = OFF; INSERT INTO entry VALUES (1, 5);";
+    let mut database = import_sql(&format!(
+        "CREATE TABLE account (id INTEGER PRIMARY KEY); CREATE TABLE line (account REFERENCES account {DEFERRED});
+         CREATE TABLE entry (id INTEGER PRIMARY KEY, account REFERENCES account {DEFERRED});
+         INSERT INTO entry VALUES (1, 5)"
+    ));
+    expect_sql_error(database.execute(&format!("INSERT INTO line VALUES (9); {REINSERT}")), "FOREIGN KEY");
+    database.execute(REINSERT).unwrap();
+}
