@@ -3,16 +3,16 @@
 //! A shard starts four bases in each retention, but those from before the retention was shortened are further apart. No
 //! lookup returns what they hold from before the cutoff, and the sessions that were deleted before it are purged.
 
-use quirelog_protocol::shard::{ArchiveStatus, Purge};
+use quirelog_protocol::shard::{ArchiveStatus, Purge, get_retention_cutoff_ms};
 
 use crate::purge_records::PurgeRecord;
 use crate::segment::Entry;
 use crate::{Archiver, Result};
 
-/// The time before which the shard's history has expired: the retention and a quarter before its latest cut.
+/// The time before which the shard's history has expired.
 pub fn get_cutoff_ms(status: &ArchiveStatus, now_ms: u64) -> u64 {
     let latest_ms = status.ranges_ms.last().map_or(0, |range| range.1.min(now_ms));
-    latest_ms.saturating_sub(status.retention_ms).saturating_sub(status.retention_ms / 4)
+    get_retention_cutoff_ms(latest_ms, status.retention_ms)
 }
 
 /// The deletes of the oldest period whose sessions have yet to be purged.

@@ -1,13 +1,17 @@
 //! Checks that a restore would succeed, with nothing but the bucket.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{PackInfo, SessionId, SessionUid, Tier};
 use quirelog_pages::ImageVerifier;
 use quirelog_protocol::codec::decode_message;
 use quirelog_protocol::shard::{CutMark, SessionImage};
+use tokio::time::{Instant, sleep};
 
+use crate::chain::Chain;
 use crate::layout::BaseKey;
 use crate::plan::ShardPlan;
 use crate::restore::{check_pack_size, get_pack_path, list_bulk_packs};
@@ -16,6 +20,9 @@ use crate::{Error, RestorePlan, Result};
 
 const SHARD_CONCURRENCY: usize = 4;
 const READ_CONCURRENCY: usize = 8;
+/// The garbage collector can delete the packs of an expired period some backup intervals before its catalog is deleted.
+const EXPIRY_TIMEOUT: Duration = Duration::from_secs(10);
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct VerifyOptions {
@@ -63,9 +70,17 @@ impl ShardPlan {
         self.verify_segments(options, &mut verification).await?;
         let verifier = ImageVerifier::new(self.archive.bucket.store.clone(), self.archive.layout.cluster);
         for chains in self.iterate_batches() {
-            let images = verification.record_result(None, self.archive.load_images(chains).await)?.unwrap_or_default();
+            let images = verification.record_result(None, self.load_unpurged_images(chains).await)?.unwrap_or_default();
             let verify_image = |image: SessionImage| async {
-                (image.session.clone(), self.verify_image(&verifier, image, options).await)
+                let (session, uid) = (image.session.clone(), image.uid);
+                let result = match self.verify_image(&verifier, image, options).await {
+                    Err(error) => {
+                        let is_purged = self.archive.is_purged(&session, uid, self.get_base_position()).await;
+                        is_purged.and_then(|is_purged| if is_purged { Ok(()) } else { Err(error) })
+                    }
+                    result => result,
+                };
+                (session, result)
             };
             let mut results = stream::iter(images).map(verify_image).buffered(READ_CONCURRENCY);
             while let Some((session, result)) = results.next().await {
@@ -73,7 +88,46 @@ impl ShardPlan {
             }
             report_progress(chains.iter().map(|chain| chain.get_size_bytes()).sum());
         }
+        if !verification.problems.is_empty() && self.has_expired(self.get_base_position()).await? {
+            let shard = self.archive.layout.shard;
+            return Err(Error::Refused(format!("that state of shard {shard} has expired during the verification")));
+        }
         Ok(verification)
+    }
+
+    fn get_base_position(&self) -> u64 {
+        self.mark.base_position.unwrap_or_default()
+    }
+
+    /// Whether the period with `position` has expired. Its catalog is deleted before its segments.
+    async fn has_expired(&self, position: u64) -> Result<bool> {
+        Ok(self.archive.list_bases().await?.first().is_some_and(|base| base.position > position))
+    }
+
+    /// Returns `None` instead of the error of an object at `position` that has expired since it was listed.
+    async fn ignore_expired<T>(&self, position: u64, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(Error::Missing(_)) if self.has_expired(position).await? => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Leaves out the sessions whose extents a purge has erased since the plan was made.
+    async fn load_unpurged_images(&self, chains: &[Chain]) -> Result<Vec<SessionImage>> {
+        let (mut chains, position) = (chains.to_vec(), self.get_base_position());
+        loop {
+            let error = match self.archive.load_images(&chains).await {
+                Err(error @ Error::Corrupt(_)) => error,
+                result => return result,
+            };
+            let (records, chain_count) = (self.archive.read_all_purge_records().await?, chains.len());
+            chains.retain(|chain| {
+                !records.iter().any(|record| record.covers_events(&chain.session, chain.uid, position))
+            });
+            if chains.len() == chain_count {
+                return Err(error);
+            }
+        }
     }
 
     /// A hole ends a plan's search early, so a lost segment would otherwise look like an older, intact backup.
@@ -81,15 +135,20 @@ impl ShardPlan {
         let bases = self.archive.list_bases().await?;
         let first_base =
             if options.include_history { bases.first().map(|base| base.position) } else { self.mark.base_position };
-        let segments = self.archive.list_segments(first_base.unwrap_or_default()..u64::MAX).await?;
+        let mut first_position = first_base.unwrap_or_default();
+        let mut segments = self.archive.list_segments(first_position..u64::MAX).await?;
+        // A period that expires during the listing is listed in part.
+        let bases = self.archive.list_bases().await?;
+        first_position = bases.first().map_or(first_position, |base| base.position.max(first_position));
+        segments.retain(|(key, _)| key.start >= first_position);
         verification.problems.extend(self.describe_holes(&bases, &segments));
         let mut ends: BTreeSet<_> = segments.iter().map(|(key, _)| key.end).collect();
         let read_segment = |(key, size_bytes)| async move { (key, self.archive.read_segment(key, size_bytes).await) };
         let mut results = stream::iter(segments).map(read_segment).buffered(READ_CONCURRENCY);
-        let first_position = first_base.unwrap_or_default();
         let (mut named_bases, mut packs_by_id) = (BTreeSet::new(), BTreeMap::new());
         while let Some((key, result)) = results.next().await {
-            let Some((bytes, entries)) = verification.record_result(None, result)? else { continue };
+            let result = self.ignore_expired(key.start, result).await;
+            let Some((bytes, entries)) = verification.record_result(None, result)?.flatten() else { continue };
             let base = bases.iter().rfind(|base| base.position <= key.start);
             for (index, entry) in entries.iter().enumerate() {
                 match entry {
@@ -123,10 +182,13 @@ impl ShardPlan {
             verification.problems.push(format!("the catalog {prefix}/{position:016x}-* is missing"));
         }
         for base in bases.into_iter().filter(|base| base.position >= first_position) {
-            verification.record_result(None, self.archive.read_catalog(base).await)?;
+            let result = self.archive.read_catalog(base).await;
+            verification.record_result(None, self.ignore_expired(base.position, result).await)?;
         }
-        let mut results =
-            stream::iter(packs_by_id.into_values()).map(|pack| self.verify_old_pack(pack)).buffered(READ_CONCURRENCY);
+        let deadline = OnceLock::new();
+        let mut results = stream::iter(packs_by_id.into_values())
+            .map(|pack| self.verify_old_pack(pack, &deadline))
+            .buffered(READ_CONCURRENCY);
         while let Some((session, result)) = results.next().await {
             verification.record_result(Some(&session), result)?;
         }
@@ -134,17 +196,26 @@ impl ShardPlan {
     }
 
     /// `position` is that of the last segment that names the pack, which may have expired or been purged since it was read.
+    /// All packs of the shard wait for their expiry until one `deadline`.
     async fn verify_old_pack(
         &self,
         (position, session, uid, info): (u64, SessionId, SessionUid, PackInfo),
+        deadline: &OnceLock<Instant>,
     ) -> (SessionId, Result<()>) {
         let check = async {
             let path = get_pack_path(self.archive.layout.cluster, uid, &info);
             let result = check_pack_size(&self.archive.bucket, &path, &info).await;
-            let is_expected = result.is_ok()
-                || self.archive.list_bases().await?.iter().all(|base| base.position > position)
-                || self.archive.is_purged(&session, uid, position).await?;
-            if is_expected { Ok(()) } else { result }
+            if result.is_ok() || self.archive.is_purged(&session, uid, position).await? {
+                return Ok(());
+            }
+            let may_expire = matches!(result, Err(Error::Missing(_))) && position < self.get_base_position();
+            while !self.has_expired(position).await? {
+                if !may_expire || Instant::now() >= *deadline.get_or_init(|| Instant::now() + EXPIRY_TIMEOUT) {
+                    return result;
+                }
+                sleep(EXPIRY_POLL_INTERVAL).await;
+            }
+            Ok(())
         };
         let result = check.await;
         (session, result)

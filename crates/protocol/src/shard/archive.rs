@@ -16,6 +16,11 @@ pub fn get_first_position(generation: u64) -> u64 {
     (generation << POSITION_GENERATION_SHIFT) + 1
 }
 
+/// The time before which a shard's history has expired: the retention and a quarter before its latest cut.
+pub fn get_retention_cutoff_ms(latest_ms: u64, retention_ms: u64) -> u64 {
+    latest_ms.saturating_sub(retention_ms).saturating_sub(retention_ms / 4)
+}
+
 pub fn get_position_generation(position: u64) -> u64 {
     position >> POSITION_GENERATION_SHIFT
 }

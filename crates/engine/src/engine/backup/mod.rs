@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 pub use past_states::PastPoint;
 use quirelog_backup::{
     Archiver, Bucket, CleanupState, CutClock, ShardArchive, fetch_status, finish_remaining_shards, get_cutoff_ms,
-    is_restore_incomplete, submit_command,
+    is_restore_incomplete, submit_command, wait_until_upload_is_due,
 };
 use quirelog_format::{SessionId, ShardId, get_generation};
 use quirelog_protocol::shard::{
@@ -245,7 +245,8 @@ async fn record_latest_cuts(engine: Arc<Engine>) {
 async fn archive_shard(engine: Arc<Engine>, shard: ShardId) {
     let (archiver, interval) = (engine.create_archiver(shard), engine.config.backup_interval);
     // The random start keeps the shards from being read at the same time.
-    sleep(interval.mul_f64(quirelog_random::draw_value())).await;
+    let first_upload_at = Instant::now() + interval.mul_f64(quirelog_random::draw_value());
+    wait_until_upload_is_due(&*engine.store, shard, first_upload_at).await;
     loop {
         engine.wait_for_first_slot(shard).await;
         let started_at = Instant::now();
@@ -253,7 +254,12 @@ async fn archive_shard(engine: Arc<Engine>, shard: ShardId) {
             tracing::warn!(%shard, %error, "cannot archive the shard");
             interval
         });
-        sleep_until(started_at + delay).await;
+        // A longer delay leaves the bandwidth to promotions, which make room for steps.
+        if delay > interval {
+            sleep_until(started_at + delay).await;
+        } else {
+            wait_until_upload_is_due(&*engine.store, shard, started_at + delay).await;
+        }
     }
 }
 

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quirelog_format::{PackId, PinId, SessionId, SessionUid};
-use quirelog_protocol::shard::{ArchiveHold, Purge, RetentionStatus};
+use quirelog_protocol::shard::{ArchiveHold, Purge, RetentionStatus, get_retention_cutoff_ms};
 use serde::{Deserialize, Serialize};
 
 use super::{Archive, RetainedPack};
@@ -80,10 +80,22 @@ impl Archive {
 }
 
 impl ShardMachine {
-    /// Call it before the retention changes to `retention_ms`.
-    pub(super) fn note_retention(&mut self, retention_ms: u64) {
-        if self.protocol_version >= 4 && (1..self.archive.state.retention_ms).contains(&retention_ms) {
-            self.archive.erasure.shortened_position = self.archive.state.end_position;
+    /// Call it before the retention changes to `retention_ms` at `time_ms`.
+    pub(super) fn note_retention(&mut self, retention_ms: u64, time_ms: u64) {
+        if self.protocol_version < 4 {
+            return;
+        }
+        let Archive { erasure, state, .. } = &mut self.archive;
+        if (1..state.retention_ms).contains(&retention_ms) {
+            erasure.shortened_position = state.end_position;
+        }
+        let latest_ms = state.spans.back().map_or(0, |span| span.last.time_ms.min(time_ms));
+        let cutoff_ms = get_retention_cutoff_ms(latest_ms, state.retention_ms);
+        // A longer retention moves the cutoff back, but does not undo the purges of the oldest period.
+        if retention_ms > state.retention_ms
+            && let Some(span) = state.spans.front_mut().filter(|span| span.base_position < erasure.shortened_position)
+        {
+            span.first_ms = span.first_ms.max(cutoff_ms.min(span.last.time_ms));
         }
     }
 

@@ -139,7 +139,7 @@ impl ShardMachine {
     pub(super) fn apply_archive_command(&mut self, command: ArchiveCommand) -> Result<Reply, Rejection> {
         match command {
             ArchiveCommand::Configure { retention_ms, time_ms } => {
-                self.note_retention(retention_ms);
+                self.note_retention(retention_ms, time_ms);
                 self.configure_archive(retention_ms, time_ms);
             }
             ArchiveCommand::AnnounceCut(cut) => self.archive.state.announced = self.archive.state.announced.max(cut),

@@ -1,0 +1,109 @@
+//! What the status and a verification report about a backup whose history is being erased.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::poll;
+use object_store::ObjectStoreExt;
+use quirelog_backup::VerifyOptions;
+use quirelog_engine::clock::format_time;
+use tokio::task::unconstrained;
+
+use crate::backup_fixture::{BackupCluster, DAY_MS};
+use crate::harness::{build_bulk_insert, wait_until};
+
+const HISTORY_OPTIONS: VerifyOptions = VerifyOptions { skip_pages: true, include_history: true };
+
+/// The first of two periods holds a deleted session with bulk packs.
+async fn start_with_old_period() -> BackupCluster {
+    let backup = BackupCluster::start().await;
+    backup.api.transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(20_000)]).await.expect_ok();
+    backup.wait_for_backup().await;
+    backup.delete_session().await;
+    backup.advance_to_next_base(5 * DAY_MS / 2).await;
+    backup
+}
+
+/// Deletes the catalog and the segments of the first period, as its expiry does.
+async fn delete_first_period(backup: &BackupCluster) {
+    let bases = backup.list_paths("bases").await;
+    let mut segments = backup.list_paths("segments").await;
+    segments.retain(|segment| segment.filename().unwrap()[..16] < bases[1].filename().unwrap()[..16]);
+    for path in [&bases[0]].into_iter().chain(&segments) {
+        backup.cluster.bulk.delete(path).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purge_during_a_verification_is_no_damage() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    backup.delete_session().await;
+    backup.api.send("POST", "/v1/sessions/a/purge", None, "").await.expect_ok();
+    wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
+    assert_eq!(plan.verify(VerifyOptions::default(), &|_| {}).await.unwrap().problems, [] as [String; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn segments_that_expire_after_the_listing_are_not_missing() {
+    let backup = start_with_old_period().await;
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    // The first poll lists the objects, and stops before it reads one.
+    backup.cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_millis(50));
+    let mut verification = pin!(unconstrained(plan.verify(HISTORY_OPTIONS, &|_| {})));
+    assert!(poll!(&mut verification).is_pending());
+    backup.cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
+    delete_first_period(&backup).await;
+    assert_eq!(verification.await.unwrap().problems, [] as [String; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn packs_that_expire_before_their_catalog_are_not_missing() {
+    let backup = start_with_old_period().await;
+    for path in backup.list_all_paths().await {
+        if path.as_ref().parse::<quirelog_format::ObjectKey>().is_ok() {
+            backup.cluster.bulk.delete(&path).await.unwrap();
+        }
+    }
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    // The bucket answers at once, so the first poll runs until the verification waits for the catalog.
+    let mut verification = pin!(unconstrained(plan.verify(HISTORY_OPTIONS, &|_| {})));
+    let first_result = poll!(&mut verification);
+    assert!(first_result.is_pending(), "{first_result:?}");
+    delete_first_period(&backup).await;
+    assert_eq!(verification.await.unwrap().problems, [] as [String; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cut_that_expires_during_its_verification_is_refused() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    backup.advance_to_next_base(5 * DAY_MS / 2).await;
+    delete_first_period(&backup).await;
+    let error = plan.verify(VerifyOptions::default(), &|_| {}).await.unwrap_err();
+    assert!(error.to_string().contains("expired during the verification"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn longer_retention_does_not_list_the_history_that_a_shorter_one_has_ended() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let erased_at = format_time(backup.take_time_ms().await);
+    backup.delete_session().await;
+    backup.wait_for_backup().await;
+    backup.cluster.clock.offset_ms.store(DAY_MS, std::sync::atomic::Ordering::Relaxed);
+    backup.wait_for_backup().await;
+    let retained_at = format_time(backup.take_time_ms().await);
+    backup.set_retention(DAY_MS / 24).await;
+    wait_until(async || !backup.list_paths("purges").await.is_empty()).await;
+
+    backup.set_retention(8 * DAY_MS).await;
+    let status = backup.api.get("/v1/cluster").await.expect_ok();
+    let earliest_at = status["backup"]["earliest_at"].as_str().unwrap().to_owned();
+    assert!((erased_at..retained_at).contains(&earliest_at), "{earliest_at}");
+}

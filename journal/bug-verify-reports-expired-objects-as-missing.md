@@ -1,0 +1,17 @@
+# `backup verify --all-history` reported expired objects as missing
+
+**Found by** an independent model tester of the backup.
+
+**How it showed.** With a retention of 10 s and short outages of the bucket, 26 of 455 verifications reported a missing pack. Without a fault, 3 of 795 reported a segment or a catalog.
+
+**Cause.** An object could expire between the listing and the read. Also, the garbage collector can delete a period's packs before the archiver deletes its catalog.
+
+**Fix.** A missing object is a problem only if its period is still listed afterwards. For a pack of an older period, the verification waits up to 10 s for the catalog to go.
+If the verified cut itself expires meanwhile, the command fails with that reason and reports no damage.
+
+**What remains.** If the archiver cannot delete an expired catalog for longer than that, the packs are reported. The bucket alone cannot tell that case from a loss, and that history is indeed unreadable.
+
+**Tests.** `segments_that_expire_after_the_listing_are_not_missing`, `packs_that_expire_before_their_catalog_are_not_missing` and `cut_that_expires_during_its_verification_is_refused`
+in `crates/quirelog/tests/http/backup_verification.rs`.
+
+**Cost.** One more listing per shard, and 10 s for each shard that has lost an old pack.
