@@ -478,3 +478,12 @@ def test_async_steps_commit_once_when_the_owner_fails(servers: Servers, failure:
             assert reply.results[0].rows == [(index,) for index in range(200)]
 
     asyncio.run(run_steps())
+
+
+def test_purge_is_sent_once_to_a_cluster_that_has_not_finished_its_upgrade(
+    connect: Callable[..., Any], resolve: Resolve
+) -> None:
+    with serve_fixed_reply(b"HTTP/1.1 504 Gateway Timeout\r\n\r\n") as (url, requests):
+        session = connect(url, retry_timeout_s=2).get_session("a")
+        assert get_error(resolve, session.purge)[1] == "unknown"
+    assert len(requests) == 1

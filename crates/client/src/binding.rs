@@ -75,10 +75,11 @@ impl Binding {
     }
 
     /// Whether a second attempt of `request` is harmless while the first may still run.
-    pub fn allows_copies(&self, request: &Request, sequence: Option<u64>) -> bool {
+    pub fn allows_copies(&self, request: &Request, sequence: Option<u64>, is_cluster_upgraded: bool) -> bool {
         match split_path(request).as_slice() {
             ["v1", "sessions", _, "vacuum"] => false,
-            ["v1", "sessions", _, "purge"] => sequence.is_some(),
+            // A process of the previous release ignores the sequence of a purge.
+            ["v1", "sessions", _, "purge"] => sequence.is_some() && is_cluster_upgraded,
             _ => sequence.is_some() || !matches!(self, Self::Change),
         }
     }

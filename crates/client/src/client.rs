@@ -245,7 +245,7 @@ impl Client {
         }
         let binding = Binding::choose(&request);
         let sequence = self.find_sequence(&binding).await?;
-        request.is_idempotent &= binding.allows_copies(&request, sequence);
+        request.is_idempotent &= binding.allows_copies(&request, sequence, self.0.router.cluster.is_known());
         self.send_bound(request, &binding, sequence, read_response).await
     }
 

@@ -29,7 +29,7 @@ const MAX_STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Router {
     pub pools: Arc<Pools>,
-    cluster: Arc<ClusterIdentity>,
+    pub cluster: Arc<ClusterIdentity>,
     token: Option<String>,
     uses_only_given_urls: bool,
     given_endpoints: Vec<Arc<Endpoint>>,

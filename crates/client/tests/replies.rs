@@ -129,3 +129,17 @@ async fn write_that_the_cluster_cannot_deduplicate_is_sent_once() {
     }
     assert_eq!(write_count.load(std::sync::atomic::Ordering::Relaxed), 3);
 }
+
+#[tokio::test]
+async fn purge_is_repeated_only_in_a_cluster_that_has_finished_its_upgrade() {
+    for (identity_header, is_repeated) in [("", false), ("Quirelog-Cluster-Identity: 1-1\r\n", true)] {
+        let has_failed = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
+        let url = start_server(move |head| match head.contains("/purge ") {
+            false => format!("HTTP/1.1 200 OK\r\n{identity_header}\r\n{{\"sequence\": 1}}"),
+            true if has_failed.swap(true, std::sync::atomic::Ordering::Relaxed) => SUCCESS.into(),
+            true => "HTTP/1.1 504 Gateway Timeout\r\n\r\n".into(),
+        });
+        let result = create_client(url.await, TIMEOUT, TIMEOUT).session("a").purge().await;
+        assert_eq!(result.map_err(|error| error.outcome()), if is_repeated { Ok(()) } else { Err(Outcome::Unknown) });
+    }
+}

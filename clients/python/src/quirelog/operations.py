@@ -46,6 +46,8 @@ class Operation(Generic[T]):
     reads_sequence: bool = False
     # A change of the cluster, which allocates a sequence first so that a late copy cannot undo a later change.
     is_cluster_change: bool = False
+    # A process of the previous release ignores the sequence of a purge, and so would not refuse a late copy.
+    is_purge: bool = False
 
 
 @dataclass(slots=True)

@@ -55,7 +55,7 @@ class Call:
         # All attempts of a write carry one sequence, so that none runs in a session that was deleted after another.
         is_write = operation.method != "GET" and not operation.is_query
         self._bound_id = (operation.target_id or session_id) if is_write else None
-        # The transport runs it before the first attempt, and passes the result to `set_sequence`.
+        # The transport runs it before the first attempt, and passes the result to `finish_lookup`.
         self.lookup: Operation[int | None] | None = None
         if operation.is_cluster_change:
             self.lookup = Operation("POST", "/v1/cluster/sequence", decode_sequence)
@@ -71,12 +71,17 @@ class Call:
             BOUND_SEQUENCE_HEADER in headers and operation.is_idempotent and policy.retry_timeout_s > 0
         )
         self._is_idempotent = operation.is_idempotent
+        self._is_purge = operation.is_purge
         self.session_id = session_id
         self.deadline = time.monotonic() + wait_s + policy.retry_timeout_s
         self.may_have_committed = False
         self._policy = policy
         self._key = key
         self._backoff = Backoff(INITIAL_BACKOFF_S, MAX_BACKOFF_S)
+
+    def finish_lookup(self, sequence: int | None, is_cluster_upgraded: bool) -> None:
+        self._is_idempotent &= is_cluster_upgraded or not self._is_purge
+        self.set_sequence(sequence)
 
     def set_sequence(self, sequence: int | None) -> None:
         """A cluster that has not finished its upgrade may have none, and then could not refuse a late copy."""

@@ -29,7 +29,7 @@ class Transport(BaseTransport):
         call = Call(self._policy, session_id, operation)
         if call.lookup:
             try:
-                call.set_sequence(self.run_operation(None, call.lookup))
+                call.finish_lookup(self.run_operation(None, call.lookup), self._cluster.is_known())
             except QuirelogError as error:
                 call.handle_lookup_error(error)
         endpoint = self._router.choose_endpoint(session_id)

@@ -28,7 +28,7 @@ class AsyncTransport(BaseTransport):
         call = Call(self._policy, session_id, operation)
         if call.lookup:
             try:
-                call.set_sequence(await self.run_operation(None, call.lookup))
+                call.finish_lookup(await self.run_operation(None, call.lookup), self._cluster.is_known())
             except QuirelogError as error:
                 call.handle_lookup_error(error)
         endpoint = self._router.choose_endpoint(session_id)
