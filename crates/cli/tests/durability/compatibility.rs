@@ -13,6 +13,7 @@ use crate::bucket::assert_bucket_is_exact;
 use crate::files::{find_text, replace_directory};
 use crate::identity::assert_start_is_refused;
 use crate::ledger::Ledger;
+use crate::location::{assert_stale_copy_is_refused, switch_to_stale_copy};
 use crate::nodes::*;
 
 const STORED_NODES: [&str; 2] = ["store-0", "s3"];
@@ -102,6 +103,16 @@ async fn cluster_names_itself_and_remembers_refusals_only_from_version_4() {
     wait_until("the cluster names itself", async || has_identity_header(&cluster).await.then_some(())).await;
     let is_definite = async || set_invalid_budget().await.filter(|outcome| *outcome == Outcome::NotCommitted);
     wait_until("the refusal is definite", is_definite).await;
+}
+
+/// A known issue: see journal/bug-stale-copy-of-the-prefix.md.
+#[tokio::test]
+#[should_panic(expected = "the stale copy was accepted")]
+async fn stale_copy_is_refused_before_set_version() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    resume_cluster(&mut cluster).await;
+    switch_to_stale_copy(&mut cluster).await;
+    assert_stale_copy_is_refused(&mut cluster).await;
 }
 
 #[tokio::test]
