@@ -10,6 +10,7 @@
 If the verified cut itself expires meanwhile, the command fails with that reason and reports no damage.
 
 **What remains.** If the archiver cannot delete an expired catalog for longer than that, the packs are reported. The bucket alone cannot tell that case from a loss, and that history is indeed unreadable.
+The expected failure is `packs_of_an_expired_period_whose_deletion_is_delayed_are_not_missing`.
 
 **Tests.** `segments_that_expire_after_the_listing_are_not_missing`, `packs_that_expire_before_their_catalog_are_not_missing` and `cut_that_expires_during_its_verification_is_refused`
 in `crates/quirelog/tests/http/backup_verification.rs`.

@@ -158,7 +158,12 @@ impl Target<'_> {
             self.submit(plan.archive.layout.shard, RestoreCommand::AddTombstones(tombstones.to_vec())).await?;
         }
         for chains in plan.iterate_batches() {
-            let images = plan.archive.load_images(chains).await?;
+            let images = plan.load_unpurged_images(chains).await?;
+            if images.len() < chains.len() {
+                return Err(Error::Refused(
+                    "a session was purged during the restore; repeat it to continue".to_owned(),
+                ));
+            }
             // A serving process that starts now expects an object for each bulk pack that a shard has.
             let copies: Vec<_> = images.iter().map(|image| self.copy_session_packs(plan, image)).collect();
             omissions.extend(try_join_all(copies).await?.into_iter().flatten());

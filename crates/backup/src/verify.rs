@@ -113,7 +113,7 @@ impl ShardPlan {
     }
 
     /// Leaves out the sessions whose extents a purge has erased since the plan was made.
-    async fn load_unpurged_images(&self, chains: &[Chain]) -> Result<Vec<SessionImage>> {
+    pub(crate) async fn load_unpurged_images(&self, chains: &[Chain]) -> Result<Vec<SessionImage>> {
         let (mut chains, position) = (chains.to_vec(), self.get_base_position());
         loop {
             let error = match self.archive.load_images(&chains).await {

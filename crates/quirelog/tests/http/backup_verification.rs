@@ -5,8 +5,12 @@ use std::time::Duration;
 
 use futures::poll;
 use object_store::ObjectStoreExt;
-use quirelog_backup::VerifyOptions;
+use object_store::path::Path;
+use quirelog_backup::{Bucket, RestorePlan, VerifyOptions};
 use quirelog_engine::clock::format_time;
+use quirelog_format::{ClusterId, ObjectKey};
+use quirelog_protocol::control::ClusterSettings;
+use quirelog_state::MemoryStore;
 use tokio::task::unconstrained;
 
 use crate::backup_fixture::{BackupCluster, DAY_MS};
@@ -24,13 +28,17 @@ async fn start_with_old_period() -> BackupCluster {
     backup
 }
 
-/// Deletes the catalog and the segments of the first period, as its expiry does.
-async fn delete_first_period(backup: &BackupCluster) {
+/// The catalog and then the segments, which is the order of their expiry.
+async fn list_first_period(backup: &BackupCluster) -> Vec<Path> {
     let bases = backup.list_paths("bases").await;
     let mut segments = backup.list_paths("segments").await;
     segments.retain(|segment| segment.filename().unwrap()[..16] < bases[1].filename().unwrap()[..16]);
-    for path in [&bases[0]].into_iter().chain(&segments) {
-        backup.cluster.bulk.delete(path).await.unwrap();
+    [&bases[..1], &segments].concat()
+}
+
+async fn delete_first_period(backup: &BackupCluster) {
+    for path in list_first_period(backup).await {
+        backup.cluster.bulk.delete(&path).await.unwrap();
     }
 }
 
@@ -63,7 +71,7 @@ async fn segments_that_expire_after_the_listing_are_not_missing() {
 async fn packs_that_expire_before_their_catalog_are_not_missing() {
     let backup = start_with_old_period().await;
     for path in backup.list_all_paths().await {
-        if path.as_ref().parse::<quirelog_format::ObjectKey>().is_ok() {
+        if path.as_ref().parse::<ObjectKey>().is_ok() {
             backup.cluster.bulk.delete(&path).await.unwrap();
         }
     }
@@ -106,4 +114,44 @@ async fn longer_retention_does_not_list_the_history_that_a_shorter_one_has_ended
     let status = backup.api.get("/v1/cluster").await.expect_ok();
     let earliest_at = status["backup"]["earliest_at"].as_str().unwrap().to_owned();
     assert!((erased_at..retained_at).contains(&earliest_at), "{earliest_at}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_names_a_concurrent_purge_and_continues_when_it_is_repeated() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
+    let (bucket, target) = (Bucket::new(backup.cluster.bulk.clone()), MemoryStore::new(settings));
+    let source = backup.cluster.store.get_settings().cluster_id;
+    let create_plan =
+        async || RestorePlan::create_for_cluster(&bucket, source, Some(u64::MAX), &target, settings).await;
+    let plan = create_plan().await.unwrap();
+    backup.delete_session().await;
+    backup.api.send("POST", "/v1/sessions/a/purge", None, "").await.expect_ok();
+    wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
+
+    let error = plan.restore_cluster(&target, settings.cluster_id, 4, &|_| {}).await.unwrap_err();
+    assert!(error.to_string().contains("purged during the restore"), "{error}");
+    let plan = create_plan().await.unwrap();
+    assert_eq!(plan.restore_cluster(&target, settings.cluster_id, 4, &|_| {}).await, Ok(Vec::new()));
+    assert_eq!(plan.count_sessions(), 0);
+}
+
+/// A known issue: the bucket does not show that a period has expired until its catalog is deleted.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "an expired pack was reported")]
+async fn packs_of_an_expired_period_whose_deletion_is_delayed_are_not_missing() {
+    let backup = start_with_old_period().await;
+    let (paths, mut objects) = (list_first_period(&backup).await, Vec::new());
+    for path in paths.clone() {
+        objects.push((backup.cluster.bulk.get(&path).await.unwrap().bytes().await.unwrap(), path));
+    }
+    backup.advance_to_next_base(9 * DAY_MS).await;
+    let is_expired = |path: &Path| paths.contains(path) || path.as_ref().parse::<ObjectKey>().is_ok();
+    wait_until(async || !backup.list_all_paths().await.iter().any(is_expired)).await;
+    for (bytes, path) in objects {
+        backup.cluster.bulk.put(&path, bytes.into()).await.unwrap();
+    }
+    assert!(!backup.list_problems().await.iter().any(|text| text.contains(".pack")), "an expired pack was reported");
 }
