@@ -24,7 +24,7 @@ That rule needs every marker that a live run reaches to be in the journal. Two c
 Rejected: making recorded markers synchronous too. It would reorder the steps of existing journals that have markers.
 
 One case cannot be decided. If acb5a70 replayed a journal under an added marker, exchanged two steps that had no entries yet, and then ran them, the journal looks
-like one that was written before the marker. It is replayed as such.
+like one that was written before the marker. Such a workflow pauses: see `bug-upgrade-swaps-keys-behind-marker.md`.
 
 ## Tests
 

@@ -24,6 +24,8 @@ The replay is the definition, and the live run now conforms to it. So the journa
    trial, because it is delivered right after the poll that registered it, with no wake-up in between.
 3. After a cancellation is written, the workflow is dropped and replayed.
 
+The trial polls themselves proved visible to combinators: see `bug-trial-polls-change-replay-order.md`.
+
 ## Rejected options
 
 | Option | Why not |

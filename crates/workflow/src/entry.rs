@@ -53,7 +53,7 @@ impl fmt::Display for EntryKind {
 }
 
 /// What replay matches on. `occurrence` counts the earlier steps of the same kind and name.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StepId {
     pub kind: EntryKind,
     pub name: Arc<str>,
@@ -74,6 +74,9 @@ pub type Outcome = Result<String, Error>;
 pub struct Entry {
     pub step: StepId,
     pub outcome: Outcome,
+    /// The steps that the executor has woken without a result since the previous entry. Combinators queue their branches
+    /// in the order of wake-ups, so a replay repeats these before it delivers this entry.
+    pub trial_polls: Vec<StepId>,
 }
 
 impl Entry {
@@ -83,7 +86,7 @@ impl Entry {
 
     pub fn build_cancellation() -> Self {
         let step = StepId { kind: EntryKind::Cancel, name: "cancel".into(), occurrence: 0 };
-        Self { step, outcome: Ok("null".into()) }
+        Self { step, outcome: Ok("null".into()), trial_polls: Vec::new() }
     }
 }
 

@@ -17,7 +17,7 @@ use super::runtime::HangGuard;
 use super::step::CONNECTION;
 use super::wake::WakeFlag;
 
-/// Bounds the polls between two steps, since a future that is not a step may wake itself forever.
+/// Bounds the polls without progress, since a future that is not a step may wake itself forever.
 const MAX_POLL_COUNT: usize = 1_024;
 const MAX_LISTED_STEP_COUNT: usize = 8;
 
@@ -65,11 +65,28 @@ impl FutureInstance {
         Self { future: Some(future), context, waker, wake_flag, hang_guard, woken_attempts: BTreeSet::new() }
     }
 
+    /// A wide join of streams needs several batches. A known value is recorded between two of them, as in the journals of
+    /// earlier releases. So the number of polls before each entry does not depend on how often this is called.
     fn poll_until_idle(&mut self) {
-        for _ in 0..MAX_POLL_COUNT {
-            let Some(future) = &mut self.future else { return };
-            if !self.wake_flag.take_wake_up() {
+        while !self.lock_operations().is_poll_deferred {
+            let progress = self.lock_operations().get_progress();
+            if self.poll_batch() {
                 return;
+            }
+            let mut operations = self.lock_operations();
+            operations.is_poll_deferred = operations.find_unrecorded().is_some();
+            if operations.get_progress() == progress {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether the code is idle or has stopped.
+    fn poll_batch(&mut self) -> bool {
+        for _ in 0..MAX_POLL_COUNT {
+            let Some(future) = &mut self.future else { return true };
+            if !self.wake_flag.take_wake_up() {
+                return true;
             }
             let mut context = std::task::Context::from_waker(&self.waker);
             let poll = AssertUnwindSafe(|| future.as_mut().poll(&mut context));
@@ -81,6 +98,7 @@ impl FutureInstance {
             self.future = None;
             self.lock_operations().exit.get_or_insert(exit);
         }
+        false
     }
 }
 
@@ -206,6 +224,7 @@ impl dyn Instance {
             Some(Exit::Returned(Err(error))) => format!("returned the error {:?}", error.message()),
             Some(Exit::ContinuedAsNew { .. }) => "called continue_as_new".to_string(),
             None => {
+                self.repeat_trial_polls(&entry);
                 let mut operations = self.lock_operations();
                 let origin = operations.find_origin(&step).unwrap_or_default();
                 operations.next_origin = Origin { entry_index: Some(index), operation_count: 0 };
@@ -219,6 +238,15 @@ impl dyn Instance {
         Err(Defect(format!(
             "replay mismatch at journal index {index}: the journal has {step}, but the code {code_behaviour}"
         )))
+    }
+
+    pub fn repeat_trial_polls(&mut self, entry: &Entry) {
+        for step in &entry.trial_polls {
+            let id = self.lock_operations().find(step);
+            if let Some(id) = id {
+                self.check_polled(id);
+            }
+        }
     }
 
     fn describe_pending_steps(&self) -> String {

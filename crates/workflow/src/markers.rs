@@ -7,10 +7,15 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::entry::StepId;
+use super::entry::{EntryKind, StepId};
 
 /// The JSON text of the version of a marker that is newer than the journal.
 pub const UNRECORDED_VERSION: &str = "0";
+
+/// The reason of the pause of a workflow for which `Markers::list_exchanged_steps` finds a step with an entry.
+pub const AMBIGUOUS_ORDER_REASON: &str = "an earlier release of Quirelog wrote this journal, and a version marker that it \
+    lacks decides which of several concurrent steps of one name has which result and idempotency key; resume the workflow \
+    if that release never ran it with the marker, and otherwise check its effects and cancel it by force";
 
 /// What happens at a marker without an entry.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -34,12 +39,32 @@ pub struct Markers {
     pub has_skipped: bool,
     /// The version that a marker has returned, by its name and its current version. Versions are JSON text.
     versions: FxHashMap<(Arc<str>, String), String>,
+    /// By unrecorded marker, the steps that were registered between its return and the next completion.
+    successors: FxHashMap<StepId, Vec<StepId>>,
+    /// The operation that was completed last, if it was an unrecorded marker.
+    pub last_unrecorded: Option<StepId>,
 }
 
 impl Markers {
     /// Whether `marker` is newer than the part of the journal that is being replayed.
     pub fn is_unrecorded(&self, marker: &StepId) -> bool {
         self.mode != MarkerMode::Record && !self.recorded.contains(marker)
+    }
+
+    pub fn add_successor(&mut self, step: &StepId) {
+        if let Some(marker) = self.last_unrecorded.as_ref().filter(|_| step.kind != EntryKind::Version) {
+            self.successors.entry(marker.clone()).or_default().push(step.clone());
+        }
+    }
+
+    /// The steps after a marker that have another occurrence in `other`, a replay of the same journal in the other mode.
+    pub fn list_exchanged_steps<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a StepId> {
+        let pairs = self
+            .successors
+            .iter()
+            .flat_map(|(marker, steps)| steps.iter().zip(other.successors.get(marker).into_iter().flatten()));
+        let pairs = pairs.filter(|(own, other)| own != other && (own.kind, &own.name) == (other.kind, &other.name));
+        pairs.flat_map(<[_; 2]>::from)
     }
 
     /// The version to record for `marker`: the one that it returned when the workflow last passed it.

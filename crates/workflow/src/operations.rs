@@ -12,7 +12,7 @@ use std::task::Waker;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Error;
-use super::concurrency::RACE;
+use super::concurrency::RacePath;
 use super::entry::{Defect, Entry, EntryKind, Outcome, StepId};
 use super::markers::{MarkerMode, Markers, UNRECORDED_VERSION};
 use super::message::OutgoingMessage;
@@ -76,7 +76,7 @@ pub struct Operation {
     /// `None` from a wake-up until the next poll of the step's future.
     pub waker: Option<Waker>,
     pub origin: Origin,
-    pub is_in_race: bool,
+    pub race_path: RacePath,
     is_suspended: bool,
 }
 
@@ -118,6 +118,13 @@ pub struct Operations {
     pub rejected_signals: FxHashSet<StepId>,
     pub failed_calls: FailedCalls,
     pub exit: Option<Exit>,
+    /// The steps that `wake` has woken since the last completion, in the order of their first wake-ups.
+    trial_polls: Vec<StepId>,
+    woken_ids: FxHashSet<OperationId>,
+    /// Whether the code must not be polled before the next completion. See `poll_until_idle`.
+    pub is_poll_deferred: bool,
+    /// Whether two steps of one kind and name have been pending at once.
+    pub has_name_collision: bool,
 }
 
 impl Operation {
@@ -157,8 +164,12 @@ impl Operations {
         let origin = self.next_origin;
         self.next_origin.operation_count = origin.operation_count.wrapping_add(1);
         self.has_new_receiver |= matches!(request, Request::Receive { .. });
-        let is_in_race = RACE.is_set();
-        let operation = Operation { step: step.clone(), request, waker: None, origin, is_in_race, is_suspended: false };
+        self.markers.add_successor(&step);
+        if let Some(occurrence) = step.occurrence.checked_sub(1).filter(|_| !self.has_name_collision) {
+            self.has_name_collision = self.ids_by_step.contains_key(&StepId { occurrence, ..step.clone() });
+        }
+        let race_path = RacePath::get_current();
+        let operation = Operation { step: step.clone(), request, waker: None, origin, race_path, is_suspended: false };
         self.queues.insert(operation.get_queue_key(id));
         self.ids_by_step.insert(step.clone(), id);
         self.pending.insert(id, operation);
@@ -270,11 +281,28 @@ impl Operations {
             }
             outcome => std::mem::replace(outcome, Ok(String::new())),
         };
-        Some((Entry { step: step.clone(), outcome }, outgoing.take()))
+        let (step, outgoing) = (step.clone(), outgoing.take());
+        Some((self.build_entry(step, outcome), outgoing))
     }
 
+    /// The entry that must be delivered next.
+    pub fn build_entry(&self, step: StepId, outcome: Outcome) -> Entry {
+        // The delivery itself wakes the same branches as a last trial poll of `step`.
+        let trial_polls = self.trial_polls.strip_suffix(std::slice::from_ref(&step)).unwrap_or(&self.trial_polls);
+        Entry { trial_polls: trial_polls.to_vec(), step, outcome }
+    }
+
+    /// Changes whenever the code registers an operation or takes a result.
+    pub fn get_progress(&self) -> (OperationId, usize) {
+        (self.next_id, self.completed.len())
+    }
+
+    /// Wakes the operation's branch for a trial poll.
     pub fn wake(&mut self, id: OperationId) {
         if let Some(operation) = self.pending.get_mut(&id) {
+            if self.woken_ids.insert(id) {
+                self.trial_polls.push(operation.step.clone());
+            }
             operation.wake();
         }
     }
@@ -308,6 +336,10 @@ impl Operations {
 
     pub fn complete(&mut self, id: OperationId, outcome: Outcome) {
         if let Some(mut operation) = self.remove(id) {
+            (self.trial_polls, self.woken_ids, self.is_poll_deferred) = Default::default();
+            let is_unrecorded =
+                operation.step.kind == EntryKind::Version && self.markers.is_unrecorded(&operation.step);
+            self.markers.last_unrecorded = is_unrecorded.then(|| operation.step.clone());
             if let (Request::Sleep { until_ms }, Ok(_)) = (&operation.request, &outcome) {
                 self.min_time_ms = self.min_time_ms.max(*until_ms);
             }

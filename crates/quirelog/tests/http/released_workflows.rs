@@ -148,7 +148,7 @@ fn get_fixture_path() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/http/data/workflows-acb5a70.sqlite")
 }
 
-async fn start_cluster() -> Cluster {
+async fn start_cluster(create_app: fn() -> App) -> Cluster {
     Cluster::start_app(1, create_app, |config| config.limits.retention = Duration::from_secs(100 * 365 * 86_400)).await
 }
 
@@ -168,7 +168,7 @@ async fn list_recorded_receipts(api: &Api, id: &str) -> BTreeSet<String> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn released_workflows_finish_with_their_recorded_keys() {
-    let cluster = start_cluster().await;
+    let cluster = start_cluster(create_app).await;
     let (api, file) = (cluster.api(0), std::fs::read(get_fixture_path()).unwrap());
     import_session(&api, SESSION, "?engine_state=keep", file.into()).await.expect_ok();
     api.transact(SESSION, &["DROP TRIGGER locked"]).await.expect_ok();
@@ -200,12 +200,44 @@ async fn released_workflows_finish_with_their_recorded_keys() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn released_workflow_whose_keys_depend_on_an_unrecorded_marker_pauses_until_resumed() {
+    async fn pay_after_added_marker(context: Context, branch_count: u32) -> Result<Vec<String>> {
+        let context = &context;
+        let payments = (0..branch_count).map(|index| async move {
+            match index {
+                1 => drop(context.version("screening", 1).await),
+                2 => {}
+                _ => drop(context.now().await),
+            }
+            let receipt = pay(context, index).await?;
+            context.transact("post", |_| Ok(index)).await.map(|_| receipt)
+        });
+        join_all(payments).await.into_iter().collect()
+    }
+    let create_app = || App::new().workflow("pay_concurrently", pay_after_added_marker);
+    let cluster = start_cluster(create_app).await;
+    let (api, file) = (cluster.api(0), std::fs::read(get_fixture_path()).unwrap());
+    import_session(&api, SESSION, "?engine_state=keep", file.into()).await.expect_ok();
+    let written_at: Timestamp = list_workflows(&api).await[0]["created_at"].as_str().unwrap().parse().unwrap();
+    let offset_ms = (written_at + 2 * BACKOFF).as_millisecond() - Timestamp::now().as_millisecond();
+    cluster.clock.offset_ms.store(offset_ms.max(0) as u64, Ordering::Relaxed);
+
+    let path = format_path("/narrow?wait_ms=50000");
+    let workflow = api.get(&path).await.expect_ok();
+    assert_eq!(workflow["status"], "paused", "{workflow}");
+    assert!(workflow["error"].as_str().unwrap().contains("an earlier release of Quirelog"), "{workflow}");
+    api.post(&format_path("/narrow/resume"), Value::Null).await.expect_ok();
+    let receipts = serde_json::from_value(api.get(&path).await.expect_ok()["output"].take()).unwrap();
+    assert_eq!(list_recorded_receipts(&api, "narrow").await, receipts);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[ignore = "writes the fixture of a new release"]
 async fn write_workflow_fixture() {
     let path = get_fixture_path();
     assert!(!path.exists(), "{} exists and must not be rewritten", path.display());
     IS_WRITING_FIXTURE.store(true, Ordering::Relaxed);
-    let cluster = start_cluster().await;
+    let cluster = start_cluster(create_app).await;
     let api = cluster.api(0);
     let schema = [
         "CREATE TABLE postings(workflow_id, branch_index, PRIMARY KEY (workflow_id, branch_index))",

@@ -73,3 +73,17 @@ async fn ignored_resume_does_not_end_a_later_pause() -> Result<()> {
     engine.resume_workflow(SESSION, ID).await?;
     engine.get_output(SESSION, ID).await
 }
+
+#[tokio::test]
+#[should_panic(expected = "the copy of a refused request retried the workflow")]
+async fn refused_retry_does_not_reach_a_later_failure() {
+    let mut engine = TestEngine::start(App::new().workflow("main", wait_for_approval)).await.unwrap();
+    engine.execute(SESSION, &["CREATE TABLE repaired(n)"]).await.unwrap();
+    start_main(&mut engine).await.unwrap();
+    assert!(send_action(&mut engine, &["retry"]).await.is_err());
+    engine.send_signal(SESSION, ID, "approval", &"invalid payload").await.unwrap();
+    assert_eq!(get_status(&mut engine).await.unwrap(), Status::Failed);
+    drop(send_action(&mut engine, &["retry"]).await);
+    let status = get_status(&mut engine).await.unwrap();
+    assert_eq!(status, Status::Failed, "the copy of a refused request retried the workflow");
+}

@@ -9,6 +9,7 @@ mod late_copies;
 mod messages;
 mod migrations;
 mod random_programs;
+mod replay_order;
 mod residency;
 mod retention;
 mod retry;

@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use futures::future::{BoxFuture, try_join_all};
-use futures::{StreamExt, stream};
+use futures::future::{BoxFuture, OptionFuture, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use quirelog::testing::{CrashPlan, ErrorCode, RequestError, TestEngine};
 use quirelog::workflow::{Attempt, RetryPolicy, Status, Winner, join, join_all, race};
@@ -21,6 +22,7 @@ use crate::fixtures::*;
 
 const STEP_NAME: &str = "step";
 const LAST_RELEASE: u32 = 2;
+const FIRST_PIPELINE_SEED: u64 = 1_000_000;
 const MAX_DAY_COUNT: u32 = 2_000;
 
 /// Identifies one `transact` or `run` step of a program. Labels ascend in the order of the program's text.
@@ -59,12 +61,20 @@ enum Program {
         producers: [Vec<Program>; 2],
         consumers: Vec<Program>,
     },
+    /// A stream of `producers`, each in a stream of its own. Each consumer overlaps with the wait for the next item. Most
+    /// producers first await one of the `shared` programs, and both are awaited after each consumer.
+    Pipeline {
+        shared: Box<[Program; 2]>,
+        producers: Vec<Program>,
+        consumers: Vec<Program>,
+    },
 }
 
 struct Generator {
     random: StdRng,
     next_label: Label,
     max_label: Label,
+    has_pipelines: bool,
     /// For each `Compensate`, the first label of its body, the first of its compensation, and the first after both.
     compensations: Vec<[Label; 3]>,
 }
@@ -95,6 +105,10 @@ impl Generator {
             return self.generate_step();
         }
         let (count, depth) = (self.random.random_range(2..5), depth - 1);
+        if self.has_pipelines && self.random.random_ratio(1, 3) {
+            let (shared, producers) = (self.generate_pair(0), self.generate_list(2 * count, depth.min(1)));
+            return Program::Pipeline { shared, producers, consumers: self.generate_list(2 * count, 0) };
+        }
         match self.random.random_range(0..13) {
             0 | 1 => Program::Sequence(self.generate_list(count, depth)),
             2 => Program::Join(self.generate_pair(depth)),
@@ -246,6 +260,27 @@ impl<'a> Interpreter<'a> {
                 }
                 result
             }
+            Program::Pipeline { shared, producers, consumers } => {
+                let shared = shared.each_ref().map(|program| self.evaluate_boxed(program).shared());
+                let mut batches = Vec::new();
+                for (index, producer) in evaluate_all(producers).into_iter().enumerate() {
+                    let dependency = (index % 3 > 0).then(|| shared[index % 2].clone());
+                    batches.push(
+                        async move {
+                            OptionFuture::from(dependency).await;
+                            FuturesUnordered::from_iter([producer]).next().await.expect("the stream has one item")
+                        }
+                        .boxed(),
+                    );
+                }
+                let (mut items, mut result) = (stream::iter(batches).buffer_unordered(4).boxed(), Ok(()));
+                for consumer in evaluate_all(consumers) {
+                    let (item, consumed) = join(items.next(), consumer).await;
+                    result = result.and(item.expect("there is one item for each consumer")).and(consumed);
+                    result = join_all(shared.clone()).await.into_iter().fold(result, Result::and);
+                }
+                result
+            }
         }
     }
 }
@@ -299,8 +334,13 @@ async fn read_labels(engine: &mut TestEngine) -> Result<Vec<Label>> {
 }
 
 async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Result<()> {
-    let mut generator =
-        Generator { random: StdRng::seed_from_u64(seed), next_label: 0, max_label, compensations: Vec::new() };
+    let mut generator = Generator {
+        random: StdRng::seed_from_u64(seed),
+        next_label: 0,
+        max_label,
+        has_pipelines: seed >= FIRST_PIPELINE_SEED,
+        compensations: Vec::new(),
+    };
     let program = Arc::new(Program::JoinAll(generator.generate_list(3, 3)));
     let Generator { mut random, compensations, .. } = generator;
     let environment = Arc::new(Environment::default());
@@ -368,4 +408,9 @@ async fn steps_of_wide_programs_keep_their_results_and_keys() -> Result<()> {
 #[tokio::test]
 async fn steps_keep_their_results_and_keys_if_every_commit_is_followed_by_a_replay() -> Result<()> {
     check_seeds(2_000..2_030, 20, CrashPlan::AtEveryCommit).await
+}
+
+#[tokio::test]
+async fn steps_of_nested_streams_and_shared_futures_keep_their_results_and_keys() -> Result<()> {
+    check_seeds(FIRST_PIPELINE_SEED..FIRST_PIPELINE_SEED + 150, 60, CrashPlan::Never).await
 }

@@ -239,3 +239,45 @@ async fn retry_is_refused_if_the_failed_step_would_lose_against_a_past_deadline(
     assert_eq!(engine.get_output::<i64>(SESSION, "try_join").await?, 1);
     Ok(())
 }
+
+/// Calls `credit`, which fails until it is repaired, and posts `event` a day after the start.
+async fn start_call_beside_timer(shape: &str) -> Result<TestEngine> {
+    async fn call_beside_timer(context: Context, shape: String) -> quirelog::Result<i64> {
+        let call = Box::pin(context.call("other", "credit", &()));
+        let timer = Box::pin(async { context.sleep("timer", DAY).await.and(post_event(&context, "event").await) });
+        if shape == "select" {
+            return futures::future::select(call, timer).await.factor_first().0;
+        }
+        match race(futures::future::try_join(call, timer), context.wait_for_signal("abort")).await {
+            Winner::First(result) => result.map(|(row_id, _)| row_id),
+            Winner::Second(result) => result,
+        }
+    }
+    let credit = async |context: Context, (): ()| post_if_repaired(&context, "credit", "credit").await;
+    let mut engine =
+        TestEngine::start(App::new().workflow("main", call_beside_timer).workflow("credit", credit)).await?;
+    engine.start_workflow(SESSION, ID, "main", &shape).await?;
+    engine.advance_clock(DAY).await?;
+    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+    Ok(engine)
+}
+
+#[tokio::test]
+async fn retry_ignores_a_past_deadline_on_the_same_side_of_a_race() -> Result<()> {
+    let mut engine = start_call_beside_timer("same_side").await?;
+    engine.retry_workflow(SESSION, ID).await?;
+    assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the retried call and its timeout both took effect")]
+async fn retry_does_not_abandon_a_call_that_select_races_with_a_past_deadline() {
+    let mut engine = start_call_beside_timer("select").await.unwrap();
+    drop(engine.retry_workflow(SESSION, ID).await);
+    let (events, credits) = (read_events(&mut engine, SESSION).await, read_events(&mut engine, "other").await);
+    assert!(
+        events.unwrap().is_empty() || credits.unwrap().is_empty(),
+        "the retried call and its timeout both took effect"
+    );
+}

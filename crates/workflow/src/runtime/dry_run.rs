@@ -97,6 +97,7 @@ impl DryRun {
             self.is_mismatch |= !is_withheld;
         } else if is_withheld {
             self.exit = self.instance.advance_replay(None);
+            self.instance.repeat_trial_polls(&entry);
             self.origins.push(self.instance.lock_operations().find_origin(&entry.step));
             self.withheld_entries.push(entry);
         } else {
@@ -170,7 +171,7 @@ impl DryRun {
         loop {
             let mut operations = self.instance.lock_operations();
             let id = operations.find_due(Queue::Sleep, now_ms)?;
-            let (timer, is_in_race) = operations.get(id).map(|timer| (timer.step.clone(), timer.is_in_race))?;
+            let (timer, race_path) = operations.get(id).map(|timer| (timer.step.clone(), timer.race_path.clone()))?;
             operations.complete(id, Ok("null".into()));
             drop(operations);
             self.instance.advance();
@@ -178,7 +179,7 @@ impl DryRun {
             // The timer's side of a `race` may take further steps before it wins.
             let may_lose = |step: &StepId| {
                 let operation = operations.find(step).and_then(|id| operations.get(id));
-                operation.is_none_or(|operation| is_in_race && operation.is_in_race)
+                operation.is_none_or(|operation| race_path.competes_with(&operation.race_path))
             };
             if let Some(&step) = steps.iter().find(|step| may_lose(step)) {
                 return Some((timer, step.clone()));

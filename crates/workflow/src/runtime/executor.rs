@@ -15,6 +15,7 @@ use super::{Runtime, Task, WorkflowSession, take_notification};
 use crate::context::convert_to_ms;
 use crate::entry::{Defect, Entry, StepId};
 use crate::instance::Instance;
+use crate::markers::AMBIGUOUS_ORDER_REASON;
 use crate::message::OutgoingMessage;
 use crate::operations::{Exit, Operation, OperationId, Queue, Request};
 use crate::tables::{copies, inbox, journal};
@@ -135,6 +136,7 @@ impl Executor<'_> {
             self.instance.advance()
         });
         self.writer.min_time_ms = self.instance.lock_operations().min_time_ms;
+        self.writer.has_name_collision = self.instance.lock_operations().has_name_collision;
         if let Some(exit) = exit {
             return Action::Exit(exit);
         }
@@ -212,7 +214,8 @@ impl Executor<'_> {
             return Ok(CONTINUE);
         }
         let Some(step) = self.get_step_id(id) else { return Ok(CONTINUE) };
-        self.buffer_and_deliver(Entry { step, outcome: Ok("null".into()) }, None).await
+        let entry = self.instance.lock_operations().build_entry(step, Ok("null".into()));
+        self.buffer_and_deliver(entry, None).await
     }
 
     async fn transact(&mut self, id: OperationId) -> Result<Progress> {
@@ -240,7 +243,7 @@ impl Executor<'_> {
             {
                 transaction.step.remove_size_limit();
             }
-            let entry = Entry { step: step.clone(), outcome: Ok(output) };
+            let entry = instance.lock_operations().build_entry(step.clone(), Ok(output));
             transaction.append_entry(&entry)?;
             transaction.mark_running()?;
             transaction.step.append_journal("workflow_step", &step.name)?;
@@ -255,7 +258,8 @@ impl Executor<'_> {
                 Ok(CONTINUE)
             }
             Err(Rollback::Application(error) | Rollback::DatabaseFull(error)) => {
-                self.buffer_and_deliver(Entry { step, outcome: Err(error) }, None).await
+                let entry = self.instance.lock_operations().build_entry(step, Err(error));
+                self.buffer_and_deliver(entry, None).await
             }
             Err(Rollback::Defect(defect)) => self.exit(&Exit::Paused(defect)).await,
             Err(Rollback::Engine(error)) => Err(error),
@@ -385,6 +389,10 @@ impl Executor<'_> {
                 Exit::Returned(outcome) => {
                     transaction.tasks.extend(row.finish(transaction.step, outcome, retention_ms)?)
                 }
+                // A deployment does not decide this, so it must not resume the workflow.
+                Exit::Paused(Defect(reason)) if reason == AMBIGUOUS_ORDER_REASON => {
+                    row.mark_paused(db, reason, None)?
+                }
                 Exit::Paused(Defect(reason)) => row.mark_paused(db, reason, Some(release))?,
                 Exit::ContinuedAsNew { input } => {
                     row.restart(db, input, transaction.time_ms)?;
@@ -436,7 +444,8 @@ fn take_inbox_row(
         }
     }
     let Some((sequence, step)) = oldest else { return Ok(None) };
-    let entry = Entry { step: step.clone(), outcome: inbox::take_row(transaction.get_connection(), sequence)? };
+    let outcome = inbox::take_row(transaction.get_connection(), sequence)?;
+    let entry = instance.lock_operations().build_entry(step.clone(), outcome);
     transaction.append_entry(&entry)?;
     transaction.mark_running()?;
     Ok(Some(entry))

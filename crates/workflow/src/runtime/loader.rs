@@ -8,13 +8,14 @@ use quirelog_engine::session::Session;
 
 use super::{HangGuard, Runtime, WorkflowSession};
 use crate::context::SharedContext;
+use crate::entry::Defect;
 use crate::instance::Instance;
-use crate::markers::MarkerMode;
+use crate::markers::{AMBIGUOUS_ORDER_REASON, MarkerMode};
 use crate::operations::Exit;
 use crate::registry::Definition;
 use crate::tables::journal::{self, StoredEntry};
 use crate::tables::lifecycle::{self, Cancellation, Source};
-use crate::tables::{self, progress};
+use crate::tables::{self, ordering, progress};
 use crate::{Context, EntryKind, Wait, WaitKind};
 
 pub const PAGE_ENTRY_COUNT: u32 = 256;
@@ -28,6 +29,33 @@ pub struct LoadedWorkflow {
     pub is_cancel_requested: bool,
     pub is_copy: bool,
     is_mismatch: bool,
+    is_marker_order_confirmed: bool,
+}
+
+impl LoadedWorkflow {
+    /// Whether the journal may have been written under `MarkerMode::Suspend`, although this replay skipped its markers.
+    fn needs_second_replay(&self) -> bool {
+        let operations = self.instance.lock_operations();
+        operations.markers.has_skipped
+            && (self.is_mismatch || (operations.has_name_collision && !self.is_marker_order_confirmed))
+    }
+
+    /// Chooses between this replay and `second`, which ran under `MarkerMode::Suspend`. If both match the journal but give
+    /// an entry to different steps, the workflow pauses. That write confirms this replay's order for a later `resume`.
+    fn choose_replay(self, second: Self) -> Self {
+        if second.is_mismatch {
+            return self;
+        }
+        if self.is_mismatch {
+            return second;
+        }
+        let (mut operations, second) = (self.instance.lock_operations(), second.instance.lock_operations());
+        if operations.markers.list_exchanged_steps(&second.markers).any(|step| operations.find(step).is_none()) {
+            operations.exit = Some(Exit::Paused(Defect(AMBIGUOUS_ORDER_REASON.into())));
+        }
+        drop(operations);
+        self
+    }
 }
 
 struct NeededMemory {
@@ -41,15 +69,13 @@ pub async fn load_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, key: 
     }
     let pool = &session.get_admission().work_memory;
     let mut permit = pool.create_permit(session.get_key());
-    // The replay under `MarkerMode::Skip`, if it failed.
-    let mut mismatch = None;
+    // The replay under `MarkerMode::Skip`, if it needs a second one.
+    let mut first_replay: Option<LoadedWorkflow> = None;
     loop {
-        let marker_mode = if mismatch.is_some() { MarkerMode::Suspend } else { MarkerMode::Skip };
+        let marker_mode = if first_replay.is_some() { MarkerMode::Suspend } else { MarkerMode::Skip };
         match replay_workflow(runtime, session, key, marker_mode, &mut permit).await? {
-            Ok(Some(loaded)) if loaded.is_mismatch && loaded.instance.lock_operations().markers.has_skipped => {
-                mismatch = Some(loaded);
-            }
-            Ok(Some(loaded)) if loaded.is_mismatch => return Ok(mismatch.or(Some(loaded))),
+            Ok(Some(loaded)) if loaded.needs_second_replay() => first_replay = Some(loaded),
+            Ok(Some(loaded)) if let Some(first) = first_replay.take() => return Ok(Some(first.choose_replay(loaded))),
             Ok(loaded) => return Ok(loaded),
             Err(NeededMemory { size_bytes }) => {
                 drop(permit);
@@ -77,9 +103,11 @@ async fn replay_workflow(
         let entry_count = journal::count_entries(db, row.journal_key)?;
         let first_page = journal::read_replay_page(db, row.journal_key, 0, PAGE_ENTRY_COUNT)?;
         let has_passed_end = progress::has_passed_end(db, &row)?;
-        Ok(Some((row, lifecycle::read_source(db, key)?, entry_count, first_page, has_passed_end)))
+        let is_confirmed = ordering::is_marker_order_confirmed(db, row.journal_key)?;
+        Ok(Some((row, lifecycle::read_source(db, key)?, entry_count, first_page, has_passed_end, is_confirmed)))
     });
-    let Some((row, source, entry_count, mut page, has_passed_end)) = session.run_workflow_transaction(read).await?
+    let Some((row, source, entry_count, mut page, has_passed_end, is_marker_order_confirmed)) =
+        session.run_workflow_transaction(read).await?
     else {
         return Ok(Ok(None));
     };
@@ -136,6 +164,7 @@ async fn replay_workflow(
         is_cancel_requested: row.cancellation == Cancellation::Requested,
         is_copy,
         is_mismatch,
+        is_marker_order_confirmed,
     })))
 }
 

@@ -15,7 +15,7 @@ use super::{RETRY_BACKOFF, Runtime, Task, WorkflowSession, wait_for_retry, wake_
 use crate::entry::Entry;
 use crate::message::OutgoingMessage;
 use crate::tables::lifecycle::{self, Cancellation, WorkflowRow};
-use crate::tables::{self, journal, outbox, progress};
+use crate::tables::{self, journal, ordering, outbox, progress};
 
 const MAX_BUFFERED_ENTRY_COUNT: usize = 256;
 const MAX_BUFFERED_BYTES: usize = 1 << 20;
@@ -29,6 +29,8 @@ pub struct Writer<'a> {
     buffered_bytes: usize,
     /// A copy of `Operations::min_time_ms`.
     pub min_time_ms: u64,
+    /// A copy of `Operations::has_name_collision`. Only then does the order after a marker matter.
+    pub has_name_collision: bool,
 }
 
 /// One run of a transaction on an active workflow, with the buffered entries already written.
@@ -45,7 +47,16 @@ pub struct Transaction<'a, 'step> {
 
 impl<'a> Writer<'a> {
     pub fn new(runtime: &'a Arc<Runtime>, session: &'a Arc<Session>, key: i64, stored_entry_count: u32) -> Self {
-        Self { runtime, session, key, stored_entry_count, buffer: Vec::new(), buffered_bytes: 0, min_time_ms: 0 }
+        Self {
+            runtime,
+            session,
+            key,
+            stored_entry_count,
+            buffer: Vec::new(),
+            buffered_bytes: 0,
+            min_time_ms: 0,
+            has_name_collision: false,
+        }
     }
 
     pub fn count_entries(&self) -> u32 {
@@ -128,6 +139,9 @@ impl<'a> Writer<'a> {
         let Some(row) = row.filter(|row| row.status.is_active()) else { return Ok(None) };
         let (entry_count, time_ms) = (self.stored_entry_count, step.now_ms().max(self.min_time_ms));
         step.set_sql_time(time_ms);
+        if self.has_name_collision {
+            ordering::confirm_marker_order(step.engine(), row.journal_key)?;
+        }
         let mut transaction =
             Transaction { step, row, time_ms, tasks: Vec::new(), is_summary_stale: false, entry_count };
         for (entry, outgoing) in &self.buffer {

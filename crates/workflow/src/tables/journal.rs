@@ -3,7 +3,7 @@
 use quirelog_engine::error::Result;
 use rusqlite::Connection;
 
-use super::{Json, Millis, execute, query_page, read_outcome};
+use super::{Json, Millis, execute, ordering, query_page, read_outcome};
 use crate::entry::{Entry, EntryKind, StepId};
 
 const INDEX_BITS: u32 = 24;
@@ -23,7 +23,8 @@ pub fn append_entry(db: &Connection, journal_key: i64, index: u32, entry: &Entry
     let StepId { kind, name, occurrence } = &entry.step;
     let (error, output) = (entry.outcome.as_ref().err().map(Json), entry.outcome.as_ref().ok());
     let row = (compute_position(journal_key, index), kind, name, occurrence, Millis(now_ms), error, output);
-    execute(db, "INSERT INTO _quirelog_workflow_journal VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)", row).map(drop)
+    execute(db, "INSERT INTO _quirelog_workflow_journal VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)", row)?;
+    ordering::write_trial_polls(db, journal_key, index, &entry.trial_polls)
 }
 
 pub fn count_entries(db: &Connection, journal_key: i64) -> Result<u32> {
@@ -38,17 +39,21 @@ pub fn count_bytes(db: &Connection, journal_key: i64) -> Result<usize> {
     super::query_value(db, sql, range).map(|size_bytes: f64| size_bytes as usize)
 }
 
-/// Deletes the entries at `indexes`, which are ascending, and moves the later ones down so that no gap remains.
+/// Deletes the entries at `indexes`, which are ascending, and moves the later ones down so that no gap remains. The
+/// trial polls of a deleted entry pass to the next one.
 pub fn remove_entries(db: &Connection, journal_key: i64, indexes: &[u32]) -> Result<()> {
-    let mut removed_count = 0;
+    let (mut removed_count, mut trial_polls) = (0, Vec::new());
     for index in indexes.first().copied().unwrap_or(u32::MAX)..count_entries(db, journal_key)? {
         let position = compute_position(journal_key, index);
+        trial_polls.extend(ordering::read_trial_polls(db, journal_key, index)?);
+        ordering::delete_rows(db, journal_key, index..=index)?;
         if indexes.binary_search(&index).is_ok() {
             execute(db, "DELETE FROM _quirelog_workflow_journal WHERE position = ?1", [position])?;
             removed_count += 1;
         } else {
             let sql = "UPDATE _quirelog_workflow_journal SET position = ?2 WHERE position = ?1";
-            execute(db, sql, (position, position - removed_count))?;
+            execute(db, sql, (position, position - i64::from(removed_count)))?;
+            ordering::write_trial_polls(db, journal_key, index - removed_count, &std::mem::take(&mut trial_polls))?;
         }
     }
     Ok(())
@@ -62,19 +67,22 @@ pub fn read_entries(db: &Connection, journal_key: i64, first_index: u32, limit: 
     let end = compute_position(journal_key, first_index.saturating_add(limit));
     query_page(db, sql, (start, end, MAX_ENTRY_COUNT), |row| {
         let step = StepId { kind: row.get(2)?, name: row.get(3)?, occurrence: row.get(4)? };
-        let entry = Entry { step, outcome: read_outcome(row, 5)? };
+        let entry = Entry { step, outcome: read_outcome(row, 5)?, trial_polls: Vec::new() };
         Ok(StoredEntry { index: row.get(0)?, committed_at_ms: row.get::<_, Millis>(1)?.0, entry })
     })
 }
 
-/// As `read_entries`, but the page does not end between two markers. A replay must know all the markers that follow an
-/// entry before it runs the code that follows it.
+/// As `read_entries`, but with the trial polls, and the page does not end between two markers. A replay must know all
+/// the markers that follow an entry before it runs the code that follows it.
 pub fn read_replay_page(db: &Connection, journal_key: i64, first_index: u32, limit: u32) -> Result<Vec<StoredEntry>> {
     let mut page = read_entries(db, journal_key, first_index, limit)?;
     while let Some(last) = page.last().filter(|last| last.entry.step.kind == EntryKind::Version) {
         let next_entry = read_entries(db, journal_key, last.index + 1, 1)?.pop();
         let Some(next_entry) = next_entry else { break };
         page.push(next_entry);
+    }
+    for stored in &mut page {
+        stored.entry.trial_polls = ordering::read_trial_polls(db, journal_key, stored.index)?;
     }
     Ok(page)
 }
@@ -85,5 +93,6 @@ pub fn delete_entries(db: &Connection, journal_key: i64, limit: u32) -> Result<u
     let kept_count = entry_count.saturating_sub(limit);
     let range = (compute_position(journal_key, kept_count), compute_position(journal_key, entry_count));
     execute(db, "DELETE FROM _quirelog_workflow_journal WHERE position >= ?1 AND position < ?2", range)?;
+    ordering::delete_rows(db, journal_key, kept_count..=MAX_ENTRY_COUNT)?;
     Ok(entry_count - kept_count)
 }

@@ -10,6 +10,7 @@ pub mod inbox;
 pub mod journal;
 pub mod lifecycle;
 pub mod listing;
+pub mod ordering;
 pub mod outbox;
 pub mod progress;
 pub mod restore;

@@ -1,0 +1,21 @@
+# The upgrade exchanged keys in a journal that acb5a70 had continued behind an unrecorded marker
+
+**Found by** an independent model tester who reviewed the fix in `bug-marker-swaps-steps.md`, which caused it. It was never released.
+
+**Symptom.** Two branches waited for a signal and then paid. A marker was added to one of them under acb5a70, one payment was attempted, and the engine was
+upgraded. One supplier was paid twice and the other never.
+
+**Cause.** acb5a70 suspends a branch at a marker without an entry, and this release does not. A journal of acb5a70 does not say whether it was written before the
+marker existed or after, and steps of one name match in both orders.
+
+**Fix.** No rule can tell the two histories apart, so the workflow pauses. This release adds a row to each journal that it writes for a workflow with concurrent
+steps of one name. If that row is missing and a marker was skipped, the loader replays in both orders. If both match, and a step that directly follows a marker has
+an entry under one occurrence here and another there, the workflow pauses until `resume`, which takes the order without the marker.
+
+The check sees the steps that a branch starts before it next waits. It does not cover a workflow that returns to acb5a70 after this release has written that row.
+No operation continues a workflow in acb5a70's order; the operator has to cancel it.
+
+**Test.** `released_workflows::released_workflow_whose_keys_depend_on_an_unrecorded_marker_pauses_until_resumed`.
+
+**Cost.** Availability: a workflow of acb5a70 also pauses if the marker is added after the upgrade, before this release has run the workflow. One more row for each
+such journal, and one more lookup in each of its transactions, which were not timed.
