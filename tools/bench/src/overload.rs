@@ -219,7 +219,8 @@ impl Run {
         let start = Instant::now();
         let run_client = async |_| {
             let (mut rng, mut step_count) = (rand::make_rng(), 0);
-            while start.elapsed() < duration {
+            // A stalled machine can use up `duration` before the first step, and a rate of 0 has no arrival times.
+            while step_count == 0 || start.elapsed() < duration {
                 let invoice = create_invoice(&mut rng, self.next_invoice_id.fetch_add(1, Relaxed));
                 self.backend.post_invoice(&invoice).await?;
                 self.expected_totals.add_invoice(&invoice);

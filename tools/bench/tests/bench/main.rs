@@ -155,3 +155,13 @@ fn overload_checks_every_ledger_of_a_real_cluster() {
         .unwrap();
     assert!(String::from_utf8_lossy(&output.stdout).contains("all 21 ledgers match"), "{output:?}");
 }
+
+#[test]
+fn overload_measures_a_capacity_in_a_period_without_a_step() {
+    let output = Command::new(env!("CARGO_BIN_EXE_quirelog-bench"))
+        .args("overload --ledgers 20 --warm-up 0s --duration 2ns --servers 1 --stores 1 --loads 1 --abuses".split(' '))
+        .args(["--server-threads=1", "--parent-dir", env!("CARGO_TARGET_TMPDIR")])
+        .output()
+        .unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("ledgers match"), "{output:?}");
+}
