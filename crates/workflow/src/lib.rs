@@ -13,6 +13,7 @@ mod instance;
 mod markers;
 mod message;
 mod operations;
+mod placeholder;
 mod registry;
 mod request_hash;
 mod requests;

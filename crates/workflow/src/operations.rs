@@ -123,6 +123,8 @@ pub struct Operations {
     woken_ids: FxHashSet<OperationId>,
     /// Whether the code must not be polled before the next completion. See `poll_until_idle`.
     pub is_poll_deferred: bool,
+    /// Whether a result that does not decode is replaced by a placeholder. Only a dry run sets it.
+    pub uses_placeholders: bool,
     /// Whether two steps of one kind and name have been pending at once.
     pub has_name_collision: bool,
 }
@@ -205,6 +207,16 @@ impl Operations {
 
     pub fn find_origin(&self, step: &StepId) -> Option<Origin> {
         Some(self.get(self.find(step)?)?.origin)
+    }
+
+    /// The id that the next registered operation gets.
+    pub fn get_next_id(&self) -> OperationId {
+        self.next_id
+    }
+
+    /// The oldest pending operation whose id is at least `min_id`.
+    pub fn find_first_pending(&self, min_id: OperationId) -> Option<(OperationId, &Operation)> {
+        self.pending.range(min_id..).next().map(|(&id, operation)| (id, operation))
     }
 
     pub fn list_pending_steps(&self) -> impl Iterator<Item = &StepId> {

@@ -271,13 +271,53 @@ async fn retry_ignores_a_past_deadline_on_the_same_side_of_a_race() -> Result<()
 }
 
 #[tokio::test]
-#[should_panic(expected = "the retried call and its timeout both took effect")]
-async fn retry_does_not_abandon_a_call_that_select_races_with_a_past_deadline() {
-    let mut engine = start_call_beside_timer("select").await.unwrap();
-    drop(engine.retry_workflow(SESSION, ID).await);
-    let (events, credits) = (read_events(&mut engine, SESSION).await, read_events(&mut engine, "other").await);
-    assert!(
-        events.unwrap().is_empty() || credits.unwrap().is_empty(),
-        "the retried call and its timeout both took effect"
-    );
+async fn retry_does_not_abandon_a_call_that_select_races_with_a_past_deadline() -> Result<()> {
+    let mut engine = start_call_beside_timer("select").await?;
+    expect_refusal(&mut engine, SESSION, ID, "whose deadline has passed").await;
+    for session in [SESSION, "other"] {
+        assert!(read_events(&mut engine, session).await?.is_empty(), "{session}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_tells_select_from_try_join_whatever_steps_follow_the_past_deadline() -> Result<()> {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Receipt {
+        row_id: i64,
+    }
+    async fn call_beside_steps(context: Context, (is_select, is_polling): (bool, bool)) -> quirelog::Result<i64> {
+        let call = Box::pin(context.call("other", "credit", &()));
+        let timer = Box::pin(async {
+            context.sleep("timer", DAY).await?;
+            while is_polling && !context.transact("is_cancelled", |_| Ok(true)).await? {
+                context.sleep("timer", DAY).await?;
+            }
+            context.version("notice", 1).await;
+            context.wait_for_signal::<u32>("approval").await?;
+            context.run("notice", async |_| Ok(String::new())).await?;
+            context.call::<()>("other", "notify", &()).await?;
+            Ok(context.transact("post", |db| Ok(Receipt { row_id: insert_event(db, "post")? })).await?.row_id)
+        });
+        match is_select {
+            true => futures::future::select(call, timer).await.factor_first().0,
+            false => futures::future::try_join(call, timer).await.map(|(row_id, _)| row_id),
+        }
+    }
+    let credit = async |context: Context, (): ()| post_if_repaired(&context, "credit", "credit").await;
+    let app = App::new().workflow("main", call_beside_steps).workflow("credit", credit);
+    let mut engine = TestEngine::start(app.workflow("notify", async |_: Context, (): ()| Ok(()))).await?;
+    for (id, input) in [("select", (true, false)), ("polling", (true, true)), ("try_join", (false, false))] {
+        engine.start_workflow(SESSION, id, "main", &input).await?;
+    }
+    engine.advance_clock(DAY).await?;
+    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+    for id in ["select", "polling"] {
+        expect_refusal(&mut engine, SESSION, id, "whose deadline has passed").await;
+    }
+    engine.retry_workflow(SESSION, "try_join").await?;
+    engine.send_signal(SESSION, "try_join", "approval", &7).await?;
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["post"]);
+    assert_eq!(read_events(&mut engine, "other").await?, ["credit"]);
+    Ok(())
 }

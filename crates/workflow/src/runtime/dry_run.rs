@@ -13,10 +13,13 @@ use crate::EntryKind;
 use crate::entry::{Entry, StepId};
 use crate::instance::Instance;
 use crate::markers::MarkerMode;
-use crate::operations::{Exit, FailedCalls, Origin, Queue};
+use crate::operations::{Exit, FailedCalls, OperationId, Origin, Queue};
 use crate::tables::journal::{self, StoredEntry};
 use crate::tables::lifecycle::{self, WorkflowRow};
 use crate::tables::progress;
+
+/// A branch that takes more steps in `find_abandoned_step` counts as one that may end with any of them.
+const MAX_PROBED_STEP_COUNT: usize = 20_000;
 
 /// An entry's index and step.
 pub type IndexedStep = (u32, StepId);
@@ -168,9 +171,10 @@ impl DryRun {
         let mut steps: Vec<_> =
             steps.iter().map(|(_, step)| step).filter(|step| step.kind != EntryKind::Signal).collect();
         steps.retain(|step| self.instance.lock_operations().find(step).is_some());
+        let (first_new_id, mut first_timer) = (self.instance.lock_operations().get_next_id(), None);
         loop {
             let mut operations = self.instance.lock_operations();
-            let id = operations.find_due(Queue::Sleep, now_ms)?;
+            let Some(id) = operations.find_due(Queue::Sleep, now_ms) else { break };
             let (timer, race_path) = operations.get(id).map(|timer| (timer.step.clone(), timer.race_path.clone()))?;
             operations.complete(id, Ok("null".into()));
             drop(operations);
@@ -184,7 +188,37 @@ impl DryRun {
             if let Some(&step) = steps.iter().find(|step| may_lose(step)) {
                 return Some((timer, step.clone()));
             }
+            first_timer.get_or_insert(timer);
         }
+        Some((first_timer?, self.find_abandoned_step(&steps, first_new_id)?.clone()))
+    }
+
+    /// Runs the other branches to their ends on placeholder results, and returns one of `steps` unless the code then
+    /// still waits for all of them. Only that tells `select` from `try_join`. The waits for signals and later deadlines
+    /// whose ids are below `first_new_id` stay pending, since no due timer has led to them.
+    fn find_abandoned_step<'a>(&mut self, steps: &[&'a StepId], first_new_id: OperationId) -> Option<&'a StepId> {
+        let (first_step, step_set) = (*steps.first()?, FxHashSet::from_iter(steps.iter().copied()));
+        self.instance.lock_operations().uses_placeholders = true;
+        let mut min_id = 0;
+        for _ in 0..MAX_PROBED_STEP_COUNT {
+            let mut operations = self.instance.lock_operations();
+            let Some((id, operation)) = operations.find_first_pending(min_id) else {
+                return steps.iter().copied().find(|step| operations.find(step).is_none());
+            };
+            min_id = id + 1;
+            let is_earlier_wait =
+                id < first_new_id && matches!(operation.step.kind, EntryKind::Signal | EntryKind::Sleep);
+            if is_earlier_wait || step_set.contains(&operation.step) {
+                continue;
+            }
+            let outcome = operations.take_record(id).map_or_else(|| Ok("null".into()), |(entry, _)| entry.outcome);
+            operations.complete(id, outcome);
+            drop(operations);
+            if self.instance.advance().is_some() {
+                break;
+            }
+        }
+        Some(first_step)
     }
 }
 

@@ -70,7 +70,7 @@ impl Runtime {
         }
         if let Some((timer, step)) = dry_run.find_timed_out_step(removed_steps, self.engine.clock.now_ms()) {
             return Err(Error::invalid_request(format!(
-                "{step} cannot be retried, because it races with {timer}, whose deadline has passed; start a new workflow"
+                "{step} cannot be retried, because it may race with {timer}, whose deadline has passed; start a new workflow"
             )));
         }
         let mut callee_retries = Vec::new();
