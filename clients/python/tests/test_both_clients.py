@@ -390,6 +390,18 @@ def test_late_copy_of_any_write_is_refused_by_a_later_incarnation(
     assert error_codes == dict.fromkeys(writes, "session_deleted")
 
 
+def test_late_copy_of_a_refused_signal_is_refused_but_its_key_stays_free(
+    session: Any, resolve: Resolve, servers: Servers, requests: list[Request]
+) -> None:
+    resolve(session.transact("SELECT 1"))
+    with pytest.raises(QuirelogError, match="does not exist"):
+        resolve(session.signal_workflow("w", "go", key="approval"))
+    refused_request = requests[-1]
+    resolve(session.start_workflow("w", "sql_script", {"steps": [{"signal": "go"}]}))
+    assert send_copy(servers[0]["url"], refused_request).status_code == 404
+    resolve(session.signal_workflow("w", "go", key="approval"))
+
+
 def test_late_copy_of_a_retention_change_does_not_undo_a_later_one(
     client: Any, resolve: Resolve, servers: Servers, requests: list[Request]
 ) -> None:

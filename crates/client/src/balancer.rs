@@ -13,7 +13,7 @@ use reqwest::header::HeaderName;
 use crate::Outcome;
 use crate::client::Failure;
 
-const REQUEST_ID: HeaderName = HeaderName::from_static("quirelog-request-id");
+pub(crate) const REQUEST_ID: HeaderName = HeaderName::from_static("quirelog-request-id");
 const COPY_OF: HeaderName = HeaderName::from_static("quirelog-copy-of");
 /// The attempt fails after this many consecutive copies with a retryable error, although the original has not.
 const MAX_FAILED_COPY_COUNT: u32 = 3;

@@ -15,7 +15,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use crate::balancer::send_with_copies;
+use crate::balancer::{REQUEST_ID, send_with_copies};
 use crate::binding::{BOUND_SEQUENCE, Binding, SequenceReply};
 use crate::endpoint::Endpoint;
 use crate::export::check_export;
@@ -112,6 +112,10 @@ impl Request {
     fn needs_key(&self) -> bool {
         let route = self.path.strip_prefix("/v1/sessions/").and_then(|path| path.split(['/', '?']).nth(1));
         self.method == Method::POST && matches!(route, Some("transactions" | "workflows"))
+    }
+
+    fn is_signal(&self) -> bool {
+        self.needs_key() && self.path.split('/').nth(6) == Some("signals")
     }
 }
 
@@ -264,21 +268,24 @@ impl Client {
             true => request.is_idempotent && !self.0.options.retry_timeout.is_zero(),
             false => request.is_idempotent && has_time_for(Duration::ZERO),
         };
+        // The server records the refusal of a signal under this id, since its key may be used again.
+        let signal_id = request.is_signal().then(|| (REQUEST_ID, uuid::Uuid::now_v7().to_string()));
         let run_attempt = |endpoint: Arc<Endpoint>, bound_sequence, timeout, is_retry| {
-            let (request, read_response) = (&request, &read_response);
+            let (request, read_response, signal_id) = (&request, &read_response, &signal_id);
             Box::pin(async move {
                 let endpoint = &endpoint;
-                // Only a long-running request has an id, and only another has a timeout.
                 let send_request = move |id_header: Option<(HeaderName, String)>| async move {
-                    let configure = move |builder| match id_header {
-                        Some((name, id)) => binding.add_header(builder, bound_sequence).header(name, id),
-                        None => binding.add_header(builder, bound_sequence).timeout(timeout),
+                    let configure = move |builder| {
+                        let builder = binding.add_header(builder, bound_sequence);
+                        let builder =
+                            id_header.into_iter().fold(builder, |builder, (name, id)| builder.header(name, id));
+                        if request.is_long_running { builder } else { builder.timeout(timeout) }
                     };
                     let response = self.send_attempt(request, endpoint, binding, is_retry, configure).await?;
                     Ok(read_response(response).await?)
                 };
                 if !request.is_long_running {
-                    return send_request(None).await;
+                    return send_request(signal_id.clone()).await;
                 }
                 let try_start_copy = || {
                     let is_due = may_copy() && endpoint.may_be_load_balancer() && !endpoint.is_suspected();

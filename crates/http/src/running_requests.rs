@@ -25,6 +25,10 @@ impl RequestId {
         let read_header = |name| Some(Box::new(Self { value: headers.get(&name)?.clone(), name }));
         read_header(COPY_OF).or_else(|| read_header(REQUEST_ID))
     }
+
+    pub fn get_text(&self) -> Option<&str> {
+        self.value.to_str().ok()
+    }
 }
 
 /// By id, the number of requests in progress. A repeated forward can overlap with the first.

@@ -63,7 +63,8 @@ pub async fn handle_request(router: &Router, request: &SessionRequest) -> Result
         Route::GetWorkflow => workflows.get_workflow(&decode_id()?, get_wait_timeout(0)).await?,
         Route::SignalWorkflow => {
             let payload = if request.body.is_empty() { "null" } else { request.parse_body::<&RawValue>()?.get() };
-            workflows.send_signal(&decode_id()?, &request.decode_parameter("{name}")?, payload, key).await?
+            let request_id = request.id.as_ref().and_then(|id| id.get_text());
+            workflows.send_signal(&decode_id()?, &request.decode_parameter("{name}")?, payload, key, request_id).await?
         }
         Route::CancelWorkflow => {
             workflows.cancel_workflow(&decode_id()?, force, key, get_wait_timeout(DEFAULT_CANCEL_WAIT_MS)).await?

@@ -40,6 +40,44 @@ impl PageRange<'_> {
     }
 }
 
+/// A request that takes effect once for each `idempotency_key`.
+#[derive(Clone, Copy)]
+struct KeyedRequest<'a> {
+    workflow_id: &'a str,
+    kind: &'a str,
+    hash: u64,
+    idempotency_key: &'a str,
+    /// The key under which a refusal is recorded, so that a late copy of the request is refused too.
+    refusal_key: Option<&'a str>,
+}
+
+impl<'a> KeyedRequest<'a> {
+    fn new(workflow_id: &'a str, kind: &'a str, hash: u64, idempotency_key: &'a str) -> Self {
+        Self { workflow_id, kind, hash, idempotency_key, refusal_key: Some(idempotency_key) }
+    }
+
+    /// Returns whether a copy of the request has succeeded, or the error with which one was refused.
+    fn check_repeat(&self, step: &mut Step<'_>) -> Result<bool> {
+        let refusal_key = self.refusal_key.filter(|&key| key != self.idempotency_key);
+        for key in std::iter::once(self.idempotency_key).chain(refusal_key) {
+            match step.find_keyed_step(key, self.hash)? {
+                Some(recorded) if recorded.reply.is_empty() => return Ok(true),
+                Some(recorded) => {
+                    let (code, detail): (_, String) = serde_json::from_slice(&recorded.reply).map_err(|error| {
+                        Error::internal(format!("invalid refusal at LSN {}: {error}", recorded.lsn.0))
+                    })?;
+                    return Err(Error::new(
+                        code,
+                        format!("the request with key {key:?} was refused earlier: {detail}"),
+                    ));
+                }
+                None => {}
+            }
+        }
+        Ok(false)
+    }
+}
+
 /// The workflows of one session, on its owner. A `wait_timeout` is how long the reply waits for the workflow to finish
 /// or pause.
 pub struct SessionWorkflows<'a> {
@@ -72,7 +110,11 @@ impl SessionWorkflows<'_> {
             if let Some(row) = lifecycle::find_by_id(db, id)? {
                 let detail = format!("workflow {id:?} was started with a different name or input");
                 let is_repeat = row.start_hash == start_hash;
-                return if is_repeat { Ok(row.key) } else { Err(Error::new(ErrorCode::IdempotencyConflict, detail)) };
+                return if is_repeat {
+                    Ok(Ok(row.key))
+                } else {
+                    Err(Error::new(ErrorCode::IdempotencyConflict, detail))
+                };
             }
             validation.clone()?;
             let workflow = NewWorkflow { id, name, input, start_hash, sender: None, caller: None };
@@ -80,7 +122,7 @@ impl SessionWorkflows<'_> {
             let key = find_workflow(db, id)?.key;
             step.append_journal("workflow_start", id)?;
             is_started.store(true, Ordering::Relaxed);
-            Ok(key)
+            Ok(Ok(key))
         });
         let workflow = write.await?;
         if is_started.into_inner() {
@@ -155,38 +197,36 @@ impl SessionWorkflows<'_> {
         read.await?.wait().await?
     }
 
-    /// `payload` must be valid JSON.
+    /// `payload` must be valid JSON. A refused signal may be sent again under its key once the workflow exists, so only
+    /// `request_id` identifies its copies.
     pub async fn send_signal(
         &self,
         id: &str,
         name: &str,
         payload: &str,
         idempotency_key: &str,
+        request_id: Option<&str>,
     ) -> Result<WorkflowInfo> {
         check_name("signal name", name)?;
         check_size("signal payload", payload, MAX_PAYLOAD_BYTES)?;
-        let request_hash = hash_request(&[id, name], payload)?;
+        let request = KeyedRequest::new(id, "workflow_signal", hash_request(&[id, name], payload)?, idempotency_key);
+        // Only a UUID is unique for as long as the journal keeps it.
+        let refusal_key = request_id.filter(|id| uuid::Uuid::try_parse(id).is_ok());
         let session = self.open_session(false).await?;
-        let write = self.write(&session, |step, tasks| {
-            let is_repeat = step.find_keyed_step(idempotency_key, request_hash)?.is_some();
-            let db = step.engine();
-            let row = find_workflow(db, id)?;
+        let write = self.write_once(&session, KeyedRequest { refusal_key, ..request }, |step, row, tasks| {
             // The reply shows the status, from which the client can tell that the signal came too late.
-            if is_repeat {
-                return Ok(row.key);
-            }
             if row.status.is_finished() {
-                record_ignored_request(step, "workflow_signal", idempotency_key, request_hash)?;
-                return Ok(row.key);
+                step.remove_size_limit();
+                return Ok(());
             }
+            let db = step.engine();
             if inbox::count_signals(db, row.key)? >= MAX_BUFFERED_SIGNAL_COUNT {
                 let detail = format!("workflow {id:?} has {MAX_BUFFERED_SIGNAL_COUNT} unconsumed signals");
                 return Err(Error::new(ErrorCode::Overloaded, detail));
             }
             inbox::insert_row(db, row.key, &format_signal_inbox_name(name), &Ok(payload.into()), step.now_ms())?;
             tasks.extend(row.wake(db, step.now_ms())?);
-            step.append_keyed_journal("workflow_signal", idempotency_key, request_hash, &[])?;
-            Ok(row.key)
+            Ok(())
         });
         Ok(write.await?.1)
     }
@@ -200,21 +240,16 @@ impl SessionWorkflows<'_> {
     ) -> Result<WorkflowInfo> {
         let retention_ms = convert_to_ms(self.runtime.engine.config.limits.retention);
         // After `continue_as_new` the row no longer shows the cancellation, so only the key identifies a repeat.
-        let request_hash = hash_request(&[id], &force.to_string())?;
+        let request =
+            KeyedRequest::new(id, "workflow_cancel", hash_request(&[id], &force.to_string())?, idempotency_key);
         let is_ended = AtomicBool::new(false);
         let session = self.open_session(false).await?;
-        let write = self.write(&session, |step, tasks| {
+        let write = self.write_once(&session, request, |step, row, tasks| {
             step.remove_size_limit();
-            let is_repeat = step.find_keyed_step(idempotency_key, request_hash)?.is_some();
-            let (db, now_ms) = (step.engine(), step.now_ms());
-            let row = find_workflow(db, id)?;
-            if is_repeat {
-                return Ok(row.key);
-            }
             if row.status.is_finished() {
-                record_ignored_request(step, "workflow_cancel", idempotency_key, request_hash)?;
-                return Ok(row.key);
+                return Ok(());
             }
+            let (db, now_ms) = (step.engine(), step.now_ms());
             match row.cancellation {
                 Cancellation::None => {
                     row.set_cancellation(db, Cancellation::Requested)?;
@@ -229,8 +264,7 @@ impl SessionWorkflows<'_> {
                 tasks.push(Task::Execute(row.key));
                 is_ended.store(true, Ordering::Relaxed);
             }
-            step.append_keyed_journal("workflow_cancel", idempotency_key, request_hash, &[])?;
-            Ok(row.key)
+            Ok(())
         });
         let (key, workflow) = write.await?;
         if is_ended.into_inner() {
@@ -243,15 +277,10 @@ impl SessionWorkflows<'_> {
 
     /// Runs a paused workflow again, once for each `idempotency_key`.
     pub async fn resume_workflow(&self, id: &str, idempotency_key: &str) -> Result<WorkflowInfo> {
-        let request_hash = hash_request(&[id], r#""resume""#)?;
+        let request = KeyedRequest::new(id, "workflow_resume", hash_request(&[id], r#""resume""#)?, idempotency_key);
         let session = self.open_session(false).await?;
-        let write = self.write(&session, |step, tasks| {
+        let write = self.write_once(&session, request, |step, row, tasks| {
             step.remove_size_limit();
-            let is_repeat = step.find_keyed_step(idempotency_key, request_hash)?.is_some();
-            let row = find_workflow(step.engine(), id)?;
-            if is_repeat {
-                return Ok(row.key);
-            }
             if row.status == Status::Failed {
                 return Err(Error::invalid_request(format!(
                     "workflow {id:?} has failed and is not paused; use retry to continue it from the step that failed"
@@ -262,8 +291,7 @@ impl SessionWorkflows<'_> {
                 row.mark_running(step.engine(), step.now_ms())?;
                 tasks.push(Task::Execute(row.key));
             }
-            step.append_keyed_journal("workflow_resume", idempotency_key, request_hash, &[])?;
-            Ok(row.key)
+            Ok(())
         });
         Ok(write.await?.1)
     }
@@ -275,24 +303,23 @@ impl SessionWorkflows<'_> {
         idempotency_key: &str,
         wait_timeout: Duration,
     ) -> Result<WorkflowInfo> {
-        let request_hash = hash_request(&[id], r#""retry""#)?;
+        let request = KeyedRequest::new(id, "workflow_retry", hash_request(&[id], r#""retry""#)?, idempotency_key);
         let session = self.open_session(false).await?;
         let retry_guard = session.workflows().retry_lock.lock().await;
-        let read = session.read(|step| match step.find_keyed_step(idempotency_key, request_hash)? {
-            Some(_) => Ok(None),
-            None => find_retryable_workflow(step, id).map(Some),
+        let read = session.read(|step| match request.check_repeat(step)? {
+            true => Err(Error::invalid_request(format!("idempotency key {idempotency_key:?} has been used"))),
+            false => find_retryable_workflow(step, id),
         });
-        let plan = match read.await?.wait().await?? {
-            Some(row) => Some(self.runtime.plan_retry(&session, &row).await?),
-            None => None,
+        // The write answers a repeat without the plan, and records any other refusal.
+        let plan = match read.await?.wait().await? {
+            Ok(row) => self.runtime.plan_retry(&session, &row).await,
+            Err(error) => Err(error),
         };
-        let write = self.write(&session, |step, tasks| {
-            let Some(plan) = &plan else { return Ok(find_workflow(step.engine(), id)?.key) };
+        let write = self.write_once(&session, request, |step, _, tasks| {
+            let plan = plan.as_ref().map_err(Error::clone)?;
             step.remove_size_limit();
-            let row = find_retryable_workflow(step, id)?;
-            tasks.extend(plan.apply(step, &row)?);
-            step.append_keyed_journal("workflow_retry", idempotency_key, request_hash, &[])?;
-            Ok(row.key)
+            tasks.extend(plan.apply(step, &find_retryable_workflow(step, id)?)?);
+            Ok(())
         });
         let workflow = write.await?;
         drop(retry_guard);
@@ -300,32 +327,62 @@ impl SessionWorkflows<'_> {
         workflow.map_err(|error| error.with_outcome(Outcome::Unknown))
     }
 
-    /// Commits `body`, which returns a workflow's key and collects tasks to wake. The tasks start before the commit
-    /// is durable, and the workflow is returned after.
+    /// Commits `body` unless a copy of `request` has been answered. The key is recorded even if `body` changes nothing, since
+    /// a copy may arrive after the workflow has been retried, or after its id has been used again. `body` must not change
+    /// anything before it fails with `invalid_request`.
+    async fn write_once(
+        &self,
+        session: &Arc<Session>,
+        request: KeyedRequest<'_>,
+        body: impl Fn(&mut Step<'_>, &WorkflowRow, &mut Vec<Task>) -> Result<()> + Sync,
+    ) -> Result<(i64, WorkflowInfo)> {
+        let write = self.write(session, |step, tasks| {
+            let is_repeat = request.check_repeat(step)?;
+            let row = find_workflow(step.engine(), request.workflow_id);
+            if is_repeat {
+                return row.map(|row| Ok(row.key));
+            }
+            let error = match row.and_then(|row| body(step, &row, tasks).map(|()| row.key)) {
+                Ok(key) => {
+                    step.append_keyed_journal(request.kind, request.idempotency_key, request.hash, &[])?;
+                    return Ok(Ok(key));
+                }
+                Err(error) => error,
+            };
+            // A commit would create a session that does not exist.
+            let is_recorded = matches!(error.code, ErrorCode::NotFound | ErrorCode::InvalidRequest) && session.exists();
+            let Some(refusal_key) = request.refusal_key.filter(|_| is_recorded) else { return Err(error) };
+            let refusal = serde_json::json!([error.code, error.detail]).to_string();
+            step.remove_size_limit();
+            step.append_keyed_journal("workflow_refusal", refusal_key, request.hash, refusal.as_bytes())?;
+            Ok(Err(error))
+        });
+        write.await
+    }
+
+    /// Commits `body`, which returns a workflow's key or a refusal that it has recorded, and collects tasks to wake. The
+    /// tasks start before the commit is durable, and the workflow is returned after.
     async fn write(
         &self,
         session: &Arc<Session>,
-        body: impl Fn(&mut Step<'_>, &mut Vec<Task>) -> Result<i64> + Sync,
+        body: impl Fn(&mut Step<'_>, &mut Vec<Task>) -> Result<Result<i64>> + Sync,
     ) -> Result<(i64, WorkflowInfo)> {
         let write = session.write(|step| {
             let mut tasks = Vec::new();
-            let key = body(step, &mut tasks)?;
+            let key = match body(step, &mut tasks)? {
+                Ok(key) => key,
+                Err(refusal) => return Ok(Err(refusal)),
+            };
             tables::update_summary(step)?;
-            Ok::<_, Error>(((key, listing::read_workflow(step.engine(), key)?), tasks))
+            Ok::<_, Error>(Ok(((key, listing::read_workflow(step.engine(), key)?), tasks)))
         });
         let (result, gate) = write.await?.split();
-        let result = result.map(|(workflow, tasks)| {
+        let result = result.flatten().map(|(workflow, tasks)| {
             tasks.into_iter().for_each(|task| wake_task(self.runtime, session, task));
             workflow
         });
         gate.wait().await.and(result)
     }
-}
-
-/// A copy of the request may arrive after the workflow has been retried, or after its id has been used again.
-fn record_ignored_request(step: &mut Step<'_>, kind: &str, idempotency_key: &str, request_hash: u64) -> Result<()> {
-    step.remove_size_limit();
-    step.append_keyed_journal(kind, idempotency_key, request_hash, &[])
 }
 
 fn find_workflow(db: &Connection, id: &str) -> Result<WorkflowRow> {

@@ -52,6 +52,8 @@ class Call:
             headers["content-type"] = b"application/vnd.sqlite3"
         if key is not None:
             headers["idempotency-key"] = key.encode()
+        if operation.request_id is not None:
+            headers["quirelog-request-id"] = operation.request_id.encode()
         # All attempts of a write carry one sequence, so that none runs in a session that was deleted after another.
         is_write = operation.method != "GET" and not operation.is_query
         self._bound_id = (operation.target_id or session_id) if is_write else None

@@ -179,7 +179,8 @@ class SessionRoutes:
     ) -> Operation[None]:
         path = f"{self._build_workflow_path(workflow_id)}/signals/{encode_id(name)}"
         body = None if payload is None else encode_payload(payload)
-        return Operation("POST", path, ignore_reply, body, generate_key() if key is None else key)
+        key = generate_key() if key is None else key
+        return Operation("POST", path, ignore_reply, body, key, request_id=generate_key())
 
     @declare_operation
     def cancel_workflow(self, workflow_id: str) -> Operation[Workflow]:

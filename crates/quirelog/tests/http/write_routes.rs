@@ -326,6 +326,40 @@ async fn late_copy_of_a_snapshot_request_creates_no_second_snapshot() {
     assert!(!has_effect, "the copy created a second snapshot");
 }
 
+/// Returns the actions whose copy takes effect, if each was refused because `session` lacked the workflow.
+async fn list_effective_copies_of_refused_actions(session: &str) -> Vec<&'static str> {
+    let mut actions = Vec::new();
+    for action in ["signals/other", "cancel", "resume", "retry"] {
+        let cluster = start_cluster().await;
+        let (api, last_write) = (cluster.api(0), Arc::<Mutex<Vec<u8>>>::default());
+        let url = start_recording_proxy(cluster.api(1), last_write.clone()).await;
+        let options = ClientOptions { uses_only_given_urls: true, ..ClientOptions::default() };
+        let path = format!("/v1/sessions/{session}/workflows/w");
+        let request = Request::new("POST".parse().unwrap(), format!("{path}/{action}")).with_key("key");
+        let request = Request { session: Some(session.into()), ..request };
+        let client = Client::with_options([url], options).unwrap();
+        assert_eq!(client.call::<Value>(request.clone()).await.unwrap_err().code(), Some("not_found"));
+        let write = RecordedWrite { request: last_write.lock().clone(), commands: Vec::new() };
+        put(&api, &path, build_start(json!({"signal": "approval"}))).await;
+        actions.extend((write.replay(&cluster).await != (404, false)).then_some(action));
+        if action.starts_with("signals") {
+            client.call::<Value>(request).await.expect("a new call may use the key of a refused signal");
+        }
+    }
+    actions
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_copy_of_a_request_for_a_missing_workflow_does_not_reach_it_later() {
+    assert_eq!(list_effective_copies_of_refused_actions("a").await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the copy reached the new session")]
+async fn late_copy_of_a_request_for_a_missing_session_does_not_reach_it_later() {
+    assert_eq!(list_effective_copies_of_refused_actions("b").await, [""; 0], "the copy reached the new session");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn refused_purge_sends_no_command_that_could_arrive_after_a_delete() {
     let cluster = Cluster::start(1).await;

@@ -1,7 +1,7 @@
 //! A copy of a request that arrives after the request was answered changes nothing, even if the request was ignored.
 
 use anyhow::Result;
-use quirelog::testing::{TestEngine, TestRequest};
+use quirelog::testing::{ErrorCode, TestEngine, TestRequest};
 use quirelog::workflow::{Status, WorkflowInfo};
 use quirelog::{App, Context};
 
@@ -75,15 +75,28 @@ async fn ignored_resume_does_not_end_a_later_pause() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the copy of a refused request retried the workflow")]
 async fn refused_retry_does_not_reach_a_later_failure() {
-    let mut engine = TestEngine::start(App::new().workflow("main", wait_for_approval)).await.unwrap();
-    engine.execute(SESSION, &["CREATE TABLE repaired(n)"]).await.unwrap();
-    start_main(&mut engine).await.unwrap();
-    assert!(send_action(&mut engine, &["retry"]).await.is_err());
-    engine.send_signal(SESSION, ID, "approval", &"invalid payload").await.unwrap();
-    assert_eq!(get_status(&mut engine).await.unwrap(), Status::Failed);
-    drop(send_action(&mut engine, &["retry"]).await);
-    let status = get_status(&mut engine).await.unwrap();
-    assert_eq!(status, Status::Failed, "the copy of a refused request retried the workflow");
+    let scenario = async |engine: &mut TestEngine| {
+        engine.execute(SESSION, &["CREATE TABLE repaired(n)"]).await?;
+        start_main(engine).await?;
+        assert_eq!(get_error_code(send_action(engine, &["retry"]).await), ErrorCode::InvalidRequest);
+        engine.send_signal(SESSION, ID, "approval", &"invalid payload").await?;
+        assert_eq!(get_status(engine).await?, Status::Failed);
+        assert_eq!(get_error_code(send_action(engine, &["retry"]).await), ErrorCode::InvalidRequest);
+        assert_eq!(get_status(engine).await?, Status::Failed);
+        engine.retry_workflow(SESSION, ID).await?;
+        assert_eq!(get_status(engine).await?, Status::Waiting);
+        Ok(())
+    };
+    check_with_crashes(|| App::new().workflow("main", wait_for_approval), scenario).await;
+}
+
+#[tokio::test]
+async fn refused_signal_may_be_sent_again_under_its_key() -> Result<()> {
+    let mut engine = TestEngine::start(App::new().workflow("main", wait_for_approval)).await?;
+    engine.execute(SESSION, &["CREATE TABLE repaired(n)"]).await?;
+    assert_eq!(get_error_code(send_action(&mut engine, &["signals", "approval"]).await), ErrorCode::NotFound);
+    start_main(&mut engine).await?;
+    send_action(&mut engine, &["signals", "approval"]).await?;
+    engine.get_output(SESSION, ID).await
 }
