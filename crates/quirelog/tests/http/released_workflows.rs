@@ -178,6 +178,18 @@ async fn released_workflows_finish_with_their_recorded_keys() {
     let written_at: Timestamp = workflows[0]["created_at"].as_str().unwrap().parse().unwrap();
     let offset_ms = (written_at + 2 * BACKOFF).as_millisecond() - Timestamp::now().as_millisecond();
     cluster.clock.offset_ms.store(offset_ms.max(0) as u64, Ordering::Relaxed);
+    // The export does not name its session, so its workflows pause as copies do.
+    wait_until(async || {
+        let workflows = list_workflows(&api).await;
+        let is_paused_copy = |workflow: &&Value| {
+            workflow["error"].as_str().is_some_and(|error| error.contains("imported from an export"))
+        };
+        for id in workflows.iter().filter(is_paused_copy).map(|workflow| workflow["id"].as_str().unwrap()) {
+            api.post(&format_path(&format!("/{id}/resume")), Value::Null).await.expect_ok();
+        }
+        workflows.iter().all(|workflow| workflow["status"] == "completed")
+    })
+    .await;
 
     for id in workflows.iter().map(|workflow| workflow["id"].as_str().unwrap()) {
         let workflow = api.get(&format_path(&format!("/{id}?wait_ms=50000"))).await.expect_ok();

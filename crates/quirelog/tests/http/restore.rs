@@ -302,19 +302,23 @@ async fn restored_workflow_does_not_repeat_the_messages_that_it_sent_after_the_e
     let cluster = Cluster::start_app(1, || create_messaging_app().workflow("transfer", transfer), |_| {}).await;
     let api = cluster.api(0);
     cluster.create_ledger("target", 0).await;
-    let approve = async |text: &str| {
+    let approve = async |text: &str, is_restored: bool| {
         api.post("/v1/sessions/a/workflows/w/signals/approval", json!(text)).await.expect_ok();
+        if is_restored {
+            assert_eq!(api.get("/v1/sessions/a/workflows/w?wait_ms=30000").await.expect_ok()["status"], "paused");
+            api.post("/v1/sessions/a/workflows/w/resume", Value::Null).await.expect_ok();
+        }
         assert_eq!(api.get("/v1/sessions/a/workflows/w?wait_ms=30000").await.expect_ok()["output"], 1);
         api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
     };
     run_workflow(&api, "a", "w", "transfer", Value::Null, "waiting").await;
     let mut file = export_session(&api, "a").await;
-    approve("first").await;
+    approve("first", false).await;
     // The second round restores the export of a restored session. A message with another input is another message.
     for (text, expected_items) in [("first", "fee,fee,first,credit"), ("second", "fee,fee,first,credit,second")] {
         import_session(&api, "a", "?engine_state=keep", file).await.expect_ok();
         file = export_session(&api, "a").await;
-        approve(text).await;
+        approve(text, true).await;
         let sql = "SELECT group_concat(value ORDER BY rowid) FROM items";
         let is_idle = "SELECT count(*) = 0 FROM _quirelog_workflows WHERE status != 'completed'";
         wait_until(async || api.query_value("target", is_idle).await == 1).await;
@@ -368,9 +372,7 @@ async fn paused_workflow_resumes_by_itself_after_each_import_under_one_id() {
     }
 }
 
-/// A known issue: the receiver cannot tell a repeated message with another input from a new one.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the restored workflow repeated its call")]
 async fn restored_workflow_does_not_repeat_a_message_whose_input_has_changed() {
     async fn transfer(context: Context, (): ()) -> quirelog::Result<usize> {
         context.wait_for_signal::<()>("approval").await?;
@@ -442,9 +444,42 @@ async fn copy_of_a_called_workflow_does_not_answer_the_caller_of_its_source() {
     assert_eq!(api.get("/v1/sessions/payer/workflows/w?wait_ms=30000").await.expect_ok()["status"], "completed");
 }
 
-/// A known issue: the tables of earlier releases do not name their session, so a copy looks like a restore.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the copy ran on")]
+async fn restored_workflow_pauses_before_an_external_call_unless_its_source_cannot_have_made_it() {
+    async fn pay(context: Context, (hour_count, accepts_signal): (u64, bool)) -> quirelog::Result<()> {
+        let delay = Duration::from_millis(hour_count * HOUR_MS);
+        _ = match accepts_signal {
+            true => context.wait_for_signal_with_timeout::<()>("approval", delay).await.map(drop),
+            false => context.sleep("term", delay).await,
+        };
+        context.run("pay", async |_| Ok(())).await
+    }
+    let cluster = Cluster::start_app(1, || App::new().workflow("pay", pay), |_| {}).await;
+    let api = cluster.api(0);
+    let cases = [
+        ("due", (1, false), "paused"),
+        ("signalled", (3, true), "paused"),
+        ("cancelled", (3, false), "paused"),
+        ("sleeping", (3, false), "completed"),
+    ];
+    for (id, input, _) in cases {
+        run_workflow(&api, "a", id, "pay", json!(input), "waiting").await;
+    }
+    let file = export_session(&api, "a").await;
+    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+    cluster.clock.offset_ms.store(2 * HOUR_MS, Ordering::Relaxed);
+    import_session(&api, "a", "?engine_state=keep", file).await.expect_ok();
+    continue_workflow(&api, "a", "cancelled", "cancel").await;
+    cluster.clock.offset_ms.store(4 * HOUR_MS, Ordering::Relaxed);
+    for (id, _, expected_status) in cases {
+        let workflow = api.get(&format!("/v1/sessions/a/workflows/{id}?wait_ms=50000")).await.expect_ok();
+        assert_eq!(workflow["status"], expected_status, "{id}");
+        assert_eq!(continue_workflow(&api, "a", id, "resume").await, "completed", "{id}");
+    }
+}
+
+/// The tables of earlier releases do not name their session.
+#[tokio::test(flavor = "multi_thread")]
 async fn copy_of_a_workflow_from_an_earlier_release_pauses_before_its_message() {
     let cluster = Cluster::start_app(1, || create_messaging_app().workflow("main", send_after_approval), |_| {}).await;
     let api = cluster.api(0);

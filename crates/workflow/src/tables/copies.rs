@@ -1,42 +1,62 @@
-//! The workflows of an export that was imported under another session id. The source session may run them too, so each
-//! pauses before its next message, reply or external call, until an operator resumes it.
+//! The workflows of an imported export. Their source may have run on after the export, or may still run, so each pauses
+//! before its next message or external call until an operator resumes it. A copy under another id pauses before its reply too.
 //!
 //! The rows are where earlier releases ignore them. The input with key 0 is the id of the session that has the tables. The
-//! senders have a row for each such workflow, with the prefix `copy:` and its key.
+//! senders have a row for each such workflow, with the prefix `copy:` and its key, whose sequence is a `Mark`.
 
 use quirelog_engine::error::Result;
 use quirelog_format::SessionId;
 use rusqlite::Connection;
 
-use super::{execute, query_value};
+use super::{Millis, execute, query_value};
 
-pub const PAUSE_REASON: &str = "the workflow was imported from another session, which may take its next message or external \
-    call too; resume it to continue here, or cancel it by force";
+pub const PAUSE_REASON: &str = "the workflow was imported from an export, and its source may have taken its next message or \
+    external call already, or may still take it; resume it to continue here, or cancel it by force";
+/// Exceeds the difference between the clocks by which two owners expire timers.
+const CLOCK_MARGIN_MS: u64 = 60_000;
+
+/// A lower value pauses in more cases.
+#[derive(Clone, Copy)]
+enum Mark {
+    /// From another session, or from an export that does not name its session.
+    Copied = 0,
+    Restored = 1,
+    /// Restored while it waited only for later deadlines, so nothing but a cancellation can have made its source run on.
+    RestoredBeforeDeadline = 2,
+}
 
 pub fn record_session(db: &Connection, session: &SessionId) -> Result<()> {
     let sql = "INSERT OR IGNORE INTO _quirelog_workflow_inputs VALUES (0, json_quote(?1))";
     execute(db, sql, [session.as_str()]).map(drop)
 }
 
-/// Marks the workflows that can still run, if the tables come from another session than `session`.
-pub(super) fn mark_copies(db: &Connection, session: &SessionId) -> Result<()> {
-    let sql = "DELETE FROM _quirelog_workflow_inputs WHERE key = 0 AND input != json_quote(?1)";
-    if execute(db, sql, [session.as_str()])? > 0 {
-        let sql = "INSERT OR IGNORE INTO _quirelog_workflow_senders \
-            SELECT 'copy:' || key, 0 FROM _quirelog_workflows WHERE status NOT IN ('completed', 'cancelled')";
-        execute(db, sql, [])?;
-    }
+/// Marks the workflows that can still run, in tables that are imported into `session`.
+pub(super) fn mark_copies(db: &Connection, session: &SessionId, now_ms: u64) -> Result<()> {
+    execute(db, "DELETE FROM _quirelog_workflow_inputs WHERE key = 0 AND input != json_quote(?1)", [session.as_str()])?;
+    let is_same_session = query_value(db, "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_inputs WHERE key = 0)", [])?;
+    let (sleeper_mark, mark) =
+        if is_same_session { (Mark::RestoredBeforeDeadline, Mark::Restored) } else { (Mark::Copied, Mark::Copied) };
+    let sql = "INSERT INTO _quirelog_workflow_senders SELECT 'copy:' || key, \
+            iif(status = 'waiting' AND wake_at_ms > ?1 AND json_valid(output) \
+                AND NOT EXISTS (SELECT 1 FROM json_tree(output) WHERE key = 'kind' AND atom NOT IN ('timer', 'retry')), ?2, ?3) \
+        FROM _quirelog_workflows WHERE status NOT IN ('completed', 'cancelled') \
+        ON CONFLICT DO UPDATE SET sequence = min(sequence, excluded.sequence)";
+    execute(db, sql, (Millis(now_ms + CLOCK_MARGIN_MS), sleeper_mark as i64, mark as i64))?;
     record_session(db, session)
 }
 
-pub fn is_copy(db: &Connection, key: i64) -> Result<bool> {
-    query_value(db, "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin = 'copy:' || ?1)", [key])
+/// Whether the workflow must pause before a new message or external call. A delivered cancellation changes the answer.
+pub fn needs_pause(db: &Connection, key: i64) -> Result<bool> {
+    let sql = "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders, _quirelog_workflows \
+        WHERE origin = 'copy:' || ?1 AND key = ?1 AND (sequence != ?2 OR cancellation != 0))";
+    query_value(db, sql, (key, Mark::RestoredBeforeDeadline as i64))
 }
 
 /// Whether the workflow would answer a call that was made to its source.
 pub fn is_copy_of_callee(db: &Connection, key: i64) -> Result<bool> {
-    Ok(query_value(db, "SELECT caller IS NOT NULL FROM _quirelog_workflows WHERE key = ?1", [key])?
-        && is_copy(db, key)?)
+    let sql = "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders, _quirelog_workflows \
+        WHERE origin = 'copy:' || ?1 AND key = ?1 AND sequence = ?2 AND caller IS NOT NULL)";
+    query_value(db, sql, (key, Mark::Copied as i64))
 }
 
 /// Lets the workflow continue, if it is paused with `PAUSE_REASON`.

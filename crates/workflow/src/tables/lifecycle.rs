@@ -109,7 +109,7 @@ pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
     let (id, name, input, journal_key, Millis(created_at_ms)) =
         db.prepare_cached(sql)?.query_row([key], |row| row.try_into())?;
     let message_seed = MessageSeed { origin: outbox::find_key_origin(db, journal_key)?, journal_key, created_at_ms };
-    Ok(Source { id, name, input, message_seed, is_copy: copies::is_copy(db, key)? })
+    Ok(Source { id, name, input, message_seed, is_copy: copies::needs_pause(db, key)? })
 }
 
 pub fn find_caller(db: &Connection, key: i64) -> Result<Option<Caller>> {
@@ -297,7 +297,7 @@ impl WorkflowRow {
         }
 
         match caller {
-            Some(Json(caller)) if !copies::is_copy(db, self.key)? => {
+            Some(Json(caller)) if !copies::is_copy_of_callee(db, self.key)? => {
                 enqueue_reply(step, caller, callee_id, reply, None).map(Some)
             }
             _ => Ok(None),

@@ -69,7 +69,7 @@ pub fn restore_workflows(session: &Session, step: &mut Step<'_>) -> Result<()> {
         }
     }
     outbox::replace_origin(db)?;
-    copies::mark_copies(db, session.id())?;
+    copies::mark_copies(db, session.id(), step.now_ms())?;
     rebind_own_messages(session, db)?;
     if has_calls_table(db)? {
         calls::request_replies(db, step.now_ms())?;
