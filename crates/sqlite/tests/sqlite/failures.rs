@@ -1,12 +1,15 @@
 //! Rollbacks, page misses, panics and limits: none may commit part of a step or be mistaken for a SQL error.
 
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource};
 use quirelog_sqlite::rusqlite::{self, Connection};
-use quirelog_sqlite::{Error, LimitExceeded};
+use quirelog_sqlite::{ConnectionPool, Error, LimitExceeded, PoolOptions};
 
 use crate::fixture::*;
 
@@ -283,11 +286,51 @@ fn a_large_value_is_not_built_inline() {
 fn deleted_temporary_directory_is_created_again() {
     let parent = tempfile::tempdir().unwrap();
     let temporary_directory = parent.path().join("cache/sql");
-    let pool = quirelog_sqlite::ConnectionPool::new(quirelog_sqlite::PoolOptions {
-        temporary_directory: temporary_directory.clone(),
-        ..Default::default()
-    });
+    let pool =
+        ConnectionPool::new(PoolOptions { temporary_directory: temporary_directory.clone(), ..Default::default() });
     let database = TestDatabase::create(&pool, "CREATE TABLE t AS SELECT randomblob(3000000) AS a");
     assert_eq!(database.query::<i64>("SELECT length(a) FROM t"), 3_000_000);
     assert_eq!(std::os::unix::fs::MetadataExt::mode(&temporary_directory.metadata().unwrap()) & 0o777, 0o700);
+}
+
+/// Flips a bit in each of this process's open files in `directory`, and returns their number.
+fn damage_temporary_files(directory: &Path) -> usize {
+    let paths = fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.path());
+    let paths = paths.filter(|path| fs::read_link(path).is_ok_and(|target| target.starts_with(directory)));
+    let files: Vec<_> = paths.map(|path| File::options().read(true).write(true).open(path).unwrap()).collect();
+    for file in &files {
+        let (offset, mut byte) = (file.metadata().unwrap().len() / 2, [0]);
+        file.read_exact_at(&mut byte, offset).unwrap();
+        file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+    }
+    files.len()
+}
+
+#[test]
+fn damaged_temporary_file_fails_the_step_and_commits_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let temporary_directory = directory.path().canonicalize().unwrap();
+    let options = PoolOptions { cache_size_bytes: 1 << 20, ..PoolOptions::default() };
+    let pool = ConnectionPool::new(PoolOptions { temporary_directory: temporary_directory.clone(), ..options });
+    let mut database = TestDatabase::create(&pool, "CREATE TABLE t (a)");
+    for (before_damage, after_damage) in [
+        ("INSERT INTO t VALUES (randomblob(8000000))", ""),
+        ("CREATE TEMP TABLE u AS SELECT randomblob(8000000) AS a", "INSERT INTO t SELECT substr(a, -1) FROM u"),
+    ] {
+        let result = database.run_step(|db| {
+            db.execute_batch(before_damage)?;
+            assert!(damage_temporary_files(&temporary_directory) > 0);
+            db.execute_batch(after_damage)
+        });
+        assert!(matches!(result, Err(Error::Io(_))), "{before_damage}: {result:?}");
+        assert_eq!(database.query::<i64>("SELECT count(*) FROM t"), 0);
+    }
+}
+
+#[test]
+fn large_step_commits_without_a_usable_temporary_directory() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let pool = ConnectionPool::new(PoolOptions { temporary_directory: file.path().to_owned(), ..Default::default() });
+    let database = TestDatabase::create(&pool, "CREATE TABLE t AS SELECT randomblob(3000000) AS a");
+    assert_eq!(database.query::<i64>("SELECT length(a) FROM t"), 3_000_000);
 }
