@@ -35,4 +35,4 @@ An unreadable log still keeps the node from starting. Giving the log up would be
 
 ## Cost
 
-An empty marker file, which earlier releases ignore. The replaced map stays on disk until the following start.
+An empty marker file, which earlier releases ignore.

@@ -17,7 +17,7 @@ use super::directory::{DataDirectory, create_directory, describe_io_error, quara
 use super::erasure::ErasureTimer;
 use super::scrub::ScrubCursor;
 use super::unreadable::has_unreadable_file;
-use super::value_file::WritePacer;
+use super::value_file::{SharedPath, WritePacer};
 use super::value_map::ValueMap;
 use crate::storage::{AppliedStorage, AppliedView, DiskError, DiskResult, GroupId, ValueCheck};
 
@@ -104,6 +104,9 @@ impl FileStorage {
         let path = map.get_path().join(INSTALLED_FILE_NAME);
         replace_file(&path, &[]).map_err(|error| describe_io_error(&path, error))?;
         replace_map(&self.current, group, map);
+        if let Some(path) = self.unreadable_paths.get(&group).filter(|path| path.exists()) {
+            SharedPath::new(path.clone()).mark_obsolete();
+        }
         Ok(())
     }
 }
@@ -157,9 +160,11 @@ impl AppliedStorage for FileStorage {
     }
 
     fn check_unreadable_maps(&self) -> DiskResult<()> {
-        for (group, path) in &self.unreadable_paths {
-            let is_replaced = self.current.lock().contains_key(group);
-            if !is_replaced && !has_unreadable_file(path).map_err(|error| describe_io_error(path, error))? {
+        let is_replaced = |group| self.current.lock().contains_key(group);
+        for (group, path) in self.unreadable_paths.iter().filter(|(group, _)| !is_replaced(*group)) {
+            let is_unreadable = has_unreadable_file(path);
+            // An install may have deleted the directory meanwhile.
+            if !is_replaced(group) && !is_unreadable.map_err(|error| describe_io_error(path, error))? {
                 return Err(describe_io_error(path, "the files can be read again; start the node to load them"));
             }
         }

@@ -84,6 +84,7 @@ impl EngineLog {
         let file_system = Arc::new(DirectFileSystem::default());
         let open_engine = || Engine::open_with_file_system(config, file_system.clone());
         let engine = catch_panic(|| open_engine().map_err(classify_read_error))?;
+        file_system.sync_rewrite_queue(path).map_err(|error| describe_io_error(path, error))?;
         let last_mark = engine.get(NODE_REGION, MARK_KEY).and_then(|bytes| SyncMark::decode(&bytes));
         let [batch_count, synced_count] =
             [last_mark, mark_file.mark].map(|mark| mark.map_or(0, |mark| mark.batch_count));

@@ -23,6 +23,7 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::damage::DamageFlag;
 use super::direct_io::{AlignedBuffer, BLOCK_BYTES, find_write_unit_bytes, open_direct};
+use super::directory::sync_parent;
 use super::sector::{
     PAYLOAD_BYTES, SECTOR_BYTES, SectorFile, correct_bit, create_encoder, read_payload, to_file_bytes, to_payload_bytes,
 };
@@ -44,6 +45,14 @@ impl DirectFileSystem {
     /// Where the engine will next write in its rewrite queue.
     pub fn get_rewrite_end(&self) -> RewritePosition {
         *self.rewrite_end.lock()
+    }
+
+    /// Makes the rewrite queue durable up to its end, and the names of all files in `directory`. The engine's open syncs
+    /// neither the first files that it creates nor the last batch that a killed process left.
+    pub fn sync_rewrite_queue(&self, directory: &Path) -> io::Result<()> {
+        let path = directory.join(format!("{:016}.rewrite", self.get_rewrite_end().file_number));
+        self.open(&path, Permission::ReadWrite)?.sync()?;
+        sync_parent(&path)
     }
 }
 

@@ -38,6 +38,8 @@ fn unreadable_value_file_stops_no_other_group_and_a_snapshot_replaces_it() {
     disks.applied.begin_staging(GROUP).unwrap();
     disks.applied.stage(GROUP, &[(KEY, VALUE)]).unwrap();
     disks.applied.install_staged(GROUP).unwrap();
+    assert!(!path.parent().unwrap().exists(), "the replaced map would keep deleted data");
+    disks.applied.check_unreadable_maps().unwrap();
     drop(disks);
     assert_eq!(open_node(root.path()).unwrap().applied.open_view(GROUP).get(&KEY).unwrap(), Some(VALUE));
     assert!(!path.parent().unwrap().exists());

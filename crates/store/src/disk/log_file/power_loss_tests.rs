@@ -92,3 +92,16 @@ fn torn_rewrite_displaces_no_synced_entry() {
     }
     assert!(power_loss_count >= 10, "power_loss_count is {power_loss_count}");
 }
+
+#[test]
+fn power_loss_after_the_first_open_is_no_evidence_of_lost_writes() {
+    let root = tempfile::tempdir().unwrap();
+    SYNCS.set(Some(Vec::new()));
+    let disks = open_erasing_node(root.path());
+    let mut syncs = SYNCS.take().unwrap();
+    drop(disks);
+    let path = Path::new("log/0000000000000001.rewrite");
+    let synced_contents = syncs.pop().map(|(_, files)| files[path].clone()).unwrap_or_default();
+    fs::write(root.path().join("data").join(path), synced_contents).unwrap();
+    assert!(!open_erasing_node(root.path()).log.has_lost_writes());
+}

@@ -15,7 +15,7 @@ use crate::node::context::Context;
 use crate::node::job::{JobKind, Outcome};
 use crate::node::log::GroupLog;
 use crate::node::machine::LoadedState;
-use crate::node::record::{LogPosition, LogRecord, Loss, Membership};
+use crate::node::record::{APPLIED_RECORD_KEY, LogPosition, LogRecord, Loss, Membership};
 use crate::node::state_view::StateView;
 use crate::storage::{DiskError, DiskResult, Disks, Entry, GroupId, LogWrite};
 
@@ -28,7 +28,12 @@ impl Replica {
     pub fn open(context: &mut Context, disks: &Disks, group: GroupId, mut record: LogRecord) -> DiskResult<Self> {
         if record.is_discarded {
             let buffer = CommitBuffer::create(context, group);
-            return Ok(Self::create(context, group, record, buffer, LoadedState::default(), Vec::new(), false));
+            let replica = Self::create(context, group, record, buffer, LoadedState::default(), Vec::new(), false);
+            // The process may have stopped between the two writes of `remove_data`.
+            if !has_empty_map(disks, group) {
+                replica.delete_applied_state(context);
+            }
+            return Ok(replica);
         }
         record.resume_log();
         let mut buffer = match CommitBuffer::load(disks, group, record.last_index)? {
@@ -190,11 +195,22 @@ impl Replica {
         context.write_log(LogWrite { clear: true, ..record.to_write(group) });
         let buffer = CommitBuffer::create(context, group);
         *self = Self::create(context, group, record, buffer, LoadedState::default(), Vec::new(), false);
+        self.delete_applied_state(context);
+    }
+
+    fn delete_applied_state(&self, context: &mut Context) {
+        let group = self.group;
         self.spawn_job(context, JobKind::Write, move |disks| {
             disks.applied.begin_staging(group)?;
             disks.applied.install_staged(group).map(|()| Outcome::Done)
         });
     }
+}
+
+/// An unreadable map is not among the listed groups.
+fn has_empty_map(disks: &Disks, group: GroupId) -> bool {
+    disks.applied.list_groups().contains(&group)
+        && matches!(disks.applied.open_view(group).get(&APPLIED_RECORD_KEY), Ok(None))
 }
 
 pub fn read_unapplied_entries(

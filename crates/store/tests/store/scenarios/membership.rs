@@ -211,3 +211,22 @@ fn record_proposed_during_the_promotion_of_a_third_voter_survives_a_rollback_of_
     (cluster.isolated_nodes, cluster.partitioned_pairs) = Default::default();
     cluster.assert_nothing_lost();
 }
+
+#[test]
+fn start_finishes_the_deletion_of_a_moved_replica() {
+    let mut cluster = Cluster::create(3);
+    let [_, follower, _] = cluster.get_roles();
+    add_node(&mut cluster, 4);
+    cluster.stalled_jobs.insert(follower);
+    cluster.change_cluster(ControlCommand::DrainStore(NodeId(follower)));
+    commit_until_voters_are(&mut cluster, &(1..=4).filter(|&node| node != follower).collect::<Vec<_>>());
+    cluster.wait_until(|cluster| cluster.get_replica(follower, SHARD).is_none());
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    cluster.kill_node(follower);
+    assert!(!cluster.copy_disk(follower).maps[&SHARD].values.is_empty());
+
+    cluster.stalled_jobs.clear();
+    cluster.start_node(follower);
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    assert!(cluster.copy_disk(follower).maps.values().all(|map| map.values.is_empty()));
+}
