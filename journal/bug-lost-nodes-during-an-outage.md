@@ -12,10 +12,17 @@ witnesses, so they had no doubt either. For the same reason a recovered shard op
 been checked by a process that has read it. A new generation needs a marker that names it. The process's [receipt file](bug-steps-behind-the-marker.md)
 catches the reported case by itself; the rule covers a process on a new machine.
 
-**What remains.** A process that has run since before the recovery, and has since reached neither the bucket nor the survivor, still serves the lost nodes. It has
-the inputs of a process in an outage with one store node down, which must serve. Refusing both was rejected: every outage would then turn the loss of
-one node into a stop of all sessions. Distrusting a shard only after a long silence would catch lost nodes that restart, but not a partition, in which they never fall silent; it was not built.
-The expected failure `nodes_that_a_forced_recovery_declared_lost_serve_no_process_that_has_run_since_before_it` shows the case.
+**What remains, and why no fix is possible.** A process P that has run since before the recovery, and has since reached neither the bucket nor the survivor, still serves the lost nodes. Take two runs with the nodes A, B and C.
+
+1. A's machine dies, and the bucket is down. B, C and P must go on, for as long as both faults last: a shard needs only a majority, and small sessions need no bucket.
+2. A partition separates B, C and P from A and the bucket. The operator takes them for lost and recovers A.
+
+B, C and P get the same messages at the same times in both, so they serve in the second. A restart of B and C, as in the test, can be added to both. The other side cannot give way either: it has the inputs of a run in which
+B, C and P were destroyed, and which must resume. A lease on the marker would end the first run's service when it expires. So only the operator can separate the two, which is step 1 of the procedure.
+The expected failure is `nodes_that_a_forced_recovery_declared_lost_serve_no_process_that_has_run_since_before_it`.
+
+At cluster version 3 the first case remains too. The store nodes may be of the previous release, whose replies say neither that a voter is absent nor that a peer has read the marker. A process that starts in an outage thus gets the same replies from lost nodes
+as from a healthy shard, which it must serve. The expected failure is `lost_node_serves_no_process_that_starts_during_an_outage_before_set_version`.
 
 **Tests.** `nodes_that_a_forced_recovery_declared_lost_serve_no_process_that_starts_during_an_outage`, and for availability
 `process_that_starts_during_an_outage_serves_beside_a_dead_store_if_a_peer_has_read_the_marker`.

@@ -15,6 +15,7 @@ Rejected:
 - Checking the nodes' protocol versions with a read before `set-version`. The previous release has no such read.
 
 **Limit.** At cluster version 3 there are no sequences, and the previous release may lead the control group. So the late copy of a refused `set-version` can still apply once every node is upgraded. The reply no longer denies that.
+The command has no field but the version, and that release's encoding is fixed. So the late copy has the same bytes as the operator's repetition after the last upgrade, which must apply. The expected failure is `late_copy_of_a_refused_raise_is_refused_after_the_last_upgrade`.
 
 **Tests.** `copy_of_a_refused_change_is_refused_after_the_reason_has_ended`, `refused_purge_sends_no_command_that_could_arrive_after_a_delete` and `cluster_names_itself_and_remembers_refusals_only_from_version_4`.
 

@@ -10,9 +10,15 @@
 for 5 s, and refuses the bucket for good once it has seen it change twice. Until the generation is recorded it touches no pack or backup, and publishes no receipt of it.
 The clock guards only availability: a wrong guess is the old behaviour, a refusal.
 
-**What remains.** While all of the original's serving processes are stopped, a rehearsal on its prefix cannot be told from a recovery. Nor can it beside an idle original of the previous release, which writes no count,
-or beside one that cannot write the marker. Its disks, its options and the bucket are then those of a real restore, which must succeed. The expected failure
-`rehearsal_on_the_prefix_of_a_stopped_cluster_leaves_it_usable` shows the case.
+**What remains, and why no fix is possible.** While all of the original's serving processes are stopped, a rehearsal on its prefix stops the original. Take two runs in which a copy of the disks is recovered on the same prefix, acknowledges a step and stops, and the
+original then starts.
+
+1. The operator meant a real recovery, and the lost nodes start by mistake. The copy must serve, and the original must refuse, since it lacks an acknowledged step.
+2. The operator meant a rehearsal. The copy should refuse, or the original should serve.
+
+The commands, the disks, the bucket and every message are the same, so the second run ends like the first. An option that declares a rehearsal would separate them only for an operator who remembers it, as the other prefix already does.
+The same holds beside an idle original of the previous release, which writes no count, and beside one that cannot write the marker. The expected failure is
+`rehearsal_on_the_prefix_of_a_stopped_cluster_leaves_it_usable`.
 
 **Test.** `rehearsal_on_the_prefix_of_a_running_cluster_is_refused`.
 

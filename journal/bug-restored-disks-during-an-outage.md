@@ -28,4 +28,8 @@ identity is an empty report. `backup restore` reports too, since no serving proc
 **Cost.** After a reboot of most of a shard's machines, the shard is down for as long as the bucket is. Two new queries, from cluster version 4 on. At
 version 3 the hold ends on time, as before.
 
+**What remains.** The bug itself, at cluster version 3, where either side may be of the previous release. A serving process gets the same replies from a restored shard whose hold has ended as from a healthy one, which it must serve in an
+outage. A store node gets the same requests from a process that cannot read the marker as from one that has read a marker without a receipt, as after its deletion. It must serve the second, because only its replies can fill that marker.
+The expected failure is `restored_store_serves_nothing_during_an_outage_before_set_version`.
+
 The simulator's suite `restored-cluster` had left bucket faults and server pauses out of the seeds with absent servers. They are back.

@@ -7,10 +7,16 @@
 **Cause.** A recovery takes the generation after the one on the disk, so both took generation 1. The receipts of the first then stop the second, which is what keeps it from reusing ids.
 The shard logs that receipt, so one more `recover-store` takes generation 2 and resumes. Nothing is lost or answered wrongly.
 
-**Not fixed.** Store nodes cannot read the marker. The options that were considered, and not built:
+**Why the refusal stays.** Take two runs in which a backup is recovered, acknowledges steps in generation 1, and loses its disks.
 
-- A random or clock-based generation: there are only 8 bits.
-- The last generation in the runtime directory: it does not outlast a reboot or a new machine.
-- A shard that skips ahead by itself when its first batch after a recovery names a missing receipt: a copy that was recovered by mistake would then replace a running history instead of stopping.
+1. The operator restores the backup and runs `recover-store`. The shard should resume.
+2. The operator restores a snapshot from between the first `recover-store` and the node's start. Nobody has accepted the loss of the later steps, so the shard must refuse.
+
+`recover-store` writes only `recovery.json`, which depends on the disk and the options alone, so the disks, the bucket and the messages are the same. A shard that skipped ahead by itself would lose steps silently in the second run.
+Only something unique to each run of the command could separate them:
+
+- A random or clock-based generation. There are only 8 bits, and the second run would still need the refusal.
+- The time of the command, compared with the marker's. A wrong clock would then turn the refusal into a loss.
+- A record in the runtime directory. It does not outlast a reboot, so it would cover only some runs.
 
 **Test.** `second_recovery_of_one_backup_resumes_at_once` is expected to fail at its last assertion. It also shows that the repetition resumes.

@@ -23,11 +23,28 @@ from the original to a copy cannot pass that test.
 The control group removes a silent process only while it hears another, so after a crash of all processes the map blocked every move. The waiting
 process now sends heartbeats as a draining one, which is never registered.
 
-**What remains.** Other contents behind the same endpoint, bucket and prefix are not noticed. A process that is cut off from the control group alone, and so runs through a move, keeps its
-open sessions on the old location until they are taken over. A missing segment directly before a base looks like a gap. The first move after a forced recovery is not checked for missing
-objects, because a rehearsal's disk and objects are of different times. The expected failures `stale_copy_is_refused_directly_after_a_forced_recovery` and
-`stale_copy_behind_the_recorded_names_is_refused` show the last case and the first, and `stale_copy_is_refused_before_set_version` shows cluster version 3.
+**Three cases that the first fix left out.** Each had an expected failure.
 
-**Tests.** `durability/location.rs`.
+| Case | Fix |
+| --- | --- |
+| The first move after a forced recovery was not checked, because a rehearsal's disk is older than its objects | A shard is exempt only if the copy's marker names a later batch than the shard has. Only such batches can have deleted an object that it names |
+| An earlier copy behind the recorded names | The marker's writer records its receipts in the control group. A starting process that finds a lower one compares that shard with the listing. A lower receipt alone is no proof, because a late request can overwrite the marker |
+| Cluster version 3 has no recorded location and no list of packs | The marker names its writer's path, so a copy names the original. A process with another path applies the rule for members, and compares the total size of the needed packs in the listing with the shard's |
 
-**Cost.** A control command, a request and a query at cluster version 4; version 3 checks nothing. One round trip to the control group for each process and map version, which a failover waits for.
+A comparison beside a running cluster would miss the objects that were added after the listing, so an object must be absent in two.
+
+**What remains.**
+
+- *A copy behind the same names whose marker is current.* In one run the bucket has lost a pack, and in the other it was replaced by a copy without that pack. Every object and every reply is the same.
+  The first must serve all other sessions, so the second does. The expected failure is `stale_copy_behind_the_recorded_names_is_refused`.
+  The marker trails a write by 2 s, so this includes a copy that lacks only the last 2 s. Contents that are replaced under running processes are not checked: no check can precede every request.
+- *A process that is cut off from the control group alone, or paused, runs through a move.* Until it gets the new map or loses its sessions, it can publish a pack in the old location. Its inputs are those of an outage of the
+  control group, in which it must go on, so only the shards could stop it. That needs a stored fence in each shard for its epochs and for the archiver, and was not built. The procedure says to stop all processes. The expected failure is
+  `process_without_the_control_group_publishes_no_pack_after_a_move_of_the_prefix`.
+- *At cluster version 3*, a copy is accepted if its marker is absent or was last written by the previous release, if only the endpoint differs, and if it is the location that the cluster has left.
+- A missing segment directly before a base looks like a gap.
+
+**Tests.** `durability/location.rs`, and those that end in `before_set_version` in `durability/compatibility.rs`.
+
+**Cost.** A control command, a request and a query at cluster version 4. One round trip to the control group for each process and map version, which a failover waits for. One entry in the control group's log every 2 s while any shard changes.
+A process that starts while the marker is behind lists the objects of those shards first.

@@ -7,6 +7,7 @@ use quirelog_format::{ClusterId, ClusterIdentity, SlotId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::map_update::MapUpdate;
+use crate::shard::Receipt;
 
 /// The load of a serving process whose workers are never idle.
 pub const FULL_LOAD: u32 = 100_000;
@@ -128,7 +129,7 @@ pub enum ControlCommand {
 }
 
 /// The one copy of the cluster's objects that serving processes may use.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordedLocation {
     /// The bucket and the prefix.
     pub path: String,
@@ -137,6 +138,8 @@ pub struct RecordedLocation {
     pub move_count: u64,
     /// The generation of the map when a process last confirmed this location.
     pub generation: u64,
+    /// By `ShardId`: the greatest receipt that the marker in this location has had. An earlier copy has a lower one.
+    pub marker_receipts: Vec<Receipt>,
 }
 
 /// What an operator's change concerns. Nodes go by name, which outlasts a restart and a replacement.

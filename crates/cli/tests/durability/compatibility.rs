@@ -6,14 +6,17 @@ use std::time::Duration;
 
 use quirelog_client::{Method, Outcome, PastPoint, Request, Session, Statement};
 use quirelog_protocol::version::PROTOCOL_VERSION;
-use quirelog_testkit::{TestCluster, wait_until};
-use serde_json::json;
+use quirelog_testkit::{Node, Role, Signal, TestCluster, wait_until};
+use serde_json::{Value, json};
 
 use crate::bucket::assert_bucket_is_exact;
 use crate::files::{find_text, replace_directory};
+use crate::forced_recovery::recover_store;
+use crate::history::{back_up_stores, replace_server, restore_stores, wait_for_marker_updates, wait_for_refusal};
 use crate::identity::assert_start_is_refused;
 use crate::ledger::Ledger;
-use crate::location::{assert_stale_copy_is_refused, switch_to_stale_copy};
+use crate::location::{PREFIX, assert_stale_copy_is_refused, copy_objects, switch_to_stale_copy};
+use crate::membership::add_store;
 use crate::nodes::*;
 
 const STORED_NODES: [&str; 2] = ["store-0", "s3"];
@@ -31,22 +34,30 @@ fn get_fixture_directory(name: &str) -> PathBuf {
 }
 
 async fn start_small_cluster() -> TestCluster {
+    start_small_cluster_with_servers(1).await
+}
+
+async fn start_small_cluster_with_servers(server_count: u16) -> TestCluster {
     start_cluster(1, |options| {
-        options.shard_count = Some(1);
+        (options.servers, options.shard_count) = (server_count, Some(1));
         options.server_arguments.extend(["--retention=100years", "--backup-interval=200ms"].map(String::from));
         options.store_arguments.push("--flush-size=8KiB".into());
     })
     .await
 }
 
+fn replace_stored_nodes(cluster: &TestCluster, fixture_name: &str) {
+    for name in STORED_NODES {
+        replace_directory(&get_fixture_directory(fixture_name).join(name), &get_data_directory(cluster, name));
+    }
+    remove_witness(cluster, "store-0");
+}
+
 /// Returns a cluster with the data of the fixture, in which only `started_nodes` run.
 async fn load_fixture(fixture_name: &str, started_nodes: &[&str]) -> TestCluster {
     let mut cluster = start_small_cluster().await;
     cluster.kill_all_nodes().unwrap();
-    for name in STORED_NODES {
-        replace_directory(&get_fixture_directory(fixture_name).join(name), &get_data_directory(&cluster, name));
-    }
-    remove_witness(&cluster, "store-0");
+    replace_stored_nodes(&cluster, fixture_name);
     started_nodes.iter().for_each(|name| cluster.start_node(name).unwrap());
     cluster.wait_until_ready().await.unwrap();
     cluster
@@ -105,14 +116,87 @@ async fn cluster_names_itself_and_remembers_refusals_only_from_version_4() {
     wait_until("the refusal is definite", is_definite).await;
 }
 
-/// A known issue: see journal/bug-stale-copy-of-the-prefix.md.
 #[tokio::test]
-#[should_panic(expected = "the stale copy was accepted")]
 async fn stale_copy_is_refused_before_set_version() {
     let mut cluster = load_fixture("v5", &STORED_NODES).await;
     resume_cluster(&mut cluster).await;
-    switch_to_stale_copy(&mut cluster).await;
+    wait_for_marker_updates(&cluster).await;
+    let ledger = switch_to_stale_copy(&mut cluster).await;
     assert_stale_copy_is_refused(&mut cluster).await;
+
+    copy_objects(&cluster, PREFIX).await;
+    resume_cluster(&mut cluster).await;
+    ledger.assert_intact().await;
+    assert_stored_history_is_readable(&cluster).await;
+}
+
+/// A known issue: see journal/bug-restored-disks-during-an-outage.md.
+#[tokio::test]
+#[should_panic(expected = "the stale state was served")]
+async fn restored_store_serves_nothing_during_an_outage_before_set_version() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    resume_cluster(&mut cluster).await;
+    let ledger = Ledger::create(&cluster.client, "small", 20).await;
+    back_up_stores(&mut cluster);
+    resume_cluster(&mut cluster).await;
+    ledger.clone().append_rows(1).await;
+    stop_node(&mut cluster, "server-0").await;
+    set_outage(&cluster, true).await;
+    restore_stores(&mut cluster, &["store-0"]);
+    replace_server(&mut cluster, "server-0");
+    wait_for_refusal(&cluster, "server-0", &ledger, "has read the marker").await;
+}
+
+/// A known issue: see journal/bug-lost-nodes-during-an-outage.md.
+#[tokio::test]
+#[should_panic(expected = "the stale state was served")]
+async fn lost_node_serves_no_process_that_starts_during_an_outage_before_set_version() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    resume_cluster(&mut cluster).await;
+    let ledger = Ledger::create(&cluster.client, "small", 20).await;
+    add_store(&mut cluster, 1).await;
+    add_store(&mut cluster, 2).await;
+    wait_until("the shard and the control group have three current voters", async || {
+        for name in ["store-0", "store-1", "store-2"] {
+            let is_settled = |replica: &&Value| {
+                replica["is_caught_up"] == true && replica["membership"]["voters"].as_array().map(Vec::len) == Some(3)
+            };
+            (list_replicas(&cluster, name).await?.iter().filter(is_settled).count() == 2).then_some(())?;
+        }
+        Some(())
+    })
+    .await;
+    let find_address =
+        |store: &Node| store.command.iter().find_map(|argument| argument.strip_prefix("--listen=").map(String::from));
+    let addresses: Vec<_> = cluster.list_nodes(Role::Store).iter().filter_map(find_address).collect();
+    // The pause acts as a partition between the two histories.
+    ["store-1", "store-2"].iter().for_each(|name| cluster.signal_node(name, Signal::STOP).unwrap());
+    ["server-0", "store-0"].iter().for_each(|name| cluster.kill_node(name).unwrap());
+    let output = recover_store(&cluster, &["--lost-nodes=2,3", "--accept-data-loss"]);
+    assert!(output.status.success(), "{output:?}");
+    ["store-0", "server-0"].iter().for_each(|name| cluster.start_node(name).unwrap());
+    wait_until_node_ready(&cluster, "server-0").await;
+    ledger.clone().append_rows(1).await;
+
+    ["store-0", "server-0"].iter().for_each(|name| cluster.kill_node(name).unwrap());
+    set_outage(&cluster, true).await;
+    ["store-1", "store-2"].iter().for_each(|name| cluster.signal_node(name, Signal::CONT).unwrap());
+    set_option(&mut cluster, "server-0", "stores", Some(&addresses.join(",")));
+    replace_server(&mut cluster, "server-0");
+    wait_for_refusal(&cluster, "server-0", &ledger, "only the marker can show").await;
+}
+
+#[tokio::test]
+async fn complete_copy_is_refused_beside_a_user_of_the_original_before_set_version() {
+    let mut cluster = start_small_cluster_with_servers(2).await;
+    cluster.kill_all_nodes().unwrap();
+    replace_stored_nodes(&cluster, "v5");
+    resume_cluster(&mut cluster).await;
+    wait_for_marker_updates(&cluster).await;
+    stop_node(&mut cluster, "server-1").await;
+    copy_objects(&cluster, PREFIX).await;
+    set_option(&mut cluster, "server-1", "bulk-prefix", Some(PREFIX));
+    assert_start_is_refused(&mut cluster, "server-1", "a copy of the objects that server-0 uses").await;
 }
 
 #[tokio::test]

@@ -17,7 +17,7 @@ use crate::nodes::*;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Leaves the store nodes stopped.
-fn back_up_stores(cluster: &mut TestCluster) {
+pub fn back_up_stores(cluster: &mut TestCluster) {
     let stores = cluster.list_nodes(Role::Store);
     stores.iter().for_each(|store| cluster.kill_node(&store.name).unwrap());
     for store in stores {
@@ -26,7 +26,7 @@ fn back_up_stores(cluster: &mut TestCluster) {
 }
 
 /// Restores and starts the nodes as new machines would: without a witness.
-fn restore_stores(cluster: &mut TestCluster, names: &[&str]) {
+pub fn restore_stores(cluster: &mut TestCluster, names: &[&str]) {
     names.iter().for_each(|name| cluster.kill_node(name).unwrap());
     for name in names {
         replace_directory(&cluster.directory().join("backup").join(name), &get_data_directory(cluster, name));
@@ -35,26 +35,37 @@ fn restore_stores(cluster: &mut TestCluster, names: &[&str]) {
     }
 }
 
-/// The batch number of each shard in the marker.
-async fn read_marker_sequences(cluster: &TestCluster) -> Vec<u64> {
+async fn read_marker(cluster: &TestCluster) -> Value {
     let key = list_all_keys(cluster).await.into_iter().find(|key| key.ends_with("/meta/marker")).unwrap();
     let client = create_single_attempt_client(cluster, "s3", REQUEST_TIMEOUT);
     let read =
         async || client.send(Request::new(Method::GET, format!("/quirelog/{key}"))).await.ok()?.text().await.ok();
     let text = wait_until("the marker was read between two writes", read).await;
-    let marker: Value = serde_json::from_str(text.lines().next().unwrap()).unwrap();
+    serde_json::from_str(text.lines().next().unwrap()).unwrap()
+}
+
+/// Returns once an update that began after this call has been followed by another.
+pub async fn wait_for_marker_updates(cluster: &TestCluster) {
+    let read_count = async || read_marker(cluster).await["shards"][0]["update_count"].as_u64().unwrap_or(0);
+    let expected_count = read_count().await + 3;
+    wait_until("the marker has been updated", async || (read_count().await >= expected_count).then_some(())).await;
+}
+
+/// The batch number of each shard in the marker.
+async fn read_marker_sequences(cluster: &TestCluster) -> Vec<u64> {
+    let marker = read_marker(cluster).await;
     marker["shards"].as_array().unwrap().iter().map(|shard| shard["receipt"]["sequence"].as_u64().unwrap()).collect()
 }
 
 /// Kills the serving process, and starts it as on a new machine: without the receipts in its cache directory.
-fn replace_server(cluster: &mut TestCluster, name: &str) {
+pub fn replace_server(cluster: &mut TestCluster, name: &str) {
     cluster.kill_node(name).unwrap();
     std::fs::remove_dir_all(cluster.find_node(name).unwrap().cache_dir.as_ref().unwrap()).unwrap();
     cluster.start_node(name).unwrap();
 }
 
 /// Asserts that no read succeeds until one is refused with `expected_detail`.
-async fn wait_for_refusal(cluster: &TestCluster, server: &str, ledger: &Ledger, expected_detail: &str) {
+pub async fn wait_for_refusal(cluster: &TestCluster, server: &str, ledger: &Ledger, expected_detail: &str) {
     let client = create_single_attempt_client(cluster, server, REQUEST_TIMEOUT);
     wait_until(&format!("a read is refused with {expected_detail:?}"), async || {
         let error = ledger.with_client(&client).check_rows().await.expect_err("the stale state was served");

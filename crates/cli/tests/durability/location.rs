@@ -5,22 +5,29 @@ use std::time::Duration;
 use quirelog_client::{Method, Request};
 use quirelog_testkit::{Signal, TcpProxy, TestCluster, wait_until};
 
-use crate::bucket::{delete_objects, list_all_keys};
+use crate::bucket::{delete_objects, list_all_keys, list_object_keys};
+use crate::files::replace_directory;
 use crate::forced_recovery::recover_store;
+use crate::history::{back_up_stores, restore_stores, wait_for_marker_updates};
 use crate::identity::assert_start_is_refused;
 use crate::ledger::Ledger;
 use crate::nodes::*;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
-const PREFIX: &str = "copy";
+pub const PREFIX: &str = "copy";
 
 /// Copies the objects without a prefix to `prefix`. One that is deleted meanwhile is left out.
 pub async fn copy_objects(cluster: &TestCluster, prefix: &str) {
     let client = create_single_attempt_client(cluster, "s3", REQUEST_TIMEOUT);
     for key in list_all_keys(cluster).await.iter().filter(|key| key.starts_with("v1/")) {
-        if let Ok(response) = client.send(Request::new(Method::GET, format!("/quirelog/{key}"))).await {
+        // A read of the marker can fail while it is rewritten.
+        let read_object = async || match client.send(Request::new(Method::GET, format!("/quirelog/{key}"))).await {
+            Ok(response) => response.bytes().await.ok().map(Some),
+            Err(_) => (!list_all_keys(cluster).await.contains(key)).then_some(None),
+        };
+        if let Some(contents) = wait_until("the object was read or deleted", read_object).await {
             let url = format!("{}/quirelog/{prefix}/{key}", cluster.find_node("s3").unwrap().url);
-            put_object(&url, response.bytes().await.unwrap().to_vec()).await;
+            put_object(&url, contents.to_vec()).await;
         }
     }
 }
@@ -214,12 +221,13 @@ async fn wait_until_packs_are_readable(ledger: &Ledger, server: &str) {
 }
 
 /// Stops `server-0`, and gives it a copy of the objects that lacks the packs of a new ledger.
-pub async fn switch_to_stale_copy(cluster: &mut TestCluster) {
+pub async fn switch_to_stale_copy(cluster: &mut TestCluster) -> Ledger {
     let ledger = Ledger::create(&cluster.client, "late", 20).await;
     copy_objects(cluster, PREFIX).await;
     ledger.promote_packs().await;
     stop_node(cluster, "server-0").await;
     set_option(cluster, "server-0", "bulk-prefix", Some(PREFIX));
+    ledger
 }
 
 pub async fn assert_stale_copy_is_refused(cluster: &mut TestCluster) {
@@ -231,18 +239,75 @@ pub async fn assert_stale_copy_is_refused(cluster: &mut TestCluster) {
         cluster.take_exited_nodes().pop()
     })
     .await;
+    let log = cluster.find_node("server-0").unwrap().read_log_tail();
+    assert!(log.contains("lacks at least"), "{log}");
 }
 
-/// A known issue: see journal/bug-stale-copy-of-the-prefix.md.
 #[tokio::test]
-#[should_panic(expected = "the stale copy was accepted")]
 async fn stale_copy_is_refused_directly_after_a_forced_recovery() {
-    let mut cluster = start_cluster(1, |_| {}).await;
-    switch_to_stale_copy(&mut cluster).await;
+    let mut cluster = start_cluster(1, TestCluster::enable_backup).await;
+    cluster.wait_for_backup().await;
+    let ledger = switch_to_stale_copy(&mut cluster).await;
     cluster.kill_node("store-0").unwrap();
     let output = recover_store(&cluster, &["--accept-data-loss"]);
     assert!(output.status.success(), "{output:?}");
     assert_stale_copy_is_refused(&mut cluster).await;
+
+    copy_objects(&cluster, PREFIX).await;
+    resume_cluster(&mut cluster).await;
+    ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn older_disk_is_recovered_on_a_copy_from_which_later_steps_have_deleted_objects() {
+    let mut cluster = start_cluster(1, |options| options.shard_count = Some(1)).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    let mut deleted_ledger = Ledger::create(&cluster.client, "deleted", 20).await;
+    deleted_ledger.promote_packs().await;
+    back_up_stores(&mut cluster);
+    resume_cluster(&mut cluster).await;
+    deleted_ledger.append_rows(1).await;
+    deleted_ledger.session.delete().await.unwrap();
+    wait_until("the packs are deleted", async || list_object_keys(&cluster).await.is_empty().then_some(())).await;
+    wait_for_marker_updates(&cluster).await;
+    stop_node(&mut cluster, "server-0").await;
+    copy_objects(&cluster, PREFIX).await;
+    set_option(&mut cluster, "server-0", "bulk-prefix", Some(PREFIX));
+    restore_stores(&mut cluster, &["store-0"]);
+    cluster.kill_node("store-0").unwrap();
+    let output = recover_store(&cluster, &["--accept-data-loss"]);
+    assert!(output.status.success(), "{output:?}");
+    resume_cluster(&mut cluster).await;
+    ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn earlier_copy_behind_the_recorded_names_is_refused_only_if_it_lacks_an_object() {
+    let mut cluster = start_cluster(1, |options| options.shard_count = Some(1)).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    let (bucket_directory, directory) = (get_data_directory(&cluster, "s3"), cluster.directory().to_owned());
+    cluster.kill_node("s3").unwrap();
+    replace_directory(&bucket_directory, &directory.join("earlier"));
+    resume_cluster(&mut cluster).await;
+    ledger.promote_packs().await;
+    wait_for_marker_updates(&cluster).await;
+    cluster.kill_all_nodes().unwrap();
+    replace_directory(&bucket_directory, &directory.join("current"));
+    replace_directory(&directory.join("earlier"), &bucket_directory);
+    std::fs::remove_dir_all(cluster.find_node("server-0").unwrap().cache_dir.as_ref().unwrap()).unwrap();
+    for name in ["s3", "store-0"] {
+        cluster.start_node(name).unwrap();
+    }
+    wait_until("the bucket answers", async || cluster.get_bulk_probe().unwrap().get_stats().await.ok()).await;
+    assert_stale_copy_is_refused(&mut cluster).await;
+
+    cluster.kill_node("s3").unwrap();
+    replace_directory(&directory.join("current"), &bucket_directory);
+    cluster.start_node("s3").unwrap();
+    wait_until("the bucket answers", async || cluster.get_bulk_probe().unwrap().get_stats().await.ok()).await;
+    delete_objects(&cluster, "/meta/marker").await;
+    resume_cluster(&mut cluster).await;
+    ledger.assert_intact().await;
 }
 
 /// A known issue: see journal/bug-stale-copy-of-the-prefix.md.

@@ -230,6 +230,10 @@ impl Engine {
         self.spawn_task(&runtime, |engine| async move { engine.membership.watch_map(&*engine.store).await });
         self.spawn_task(&runtime, |engine| async move { engine.history.watch_bucket(&engine.membership).await });
         self.spawn_task(&runtime, |engine| async move { engine.history.watch_location(&engine.membership).await });
+        self.spawn_task(
+            &runtime,
+            |engine| async move { engine.history.record_marker_progress(&engine.membership).await },
+        );
         self.spawn_task(&runtime, |engine| async move { engine.history.report_access(&engine.membership).await });
         self.spawn_task(&runtime, |engine| async move { engine.history.exchange_evidence().await });
         self.spawn_task(&runtime, |engine| async move { engine.history.watch_holds().await });

@@ -1,4 +1,13 @@
+use std::sync::Arc;
+
+use futures::TryStreamExt;
 use futures::future::join_all;
+use object_store::memory::InMemory;
+use object_store::throttle::ThrottledStore;
+use object_store::{ObjectStore, ObjectStoreExt};
+use quirelog::App;
+use quirelog::server::EngineConfig;
+use quirelog_pages::bulk::BulkLocation;
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::sync::OnceCell;
@@ -123,6 +132,33 @@ async fn wrongly_suspected_owner_serves_no_stale_state_and_rejoins() {
     suspect.link.is_control_cut.send_replace(false);
     wait_until(async || successor.get("/v1/cluster").await.json()["nodes"][1]["name"] == "server-1").await;
     assert_eq!(suspect.api.query_value("a", COUNT).await, 1);
+}
+
+/// A known issue: see journal/bug-stale-copy-of-the-prefix.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a pack was published in the former location")]
+async fn process_without_the_control_group_publishes_no_pack_after_a_move_of_the_prefix() {
+    let set_path = |path: &'static str| {
+        move |config: &mut EngineConfig| {
+            config.bulk_location = Some(BulkLocation { path: path.to_owned(), endpoint_hash: 0 });
+        }
+    };
+    let mut cluster = Cluster::start_with(1, set_path("original")).await;
+    cluster.api(0).transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(100)]).await.expect_ok();
+    let former_owner = cluster.nodes.remove(0);
+    former_owner.link.is_control_cut.send_replace(true);
+    cluster.store.disconnect_server(former_owner.id);
+
+    let copy = InMemory::new();
+    for object in cluster.bulk.list(None).try_collect::<Vec<_>>().await.unwrap() {
+        let contents = cluster.bulk.get(&object.location).await.unwrap().bytes().await.unwrap();
+        copy.put(&object.location, contents.into()).await.unwrap();
+    }
+    cluster.bulk = Arc::new(ThrottledStore::new(copy, Default::default()));
+    cluster.add_node("server-1", App::new(), set_path("copy")).await;
+    former_owner.api.send("POST", "/v1/sessions/a/promote", None, "").await;
+    let verification = cluster.api(0).run_maintenance("a", "verify").await;
+    assert!(verification["ok"] == true, "a pack was published in the former location: {verification}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -34,6 +34,18 @@ fn version_rises_only_while_every_member_reports_it() {
     }
 }
 
+/// A known issue: see journal/bug-refused-change-takes-effect.md.
+#[test]
+#[should_panic(expected = "the late copy of the refused command was accepted")]
+fn late_copy_of_a_refused_raise_is_refused_after_the_last_upgrade() {
+    let (machine, mut versions) = (create_machine(), MemberVersions::default());
+    versions.record_report(0, Member::Store(NodeId(1)), PROTOCOL_VERSION);
+    assert!(versions.check_command(0, machine.get_map(), &RAISE).is_err());
+    versions.record_report(1_000, Member::Store(NodeId(1)), NEXT_VERSION);
+    let result = versions.check_command(1_000, machine.get_map(), &RAISE);
+    assert!(result.is_err(), "the late copy of the refused command was accepted");
+}
+
 #[test]
 fn version_is_stored_and_never_lowered() {
     let (mut machine, mut storage) = (create_machine(), MemoryStorage::default());

@@ -1,30 +1,81 @@
-//! Checks that a copy of the cluster's objects has all that the shards name, before the cluster moves to it.
+//! Checks that a copy of the cluster's objects has all that the shards name, before the cluster uses it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use object_store::path::Path;
 use quirelog_backup::{ShardArchive, fetch_status};
 use quirelog_format::{ObjectKey, ShardId};
 use quirelog_protocol::control::RecordedLocation;
-use quirelog_protocol::shard::{BulkObject, Query, Reply};
+use quirelog_protocol::shard::{ArchiveStatus, BulkObject, PackStatus, Query, Reply};
 
-use super::History;
 use super::identity::describe_store_failure;
-use super::marker::BucketError;
+use super::marker::{BucketError, Marker};
+use super::{History, MIN_CHECK_VERSION};
 
 const PAGE_OBJECT_COUNT: u32 = 65_536;
 
 impl History {
-    /// `recorded` is the location that the copy would replace.
-    pub(super) async fn check_completeness(&self, recorded: &RecordedLocation) -> Result<(), BucketError> {
-        let missing_objects =
-            try_join_all(self.list_shards().map(|shard| self.list_missing_objects(shard))).await?.concat();
+    /// Returns what the copy with `marker` lacks to replace `recorded`. `generation` is that of the map.
+    pub(super) async fn list_objects_missing_for_move(
+        &self,
+        recorded: &RecordedLocation,
+        marker: &Marker,
+        generation: u64,
+    ) -> Result<Vec<String>, BucketError> {
+        let check_shard = async |shard: ShardId| {
+            if recorded.generation < generation && self.is_copy_of_lost_history(shard, marker).await? {
+                return Ok(Vec::new());
+            }
+            self.list_missing_objects(shard).await
+        };
+        Ok(try_join_all(self.list_shards().map(check_shard)).await?.concat())
+    }
+
+    /// Whether `marker` names batches that a forced recovery of `shard` has lost. Those may have deleted objects that the
+    /// recovered state names, as in a rehearsal on an older backup of the disks.
+    async fn is_copy_of_lost_history(&self, shard: ShardId, marker: &Marker) -> Result<bool, BucketError> {
+        let copied = marker.shards[usize::from(shard.0)].receipt;
+        match self.store.query(shard, Query::CheckHistory(Default::default())).await {
+            Ok(Reply::Receipt(last)) => Ok(copied.sequence > last.sequence),
+            other => Err(describe_store_failure("CheckHistory", other)),
+        }
+    }
+
+    /// Refuses an earlier copy that has taken the names of `recorded`. A marker that is behind is no proof of one, because
+    /// it may have been deleted or overwritten by a late request. Nor is a missing object, which concerns only its session.
+    pub(super) async fn check_marker_progress(
+        &self,
+        recorded: &RecordedLocation,
+        marker: &Marker,
+    ) -> Result<(), BucketError> {
+        let list_stale_shards = |marker: &Marker| -> Vec<ShardId> {
+            let pairs = self.list_shards().zip(marker.shards.iter().zip(&recorded.marker_receipts));
+            pairs.filter(|(_, (record, receipt))| record.receipt < **receipt).map(|(shard, _)| shard).collect()
+        };
+        if self.status.borrow().has_read_marker || list_stale_shards(marker).is_empty() {
+            return Ok(());
+        }
+        // `marker` may have been read before `recorded`.
+        let shards = list_stale_shards(&self.load_marker().await?);
+        let missing_objects = try_join_all(shards.into_iter().map(|shard| self.list_missing_objects(shard))).await?;
+        let batch_count: u64 = recorded.marker_receipts.iter().map(|receipt| receipt.sequence).sum();
+        let decision_id = format!("{}-{batch_count}", recorded.move_count);
+        self.check_missing_objects(recorded, &missing_objects.concat(), &decision_id).await
+    }
+
+    /// Refuses the bucket unless the operator has accepted `missing_objects`. `decision_id` differs for each occasion, so a
+    /// later copy does not inherit that decision.
+    pub(super) async fn check_missing_objects(
+        &self,
+        recorded: &RecordedLocation,
+        missing_objects: &[String],
+        decision_id: &str,
+    ) -> Result<(), BucketError> {
         let Some(example) = missing_objects.first() else { return Ok(()) };
-        // The name differs for each move, so a later copy does not inherit the operator's decision.
-        let path = self.bucket.get_metadata_path(&format!("accept-missing-objects-{}", recorded.move_count + 1));
+        let path = self.bucket.get_metadata_path(&format!("accept-missing-objects-{decision_id}"));
         if self.bucket.has_object(&path).await? {
-            tracing::warn!(count = missing_objects.len(), example, "moving to a copy that lacks objects");
+            tracing::warn!(count = missing_objects.len(), example, "using a copy that lacks objects");
             return Ok(());
         }
         Err(self.refuse_bucket(format!(
@@ -35,32 +86,84 @@ impl History {
         )))
     }
 
+    /// Another process may add and delete objects during a comparison, so an object must be missing in two.
     async fn list_missing_objects(&self, shard: ShardId) -> Result<Vec<String>, BucketError> {
+        let mut missing_objects = self.compare_listing(shard).await?;
+        if !missing_objects.is_empty() {
+            let confirmed_objects: BTreeSet<_> = self.compare_listing(shard).await?.into_iter().collect();
+            missing_objects.retain(|object| confirmed_objects.contains(object));
+        }
+        Ok(missing_objects)
+    }
+
+    /// Describes each object that `shard` needs and a listing lacks.
+    async fn compare_listing(&self, shard: ShardId) -> Result<Vec<String>, BucketError> {
+        let describe_error = |error: quirelog_backup::Error| BucketError::Unavailable(error.to_string());
         // Unlike `self.bucket`, it repeats a request that fails.
         let (cluster, bucket) = (self.bucket.cluster, quirelog_backup::Bucket::new(self.bucket.store.clone()));
         let prefix = Path::from(ObjectKey::format_shard_prefix(cluster, shard));
-        let listing = bucket.list_objects(&prefix, prefix.clone(), |_| true).await;
-        let listing = listing.map_err(|error| BucketError::Unavailable(error.to_string()))?;
+        let listing = bucket.list_objects(&prefix, prefix.clone(), |_| true).await.map_err(describe_error)?;
         let sizes: BTreeMap<_, _> = listing.into_iter().map(|object| (object.location, object.size)).collect();
-        let (mut missing_objects, mut after) = (Vec::new(), None);
+        let status = fetch_status(&*self.store, shard).await.map_err(describe_error)?;
+        let mut missing_objects = if self.fetch_map().await?.cluster_version < MIN_CHECK_VERSION {
+            let is_complete = self.has_all_pack_bytes(shard, &sizes, &status).await?;
+            Vec::from_iter((!is_complete).then(|| format!("a pack of shard {shard}")))
+        } else {
+            self.list_missing_packs(shard, &sizes).await?
+        };
+        let archive = ShardArchive::new(bucket, cluster, shard);
+        let position = archive.find_missing_segment_end(&status).await.map_err(describe_error)?;
+        missing_objects
+            .extend(position.map(|end| format!("the backup segment of shard {shard} that ends at {end:016x}")));
+        Ok(missing_objects)
+    }
+
+    async fn list_missing_packs(
+        &self,
+        shard: ShardId,
+        sizes: &BTreeMap<Path, u64>,
+    ) -> Result<Vec<String>, BucketError> {
+        let (mut missing_keys, mut after) = (Vec::new(), None);
         loop {
             let objects =
                 match self.store.query(shard, Query::ListBulkObjects { after, limit: PAGE_OBJECT_COUNT }).await {
                     Ok(Reply::BulkObjects(objects)) => objects,
                     other => return Err(describe_store_failure("ListBulkObjects", other)),
                 };
-            let Some(last) = objects.last() else { break };
+            let Some(last) = objects.last() else { return Ok(missing_keys) };
             after = Some(last.pack);
             for BulkObject { uid, pack, size_bytes } in objects {
-                let key = ObjectKey { cluster, uid, pack }.to_string();
-                missing_objects.extend((sizes.get(&Path::from(&*key)) != Some(&size_bytes)).then_some(key));
+                let key = ObjectKey { cluster: self.bucket.cluster, uid, pack }.to_string();
+                missing_keys.extend((sizes.get(&Path::from(&*key)) != Some(&size_bytes)).then_some(key));
             }
         }
-        let archive = ShardArchive::new(bucket, cluster, shard);
-        let check_archive = async { archive.find_missing_segment_end(&fetch_status(&*self.store, shard).await?).await };
-        let position = check_archive.await.map_err(|error| BucketError::Unavailable(error.to_string()))?;
-        missing_objects
-            .extend(position.map(|end| format!("the backup segment of shard {shard} that ends at {end:016x}")));
-        Ok(missing_objects)
+    }
+
+    /// Before `MIN_CHECK_VERSION` a shard cannot list its packs, but it reports their total size.
+    async fn has_all_pack_bytes(
+        &self,
+        shard: ShardId,
+        sizes: &BTreeMap<Path, u64>,
+        status: &ArchiveStatus,
+    ) -> Result<bool, BucketError> {
+        let parse_entry = |(path, size): (&Path, &u64)| Some((path.as_ref().parse::<ObjectKey>().ok()?.pack, *size));
+        let packs: Vec<_> = sizes.iter().filter_map(parse_entry).collect();
+        let mut listed_bytes = 0;
+        for page in packs.chunks(PAGE_OBJECT_COUNT as usize) {
+            let query = Query::GetPackStatuses(page.iter().map(|(pack, _)| *pack).collect());
+            let statuses = match self.store.query(shard, query).await {
+                Ok(Reply::PackStatuses(statuses)) => statuses,
+                other => return Err(describe_store_failure("GetPackStatuses", other)),
+            };
+            let needed_packs = page
+                .iter()
+                .zip(statuses)
+                .filter(|(_, status)| matches!(status, PackStatus::Live | PackStatus::Retained));
+            listed_bytes += needed_packs.map(|((_, size), _)| size).sum::<u64>();
+        }
+        match self.store.query(shard, Query::GetUsage).await {
+            Ok(Reply::Usage(usage)) => Ok(listed_bytes >= usage.bulk_bytes + status.retained_bytes),
+            other => Err(describe_store_failure("GetUsage", other)),
+        }
     }
 }

@@ -16,6 +16,7 @@ use quirelog_protocol::control::{
 };
 use quirelog_protocol::version::VersionRange;
 use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::identity::describe_store_failure;
 use super::marker::{BucketError, Marker};
@@ -85,7 +86,7 @@ impl History {
         loop {
             let map = self.fetch_map().await?;
             if map.cluster_version < MIN_CHECK_VERSION {
-                return Ok(());
+                return self.check_marker_path(own, marker.clone()).await;
             }
             let generation = get_generation(map.version);
             let update_location = |recorded: &RecordedLocation| {
@@ -103,17 +104,24 @@ impl History {
             let is_current = |recorded: &RecordedLocation| {
                 includes_location(recorded, own) && update_location(recorded) == *recorded
             };
-            if self.location_status.borrow().recorded.as_ref().is_some_and(is_current) {
-                return Ok(());
+            let known_location = self.location_status.borrow().recorded.clone();
+            if let Some(recorded) = known_location.filter(is_current) {
+                return self.check_marker_progress(&recorded, marker).await;
             }
             let create_location = |move_count| {
                 let endpoint_hashes = BTreeSet::from([own.endpoint_hash]);
-                RecordedLocation { path: own.path.clone(), endpoint_hashes, move_count, generation }
+                RecordedLocation {
+                    path: own.path.clone(),
+                    endpoint_hashes,
+                    move_count,
+                    generation,
+                    marker_receipts: Vec::new(),
+                }
             };
             let (expected, _) = self.call_location(ControlRequest::GetLocation).await?;
             let (location, map_version) = match &expected {
                 None => (create_location(0), None),
-                Some(recorded) if is_current(recorded) => return Ok(()),
+                Some(recorded) if is_current(recorded) => return self.check_marker_progress(recorded, marker).await,
                 Some(recorded) if includes_location(recorded, own) => (update_location(recorded), None),
                 Some(recorded) => {
                     let can_move = recorded.path == own.path || !self.status.borrow().has_read_marker;
@@ -132,10 +140,9 @@ impl History {
                         self.expire_silent_members().await;
                         continue;
                     }
-                    // A forced recovery has accepted that its disks and the objects are of different times.
-                    if recorded.generation >= generation {
-                        self.check_completeness(recorded).await?;
-                    }
+                    let missing_objects = self.list_objects_missing_for_move(recorded, marker, generation).await?;
+                    self.check_missing_objects(recorded, &missing_objects, &(recorded.move_count + 1).to_string())
+                        .await?;
                     tracing::info!(from = recorded.path, to = own.path, "moving the cluster's location");
                     (create_location(recorded.move_count + 1), Some(map.version))
                 }
@@ -143,6 +150,68 @@ impl History {
             let command = ControlCommand::RecordLocation { expected, location, map_version };
             self.call_location(ControlRequest::Change(command)).await?;
         }
+    }
+
+    /// Before `MIN_CHECK_VERSION`, only the marker records the path. The previous release leaves it out when it writes one.
+    async fn check_marker_path(&self, own: &BulkLocation, mut marker: Marker) -> Result<(), BucketError> {
+        let mut attempt_count = 0;
+        while !self.status.borrow().has_read_marker {
+            let Some(path) = marker.path.clone().filter(|path| *path != own.path) else { break };
+            // The hash takes the place of `move_count` in the names of objects.
+            let move_count = xxh3_64(path.as_bytes());
+            let recorded = RecordedLocation { path, move_count, ..RecordedLocation::default() };
+            let map = self.fetch_map().await?;
+            if map.servers.contains_key(&self.server) {
+                self.bucket.write_move_request(&recorded, self.server).await?;
+            }
+            if let Some(other_user) = self.find_other_user(&map, &recorded).await? {
+                attempt_count += 1;
+                if attempt_count > MAX_MEMBER_ATTEMPT_COUNT {
+                    return Err(self.reject_copy(&recorded, Some(other_user), true));
+                }
+                self.expire_silent_members().await;
+                marker = self.load_marker().await?;
+                continue;
+            }
+            let missing_objects =
+                self.list_objects_missing_for_move(&recorded, &marker, get_generation(map.version)).await?;
+            // A process that has made the move meanwhile may have added objects.
+            marker = self.load_marker().await?;
+            if marker.path.as_ref() == Some(&recorded.path) {
+                self.check_missing_objects(&recorded, &missing_objects, &format!("{move_count:016x}")).await?;
+                marker.path = Some(own.path.clone());
+                self.bucket.write_marker(&marker).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies the receipts of each marker that this process has written to the control group, for `check_marker_progress`.
+    pub async fn record_marker_progress(&self, membership: &Membership) {
+        let mut status = self.status.subscribe();
+        while self.location.is_some() {
+            status.changed().await.expect("self holds the sender");
+            if !self.is_designated_writer(&membership.get_routes().map) || self.gate.check().is_err() {
+                continue;
+            }
+            let marker = status.borrow_and_update().marker.clone();
+            let (Ok(marker), Some(expected)) = (marker, self.find_own_location()) else { continue };
+            let mut location = expected.clone();
+            location.marker_receipts.resize(marker.shards.len(), Default::default());
+            for (receipt, record) in location.marker_receipts.iter_mut().zip(&marker.shards) {
+                *receipt = record.receipt.max(*receipt);
+            }
+            if location != expected {
+                let command = ControlCommand::RecordLocation { expected: Some(expected), location, map_version: None };
+                // After a failure, the next change of the status repeats it.
+                let _ = self.call_location(ControlRequest::Change(command)).await;
+            }
+        }
+    }
+
+    fn find_own_location(&self) -> Option<RecordedLocation> {
+        let status = self.location_status.borrow();
+        status.recorded.clone().filter(|_| !self.is_other_location(&status))
     }
 
     /// Returns a member that may use `recorded`. One that started during an outage is a member whatever its location is.

@@ -43,6 +43,9 @@ pub struct Marker {
     /// leads to the bucket of the running processes.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub new_endpoints: BTreeSet<(u64, u64)>,
+    /// The bucket and the prefix of the process that last updated the marker. In a copy, that is the original.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub path: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +61,8 @@ pub struct ShardRecord {
 
 impl Marker {
     pub fn new(identity: ClusterIdentity, shard_count: u16) -> Self {
-        Self { identity, shards: vec![ShardRecord::default(); shard_count.into()], new_endpoints: BTreeSet::new() }
+        let shards = vec![ShardRecord::default(); shard_count.into()];
+        Self { identity, shards, new_endpoints: BTreeSet::new(), path: None }
     }
 }
 

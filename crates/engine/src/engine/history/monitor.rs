@@ -111,7 +111,7 @@ impl History {
         self.bucket.delete_objects(paths).await
     }
 
-    fn is_designated_writer(&self, map: &ClusterMap) -> bool {
+    pub(super) fn is_designated_writer(&self, map: &ClusterMap) -> bool {
         map.slots[0].server == Some(self.server)
     }
 
@@ -160,7 +160,8 @@ impl History {
         };
         // A backup from before a change of replicas names the wrong voters, so even an idle shard gets a new receipt.
         let should_extend = writer.shard_replicas != shard_replicas;
-        let mut marker = Marker { new_endpoints: Default::default(), ..stored_marker.clone() };
+        let path = self.location.as_ref().map(|location| location.path.clone());
+        let mut marker = Marker { new_endpoints: Default::default(), path, ..stored_marker.clone() };
         writer.open_fenced_generations(&mut marker, Instant::now());
         let update_record = async |(shard, record): (ShardId, &mut ShardRecord)| {
             let receipt = timeout(SHARD_TIMEOUT, self.fetch_receipt(shard, record.receipt, should_extend)).await;
