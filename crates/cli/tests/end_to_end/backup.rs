@@ -1,5 +1,6 @@
 //! The backup's expiry, gaps, verification and purge, and restores to a chosen time.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Output;
 use std::time::Duration;
@@ -12,6 +13,8 @@ use crate::fixture::*;
 use crate::past_states::{TTL, query_past_value};
 
 const COUNT_SQL: &str = "SELECT count(*) FROM document";
+/// Differs after each update of a random body.
+const SAMPLE_SQL: &str = "SELECT group_concat(hex(substr(body, 1, 8))) FROM document";
 
 fn configure_cluster(options: &mut DevOptions) {
     TestCluster::enable_backup(options);
@@ -145,13 +148,16 @@ async fn long_outage_refuses_no_small_step_and_leaves_a_reported_gap() {
     let cluster = cluster.await.unwrap();
     let session = build_single_attempt_client(&cluster).session("ledger");
     let first_lsn = session.transact(&build_document_insert(8)).await.unwrap().lsn;
+    let mut samples_by_lsn = BTreeMap::from([(first_lsn, query_value(&session, SAMPLE_SQL).await)]);
     cluster.wait_for_backup().await;
 
     set_bulk_outage(&cluster, true).await;
     let (mut overflow_lsn, mut previous_queued_bytes) = (None, 0);
     for _ in 0..250 {
         let update = Statement::new("UPDATE document SET body = randomblob(3000)");
-        let lsn = session.transact(&[update]).await.unwrap().lsn;
+        let reply = session.transact(&[update, Statement::new(SAMPLE_SQL)]).await.unwrap();
+        let lsn = reply.lsn;
+        samples_by_lsn.insert(lsn, reply.results[1].rows[0][0].clone());
         let status = cluster.client.get_cluster().await.unwrap();
         let largest_hot_bytes =
             status["shards"].as_array().unwrap().iter().map(|shard| shard["hot_bytes"].as_u64()).max();
@@ -166,18 +172,20 @@ async fn long_outage_refuses_no_small_step_and_leaves_a_reported_gap() {
 
     assert_eq!(cluster.get_backup_status().await.unwrap()["gaps"].as_array().unwrap().len(), 1);
     // The upload that the archiver was retrying can hold earlier steps, and a new image any later one.
-    let mut error_codes = Vec::new();
-    for lsn in overflow_lsn.unwrap() - 1..=overflow_lsn.unwrap() + 1 {
-        match query_past_value(&session, &PastPoint::Lsn(lsn), COUNT_SQL).await {
-            Ok(count) => assert_eq!(count, 8),
-            Err(error) => error_codes.push(error.code().map(String::from)),
+    let (overflow_lsn, last_lsn) = (overflow_lsn.unwrap(), session.get_status().await.unwrap().lsn);
+    let mut missing_lsns = Vec::new();
+    for (&lsn, expected_sample) in &samples_by_lsn {
+        if lsn.abs_diff(overflow_lsn) <= 3 || (lsn - first_lsn) % 10 == 0 || lsn == last_lsn {
+            match query_past_value(&session, &PastPoint::Lsn(lsn), SAMPLE_SQL).await {
+                Ok(sample) => assert_eq!(sample, *expected_sample, "LSN {lsn}"),
+                Err(error) if error.code() == Some("not_found") => missing_lsns.push(lsn),
+                Err(error) => panic!("LSN {lsn}: {error}"),
+            }
         }
     }
-    error_codes.dedup();
-    assert_eq!(error_codes, [Some("not_found".into())]);
-    for lsn in [first_lsn, session.get_status().await.unwrap().lsn] {
-        assert_eq!(query_past_value(&session, &PastPoint::Lsn(lsn), COUNT_SQL).await.unwrap(), 8);
-    }
+    assert!(missing_lsns.iter().any(|lsn| lsn.abs_diff(overflow_lsn) <= 1), "{overflow_lsn}: {missing_lsns:?}");
+    assert!(samples_by_lsn.contains_key(&last_lsn));
+    assert!(!missing_lsns.contains(&first_lsn) && !missing_lsns.contains(&last_lsn), "{missing_lsns:?}");
     assert_success(cluster.run_backup_command(&["verify", "--all-history"]).await.unwrap());
 }
 

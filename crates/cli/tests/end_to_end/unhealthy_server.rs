@@ -64,10 +64,7 @@ async fn steps_sent_to_a_paused_owner_commit_once_and_not_after_a_delete() {
     let sessions = create_victim_sessions(&cluster, 4).await;
     pause_victim(&mut cluster).await;
     insert_row_into_each(&sessions).await;
-    // A delete is never sent again, so it must not go to the paused process.
-    let other_url = &cluster.find_node("server-1").unwrap().url;
-    let other = create_client([other_url], ClientOptions { uses_only_given_urls: true, ..ClientOptions::default() });
-    other.session(sessions[0].id()).delete().await.unwrap();
+    sessions[0].delete().await.unwrap();
     execute_sql(&sessions[0], "CREATE TABLE entry AS SELECT 1 AS value").await;
 
     // The first attempts are still in the sockets of the paused process.

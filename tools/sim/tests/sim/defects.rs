@@ -89,6 +89,11 @@ fn pause_that_fails_a_step_is_caught() {
 }
 
 #[test]
+fn acknowledgement_before_fsync_is_caught_through_the_engine() {
+    assert_defect_caught(Suite::Engine, Defect::AcknowledgeBeforeFsync, Check::Durability);
+}
+
+#[test]
 fn retry_that_runs_after_a_delete_is_caught() {
     assert_defect_caught(Suite::Deletes, Defect::NoSessionIncarnationCheck, Check::DeletesAreFinal);
 }

@@ -109,13 +109,15 @@ fn lost_disks_yield_the_acknowledged_data_or_a_refusal() {
         "fault.log_cuts",
         "fault.log_losses",
         "sessions.refused_after_data_loss",
+        "sessions.served_after_data_loss",
     ];
     assert_seeds_pass(Suite::LostDisks, 20, &events);
 }
 
 #[test]
 fn restored_cluster_yields_the_acknowledged_data_or_a_refusal() {
-    assert_seeds_pass(Suite::RestoredCluster, 10, &["fault.machine_restores", "sessions.refused_after_data_loss"]);
+    let events = ["fault.machine_restores", "sessions.refused_after_data_loss", "sessions.served_after_data_loss"];
+    assert_seeds_pass(Suite::RestoredCluster, 10, &events);
 }
 
 #[test]
