@@ -22,6 +22,17 @@ an entry that fails its hash is ignored.
 to it failed, or its machine lost power before the sync. If the process only starts after the hold, the shard serves until then, and stops when it does.
 `restore_behind_the_marker_is_noticed_after_the_loss_of_the_serving_machine` is the expected failure.
 
+**Why no fix is complete.** Take two runs in which the bucket goes down, the store disks are backed up, and a client sends a step to a small session.
+
+1. The step is acknowledged, as it must be in an outage. Then all machines are lost, and are replaced by the backups and by serving processes with empty cache directories.
+2. All machines lose power before the step arrives. They start again, and the serving processes get empty cache directories, as containers do.
+
+When the bucket returns, every disk, object and message is the same in both. The second run must resume by itself, so the first does, without its step. No write before the reply helps, because the bucket is the only place that outlasts
+the first run. A refusal after every such start would end the recovery from a power loss without an operator.
+
+The proof covers neither a healthy bucket nor a cache directory that survives a power loss. The first two options above would close those cases, if they gave way when the bucket or the disk stalls. Neither was tried: each
+adds a wait and a timeout to the completion of every commit.
+
 **Test.** `crashed_process_leaves_evidence_of_the_lost_steps_in_its_cache_directory`. The older tests of the marker now delete the cache directory, or the file would pass them.
 
 **Cost.** One system call for each batch of commits, and up to ten syncs a second. Not timed.
