@@ -57,3 +57,22 @@ fn a_migration_is_refused_while_a_serving_process_does_not_report_its_version() 
     });
     cli.expect_error(&["session", "migrate-all"], "server-1");
 }
+
+#[test]
+fn a_command_for_all_sessions_omits_one_only_if_it_is_no_longer_listed() {
+    let cli = start_server(|request| {
+        let build_page = |ids: &[&str]| {
+            let sessions: Vec<_> = ids.iter().map(|id| json!({"id": id, "uid": format!("uid-{id}")})).collect();
+            (200, json!({"sessions": sessions, "next_cursor": null}))
+        };
+        match request {
+            _ if request.contains("/v1/cluster") => (200, json!({"nodes": [{"role": "server", "schema_version": 1}]})),
+            _ if request.contains("prefix=&") => build_page(&["deleted", "deleted/live"]),
+            _ if request.contains("prefix=deleted") => build_page(&["deleted/live"]),
+            _ => (404, json!({"code": "not_found", "detail": "no such route", "retryable": false})),
+        }
+    });
+    cli.expect_error(&["session", "query-all", "SELECT 1"], "session deleted/live: not_found");
+    cli.expect_error(&["session", "query-all", "SELECT 1"], "failed on 1 sessions");
+    cli.expect_error(&["session", "migrate-all"], "1 sessions were not migrated");
+}

@@ -64,6 +64,7 @@ impl FleetOptions {
     /// Yields each session with its result as soon as it has one. It omits a session that was deleted meanwhile.
     fn visit_sessions<T>(
         &self,
+        client: &Client,
         sessions: impl Stream<Item = anyhow::Result<ListedSession>>,
         visit: &impl AsyncFn(&str) -> Result<T, quirelog_client::Error>,
     ) -> impl Stream<Item = anyhow::Result<(ListedSession, Result<T, quirelog_client::Error>)>> {
@@ -74,12 +75,21 @@ impl FleetOptions {
                 sleep_until(start_at).await;
                 let result = visit(&session.id).await;
                 let is_deleted =
-                    matches!(&result, Err(error) if matches!(error.code(), Some("not_found" | "session_deleted")));
+                    matches!(&result, Err(error) if matches!(error.code(), Some("not_found" | "session_deleted")))
+                        && is_unlisted(client, &session).await;
                 Ok((!is_deleted).then_some((session, result)))
             }
         });
         visits.try_buffer_unordered(self.concurrency.get()).try_filter_map(async |visit| Ok(visit))
     }
+}
+
+/// An error code alone does not show a delete: a proxy that decodes `%2F` in the path causes `not_found` too.
+async fn is_unlisted(client: &Client, session: &ListedSession) -> bool {
+    // An id precedes all others that start with it.
+    let path = format!("/v1/sessions?prefix={}&limit=1", encode_path_segment(&session.id));
+    let page = client.call::<SessionPage>(Request::new(Method::GET, path)).await;
+    page.is_ok_and(|page| page.sessions.iter().all(|listed| listed.uid != session.uid))
 }
 
 /// One line for each migrated session. A line that a crash cut short only repeats that session's request.
@@ -146,7 +156,8 @@ pub async fn migrate_sessions(
             skipped_count += u64::from(is_done);
             std::future::ready(!is_done)
         });
-        let (progress, mut results) = (start_progress("listing", None), pin!(options.visit_sessions(sessions, &visit)));
+        let (progress, mut results) =
+            (start_progress("listing", None), pin!(options.visit_sessions(client, sessions, &visit)));
         while let Some((session, result)) = results.try_next().await? {
             let result = result.map_err(anyhow::Error::from).and_then(|session_version| {
                 ensure!(u64::from(session_version) >= version, "its owner lacks migration {version}");
@@ -209,7 +220,7 @@ pub async fn query_sessions(
         let request = request.with_body(json!({"statements": [Statement::new(sql)]}));
         client.call::<QueryReply>(request.without_timeout()).await
     };
-    let mut results = pin!(options.visit_sessions(options.list_sessions(client), &visit));
+    let mut results = pin!(options.visit_sessions(client, options.list_sessions(client), &visit));
     let (mut printed_columns, mut error_count) = (None, 0_u64);
     while let Some((session, result)) = results.try_next().await? {
         let QueryResult { columns, rows } = match result {
