@@ -2,15 +2,20 @@
 
 import os
 import signal
+import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection, HTTPResponse
-from typing import Any
+from pathlib import Path
+from typing import IO, Any
+from unittest.mock import Mock
 
 import httpx
 import pytest
 
-from quirelog import Client, QuirelogError
+from quirelog import Client, QuirelogError, background, connections
+from quirelog.files import sync_export_file
 
 
 @pytest.fixture
@@ -148,3 +153,47 @@ def test_large_request_and_reply_arrive_whole(client: Client) -> None:
 def test_key_with_a_line_break_is_refused(client: Client) -> None:
     with pytest.raises(ValueError, match="header"):
         client.get_session("line-break").transact("SELECT 1", key="a\r\nb: c")
+
+
+@pytest.mark.parametrize("parameters", [{7}, frozenset([7]), bytearray(b"a"), memoryview(b"a")])
+def test_unordered_or_binary_collection_of_parameters_is_refused(client: Client, parameters: Any) -> None:
+    with pytest.raises(TypeError, match="list, tuple or mapping"):
+        client.get_session("collections").transact(("SELECT ?", parameters))
+
+
+def test_interrupted_export_does_not_replace_a_later_one(
+    client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    session, path = client.get_session("interrupted-export"), tmp_path / "export.db"
+    session.transact("CREATE TABLE t (a)")
+    may_continue = threading.Event()
+
+    def interrupt_caller_and_stall(file: IO[bytes], url: str, headers: dict[str, str]) -> None:
+        monkeypatch.undo()
+        sync_export_file(file, url, headers)
+        os.kill(os.getpid(), signal.SIGUSR1)
+        may_continue.wait(60)
+
+    monkeypatch.setattr(connections, "sync_export_file", interrupt_caller_and_stall)
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            session.export_database(path)
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
+    session.transact("INSERT INTO t VALUES (1)")
+    session.export_database(path)
+    expected_contents = path.read_bytes()
+    may_continue.set()
+    # The first export renames or removes its temporary file.
+    deadline = time.monotonic() + 60
+    while list(tmp_path.iterdir()) != [path]:
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+    assert path.read_bytes() == expected_contents
+
+
+def test_step_returns_its_reply_if_no_thread_can_start(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(background, "_idle_inboxes", {})
+    monkeypatch.setattr(threading.Thread, "start", Mock(side_effect=RuntimeError("can't start new thread")))
+    assert client.get_session("no-threads").transact("CREATE TABLE t (a)").lsn == 1

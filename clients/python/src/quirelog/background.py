@@ -23,12 +23,17 @@ _idle_inboxes: dict[ProcessToken, list[Inbox]] = {}
 
 def run_in_background(function: Callable[[], T]) -> Future[T]:
     idle_inboxes = _idle_inboxes.setdefault(get_process_token(), [])
+    future: Future[T] = Future()
     try:
         inbox = idle_inboxes.pop()
     except IndexError:
         inbox = SimpleQueue()
-        threading.Thread(target=_serve_inbox, args=(inbox, idle_inboxes), name="quirelog", daemon=True).start()
-    future: Future[T] = Future()
+        try:
+            threading.Thread(target=_serve_inbox, args=(inbox, idle_inboxes), name="quirelog", daemon=True).start()
+        except RuntimeError:
+            # At the limit on threads, or at exit in Python 3.12. The caller may have sent a write already.
+            _run_function(function, future)
+            return future
     inbox.put((function, future))
     return future
 

@@ -12,12 +12,14 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
-from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
+from http.client import HTTPConnection, HTTPException, HTTPResponse, IncompleteRead
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from .cancellation import Cancellation
 from .files import CHUNK_BYTES, create_export_file, open_body, replace_file, sync_export_file
 from .messages import Request, Response, TransportError
+from .tls import ForkSafeConnection, Selector
 
 CONNECT_TIMEOUT_S = 2.0
 # A firewall may have dropped an older connection without telling either side.
@@ -26,9 +28,6 @@ IDLE_TIMEOUT_S = 5.0
 MAX_INLINE_REQUEST_BYTES = 8 << 10
 # Arrives in the packet of its headers.
 MAX_INLINE_RESPONSE_BYTES = 1 << 10
-
-# Unlike the default selector, these open no file descriptor.
-Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
 Continuation = Callable[[], Response]
 """The rest of an exchange. It may block until the request's timeout."""
@@ -44,7 +43,7 @@ class Connection:
         self.idle_since = 0.0
         try:
             scheme, address, self._path_prefix, _, _ = urlsplit(url)
-            connection_type = partial(HTTPSConnection, context=tls_context) if scheme == "https" else HTTPConnection
+            connection_type = partial(ForkSafeConnection, context=tls_context) if scheme == "https" else HTTPConnection
             self.http = connection_type(address, timeout=min(timeout_s, CONNECT_TIMEOUT_S), blocksize=CHUNK_BYTES)
             self.http.connect()
         except (OSError, HTTPException, ValueError) as cause:
@@ -61,15 +60,18 @@ class Connection:
             self.http.sock.settimeout(request.timeout_s)
             self.http.request(request.method, self._path_prefix + request.path, body, headers)
 
-    def download_body(self, head: HTTPResponse, path: Path) -> None:
+    def download_body(self, head: HTTPResponse, path: Path, cancellation: Cancellation) -> None:
         with create_export_file(path) as file:
             while not head.isclosed():
+                cancellation.raise_if_cancelled()
                 with self.close_on_error():
                     if not (chunk := head.read(CHUNK_BYTES)) and head.length:
                         raise IncompleteRead(b"", head.length)
                 file.write(chunk)
             sync_export_file(file, self.url, get_headers(head))
-            replace_file(file, path)
+            # After an interrupted call, `path` may hold a later export.
+            with cancellation.block_cancellation():
+                replace_file(file, path)
 
     @contextmanager
     def close_on_error(self) -> Iterator[None]:
@@ -101,7 +103,7 @@ class ConnectionPool:
             with connection.close_on_error():
                 head = connection.http.getresponse()
             if request.download and head.status == 200:
-                connection.download_body(head, request.download)
+                connection.download_body(head, request.download, request.cancellation)
         except BaseException:
             connection.http.close()
             raise

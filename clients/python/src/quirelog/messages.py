@@ -2,9 +2,11 @@
 
 import json
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
+
+from .cancellation import Cancellation
 
 Outcome = Literal["not_committed", "unknown"]
 
@@ -56,6 +58,8 @@ class Request:
     # As in `Operation`.
     upload: Path | bytes | None = None
     download: Path | None = None
+    # The blocking client cancels it when the call ends.
+    cancellation: Cancellation = field(default_factory=Cancellation)
 
 
 @dataclass(frozen=True)

@@ -27,6 +27,13 @@ class Transport(BaseTransport):
     def run_operation(self, session_id: str | None, operation: Operation[T]) -> T:
         self._reset_if_forked()
         call = Call(self._policy, session_id, operation)
+        try:
+            return self._run_call(call, operation)
+        finally:
+            call.request.cancellation.cancel()
+
+    def _run_call(self, call: Call, operation: Operation[T]) -> T:
+        session_id = call.session_id
         if call.lookup:
             try:
                 call.finish_lookup(self.run_operation(None, call.lookup), self._cluster.is_known())

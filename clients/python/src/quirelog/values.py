@@ -89,7 +89,7 @@ def encode_statement(statement: Statement) -> dict[str, Any]:
         return {"sql": statement}
     sql, parameters = statement
     if not isinstance(parameters, (list, tuple, dict)):
-        if isinstance(parameters, str | bytes):
+        if isinstance(parameters, str | bytes | bytearray | memoryview | set | frozenset):
             raise TypeError(f"parameters must be a list, tuple or mapping, not {type(parameters).__name__}")
         parameters = dict(parameters) if isinstance(parameters, Mapping) else list(parameters)
     return {"sql": sql, "params": parameters}
