@@ -44,6 +44,8 @@ struct Collection {
     start_tick: u64,
     coverage: Coverage,
     requests: Vec<HeldRequest>,
+    /// Proposed after `requests`, which may renew the pins.
+    pin_expiries: BTreeSet<LeaderCommand>,
 }
 
 #[derive(Default)]
@@ -61,6 +63,8 @@ pub struct Collector {
     decision_index: u64,
     /// Proposed at the end of a collection, because an acknowledged record is applied even without its credit.
     due_credit_expiries: BTreeSet<LeaderCommand>,
+    /// They became due while commands were held, and follow `waiting_requests`.
+    due_pin_expiries: BTreeSet<LeaderCommand>,
     /// Whether a collection has followed the last expiry, so that no buffered record needs the room that it freed.
     is_credit_settled: bool,
     pub(super) buffers: ReportedBuffers,
@@ -141,6 +145,17 @@ impl Replica {
         commands.retain(|command| {
             let Command::Leader(expiry @ LeaderCommand::ExpireCredit { .. }) = command else { return true };
             leadership.collector.due_credit_expiries.insert(*expiry);
+            false
+        });
+    }
+
+    /// Removes the expiries of pins from `commands` if they could overtake a renewal that waits for a collection.
+    pub(super) fn defer_pin_expiries(&mut self, commands: &mut Vec<Command>) {
+        let leadership = self.leadership.as_mut().filter(|leadership| leadership.collector.held_command_bytes > 0);
+        let Some(leadership) = leadership else { return };
+        commands.retain(|command| {
+            let Command::Leader(expiry @ LeaderCommand::ExpirePin { .. }) = command else { return true };
+            leadership.collector.due_pin_expiries.insert(*expiry);
             false
         });
     }
@@ -285,6 +300,7 @@ impl Replica {
             start_tick: collector.tick_count,
             coverage,
             requests: std::mem::take(&mut collector.waiting_requests),
+            pin_expiries: std::mem::take(&mut collector.due_pin_expiries),
         });
         metrics::counter!("quirelog_store_collections_total").increment(1);
         // A member answers only once it has applied as much as the leader.
@@ -377,7 +393,9 @@ impl Replica {
             collection.coverage.is_complete() || has_defect(Defect::CollectFromLeaderOnly)
         };
         let Some(leadership) = &mut self.leadership else { return };
-        let Some(Collection { direct_commits, requests, .. }) = leadership.collector.running.take_if(is_covered) else {
+        let Some(Collection { direct_commits, requests, pin_expiries, .. }) =
+            leadership.collector.running.take_if(is_covered)
+        else {
             return;
         };
         self.propose_buffered_records();
@@ -398,6 +416,10 @@ impl Replica {
                 }
                 HeldRequest::Queries(queries, responder) => leadership.queue_read(queries, responder, min_index),
             }
+        }
+        if !pin_expiries.is_empty() {
+            let commands: Vec<_> = pin_expiries.into_iter().map(Command::Leader).collect();
+            leadership.queue_entry(CommandBatch::encode(&commands).0, None);
         }
         let expiries = std::mem::take(&mut leadership.collector.due_credit_expiries);
         leadership.collector.is_credit_settled = expiries.is_empty();

@@ -343,6 +343,7 @@ impl Replica {
         }
         let mut commands = leadership.shard_supervisor.tick(context.get_now_ms(), machine, context.map.as_deref());
         self.defer_credit_expiries(&mut commands);
+        self.defer_pin_expiries(&mut commands);
         if let Some(leadership) = self.leadership.as_mut().filter(|_| !commands.is_empty()) {
             leadership.queue_entry(CommandBatch::encode(&commands).0, None);
         }

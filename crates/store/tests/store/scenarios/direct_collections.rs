@@ -1,9 +1,11 @@
 //! Collections that must refuse to finish, and collections of many records.
 
+use quirelog_format::SessionId;
 use quirelog_protocol::control::{ControlCommand, NodeId};
-use quirelog_protocol::shard::Reply;
+use quirelog_protocol::envelope::ResponseBody;
+use quirelog_protocol::shard::{Command, Rejection, Reply};
 use quirelog_store::memory::DiskImage;
-use quirelog_store::node::force_recovery;
+use quirelog_store::node::{TICK_MS, force_recovery};
 
 use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD, unwrap_reply, wrap_command};
 use super::direct_commits::*;
@@ -153,6 +155,34 @@ fn member_that_is_gone_beside_a_rebooted_one_is_named_and_can_be_started_empty()
     cluster.restore_node(gone, DiskImage::default());
     assert_successor_opens_everything(&mut cluster, &ledger);
     cluster.wait_until_settled();
+}
+
+#[test]
+fn pin_does_not_expire_ahead_of_a_renewal_that_waits_for_a_collection() {
+    let (mut cluster, mut ledger, [leader, rebooted, gone]) = create_cluster();
+    commit_directly(&mut cluster, &mut ledger, [rebooted, gone]);
+    let ttl_ms = 2 * LONG_WAIT_TICKS * TICK_MS;
+    let [renewed_pin, unused_pin] = [(); 2].map(|()| {
+        let command = Command::Snapshot { session: SessionId::new("direct").unwrap(), ttl_ms };
+        match unwrap_reply(cluster.call_leader(wrap_command(&command))) {
+            Reply::SnapshotCreated { pin, .. } => pin,
+            reply => panic!("{reply:?}"),
+        }
+    });
+    cluster.partitioned_pairs = [[leader, gone]].into();
+    reboot_node(&mut cluster, rebooted, |_| {});
+    cluster.kill_node(gone);
+    cluster.partitioned_pairs.clear();
+    cluster.send_request(leader, wrap_command(&create_credit_command()));
+    let renewal = cluster.send_request(leader, wrap_command(&Command::RenewPin(renewed_pin)));
+    assert_stall_cause(&mut cluster, leader, [&format!("node {gone} has not answered"), "empty data directory"]);
+    cluster.run_ticks(LONG_WAIT_TICKS / 2);
+
+    cluster.start_node(gone);
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    assert!(matches!(unwrap_reply(renewal.poll_response().unwrap()), Reply::PinRenewed { .. }));
+    let response = cluster.call_leader(wrap_command(&Command::RenewPin(unused_pin)));
+    assert!(matches!(&response, ResponseBody::Replies(replies) if replies[0] == Err(Rejection::PinExpired)));
 }
 
 /// The link stays down, so only the rebooted replica can finish the collection.
