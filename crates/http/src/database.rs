@@ -8,10 +8,10 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderValue, Method};
-use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::SMALL_IMPORT_BYTES;
 use quirelog_engine::task::run_to_completion;
+use quirelog_engine::{Engine, PastPoint};
 use quirelog_format::{Page, PageSource, SessionId};
 use quirelog_workflow::{EngineState, import_engine_state};
 use serde::Deserialize;
@@ -20,12 +20,17 @@ use serde_json::json;
 use super::body::{check_body_size, discard_body, read_chunk};
 use super::incarnation::BoundSequence;
 use super::request::parse_session_id;
+use super::sessions::fetch_status;
 use super::snapshots::{TemporaryPin, parse_past_point};
 use super::transfer::TransferTimer;
 use super::{Response, SessionRequest, build_json_response};
 use crate::security::SessionPrefix;
 
 const CHUNK_BYTES: usize = 1 << 20;
+/// A clone holds its source's hot bytes as the shard sent them, as pages, and as the packs of the copy.
+const CLONE_MEMORY_FACTOR: u64 = 3;
+/// Stands for the hot bytes of a past state, which are unknown until it has been loaded.
+const PAST_STATE_HOT_BYTES: u64 = 16 << 20;
 
 #[derive(Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -146,14 +151,26 @@ pub fn build_copy_request(clone: &SessionRequest) -> Result<SessionRequest> {
 }
 
 pub async fn copy_database(engine: &Arc<Engine>, request: &SessionRequest) -> Result<Response> {
-    let source = match request.parse_body()? {
-        (source, Some(point)) => TemporaryPin::create_past(engine, &source, point).await?,
-        (source, None) => TemporaryPin::create(engine, &source).await?,
+    let (source, point): (SessionId, Option<PastPoint>) = request.parse_body()?;
+    let hot_bytes = match point {
+        Some(_) => PAST_STATE_HOT_BYTES,
+        None => {
+            let status = fetch_status(engine, &source).await?;
+            status.tail_bytes + status.manifest.packs.iter().map(|info| info.hot_size_bytes()).sum::<u64>()
+        }
+    };
+    let size_bytes = CHUNK_BYTES + (CLONE_MEMORY_FACTOR * hot_bytes) as usize;
+    let permit = engine.runner.admission.work_memory.acquire((&request.session).into(), size_bytes).await;
+    let source = match point {
+        Some(point) => TemporaryPin::create_past(engine, &source, point).await?,
+        None => TemporaryPin::create(engine, &source).await?,
     };
     let session = engine.open_bound_session(request.get_target(), true).await?;
     session.require_absent().await?;
-    let lsn =
-        run_to_completion(async move { session.copy_from(&source.view).await.map_err(TemporaryPin::convert_error) })
-            .await??;
+    let copy = async move {
+        let _permit = permit;
+        session.copy_from(&source.view).await.map_err(TemporaryPin::convert_error)
+    };
+    let lsn = run_to_completion(copy).await??;
     Ok(build_json_response(&json!({"lsn": lsn})))
 }

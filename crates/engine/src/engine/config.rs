@@ -68,7 +68,7 @@ pub struct Limits {
     pub max_result_bytes: usize,
     /// Memory for all requests in progress, and the same again for unsent replies.
     pub request_memory_bytes: usize,
-    /// Memory for the replays of workflows and for imports.
+    /// Memory for the replays of workflows, for imports and for clones.
     pub work_memory_bytes: usize,
     /// How long a client may keep a request's body or a reply waiting.
     pub transfer_timeout: Duration,

@@ -204,3 +204,22 @@ async fn count_packs(cluster: &Cluster) -> usize {
     let objects: Vec<_> = cluster.bulk.list(None).collect().await;
     objects.iter().filter(|object| object.as_ref().unwrap().location.extension() == Some("pack")).count()
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clones_beyond_the_work_memory_run_one_after_another() {
+    let cluster = Cluster::start_with(1, |config| config.limits.work_memory_bytes = 1 << 20).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("cold", 0).await;
+    cluster.create_ledger("hot", 0).await;
+    api.run_maintenance("cold", "promote").await;
+    cluster.bulk.config_mut(|config| config.wait_put_per_call = std::time::Duration::from_secs(1));
+    let has_first_copy = async || api.get("/v1/sessions/first").await.status == 200;
+    let has_pin = async || api.get("/v1/sessions/cold/snapshots").await.expect_ok()["snapshots"] != json!([]);
+    let clone_second = async {
+        wait_until(async || has_pin().await || has_first_copy().await).await;
+        api.post("/v1/sessions/hot/clone", json!({"target": "second"})).await.expect_ok();
+        assert!(has_first_copy().await, "the second clone did not wait for the memory of the first");
+    };
+    let (reply, ()) = tokio::join!(api.post("/v1/sessions/cold/clone", json!({"target": "first"})), clone_second);
+    reply.expect_ok();
+}
