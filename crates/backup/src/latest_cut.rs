@@ -1,4 +1,5 @@
-//! Keeps a restore from taking an older state for the latest, because a segment is lost or the listing omits it.
+//! Keeps a restore or a verification from taking an older state for the latest, because a segment is lost or the
+//! listing omits it.
 //!
 //! A segment's key cannot be derived without the listing, so the cluster also writes the time of its latest archived cut
 //! to a fixed key. That record may lag, but is never ahead of the segments that were stored.
@@ -25,7 +26,7 @@ impl Bucket {
     }
 
     /// Returns `None` for a backup of a release that did not write it. Call it before the segments are listed.
-    pub(crate) async fn read_latest_cut(&self, cluster: ClusterId) -> Result<Option<u64>> {
+    pub async fn read_latest_cut(&self, cluster: ClusterId) -> Result<Option<u64>> {
         let parse_time = |bytes: Bytes| Ok(str::from_utf8(&bytes).ok().and_then(|text| text.trim().parse().ok()));
         match self.read_object(&get_record_path(cluster), None, 0, parse_time).await {
             Err(Error::Missing(_)) => Ok(None),
@@ -38,9 +39,13 @@ impl RestorePlan {
     /// Returns the evidence, if any, that the backup reached further than this plan for its latest state.
     pub(crate) async fn find_later_history(&self, latest_cut_ms: Option<u64>) -> Result<Option<String>> {
         let holes = try_join_all(self.shards.iter().map(ShardPlan::find_hole)).await?;
-        let lag_ms = latest_cut_ms.unwrap_or_default().saturating_sub(self.point.cut.time_ms);
-        let describe_lag = || format!("the cluster archived another {lag_ms} ms, which the bucket's listing lacks");
-        Ok(holes.into_iter().flatten().next().or_else(|| (lag_ms > 0).then(describe_lag)))
+        Ok(holes.into_iter().flatten().next().or_else(|| self.describe_lag(latest_cut_ms)))
+    }
+
+    /// Returns a problem if this plan for the latest state is behind `latest_cut_ms`, from `Bucket::read_latest_cut`.
+    pub fn describe_lag(&self, latest_cut_ms: Option<u64>) -> Option<String> {
+        let lag_ms = latest_cut_ms?.saturating_sub(self.point.cut.time_ms);
+        (lag_ms > 0).then(|| format!("the cluster archived another {lag_ms} ms, which the bucket's listing lacks"))
     }
 }
 

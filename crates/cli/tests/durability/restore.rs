@@ -207,6 +207,10 @@ async fn assert_truncation_is_refused(keeps_later_segments: bool, expected_evide
         delete_objects(&source, "/latest-cut").await;
     }
 
+    let output = source.run_backup_command(&["verify", "--source", &source_id]).await.unwrap();
+    let problems = String::from_utf8_lossy(&output.stdout);
+    assert!(!output.status.success() && problems.contains(expected_evidence), "{output:?}");
+
     let target = source.start_neighbor(configure_cluster).await.unwrap();
     let output = run_restore(&source, &source_id, &target, &[]).await;
     let message = String::from_utf8_lossy(&output.stderr);

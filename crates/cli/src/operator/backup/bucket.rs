@@ -112,11 +112,13 @@ impl VerifyCommand {
     pub async fn verify_backup(self) -> anyhow::Result<()> {
         let (bucket, source) = self.source.open_backup(None).await?;
         let limit = Cut { number: u64::MAX, time_ms: self.source.at.unwrap_or(u64::MAX) };
+        let latest_cut_ms = if self.source.at.is_none() { bucket.read_latest_cut(source).await? } else { None };
         let plan = RestorePlan::create(&bucket, source, limit).await?;
         self.source.check_time(&plan)?;
         let options = VerifyOptions { skip_pages: self.skip_pages, include_history: self.all_history };
         let progress = start_progress("verifying", Some(plan.get_size_bytes()));
-        let problems = plan.verify(options, &|size_bytes| progress.inc(size_bytes)).await?.problems;
+        let mut problems = plan.verify(options, &|size_bytes| progress.inc(size_bytes)).await?.problems;
+        problems.extend(plan.describe_lag(latest_cut_ms));
         drop(progress);
         let verb = if problems.is_empty() { "verified" } else { "checked" };
         self.source.print_result(verb, &plan, plan.count_sessions(), &problems)?;
