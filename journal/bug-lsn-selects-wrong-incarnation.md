@@ -14,9 +14,12 @@ One that ended in a gap, or a tombstone that changed in a gap with no known sess
 **A mistake in the first version.** The random checker got `not_found` once in 68 lookups. The likely cause, which a test then reproduced: the session had been deleted and created again while
 the request waited for the archiver, and the search stopped at an incarnation newer than the live one that it had been given.
 
-**What remains.** A shard keeps only an id's last tombstone. If a session is deleted in a gap, the backup cannot tell whether a successor came and went in the same gap. Refusing all LSNs
-of the known session for that reason would lose history that is promised, so it answers with the known one.
+**A session that lived only in a gap.** A catalog has only an id's last tombstone, so the bucket cannot tell whether a successor came and went in the gap in which a session was deleted. From cluster
+version 4 the shard remembers, for each id with an earlier tombstone, the last uid and the highest LSN of the deletes that it has not archived (`unarchived_deletes.rs`), until the history before them expires.
+An LSN that such a successor reached is `not_found`. Refusing every LSN of a session that was deleted in a gap was rejected: it loses history that is promised.
 
-**Tests.** `lsn_in_a_gap_selects_no_older_incarnation`, `session_that_is_replaced_during_a_search_is_still_found` and `restored_export_hides_no_earlier_lsn_and_has_no_earlier_time` in `crates/quirelog/tests/http/past_states.rs`.
+**What remains.** A delete at cluster version 3 is not remembered. Several such deletes of one id share an entry, so an LSN of one that the bucket has in part can be refused; its time selects it.
 
-**Cost.** One more query of the shard for each lookup.
+**Tests.** `lsn_in_a_gap_selects_no_older_incarnation`, `lsn_of_a_session_that_lived_only_in_a_gap_selects_no_older_one`, `session_that_is_replaced_during_a_search_is_still_found` and `restored_export_hides_no_earlier_lsn_and_has_no_earlier_time` in `crates/quirelog/tests/http/past_states.rs`.
+
+**Cost.** Up to two more queries of the shard for each lookup, and an entry in the shard's header for each id that is deleted again in a gap.

@@ -245,7 +245,15 @@ impl Archiver {
         }
         // The segments of a backup that is off end with its dropped queue.
         let erased_position = if status.retention_ms == 0 { u64::MAX } else { state.targets.erased_position };
-        for record in records.into_iter().filter(|record| record.purge.position <= erased_position) {
+        records.retain(|record| record.purge.position <= erased_position);
+        // A snapshot of a lost state outlives an expired delete, so only a requested purge deletes its packs.
+        let requested_purges: Vec<_> =
+            records.iter().filter(|record| record.expired_until_ms.is_none()).map(|record| &record.purge).collect();
+        if status.generation > 0 && !requested_purges.is_empty() {
+            let known_uids = if can_detach { self.fetch_retention().await?.purged_uids } else { Vec::new() };
+            self.delete_lost_packs(&requested_purges, known_uids, &state.targets).await?;
+        }
+        for record in records {
             self.finish_purge(&record.purge, &state.targets).await?;
             state.oldest_deletes.records.retain(|other| *other != record);
         }

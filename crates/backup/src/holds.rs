@@ -2,13 +2,11 @@
 //! expiring, the archiver copies the state to an object of its own and detaches the hold.
 
 use quirelog_format::PinId;
-use quirelog_protocol::shard::{
-    ArchiveCommand, ArchiveHold, ArchiveQuery, Query, Reply, RetentionStatus, SessionImage, get_position_generation,
-};
+use quirelog_protocol::shard::{ArchiveCommand, ArchiveHold, RetentionStatus, SessionImage, get_position_generation};
 
 use crate::layout::parse_last_number;
 use crate::segment::{Image, decode_checked, encode_checked};
-use crate::{Archiver, Error, Result, ShardArchive};
+use crate::{Archiver, Error, Result, ShardArchive, fetch_retention};
 
 /// An image has the hot packs and the tail of one session.
 const COPY_SIZE_HINT_BYTES: u64 = 32 << 20;
@@ -49,10 +47,7 @@ impl ShardArchive {
 impl Archiver {
     /// It needs cluster version 4.
     pub(crate) async fn fetch_retention(&self) -> Result<RetentionStatus> {
-        match self.query(Query::Archive(ArchiveQuery::GetRetention)).await? {
-            Reply::ArchiveRetention(status) => Ok(status),
-            _ => Err(Error::from_unexpected_reply("GetRetention")),
-        }
+        fetch_retention(&*self.store, self.shard).await
     }
 
     pub(crate) async fn detach_holds(&self, holds: Vec<(PinId, ArchiveHold)>) -> Result<()> {

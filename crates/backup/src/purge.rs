@@ -13,9 +13,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::chain::READ_CONCURRENCY;
 use crate::layout::{BaseKey, SegmentKey};
+use crate::orphans::delete_orphan_packs;
 use crate::purge_records::PurgeRecord;
 use crate::segment::{Entry, decode_checked, encode_checked, get_checked_size};
-use crate::{Archiver, Error, Result};
+use crate::{Archiver, Error, Result, ShardArchive};
 
 /// A pass is repeated only if it changed a segment, so more of them mean that another process keeps writing old ones.
 const MAX_PASS_COUNT: usize = 8;
@@ -49,6 +50,11 @@ impl Targets {
         if self.find_record(session, uid, 0).is_some() {
             self.sessions_by_uid.insert(uid, session.clone());
         }
+    }
+
+    fn list_uids(&self, purge: &Purge) -> impl Iterator<Item = SessionUid> {
+        let sessions = self.sessions_by_uid.iter();
+        sessions.filter(|(uid, session)| purge.covers_incarnation(session, **uid)).map(|(uid, _)| *uid)
     }
 
     fn find_record(&self, session: &SessionId, uid: SessionUid, position: u64) -> Option<&PurgeRecord> {
@@ -121,10 +127,21 @@ impl Archiver {
         Err(Error::BulkUnavailable(format!("purged segments still changed after {MAX_PASS_COUNT} passes")))
     }
 
+    /// Deletes the bulk objects that the incarnations of `purges` and `known_uids` got in a history that a forced recovery lost.
+    pub(crate) async fn delete_lost_packs(
+        &self,
+        purges: &[&Purge],
+        known_uids: Vec<SessionUid>,
+        targets: &Targets,
+    ) -> Result<()> {
+        let uids: BTreeSet<_> = purges.iter().flat_map(|purge| targets.list_uids(purge)).chain(known_uids).collect();
+        let ShardArchive { bucket, layout, .. } = &self.archive;
+        delete_orphan_packs(&*self.store, bucket, layout.cluster, self.shard, |uid| uids.contains(&uid)).await
+    }
+
     /// Lets the shard delete the bulk objects of the incarnations that `erase_sessions` has erased for `purge`.
     pub(crate) async fn finish_purge(&self, purge: &Purge, targets: &Targets) -> Result<()> {
-        let uids = targets.sessions_by_uid.iter().filter(|(uid, session)| purge.covers_incarnation(session, **uid));
-        let uids = uids.map(|(uid, _)| *uid).collect();
+        let uids = targets.list_uids(purge).collect();
         self.submit(ArchiveCommand::FinishPurge { purge: purge.clone(), uids }).await?;
         tracing::info!(session = %purge.session, "purged from the backup");
         Ok(())

@@ -12,6 +12,7 @@ use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{ArchiveCommand, Cut, RestoreCommand, RestoreStage, SessionImage};
 use tokio::sync::Semaphore;
 
+use crate::orphans::delete_orphan_packs;
 use crate::plan::ShardPlan;
 use crate::{Bucket, Error, RestorePlan, Result, fetch_status, submit_command};
 
@@ -187,7 +188,8 @@ impl Target<'_> {
             self.submit(plan.get_id(), command).await?;
             after = uids[..end].last().copied();
         }
-        Ok(())
+        let is_purged = |uid| plan.chains.binary_search_by_key(&uid, |chain| chain.uid).is_err();
+        delete_orphan_packs(self.store, &plan.archive.bucket, self.cluster, plan.get_id(), is_purged).await
     }
 
     /// Returns the session's omission if one of its bulk objects is lost.

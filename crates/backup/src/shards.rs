@@ -2,7 +2,7 @@
 
 use quirelog_format::ShardId;
 use quirelog_protocol::Store;
-use quirelog_protocol::shard::{ArchiveCommand, ArchiveQuery, ArchiveStatus, Command, Query, Reply};
+use quirelog_protocol::shard::{ArchiveCommand, ArchiveQuery, ArchiveStatus, Command, Query, Reply, RetentionStatus};
 
 use crate::{Error, Result};
 
@@ -10,6 +10,14 @@ pub async fn fetch_status(store: &dyn Store, shard: ShardId) -> Result<ArchiveSt
     match store.query(shard, Query::Archive(ArchiveQuery::GetStatus)).await? {
         Reply::ArchiveStatus(status) => Ok(*status),
         _ => Err(Error::from_unexpected_reply("GetStatus")),
+    }
+}
+
+/// It needs cluster version 4.
+pub async fn fetch_retention(store: &dyn Store, shard: ShardId) -> Result<RetentionStatus> {
+    match store.query(shard, Query::Archive(ArchiveQuery::GetRetention)).await? {
+        Reply::ArchiveRetention(status) => Ok(status),
+        _ => Err(Error::from_unexpected_reply("GetRetention")),
     }
 }
 

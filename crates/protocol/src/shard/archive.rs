@@ -229,6 +229,16 @@ pub struct RetentionStatus {
     pub detached_pins: Vec<PinId>,
     /// The bases before this position were spaced for a longer retention.
     pub shortened_position: u64,
+    /// The deleted incarnations that the pending purges cover, and that may have bulk objects.
+    pub purged_uids: Vec<SessionUid>,
+    pub unarchived_deletes: Vec<(SessionId, UnarchivedDelete)>,
+}
+
+/// The incarnations of an id that had a predecessor and were deleted in a gap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnarchivedDelete {
+    pub last_uid: SessionUid,
+    pub max_lsn: Lsn,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

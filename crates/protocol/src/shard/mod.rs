@@ -12,8 +12,8 @@ mod tombstone;
 
 pub use archive::{
     ArchiveCommand, ArchiveEvent, ArchiveHold, ArchiveQuery, ArchiveStatus, Catalog, Cut, CutMark, Purge,
-    RestoreCommand, RestorePoint, RestoreStage, RetentionStatus, get_first_position, get_position_generation,
-    get_retention_cutoff_ms,
+    RestoreCommand, RestorePoint, RestoreStage, RetentionStatus, UnarchivedDelete, get_first_position,
+    get_position_generation, get_retention_cutoff_ms,
 };
 pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
 pub use credit::{

@@ -138,6 +138,39 @@ async fn restore_names_a_concurrent_purge_and_continues_when_it_is_repeated() {
     assert_eq!(plan.count_sessions(), 0);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_restore_deletes_its_copies_of_a_session_that_was_purged_since() {
+    let backup = BackupCluster::start().await;
+    for session in ["a", "b"] {
+        backup.api.transact(session, &["CREATE TABLE items(value)", &build_bulk_insert(20_000)]).await.expect_ok();
+    }
+    backup.wait_for_backup().await;
+    let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
+    let list_copies = async || -> Vec<_> {
+        let paths = backup.list_all_paths().await;
+        let keys = paths.iter().filter_map(|path| path.as_ref().parse::<ObjectKey>().ok());
+        keys.filter(|key| key.cluster == settings.cluster_id).map(|key| (key.uid, key.pack)).collect()
+    };
+    let status = backup.api.get("/v1/sessions/a").await.expect_ok();
+    let purged_uid = u64::from_str_radix(status["uid"].as_str().unwrap(), 16).unwrap();
+    // An interrupted run has copied the objects, and has sent no session to a shard.
+    let interrupted_target = MemoryStore::new(settings);
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    plan.restore_cluster(&interrupted_target, settings.cluster_id, 4, &|_| {}).await.unwrap();
+    backup.delete_session().await;
+    backup.api.send("POST", "/v1/sessions/a/purge", None, "").await.expect_ok();
+    wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
+    let mut expected_packs = list_copies().await;
+    expected_packs.retain(|(uid, _)| uid.0 != purged_uid);
+    assert_ne!(list_copies().await, expected_packs);
+
+    let plan = backup.plan_restore(plan.point.cut.time_ms).await.unwrap();
+    plan.restore_cluster(&MemoryStore::new(settings), settings.cluster_id, 4, &|_| {}).await.unwrap();
+    assert_eq!(plan.count_sessions(), 1);
+    assert!(!expected_packs.is_empty());
+    assert_eq!(list_copies().await, expected_packs);
+}
+
 /// A known issue: the bucket does not show that a period has expired until its catalog is deleted.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "an expired pack was reported")]

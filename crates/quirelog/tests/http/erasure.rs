@@ -40,6 +40,16 @@ impl BackupCluster {
         reply.expect_ok()["lsn"].as_u64().unwrap()
     }
 
+    /// Promotes `a` in a history that a forced recovery then loses, and deletes it.
+    async fn delete_session_with_lost_pack(&self) {
+        self.insert_values(&["1"]).await;
+        let survivor = self.cluster.store.copy_shard(self.shard);
+        self.api.run_maintenance("a", "promote").await;
+        self.cluster.store.recover_shard(self.shard, survivor);
+        wait_until(async || self.api.transact("a", &["INSERT INTO items VALUES ('2')"]).await.status == 200).await;
+        self.delete_session().await;
+    }
+
     async fn request_purge(&self) {
         self.api.send("POST", "/v1/sessions/a/purge", None, "").await.expect_ok();
     }
@@ -271,4 +281,28 @@ async fn shorter_retention_erases_overwritten_rows_at_once() {
     backup.api.post("/v1/sessions/a/purge", json!({})).await.expect_ok();
     wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
     assert!(backup.find_secret_objects().await.is_empty(), "the overwritten row is in the bucket");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purge_deletes_the_packs_that_only_a_lost_history_knew() {
+    let check_purge = async |retention_ms| {
+        let backup = BackupCluster::start().await;
+        backup.set_retention(retention_ms).await;
+        backup.delete_session_with_lost_pack().await;
+        assert!(backup.count_bulk_packs().await > 0);
+        backup.purge_session().await;
+        assert_eq!(backup.count_bulk_packs().await, 0, "retention_ms is {retention_ms}");
+    };
+    tokio::join!(check_purge(8 * DAY_MS), check_purge(0));
+}
+
+/// A known issue: the sweeper keeps the objects of earlier generations, which may be the only copy of the lost steps.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the lost history's pack has outlived the retention")]
+async fn packs_that_only_a_lost_history_knew_expire_without_a_purge() {
+    let backup = BackupCluster::start_with(|config| config.sweep_interval = Duration::from_millis(25)).await;
+    backup.delete_session_with_lost_pack().await;
+    backup.expire_history().await;
+    backup.wait_for_backup().await;
+    assert_eq!(backup.count_bulk_packs().await, 0, "the lost history's pack has outlived the retention");
 }

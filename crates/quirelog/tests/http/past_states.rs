@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use quirelog::App;
-use quirelog_backup::{Bucket, Listing, Lookup, ShardArchive};
+use quirelog_backup::{Bucket, Listing, Lookup, ShardArchive, fetch_retention};
 use quirelog_engine::clock::parse_time;
 use quirelog_format::{Lsn, SessionId};
 use quirelog_protocol::Store;
@@ -290,17 +290,33 @@ async fn last_cut_of_all_shards_outlives_the_retention_while_one_shard_is_down()
     wait_until(async || backup.fetch_status().await.expired_position > expired_position).await;
 }
 
-/// A known issue: the backup has no trace of the newer session.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the LSN selected an older session")]
 async fn lsn_of_a_session_that_lived_only_in_a_gap_selects_no_older_one() {
     let backup = BackupCluster::start().await;
-    backup.insert_values(&["old"; 2]).await;
+    backup.insert_values(&["old"; 3]).await;
+    let time_ms = backup.take_time_ms().await;
     let replace_session = async {
         backup.delete_session().await;
-        backup.insert_values(&["new"; 2]).await;
-        backup.delete_session().await;
+        for step_count in [2, 1] {
+            backup.insert_values(&["new"; 2][..step_count]).await;
+            backup.delete_session().await;
+        }
     };
     backup.run_in_gap(replace_session).await;
-    assert_ne!(backup.list_values_at_lsn(2).await, "old,old", "the LSN selected an older session");
+    assert_eq!(backup.list_values_at_lsn(2).await, "not_found", "the LSN selected an older session");
+    assert_eq!(backup.list_values_at_lsn(3).await, "old,old,old");
+    assert_eq!(backup.list_values_at_time(time_ms).await, "old,old,old");
+
+    // An archived delete leaves no entry, and the others expire with the history before the gap.
+    let fetch_deletes =
+        async || fetch_retention(&*backup.cluster.store, backup.shard).await.unwrap().unarchived_deletes;
+    let deletes = fetch_deletes().await;
+    backup.insert_values(&["newest"]).await;
+    backup.delete_session().await;
+    backup.wait_for_backup().await;
+    backup.run_in_gap(async {}).await;
+    assert_eq!(backup.list_values_at_lsn(1).await, "newest");
+    assert_eq!(fetch_deletes().await, deletes);
+    backup.advance_to_next_base(9 * DAY_MS).await;
+    wait_until(async || fetch_deletes().await.is_empty()).await;
 }

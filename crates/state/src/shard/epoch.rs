@@ -137,6 +137,7 @@ impl ShardMachine {
     pub(super) fn delete_with_tombstone(&mut self, ownership: Ownership) -> Result<(), Rejection> {
         if let Ok(session) = self.find_owned_session(ownership) {
             let id = session.id.clone();
+            self.note_repeated_delete(ownership.uid);
             let sequence = ShardSequence(self.header.allocate_sequence());
             self.insert_tombstone(id, sequence);
         }

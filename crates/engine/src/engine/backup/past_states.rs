@@ -5,7 +5,7 @@ mod by_time;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quirelog_backup::{Listing, Lookup, PastState, ShardArchive, fetch_status, get_cutoff_ms};
+use quirelog_backup::{Listing, Lookup, PastState, ShardArchive, fetch_retention, fetch_status, get_cutoff_ms};
 use quirelog_format::{Lsn, PinId, SessionId, ShardId};
 use quirelog_pages::View;
 use quirelog_protocol::StoreError;
@@ -148,6 +148,10 @@ impl Search<'_> {
         self.wait_for_events(&status).await?;
         let mut history = open_history().await?;
         match history.find_lsn(lsn, live, self.cutoff_ms).await? {
+            Lookup::Found(state) if self.has_successor_in_gap(&state).await? => {
+                let cause = "A later session of that id reached it during a gap; select an earlier one by its time. ";
+                Err(self.describe_absence(&format!("LSN {lsn}"), cause).await)
+            }
             Lookup::Found(state) => self.hold_state(&state).await,
             Lookup::Absent(_) if history.read_end_position().await? < status.end_position => {
                 Err(Error::new(ErrorCode::BulkUnavailable, "the bucket does not list the latest changes of the shard"))
@@ -158,6 +162,17 @@ impl Search<'_> {
                 Err(self.describe_absence(&format!("LSN {lsn}"), &range.unwrap_or_default()).await)
             }
         }
+    }
+
+    /// Whether a later incarnation, of which the bucket may have no trace, reached the LSN of `state`.
+    async fn has_successor_in_gap(&self, state: &PastState) -> Result<bool> {
+        if self.engine.membership.get_routes().map.cluster_version < 4 {
+            return Ok(false);
+        }
+        let deletes = fetch_retention(&*self.engine.store, self.shard).await?.unarchived_deletes;
+        Ok(deletes.iter().any(|(session, delete)| {
+            session == self.session && delete.last_uid > state.get_uid() && delete.max_lsn >= state.get_lsn()
+        }))
     }
 
     async fn fetch_listing(&self) -> Result<Listing> {

@@ -1,12 +1,14 @@
 //! The state with which a shard lets deleted data go in time: whose its dead packs are, which purges wait for their
-//! deletion, and which holds no longer keep the history. It stays empty below protocol version 4.
+//! deletion, which holds no longer keep the history, and which deletes the bucket lacks. It stays empty below protocol
+//! version 4.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quirelog_format::{PackId, PinId, SessionId, SessionUid};
-use quirelog_protocol::shard::{ArchiveHold, Purge, RetentionStatus, get_retention_cutoff_ms};
+use quirelog_format::{PackId, PinId, SessionId, SessionUid, get_generation};
+use quirelog_protocol::shard::{ArchiveHold, Purge, RetentionStatus, UnarchivedDelete, get_retention_cutoff_ms};
 use serde::{Deserialize, Serialize};
 
+use super::unarchived_deletes::UnarchivedDeletes;
 use super::{Archive, RetainedPack};
 use crate::shard::ShardMachine;
 use crate::shard::session::Session;
@@ -24,6 +26,7 @@ pub struct ErasureState {
     /// With the sequence number of the last pack that the held state can name.
     detached_holds: BTreeMap<PinId, u64>,
     shortened_position: u64,
+    pub(super) unarchived_deletes: UnarchivedDeletes,
 }
 
 impl ErasureState {
@@ -75,6 +78,8 @@ impl Archive {
             attached_holds: self.iterate_attached_holds().map(|(pin, hold)| (pin, hold.clone())).collect(),
             detached_pins: self.erasure.detached_holds.keys().copied().collect(),
             shortened_position: self.erasure.shortened_position,
+            purged_uids: self.state.purges.values().flat_map(|purge| self.erasure.list_deleted_uids(purge)).collect(),
+            unarchived_deletes: self.erasure.unarchived_deletes.list_dropped(),
         }
     }
 }
@@ -106,6 +111,16 @@ impl ShardMachine {
         }
     }
 
+    /// Call it before the session `uid` and its predecessor's tombstone are removed.
+    pub(in crate::shard) fn note_repeated_delete(&mut self, uid: SessionUid) {
+        let (session, Archive { erasure, state, .. }) = (&self.sessions[&uid], &mut self.archive);
+        if self.protocol_version >= 4 && state.retention_ms > 0 && self.tombstones.contains_key(&session.id) {
+            let delete = UnarchivedDelete { last_uid: uid, max_lsn: session.state.lsn };
+            let is_queued = state.recording.is_some();
+            erasure.unarchived_deletes.insert_delete(session.id.clone(), delete, state.end_position, is_queued);
+        }
+    }
+
     /// Call it before packs of `session` die.
     pub(in crate::shard) fn note_deleted_session(&mut self, session: &Session) {
         let Archive { erasure, retained_packs, state, .. } = &mut self.archive;
@@ -116,7 +131,12 @@ impl ShardMachine {
         if erasure.added_count == 0 {
             let uids: BTreeSet<_> =
                 retained_packs.values().map(|pack| &pack.uid).chain(self.garbage.values()).collect();
-            erasure.deleted_sessions.retain(|uid, _| uids.contains(uid) || self.sessions.contains_key(uid));
+            // A session from before a forced recovery may have objects that only the lost history knew.
+            let is_recovered =
+                |uid: &SessionUid| get_generation(uid.sequence()) < get_generation(self.header.last_sequence);
+            erasure
+                .deleted_sessions
+                .retain(|uid, _| uids.contains(uid) || self.sessions.contains_key(uid) || is_recovered(uid));
         }
         erasure.deleted_sessions.insert(session.uid, (session.id.clone(), state.end_position));
     }

@@ -8,6 +8,7 @@ mod queue;
 mod recording;
 mod restore;
 mod retention;
+mod unarchived_deletes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

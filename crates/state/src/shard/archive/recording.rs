@@ -108,6 +108,7 @@ impl ShardMachine {
         let Some(recording) = self.archive.state.recording.take() else { return };
         self.archive.state.start_position = self.archive.state.end_position;
         self.archive.queue.trim(u64::MAX);
+        self.archive.erasure.unarchived_deletes.drop_queued();
         recording.pins.into_iter().for_each(|image| self.remove_pin(image.pin));
     }
 
@@ -222,6 +223,7 @@ impl ShardMachine {
             std::iter::from_fn(|| recording.pins.pop_front_if(|pin| pin.position < positions.end)).collect();
         marks.iter().for_each(|mark| state.extend_spans(mark));
         self.archive.queue.trim(positions.end);
+        self.archive.erasure.unarchived_deletes.remove_archived(positions.end);
         pins.into_iter().for_each(|image| self.remove_pin(image.pin));
         self.advance_base(positions.end - positions.start);
         Ok(())

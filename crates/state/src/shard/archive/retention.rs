@@ -100,6 +100,7 @@ impl ShardMachine {
         let position = self.archive.iterate_attached_holds().map(|(_, hold)| hold.base_position);
         let position = position.fold(needed_position, u64::min);
         self.archive.state.expired_position = self.archive.state.expired_position.max(position);
+        self.archive.erasure.unarchived_deletes.remove_expired(position);
         self.release_retained_packs(|pack| pack.position <= position);
     }
 

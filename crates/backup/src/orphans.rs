@@ -1,0 +1,39 @@
+//! Deletes bulk objects of earlier generations that their shard does not know: those of a history that a forced recovery
+//! lost, and the copies of an interrupted restore. Neither the garbage collector nor the sweeper deletes them.
+
+use object_store::path::Path;
+use quirelog_format::{ClusterId, ObjectKey, SessionUid, ShardId, get_generation};
+use quirelog_protocol::Store;
+use quirelog_protocol::shard::{PackStatus, Query, Reply};
+
+use crate::{Bucket, Error, Result, fetch_status};
+
+const MAX_PACK_COUNT_PER_QUERY: usize = 1000;
+
+/// Deletes those of the sessions for which `is_purged` returns true.
+pub(crate) async fn delete_orphan_packs(
+    store: &dyn Store,
+    bucket: &Bucket,
+    cluster: ClusterId,
+    shard: ShardId,
+    is_purged: impl Fn(SessionUid) -> bool,
+) -> Result<()> {
+    let generation = fetch_status(store, shard).await?.generation;
+    let prefix = Path::from(ObjectKey::format_shard_prefix(cluster, shard));
+    let objects = bucket.list_objects(&prefix, prefix.clone(), |_| true).await?;
+    let keys: Vec<_> = (objects.iter().filter_map(|object| object.location.as_ref().parse::<ObjectKey>().ok()))
+        .filter(|key| get_generation(key.pack.sequence()) < generation && is_purged(key.uid))
+        .collect();
+    for keys in keys.chunks(MAX_PACK_COUNT_PER_QUERY) {
+        let query = Query::GetPackStatuses(keys.iter().map(|key| key.pack).collect());
+        let Reply::PackStatuses(statuses) = store.query(shard, query).await? else {
+            return Err(Error::from_unexpected_reply("GetPackStatuses"));
+        };
+        for (key, status) in keys.iter().zip(statuses) {
+            if status == PackStatus::Unallocated {
+                bucket.delete_object(&Path::from(key.to_string())).await?;
+            }
+        }
+    }
+    Ok(())
+}

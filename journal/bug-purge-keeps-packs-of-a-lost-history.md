@@ -1,0 +1,17 @@
+# A purge left the bulk objects of a lost history
+
+**Found by** an independent model tester of the backup.
+
+**How it showed.** A session was promoted while one store node was down, and the shard was then recovered from that node. After a delete and a complete purge, the session's pack was still in the bucket.
+
+**Cause.** A purge released only the packs that the shard knew, and the sweeper skips the keys of earlier generations.
+
+**Fix.** In a shard that was recovered or restored, a requested purge lists the shard's objects, and deletes those of the purged uids that the shard does not know (`orphans.rs`). The uids come from the segments and from the
+shard, which now remembers every deleted session of an earlier generation, so this also works after the history has expired, or with the backup off.
+
+**What remains.** Without a purge those objects stay, and so do those of a session that existed only in the lost history, which cannot be purged. Sweeping them was rejected: they can be the only copy of the lost steps,
+and a second recovery from another disk needs them. The expected failure is `packs_that_only_a_lost_history_knew_expire_without_a_purge`.
+
+**Test.** `purge_deletes_the_packs_that_only_a_lost_history_knew` in `crates/quirelog/tests/http/erasure.rs`.
+
+**Cost.** In such a shard, one listing of its objects for each batch of purges, and an entry in its header for each deleted session from before the recovery or restore.
