@@ -14,7 +14,8 @@ in its ready queue, and `Shared` passes it to every clone. A replay had none of 
 
 Each entry stores the steps that had a trial poll since the previous entry, and a replay repeats those before it delivers the entry (`tables/ordering.rs`).
 Only a step's first trial poll is stored, since a branch is queued once. A last trial poll of the entry's own step is left out, because the delivery wakes the same
-branches. So sequential steps store nothing. A retry passes the trial polls of a removed entry to the next one.
+branches. So sequential steps store nothing. A retry passes the trial polls of a removed entry to the next one. Some combinators also count the polls: see
+`bug-poll-count-swaps-steps.md`.
 
 | Rejected | Why |
 | --- | --- |

@@ -70,13 +70,29 @@ impl fmt::Display for StepId {
 /// JSON text, or the application's error.
 pub type Outcome = Result<String, Error>;
 
+/// The wake-ups of one step without a result, between two entries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrialPoll {
+    #[serde(flatten)]
+    pub step: StepId,
+    /// The number of wake-ups after the first.
+    #[serde(default)]
+    pub repeat_count: u16,
+}
+
+impl From<StepId> for TrialPoll {
+    fn from(step: StepId) -> Self {
+        Self { step, repeat_count: 0 }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Entry {
     pub step: StepId,
     pub outcome: Outcome,
     /// The steps that the executor has woken without a result since the previous entry. Combinators queue their branches
-    /// in the order of wake-ups, so a replay repeats these before it delivers this entry.
-    pub trial_polls: Vec<StepId>,
+    /// in the order of wake-ups, or rotate them with each poll, so a replay repeats these before it delivers this entry.
+    pub trial_polls: Vec<TrialPoll>,
 }
 
 impl Entry {

@@ -9,7 +9,7 @@ use parking_lot::MutexGuard;
 use rusqlite::Connection;
 
 use super::Context;
-use super::entry::{Defect, Entry, EntryKind, Outcome, StepId};
+use super::entry::{Defect, Entry, EntryKind, Outcome, StepId, TrialPoll};
 use super::markers::{MarkerMode, UNRECORDED_VERSION};
 use super::operations::{ActiveTransaction, Exit, OperationId, Operations, Origin, Queue, Request};
 use super::registry::WorkflowFuture;
@@ -224,7 +224,7 @@ impl dyn Instance {
             Some(Exit::Returned(Err(error))) => format!("returned the error {:?}", error.message()),
             Some(Exit::ContinuedAsNew { .. }) => "called continue_as_new".to_string(),
             None => {
-                self.repeat_trial_polls(&entry);
+                entry.trial_polls.iter().for_each(|poll| self.repeat_trial_poll(poll));
                 let mut operations = self.lock_operations();
                 let origin = operations.find_origin(&step).unwrap_or_default();
                 operations.next_origin = Origin { entry_index: Some(index), operation_count: 0 };
@@ -240,12 +240,10 @@ impl dyn Instance {
         )))
     }
 
-    pub fn repeat_trial_polls(&mut self, entry: &Entry) {
-        for step in &entry.trial_polls {
-            let id = self.lock_operations().find(step);
-            if let Some(id) = id {
-                self.check_polled(id);
-            }
+    pub fn repeat_trial_poll(&mut self, poll: &TrialPoll) {
+        let Some(id) = self.lock_operations().find(&poll.step) else { return };
+        for _ in 0..=poll.repeat_count {
+            self.check_polled(id);
         }
     }
 

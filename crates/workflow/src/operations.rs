@@ -13,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Error;
 use super::concurrency::RacePath;
-use super::entry::{Defect, Entry, EntryKind, Outcome, StepId};
+use super::entry::{Defect, Entry, EntryKind, Outcome, StepId, TrialPoll};
 use super::markers::{MarkerMode, Markers, UNRECORDED_VERSION};
 use super::message::OutgoingMessage;
 use super::status::{Wait, WaitKind};
@@ -21,6 +21,8 @@ use super::wake::WakeFlag;
 
 /// For each queue, so that a wide fan-out does not enlarge the workflow's row.
 const MAX_LISTED_WAIT_COUNT: usize = 4;
+/// Bounds the polls that a replay repeats for one attempt. It is a multiple of every rotation of up to 12 branches.
+const REPEAT_COUNT_MODULUS: u16 = 27_720;
 
 /// The replies that say that a called workflow failed, each with that workflow's session and id.
 pub type FailedCalls = FxHashMap<StepId, (quirelog_format::SessionId, String)>;
@@ -119,8 +121,8 @@ pub struct Operations {
     pub failed_calls: FailedCalls,
     pub exit: Option<Exit>,
     /// The steps that `wake` has woken since the last completion, in the order of their first wake-ups.
-    trial_polls: Vec<StepId>,
-    woken_ids: FxHashSet<OperationId>,
+    trial_polls: Vec<TrialPoll>,
+    trial_poll_indexes: FxHashMap<OperationId, usize>,
     /// Whether the code must not be polled before the next completion. See `poll_until_idle`.
     pub is_poll_deferred: bool,
     /// Whether a result that does not decode is replaced by a placeholder. Only a dry run sets it.
@@ -299,9 +301,7 @@ impl Operations {
 
     /// The entry that must be delivered next.
     pub fn build_entry(&self, step: StepId, outcome: Outcome) -> Entry {
-        // The delivery itself wakes the same branches as a last trial poll of `step`.
-        let trial_polls = self.trial_polls.strip_suffix(std::slice::from_ref(&step)).unwrap_or(&self.trial_polls);
-        Entry { trial_polls: trial_polls.to_vec(), step, outcome }
+        Entry { trial_polls: self.trial_polls.clone(), step, outcome }
     }
 
     /// Changes whenever the code registers an operation or takes a result.
@@ -312,8 +312,10 @@ impl Operations {
     /// Wakes the operation's branch for a trial poll.
     pub fn wake(&mut self, id: OperationId) {
         if let Some(operation) = self.pending.get_mut(&id) {
-            if self.woken_ids.insert(id) {
-                self.trial_polls.push(operation.step.clone());
+            let index = *self.trial_poll_indexes.entry(id).or_insert(self.trial_polls.len());
+            match self.trial_polls.get_mut(index) {
+                Some(poll) => poll.repeat_count = (poll.repeat_count + 1) % REPEAT_COUNT_MODULUS,
+                None => self.trial_polls.push(operation.step.clone().into()),
             }
             operation.wake();
         }
@@ -348,7 +350,7 @@ impl Operations {
 
     pub fn complete(&mut self, id: OperationId, outcome: Outcome) {
         if let Some(mut operation) = self.remove(id) {
-            (self.trial_polls, self.woken_ids, self.is_poll_deferred) = Default::default();
+            (self.trial_polls, self.trial_poll_indexes, self.is_poll_deferred) = Default::default();
             let is_unrecorded =
                 operation.step.kind == EntryKind::Version && self.markers.is_unrecorded(&operation.step);
             self.markers.last_unrecorded = is_unrecorded.then(|| operation.step.clone());

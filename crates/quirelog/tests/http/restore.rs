@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use quirelog::{App, Context};
 use rusqlite::Connection;
 use serde_json::{Value, json};
@@ -488,4 +489,75 @@ async fn copy_of_a_workflow_from_an_earlier_release_pauses_before_its_message() 
     let file = edit_file(&export_session(&api, "a").await, "DELETE FROM _quirelog_workflow_inputs WHERE key = 0");
     import_session(&api, "b", "?engine_state=keep", file).await.expect_ok();
     assert_eq!(continue_workflow(&api, "b", "w", "signals/approval").await, "paused", "the copy ran on");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_of_a_copy_does_not_continue_the_callee_of_its_source() {
+    let create_app = || {
+        let callee = async |context: Context, (): ()| {
+            context.transact("credit", |db| Ok(db.execute("INSERT INTO credits VALUES (1)", [])?)).await
+        };
+        let caller = async |context: Context, (): ()| context.call::<usize>("payee", "callee", &()).await;
+        App::new().workflow("callee", callee).workflow("caller", caller)
+    };
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    run_workflow(&api, "payer", "w", "caller", Value::Null, "failed").await;
+    import_session(&api, "copy", "?engine_state=keep", export_session(&api, "payer").await).await.expect_ok();
+    let create_table = json!({"statements": [{"sql": "CREATE TABLE credits(cents)"}]});
+    api.post("/v1/sessions/payee/transactions", create_table).await.expect_ok();
+
+    assert_eq!(continue_workflow(&api, "copy", "w", "retry").await, "failed");
+    let error = api.get("/v1/sessions/copy/workflows/w").await.expect_ok()["error"].take();
+    assert!(error.as_str().unwrap().contains(r#"its caller is in session "payer""#), "{error}");
+    assert_eq!(api.query_value("payee", "SELECT count(*) FROM credits").await, 0);
+    assert_eq!(continue_workflow(&api, "payer", "w", "retry").await, "completed");
+    assert_eq!(api.query_value("payee", "SELECT count(*) FROM credits").await, 1);
+}
+
+/// Returns the results of two concurrent steps of one name, whose order depends on the number of polls.
+async fn post_after_shared_step(context: Context, (): ()) -> quirelog::Result<[u32; 2]> {
+    let context = &context;
+    context.now().await;
+    context.wait_for_signal::<()>("start").await?;
+    let opening = context.transact("open", |_| Ok(())).boxed().shared();
+    let [first, second] =
+        [1, 2].map(|index| opening.clone().then(move |_| context.transact("post", move |_| Ok(index))).boxed());
+    let (first, second) = tokio::join!(first, second);
+    context.wait_for_signal::<()>("finish").await?;
+    Ok([first?, second?])
+}
+
+/// Replays `post_after_shared_step` before each of its signals. Before `stripped_signal`, its journal loses the rows that
+/// only cluster version 4 writes.
+async fn check_replay_without_poll_counts(stripped_signal: &str) {
+    let cluster = Cluster::start_app(1, || App::new().workflow("main", post_after_shared_step), |_| {}).await;
+    let (api, mut source) = (cluster.api(0), "a");
+    run_workflow(&api, source, "w", "main", Value::Null, "waiting").await;
+    for signal in ["start", "finish"] {
+        let path = format!("/v1/sessions/{source}/workflows/w");
+        wait_until(async || api.get(&path).await.expect_ok()["waiting_for"][0]["name"] == signal).await;
+        let mut file = export_session(&api, source).await;
+        if signal == stripped_signal {
+            file = edit_file(&file, "DELETE FROM _quirelog_workflow_inputs WHERE key < -(1 << 48)");
+        }
+        source = signal;
+        import_session(&api, source, "?engine_state=keep", file).await.expect_ok();
+        api.post(&format!("/v1/sessions/{source}/workflows/w/signals/{signal}"), Value::Null).await.expect_ok();
+    }
+    let workflow = api.get(&format!("/v1/sessions/{source}/workflows/w?wait_ms=30000")).await.expect_ok();
+    assert_eq!(workflow["status"], "completed");
+    assert_eq!(workflow["output"], json!([1, 2]), "the steps exchanged their results");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn journal_that_began_before_version_4_records_the_order_of_a_later_rotating_join() {
+    check_replay_without_poll_counts("start").await;
+}
+
+/// A known issue: see journal/bug-poll-count-swaps-steps.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the steps exchanged their results")]
+async fn rotating_join_that_ran_before_version_4_replays_in_its_first_order() {
+    check_replay_without_poll_counts("finish").await;
 }

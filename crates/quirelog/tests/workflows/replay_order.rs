@@ -1,13 +1,14 @@
 //! A replay polls the branches of a workflow in the order in which the live run did.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::{BoxFuture, select};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use quirelog::testing::TestEngine;
-use quirelog::workflow::{join, join_all};
+use quirelog::workflow::{Status, join, join_all};
 use quirelog::{App, Context};
 use tokio::sync::Notify;
 
@@ -98,4 +99,61 @@ async fn branches_that_await_shared_steps_replay_in_their_first_order() -> Resul
         })
     })
     .await
+}
+
+/// `tokio::join!` and `stream::select` begin each poll with another branch, so the order depends on the number of polls.
+#[tokio::test]
+async fn rotating_combinators_over_a_shared_step_replay_in_their_first_order() -> Result<()> {
+    check_replay(|context| {
+        Box::pin(async move {
+            for variant in 0..12 {
+                let step = async move {
+                    match variant / 2 {
+                        0 => post_index(context, 0).await,
+                        1 => context.sleep("delay", Duration::ZERO).await.unwrap(),
+                        yield_count => send_index(context, 0, yield_count - 2).await,
+                    }
+                };
+                let step = step.boxed().shared();
+                let [first, second, third] =
+                    [1, 2, 3].map(|index| step.clone().then(move |()| post_index(context, index)).boxed());
+                match variant % 2 {
+                    0 => _ = tokio::join!(first, second, third),
+                    _ => stream::select(stream::once(first), stream::once(second)).collect().await,
+                }
+            }
+        })
+    })
+    .await
+}
+
+async fn post_beside_check(context: Context, padding_count: u32) -> quirelog::Result<[(u32, Option<u32>); 2]> {
+    let context = &context;
+    // Each step advances the rotation.
+    let padding = async move {
+        for _ in 0..padding_count {
+            post_index(context, 0).await;
+        }
+    };
+    let padding = padding.boxed().shared();
+    let [first, second] = [1, 2].map(|index| {
+        let post = async move { (index, context.transact("post", |_| Ok(index)).await.ok()) };
+        padding.clone().then(|()| post).boxed()
+    });
+    let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems")?));
+    let (check, first, second) = tokio::join!(check, first, second);
+    check.map(|()| [first, second])
+}
+
+#[tokio::test]
+async fn retry_keeps_the_order_of_a_rotating_join() -> Result<()> {
+    for padding_count in 1..=3 {
+        let mut engine = TestEngine::start(App::new().workflow("main", post_beside_check)).await?;
+        engine.start_workflow(SESSION, ID, "main", &padding_count).await?;
+        assert_eq!(get_status(&mut engine).await?, Status::Failed);
+        engine.execute(SESSION, &["CREATE TABLE problems(text)"]).await?;
+        call_route(&mut engine, "POST", &["workflows", ID, "retry"], "").await?;
+        assert_eq!(engine.get_output::<[(u32, u32); 2]>(SESSION, ID).await?, [(1, 1), (2, 2)]);
+    }
+    Ok(())
 }

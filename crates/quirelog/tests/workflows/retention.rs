@@ -29,8 +29,10 @@ async fn finished_workflows_are_pruned_after_45_days_and_others_are_kept() -> Re
     assert_eq!(get_error_code(engine.get_workflow(SESSION, ID).await), ErrorCode::NotFound);
     assert_eq!(engine.get_workflow(SESSION, "waiting").await?.status, Status::Waiting);
     assert_eq!(engine.list_summaries().await?[0].1, Default::default());
-    // The input with key 0 is the id of the session.
-    for (table, expected_count) in [("journal", 0), ("inbox", 0), ("inputs WHERE key != 0", 1)] {
+    // The input with key 0 is the id of the session. The waiting workflow keeps its input, and its journal's mode.
+    for (table, expected_count) in
+        [("journal", 0), ("inbox", 0), ("inputs WHERE key > 0", 1), ("inputs WHERE key < 0", 1)]
+    {
         let sql = format!("SELECT count(*) FROM _quirelog_workflow_{table}");
         assert_eq!(engine.query::<(u32,)>(SESSION, &sql).await?, [(expected_count,)], "{table}");
     }

@@ -100,7 +100,10 @@ impl DryRun {
             self.is_mismatch |= !is_withheld;
         } else if is_withheld {
             self.exit = self.instance.advance_replay(None);
-            self.instance.repeat_trial_polls(&entry);
+            // The last poll stands for the delivery, as in `journal::remove_entries`.
+            for poll in entry.trial_polls.iter().chain([&entry.step.clone().into()]) {
+                self.instance.repeat_trial_poll(poll);
+            }
             self.origins.push(self.instance.lock_operations().find_origin(&entry.step));
             self.withheld_entries.push(entry);
         } else {

@@ -148,7 +148,15 @@ pub fn retry_callee(step: &Step<'_>, callee_id: &str, caller: &Caller, plans: &C
     let Some((row, plan)) = row.zip(plans.get(callee_id)) else {
         return lifecycle::resend_reply(step, callee_id, caller, None).map(Vec::from_iter);
     };
-    let refusal = match plan.as_ref().map(|plan| plan.apply(step, &row)) {
+    // The copy of a caller has another session id. The real caller may have compensated, and the reply would go to it.
+    let other_caller = lifecycle::find_caller(step.engine(), row.key)?.filter(|own| own.session != caller.session);
+    let apply_plan = |plan: &RetryPlan| match other_caller {
+        Some(Caller { session, .. }) => {
+            Err(Error::invalid_request(format!("its caller is in session {:?}", session.as_str())))
+        }
+        None => plan.apply(step, &row),
+    };
+    let refusal = match plan.as_ref().map(apply_plan) {
         Ok(Err(error)) if error.code == ErrorCode::InvalidRequest => error,
         Ok(result) => return result,
         Err(error) => error.clone(),

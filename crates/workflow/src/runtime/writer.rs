@@ -19,6 +19,8 @@ use crate::tables::{self, journal, ordering, outbox, progress};
 
 const MAX_BUFFERED_ENTRY_COUNT: usize = 256;
 const MAX_BUFFERED_BYTES: usize = 1 << 20;
+/// Below this cluster version, a release that ignores trial polls may replay the journal.
+const MIN_EXACT_JOURNAL_VERSION: u32 = 4;
 
 pub struct Writer<'a> {
     runtime: &'a Arc<Runtime>,
@@ -43,6 +45,7 @@ pub struct Transaction<'a, 'step> {
     pub tasks: Vec<Task>,
     pub is_summary_stale: bool,
     entry_count: u32,
+    is_rollback_possible: bool,
 }
 
 impl<'a> Writer<'a> {
@@ -139,11 +142,23 @@ impl<'a> Writer<'a> {
         let Some(row) = row.filter(|row| row.status.is_active()) else { return Ok(None) };
         let (entry_count, time_ms) = (self.stored_entry_count, step.now_ms().max(self.min_time_ms));
         step.set_sql_time(time_ms);
+        let cluster_version = self.runtime.engine.membership.get_routes().map.cluster_version;
+        let is_rollback_possible = cluster_version < MIN_EXACT_JOURNAL_VERSION;
+        if entry_count == 0 && !is_rollback_possible {
+            ordering::mark_exact(step.engine(), row.journal_key)?;
+        }
         if self.has_name_collision {
             ordering::confirm_marker_order(step.engine(), row.journal_key)?;
         }
-        let mut transaction =
-            Transaction { step, row, time_ms, tasks: Vec::new(), is_summary_stale: false, entry_count };
+        let mut transaction = Transaction {
+            step,
+            row,
+            time_ms,
+            tasks: Vec::new(),
+            is_summary_stale: false,
+            entry_count,
+            is_rollback_possible,
+        };
         for (entry, outgoing) in &self.buffer {
             transaction.append_entry(entry)?;
             if let Some(outgoing) = outgoing {
@@ -175,7 +190,8 @@ impl Transaction<'_, '_> {
     }
 
     pub fn append_entry(&mut self, entry: &Entry) -> Result<()> {
-        journal::append_entry(self.get_connection(), self.row.journal_key, self.entry_count, entry, self.time_ms)?;
+        let (db, journal_key) = (self.get_connection(), self.row.journal_key);
+        journal::append_entry(db, journal_key, self.entry_count, entry, self.time_ms, self.is_rollback_possible)?;
         self.entry_count += 1;
         Ok(())
     }

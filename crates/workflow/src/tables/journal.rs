@@ -19,12 +19,19 @@ pub(super) fn compute_position(journal_key: i64, index: u32) -> i64 {
     journal_key << INDEX_BITS | i64::from(index.min(MAX_ENTRY_COUNT))
 }
 
-pub fn append_entry(db: &Connection, journal_key: i64, index: u32, entry: &Entry, now_ms: u64) -> Result<()> {
+pub fn append_entry(
+    db: &Connection,
+    journal_key: i64,
+    index: u32,
+    entry: &Entry,
+    now_ms: u64,
+    is_rollback_possible: bool,
+) -> Result<()> {
     let StepId { kind, name, occurrence } = &entry.step;
     let (error, output) = (entry.outcome.as_ref().err().map(Json), entry.outcome.as_ref().ok());
     let row = (compute_position(journal_key, index), kind, name, occurrence, Millis(now_ms), error, output);
     execute(db, "INSERT INTO _quirelog_workflow_journal VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)", row)?;
-    ordering::write_trial_polls(db, journal_key, index, &entry.trial_polls)
+    ordering::record_trial_polls(db, journal_key, index, entry, is_rollback_possible)
 }
 
 pub fn count_entries(db: &Connection, journal_key: i64) -> Result<u32> {
@@ -40,20 +47,27 @@ pub fn count_bytes(db: &Connection, journal_key: i64) -> Result<usize> {
 }
 
 /// Deletes the entries at `indexes`, which are ascending, and moves the later ones down so that no gap remains. The
-/// trial polls of a deleted entry pass to the next one.
+/// polls of a deleted entry pass to the next one.
 pub fn remove_entries(db: &Connection, journal_key: i64, indexes: &[u32]) -> Result<()> {
     let (mut removed_count, mut trial_polls) = (0, Vec::new());
+    let is_exact = ordering::is_exact(db, journal_key)?;
     for index in indexes.first().copied().unwrap_or(u32::MAX)..count_entries(db, journal_key)? {
         let position = compute_position(journal_key, index);
-        trial_polls.extend(ordering::read_trial_polls(db, journal_key, index)?);
+        let sql = "SELECT kind, name, occurrence FROM _quirelog_workflow_journal WHERE position = ?1";
+        let (kind, name, occurrence) = db.prepare_cached(sql)?.query_row([position], |row| row.try_into())?;
+        let step = StepId { kind, name, occurrence };
+        trial_polls.extend(ordering::read_trial_polls(db, journal_key, index, &step, is_exact)?);
         ordering::delete_rows(db, journal_key, index..=index)?;
         if indexes.binary_search(&index).is_ok() {
             execute(db, "DELETE FROM _quirelog_workflow_journal WHERE position = ?1", [position])?;
             removed_count += 1;
+            // In place of its delivery.
+            trial_polls.push(step.into());
         } else {
             let sql = "UPDATE _quirelog_workflow_journal SET position = ?2 WHERE position = ?1";
             execute(db, sql, (position, position - i64::from(removed_count)))?;
-            ordering::write_trial_polls(db, journal_key, index - removed_count, &std::mem::take(&mut trial_polls))?;
+            let polls = std::mem::take(&mut trial_polls);
+            ordering::write_trial_polls(db, journal_key, index - removed_count, &step, &polls, is_exact)?;
         }
     }
     Ok(())
@@ -81,8 +95,9 @@ pub fn read_replay_page(db: &Connection, journal_key: i64, first_index: u32, lim
         let Some(next_entry) = next_entry else { break };
         page.push(next_entry);
     }
-    for stored in &mut page {
-        stored.entry.trial_polls = ordering::read_trial_polls(db, journal_key, stored.index)?;
+    let is_exact = ordering::is_exact(db, journal_key)?;
+    for StoredEntry { index, entry, .. } in &mut page {
+        entry.trial_polls = ordering::read_trial_polls(db, journal_key, *index, &entry.step, is_exact)?;
     }
     Ok(page)
 }
