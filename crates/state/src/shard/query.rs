@@ -17,6 +17,11 @@ impl ShardMachine {
     pub fn query(&self, query: &Query) -> Result<Answer, Rejection> {
         self.require_current_history()?;
         Ok(Answer::Ready(match query {
+            Query::GetSession(_) | Query::ListSessions { .. } | Query::ListPins(_) | Query::GetTombstone(_)
+                if self.is_restoring() =>
+            {
+                return Err(Rejection::Restoring);
+            }
             Query::CheckHistory(known) => Reply::Receipt(self.check_history(*known)?),
             Query::CheckEpoch(ownership) => self.find_owned_session(*ownership).map(|_| Reply::Done)?,
             Query::LoadSession { ownership, preload_bytes } => {

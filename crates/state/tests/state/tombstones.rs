@@ -70,3 +70,23 @@ fn repeated_deletes_of_the_longest_id_store_one_tombstone_that_can_be_repaired()
     shard.restart();
     assert_eq!(get_tombstone(&shard, &id), Some(Tombstone { sequence: get_sequence(&shard), is_recreated: false }));
 }
+
+#[test]
+fn shard_reports_no_absence_until_its_restore_has_finished() {
+    let mut shard = Shard::new();
+    let point = RestorePoint { source: quirelog_format::ClusterId(7), cut: Cut::default() };
+    let queries = [
+        Query::GetSession(parse_id("a")),
+        Query::GetTombstone(parse_id("a")),
+        Query::ListPins(parse_id("a")),
+        Query::ListSessions { prefix: String::new(), after: None, filter: SessionFilter::All, limit: 1 },
+    ];
+    for (command, is_refused) in
+        [(RestoreCommand::Begin { point, generation: 1 }, true), (RestoreCommand::Finish, false)]
+    {
+        shard.apply(Command::Archive(ArchiveCommand::Restore(command))).unwrap();
+        for query in &queries {
+            assert_eq!(shard.query(query.clone()) == Err(Rejection::Restoring), is_refused, "{query:?}");
+        }
+    }
+}
