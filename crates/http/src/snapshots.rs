@@ -49,6 +49,7 @@ pub async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Resul
     if !(1..=MAX_TTL_MS).contains(&ttl_ms) {
         return Err(Error::invalid_request(format!("ttl_ms must be 1 to {MAX_TTL_MS}, but is {ttl_ms}")));
     }
+    wait_for_current_history(engine, &request.session).await?;
     if request.bound_sequence.get_fixed().is_some() {
         check_last_delete(engine, request).await?;
     }
@@ -89,6 +90,7 @@ async fn fetch_pins(engine: &Engine, session: &SessionId) -> Result<PinList> {
 
 pub async fn query_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Response> {
     let list = parse_statements(request)?;
+    wait_for_current_history(engine, &request.session).await?;
     let view = match parse_snapshot_id(engine, request)? {
         (pin, true) => engine.open_past_snapshot(&request.session, pin).await?,
         (pin, false) => engine.pages.open_pin(&request.session, pin).await?,
@@ -100,6 +102,7 @@ pub async fn query_snapshot(engine: &Engine, request: &SessionRequest) -> Result
 /// Succeeds if the snapshot is already gone, so that a client can retry.
 pub async fn release_snapshot(engine: &Engine, request: &SessionRequest) -> Result<Response> {
     let (pin, is_archived) = parse_snapshot_id(engine, request)?;
+    wait_for_current_history(engine, &request.session).await?;
     // The pin must belong to this session. Opening it would take memory, which a release must not wait for.
     let check = match is_archived {
         true => engine.fetch_hold(&request.session, pin).await.map(drop),
@@ -114,6 +117,11 @@ pub async fn release_snapshot(engine: &Engine, request: &SessionRequest) -> Resu
         Err(error) => return Err(error),
     }
     Ok(build_json_response(&json!({})))
+}
+
+/// A pin needs no open session, so nothing else checks that a forced recovery has not replaced its shard.
+async fn wait_for_current_history(engine: &Engine, session: &SessionId) -> Result<()> {
+    engine.history.wait_for_current_history(engine.find_shard(session)).await
 }
 
 fn format_snapshot_id(pin: PinId, is_archived: bool) -> String {
@@ -145,12 +153,14 @@ pub struct TemporaryPin {
 
 impl TemporaryPin {
     pub async fn create(engine: &Arc<Engine>, session: &SessionId) -> Result<Self> {
+        wait_for_current_history(engine, session).await?;
         let creation = engine.pages.create_pin(session.clone(), Duration::from_millis(DEFAULT_TTL_MS)).await;
         let (pin, view) = creation.map_err(|error| convert_creation_error(error, session))?;
         Ok(Self { view, pin, engine: engine.clone() })
     }
 
     pub async fn create_past(engine: &Arc<Engine>, session: &SessionId, point: PastPoint) -> Result<Self> {
+        wait_for_current_history(engine, session).await?;
         let (pin, view) = engine.create_past_snapshot(session, point, DEFAULT_TTL_MS).await?;
         Ok(Self { view, pin, engine: engine.clone() })
     }

@@ -40,6 +40,7 @@ impl Engine {
     /// Afterwards this process binds requests to a sequence that covers the tombstone.
     pub async fn fetch_tombstone(&self, session: &SessionId) -> Result<Option<Tombstone>> {
         let shard = self.find_shard(session);
+        self.history.wait_for_current_history(shard).await?;
         let reply = self.store.query(shard, Query::GetTombstone(session.clone())).await;
         let Reply::Tombstone(tombstone) = reply.map_err(|error| Error::from(error).mark_not_committed())? else {
             return Err(Error::from_unexpected_reply("GetTombstone"));

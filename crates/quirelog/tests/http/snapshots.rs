@@ -1,3 +1,7 @@
+use std::time::Duration;
+
+use quirelog::App;
+use quirelog_protocol::shard::{Query, Rejection};
 use serde_json::json;
 
 use crate::harness::{Cluster, build_statements, wait_until};
@@ -96,4 +100,32 @@ async fn snapshots_of_one_session_do_not_fill_the_shard_and_are_listed_after_its
     }
     assert_eq!(list_snapshots().await["snapshots"], json!([]));
     assert_eq!(api.get("/v1/cluster").await.expect_ok()["hot_bytes"], 0);
+}
+
+/// Node 1 has not read the marker, and the leader does not confirm that it hears all voters.
+#[tokio::test(flavor = "multi_thread")]
+async fn shard_that_a_forced_recovery_may_have_replaced_serves_no_export_or_snapshot() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.create_ledger("a", 0).await;
+    let snapshot = cluster.api(0).post("/v1/sessions/a/snapshots", json!({"ttl_ms": 600_000})).await.expect_ok();
+    let query_route = format!("snapshots/{}/query", snapshot["snapshot_id"].as_str().unwrap());
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_secs(600));
+    cluster.add_node("server-1", App::new(), |_| {}).await;
+    let reject_query = |query: &Query| matches!(query, Query::GetHistoryStatus).then_some(Rejection::NotFound);
+    cluster.nodes[1].link.reject_query.send_replace(reject_query);
+
+    let (api, query) = (cluster.api(1), build_statements(&["SELECT 1"]).to_string());
+    let requests = [
+        ("GET", "database", ""),
+        ("POST", "snapshots", ""),
+        ("POST", &query_route, &query),
+        ("GET", "sequence", ""),
+        ("POST", "purge", ""),
+    ];
+    let assert_refused = async |(method, route, body): (&str, &str, &str)| {
+        let reply = api.send(method, &format!("/v1/sessions/a/{route}"), None, body.to_owned()).await;
+        assert_eq!(reply.status, 503, "{method} {route}");
+        assert!(reply.json()["detail"].as_str().unwrap().contains("only the marker can show"), "{reply:?}");
+    };
+    futures::future::join_all(requests.map(assert_refused)).await;
 }
