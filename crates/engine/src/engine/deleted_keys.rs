@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use quirelog_protocol::StoreError;
-use quirelog_protocol::shard::{Command, Query, Rejection};
+use quirelog_protocol::shard::{Command, Query, Rejection, Reply};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -18,19 +18,24 @@ use crate::session::Session;
 
 const REQUIRED_CLUSTER_VERSION: u32 = 4;
 const RECORDED_ENTRY_COUNT: u32 = 4_096;
-/// A delete frees space, so it must succeed although the journal is damaged or bulk storage is down.
-const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// Of a shard's share, and below the use at which steps are refused. From here on a delete is needed to free space, so it
+/// succeeds although the journal cannot be read within `URGENT_READ_TIMEOUT`.
+const URGENT_USE_PERCENT: u64 = 70;
+const URGENT_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Engine {
+    /// Fails while the keys may become readable later, unless the delete is urgent. A damaged journal is no failure.
     pub async fn record_deleted_keys(&self, session: &Session) -> Result<()> {
         if !self.supports_deleted_keys() {
             return Ok(());
         }
         let read =
             async { session.read(|step| list_recent_keys(step.engine(), RECORDED_ENTRY_COUNT)).await?.wait().await? };
-        let keys = match timeout(READ_TIMEOUT, read).await {
+        let is_urgent = session.pages().has_bulk_packs() && self.is_shard_nearly_full(session).await?;
+        let result = if is_urgent { timeout(URGENT_READ_TIMEOUT, read).await } else { Ok(read.await) };
+        let keys = match result {
             Ok(Ok(keys)) => keys,
-            Ok(Err(error)) if error.is_ownership_lost => return Err(error),
+            Ok(Err(error)) if error.is_ownership_lost || (error.is_retryable() && !is_urgent) => return Err(error),
             failure => {
                 tracing::warn!(session = %session.id(), ?failure, "cannot read the keys of the session before its delete");
                 Vec::new()
@@ -69,6 +74,13 @@ impl Engine {
                 ),
             )),
             Err(error) => Err(error.mark_not_committed()),
+        }
+    }
+
+    async fn is_shard_nearly_full(&self, session: &Session) -> Result<bool> {
+        match self.store.query(self.find_shard(session.id()), Query::GetUsage).await? {
+            Reply::Usage(usage) => Ok(usage.hot_bytes >= usage.share_bytes / 100 * URGENT_USE_PERCENT),
+            _ => Err(Error::from_unexpected_reply("GetUsage")),
         }
     }
 

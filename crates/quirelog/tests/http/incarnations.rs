@@ -6,11 +6,14 @@ use std::time::Duration;
 
 use quirelog::{App, Context};
 use quirelog_client::{Client, ClientOptions, Statement};
+use quirelog_format::SessionId;
+use quirelog_protocol::Store;
+use quirelog_protocol::shard::{Query, Reply};
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::harness::{Api, Cluster, HttpReply, build_statements, wait_until};
+use crate::harness::{Api, Cluster, HttpReply, build_bulk_insert, build_statements, wait_until};
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS items(value)";
 const INSERT: &str = "INSERT INTO items VALUES (1)";
@@ -315,4 +318,61 @@ async fn key_of_a_deleted_incarnation_is_refused_unless_the_request_is_bound() {
         session.transact_with_key(key, &[Statement::new(INSERT)]).await.unwrap();
         assert_eq!(api.query_value("a", COUNT).await, 1);
     }
+}
+
+/// Node 1 owns `a`, whose last step has the key "last". Most of its journal is in bulk storage, which does not respond.
+async fn start_outage_with_cold_journal() -> Cluster {
+    let cluster = Cluster::start_with(2, |config| {
+        let bulk = &mut config.pages.read.bulk;
+        (bulk.demand_timeout, bulk.scan_timeout) = (Duration::from_secs(2), Duration::from_secs(2));
+        config.pages.warm_set_bytes = 0;
+    });
+    let cluster = cluster.await;
+    cluster.create_ledger("a", 0).await;
+    for _ in 0..40 {
+        cluster.api(0).transact("a", &[&build_bulk_insert(100), "SELECT hex(randomblob(1000))"]).await.expect_ok();
+    }
+    cluster.api(0).run_maintenance("a", "promote").await;
+    cluster.move_session("a", 1).await;
+    for (key, sql) in [("rows", &*build_bulk_insert(200)), ("last", CREATE)] {
+        wait_until(async || cluster.api(1).transact_with_key("a", key, &[sql]).await.status == 200).await;
+    }
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_secs(600));
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delete_is_refused_until_it_can_read_the_keys() {
+    let cluster = start_outage_with_cold_journal().await;
+    let api = cluster.api(1);
+    let problem = api.send("DELETE", SESSION_PATH, None, "").await.expect_error(503, "bulk_unavailable");
+    assert_eq!(problem["outcome"], "not_committed");
+    cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
+    wait_until(async || api.send("DELETE", SESSION_PATH, None, "").await.status == 200).await;
+    api.transact_with_key("a", "last", &[CREATE]).await.expect_error(409, "idempotency_conflict");
+}
+
+/// The delete must succeed. Its loss of the keys is a known issue: see journal/bug-delete-in-an-outage-forgets-keys.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a keyed retry ran again")]
+async fn key_is_refused_after_a_delete_from_a_full_shard_during_an_outage() {
+    let cluster = start_outage_with_cold_journal().await;
+    let (api, settings) = (cluster.api(1), cluster.store.get_settings());
+    let set_budget = async |budget_bytes: u64| {
+        let body = json!({"hot_budget_bytes": budget_bytes}).to_string();
+        api.send("PUT", "/v1/cluster/hot_budget", None, body).await.expect_ok();
+        let has_budget = async |shard| {
+            matches!(cluster.store.query(shard, Query::GetUsage).await,
+                Ok(Reply::Usage(usage)) if usage.share_bytes * u64::from(settings.shard_count) == budget_bytes)
+        };
+        wait_until(async || has_budget(SessionId::new("a").unwrap().slot().shard(settings.shard_count)).await).await;
+    };
+    // The snapshot keeps the session's tail in the hot tier.
+    api.post("/v1/sessions/a/snapshots", json!({"ttl_ms": 600_000})).await.expect_ok();
+    set_budget(u64::from(settings.shard_count) << 16).await;
+    delete_session(&api).await;
+    set_budget(settings.hot_budget_bytes).await;
+    let retry = async || api.transact_with_key("a", "last", &[CREATE]).await.status;
+    wait_until(async || retry().await != 503).await;
+    assert_eq!(retry().await, 409, "a keyed retry ran again");
 }
