@@ -12,3 +12,4 @@
 **Tests.** `damaged_temporary_file_fails_the_step_and_commits_nothing` in `crates/sqlite/tests/sqlite/failures.rs`, and the unit tests of `spill_file.rs`.
 
 **Cost.** One system call for each block, a read before each write of part of a block, and 4 bytes of checksum for each block, in chunks of 16.
+In one run on a loaded machine, two updates of 100 MB took 2.0 and 2.2 s of CPU, against 2.0 s before.

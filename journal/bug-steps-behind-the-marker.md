@@ -35,4 +35,5 @@ adds a wait and a timeout to the completion of every commit.
 
 **Test.** `crashed_process_leaves_evidence_of_the_lost_steps_in_its_cache_directory`. The older tests of the marker now delete the cache directory, or the file would pass them.
 
-**Cost.** One system call for each batch of commits, and up to ten syncs a second. Not timed.
+**Cost.** One system call for each batch of commits, and up to ten syncs a second. Not timed. A frozen file system blocks that call and so the whole process:
+a tester measured 1.6 s until a second process served its sessions, and no commit at all without one.

@@ -27,7 +27,8 @@ Sessions answered `corrupt_data` for good, where the release before had lost not
   leader's snapshot while the node's other replicas serve. If the file becomes readable first, the node exits so that its next start loads it.
 - raft-engine takes any error in its newest file for a torn write and cuts the file, so a passing `EIO` could already lose entries. A file whose read has failed now refuses the cut.
 
-An unreadable log still keeps the node from starting. Giving the log up would be safe only with proof that a peer has everything, which a node that has not started cannot get.
+An unreadable log still keeps the node from starting. Giving the log up would be safe only with proof that both peers have everything. A query that the other nodes answer is no such proof, since a follower that lags still confirms its leader.
+It would take a commit and a collection in every group, issued by a node that has not started. That was not built: an error in it could lose steps, whereas today the node exits, its peers serve, and a new disk repairs it.
 
 ## Test
 
