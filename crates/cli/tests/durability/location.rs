@@ -98,6 +98,26 @@ async fn complete_copy_is_refused_while_another_process_uses_the_original() {
 }
 
 #[tokio::test]
+async fn short_pause_of_the_only_user_of_the_original_causes_no_move() {
+    let mut cluster = start_cluster(1, |options| options.servers = 2).await;
+    stop_node(&mut cluster, "server-1").await;
+    copy_objects(&cluster, PREFIX).await;
+    set_option(&mut cluster, "server-1", "bulk-prefix", Some(PREFIX));
+    cluster.signal_node("server-0", Signal::STOP).unwrap();
+    cluster.start_node("server-1").unwrap();
+    // The control group removes a silent process after one second.
+    tokio::time::sleep(Duration::from_millis(2500)).await;
+    cluster.signal_node("server-0", Signal::CONT).unwrap();
+    let log_file = cluster.find_node("server-1").unwrap().log_file.clone();
+    wait_until("server-1 has refused the copy", async || {
+        let log = std::fs::read_to_string(&log_file).ok()?;
+        assert!(!log.contains("moving the cluster's location"), "{log}");
+        log.contains("a copy of the objects that server-0 uses").then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn process_that_was_paused_during_a_move_writes_nothing_to_the_original() {
     let mut cluster = start_cluster(1, |options| options.servers = 2).await;
     let ledger = Ledger::create(&cluster.client, "acme", 20).await;

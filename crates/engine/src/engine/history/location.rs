@@ -28,6 +28,8 @@ use crate::error::{Error, Result};
 /// For stopped processes to leave the map, or for a running one to find this process's endpoint in the marker. An attempt
 /// takes 1 s plus its requests to the bucket, so a slow bucket extends the wait.
 const MAX_MEMBER_ATTEMPT_COUNT: u32 = 10;
+/// A process that pauses for a second leaves the map and then rejoins, so a move needs this many attempts in a row without one.
+const MIN_ABSENT_ATTEMPT_COUNT: u32 = 5;
 /// They last longer than the silence after which the control group removes a process.
 const EXPIRY_HEARTBEAT_COUNT: u32 = 10;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -38,6 +40,15 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 pub(super) struct LocationStatus {
     recorded: Option<RecordedLocation>,
     map_version: u64,
+}
+
+/// The attempts of one wait for the other users of the recorded location.
+#[derive(Default)]
+struct MemberAttempts {
+    /// Those that found one.
+    present_count: u32,
+    /// Those that have found none since.
+    absent_count: u32,
 }
 
 fn includes_location(recorded: &RecordedLocation, own: &BulkLocation) -> bool {
@@ -82,7 +93,7 @@ impl History {
     /// Returns once this process may use its location, in which it has read `marker`.
     pub(super) async fn check_location(&self, marker: &Marker) -> Result<(), BucketError> {
         let Some(own) = &self.location else { return Ok(()) };
-        let mut attempt_count = 0;
+        let mut attempts = MemberAttempts::default();
         loop {
             let map = self.fetch_map().await?;
             if map.cluster_version < MIN_CHECK_VERSION {
@@ -125,19 +136,7 @@ impl History {
                 Some(recorded) if includes_location(recorded, own) => (update_location(recorded), None),
                 Some(recorded) => {
                     let can_move = recorded.path == own.path || !self.status.borrow().has_read_marker;
-                    if can_move && map.servers.contains_key(&self.server) {
-                        self.bucket.write_move_request(recorded, self.server).await?;
-                    }
-                    let other_user = self.find_other_user(&map, recorded).await?;
-                    if !can_move || other_user.is_some() {
-                        attempt_count += 1;
-                        if attempt_count > MAX_MEMBER_ATTEMPT_COUNT {
-                            return Err(self.reject_copy(recorded, other_user, can_move));
-                        }
-                        if recorded.path == own.path {
-                            self.announce_endpoint((recorded.move_count, own.endpoint_hash)).await?;
-                        }
-                        self.expire_silent_members().await;
+                    if !self.attempt_move(own, &map, recorded, can_move, &mut attempts).await? {
                         continue;
                     }
                     let missing_objects = self.list_objects_missing_for_move(recorded, marker, generation).await?;
@@ -154,22 +153,14 @@ impl History {
 
     /// Before `MIN_CHECK_VERSION`, only the marker records the path. The previous release leaves it out when it writes one.
     async fn check_marker_path(&self, own: &BulkLocation, mut marker: Marker) -> Result<(), BucketError> {
-        let mut attempt_count = 0;
+        let mut attempts = MemberAttempts::default();
         while !self.status.borrow().has_read_marker {
             let Some(path) = marker.path.clone().filter(|path| *path != own.path) else { break };
             // The hash takes the place of `move_count` in the names of objects.
             let move_count = xxh3_64(path.as_bytes());
             let recorded = RecordedLocation { path, move_count, ..RecordedLocation::default() };
             let map = self.fetch_map().await?;
-            if map.servers.contains_key(&self.server) {
-                self.bucket.write_move_request(&recorded, self.server).await?;
-            }
-            if let Some(other_user) = self.find_other_user(&map, &recorded).await? {
-                attempt_count += 1;
-                if attempt_count > MAX_MEMBER_ATTEMPT_COUNT {
-                    return Err(self.reject_copy(&recorded, Some(other_user), true));
-                }
-                self.expire_silent_members().await;
+            if !self.attempt_move(own, &map, &recorded, true, &mut attempts).await? {
                 marker = self.load_marker().await?;
                 continue;
             }
@@ -212,6 +203,38 @@ impl History {
     fn find_own_location(&self) -> Option<RecordedLocation> {
         let status = self.location_status.borrow();
         status.recorded.clone().filter(|_| !self.is_other_location(&status))
+    }
+
+    /// Returns whether the cluster may move from `recorded` to `own` at the version of `map`. If not, it has waited for the
+    /// next attempt.
+    async fn attempt_move(
+        &self,
+        own: &BulkLocation,
+        map: &ClusterMap,
+        recorded: &RecordedLocation,
+        can_move: bool,
+        attempts: &mut MemberAttempts,
+    ) -> Result<bool, BucketError> {
+        if can_move && map.servers.contains_key(&self.server) {
+            self.bucket.write_move_request(recorded, self.server).await?;
+        }
+        let other_user = self.find_other_user(map, recorded).await?;
+        if can_move && other_user.is_none() {
+            attempts.absent_count += 1;
+            if attempts.absent_count > MIN_ABSENT_ATTEMPT_COUNT {
+                return Ok(true);
+            }
+        } else {
+            *attempts = MemberAttempts { present_count: attempts.present_count + 1, absent_count: 0 };
+            if attempts.present_count > MAX_MEMBER_ATTEMPT_COUNT {
+                return Err(self.reject_copy(recorded, other_user, can_move));
+            }
+            if recorded.path == own.path {
+                self.announce_endpoint((recorded.move_count, own.endpoint_hash)).await?;
+            }
+        }
+        self.expire_silent_members().await;
+        Ok(false)
     }
 
     /// Returns a member that may use `recorded`. One that started during an outage is a member whatever its location is.
