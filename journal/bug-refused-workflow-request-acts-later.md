@@ -17,5 +17,5 @@ before every signal, and any client could fill that store with ids that never ex
 **Tests.** `late_copies::refused_retry_does_not_reach_a_later_failure`, `write_routes::late_copy_of_a_request_for_a_missing_workflow_does_not_reach_it_later`,
 and `test_late_copy_of_a_refused_signal_is_refused_but_its_key_stays_free` for the Python clients.
 
-**Cost.** A refusal is a commit. A cancellation, resume or retry needs a new key after one. The previous release answers the copy of a recorded refusal with the workflow's status, and does not act on it,
-unless it is a signal.
+**Cost.** A refusal is a commit. A cancellation, resume or retry needs a new key after one. The previous release answers the copy of a recorded refusal with `idempotency_conflict`,
+unless it is a signal, on which it acts.

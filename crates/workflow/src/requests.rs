@@ -56,11 +56,20 @@ impl<'a> KeyedRequest<'a> {
         Self { workflow_id, kind, hash, idempotency_key, refusal_key: Some(idempotency_key) }
     }
 
+    /// Differs from `hash`, because version 0.2.0 takes every entry with that for a success.
+    fn get_refusal_hash(&self) -> u64 {
+        !self.hash
+    }
+
     /// Returns whether a copy of the request has succeeded, or the error with which one was refused.
     fn check_repeat(&self, step: &mut Step<'_>) -> Result<bool> {
         let refusal_key = self.refusal_key.filter(|&key| key != self.idempotency_key);
         for key in std::iter::once(self.idempotency_key).chain(refusal_key) {
-            match step.find_keyed_step(key, self.hash)? {
+            let recorded = step.find_keyed_step(key, self.hash).or_else(|error| match error.code {
+                ErrorCode::IdempotencyConflict => step.find_keyed_step(key, self.get_refusal_hash()),
+                _ => Err(error),
+            });
+            match recorded? {
                 Some(recorded) if recorded.reply.is_empty() => return Ok(true),
                 Some(recorded) => {
                     let (code, detail): (_, String) = serde_json::from_slice(&recorded.reply).map_err(|error| {
@@ -354,7 +363,7 @@ impl SessionWorkflows<'_> {
             let Some(refusal_key) = request.refusal_key.filter(|_| is_recorded) else { return Err(error) };
             let refusal = serde_json::json!([error.code, error.detail]).to_string();
             step.remove_size_limit();
-            step.append_keyed_journal("workflow_refusal", refusal_key, request.hash, refusal.as_bytes())?;
+            step.append_keyed_journal("workflow_refusal", refusal_key, request.get_refusal_hash(), refusal.as_bytes())?;
             Ok(Err(error))
         });
         write.await

@@ -100,3 +100,18 @@ async fn refused_signal_may_be_sent_again_under_its_key() -> Result<()> {
     send_action(&mut engine, &["signals", "approval"]).await?;
     engine.get_output(SESSION, ID).await
 }
+
+/// Version 0.2.0 answers a request with success if its key has an entry with its hash.
+#[tokio::test]
+async fn recorded_refusal_has_another_hash_than_its_request() -> Result<()> {
+    let mut engine = TestEngine::start(App::new().workflow("main", wait_for_approval)).await?;
+    engine.execute(SESSION, &["CREATE TABLE repaired(n)"]).await?;
+    assert_eq!(get_error_code(send_action(&mut engine, &["cancel"]).await), ErrorCode::NotFound);
+    start_main(&mut engine).await?;
+    assert_eq!(get_error_code(send_action(&mut engine, &["cancel"]).await), ErrorCode::NotFound);
+    assert_eq!(get_error_code(send_action(&mut engine, &["resume"]).await), ErrorCode::IdempotencyConflict);
+    engine.cancel_workflow(SESSION, ID).await?;
+    let sql = "SELECT count(DISTINCT request_hash) FROM _quirelog_journal WHERE kind IN ('workflow_refusal', 'workflow_cancel')";
+    assert_eq!(engine.query::<(i64,)>(SESSION, sql).await?, [(2,)]);
+    Ok(())
+}
