@@ -561,3 +561,39 @@ async fn journal_that_began_before_version_4_records_the_order_of_a_later_rotati
 async fn rotating_join_that_ran_before_version_4_replays_in_its_first_order() {
     check_replay_without_poll_counts("finish").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workflow_that_a_restored_message_starts_in_its_own_session_pauses_before_an_external_call() {
+    let create_app = || {
+        let pay = |context: Context, (): ()| async move { context.run("pay", async |_| Ok(())).await };
+        let call = |context: Context, (): ()| async move { context.call::<()>("a", "pay", &()).await };
+        App::new().workflow("pay", pay).workflow("call", call)
+    };
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    run_workflow(&api, "a", "first", "pay", Value::Null, "completed").await;
+    let start = json!({"start": {"workflow_id": "undelivered", "name": "pay", "input": "null"}});
+    let sql = format!(
+        "INSERT INTO _quirelog_workflow_outbox VALUES (1, 'a', 0, '{start}'); \
+        UPDATE _quirelog_workflow_state SET last_sequence = 1"
+    );
+    let file = edit_file(&export_session(&api, "a").await, &sql);
+    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+    import_session(&api, "a", "?engine_state=keep", file).await.expect_ok();
+
+    // This message follows the restored one, and is new.
+    run_workflow(&api, "a", "second", "call", Value::Null, "completed").await;
+    assert_eq!(api.get("/v1/sessions/a/workflows/undelivered?wait_ms=30000").await.expect_ok()["status"], "paused");
+    assert_eq!(continue_workflow(&api, "a", "undelivered", "resume").await, "completed");
+}
+
+/// A pause that names a release is ended by any other. Version 0.2.0 would then take the step, since it ignores the marks.
+#[tokio::test(flavor = "multi_thread")]
+async fn pause_of_an_imported_workflow_names_no_release() {
+    let cluster = Cluster::start_app(1, || create_messaging_app().workflow("main", send_after_approval), |_| {}).await;
+    let api = cluster.api(0);
+    run_workflow(&api, "a", "w", "main", Value::Null, "waiting").await;
+    import_session(&api, "b", "?engine_state=keep", export_session(&api, "a").await).await.expect_ok();
+    assert_eq!(continue_workflow(&api, "b", "w", "signals/approval").await, "paused");
+    assert_eq!(api.query_value("b", "SELECT output FROM _quirelog_workflows").await, Value::Null);
+}

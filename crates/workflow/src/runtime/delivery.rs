@@ -19,7 +19,7 @@ use crate::entry::Outcome;
 use crate::message::{Binding, Message, MessageBatch, format_reply_inbox_name};
 use crate::tables::calls::{self, Call};
 use crate::tables::lifecycle::{self, NewWorkflow};
-use crate::tables::{self, inbox, outbox};
+use crate::tables::{self, copies, inbox, outbox};
 use crate::{Status, events};
 
 pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &SessionId) -> Result<()> {
@@ -131,7 +131,7 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
             tables::ensure_tables(db, target)?;
             for (sequence, message) in &messages {
                 if outbox::accept_sequence(db, &batch.origin, *sequence)? {
-                    tasks.extend(apply_message(step, &batch.origin, message, &plans)?);
+                    tasks.extend(apply_message(step, &batch.origin, *sequence, message, &plans)?);
                     accepted_messages.push(message);
                 }
             }
@@ -151,7 +151,13 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
     gate.wait().await
 }
 
-fn apply_message(step: &Step<'_>, origin: &str, message: &Message, plans: &CalleePlans) -> Result<Vec<Task>> {
+fn apply_message(
+    step: &Step<'_>,
+    origin: &str,
+    sequence: i64,
+    message: &Message,
+    plans: &CalleePlans,
+) -> Result<Vec<Task>> {
     let (db, now_ms) = (step.engine(), step.now_ms());
     let task = match message {
         Message::Start { workflow_id: id, name, input, caller, .. } => {
@@ -162,7 +168,12 @@ fn apply_message(step: &Step<'_>, origin: &str, message: &Message, plans: &Calle
                 return Ok(Vec::from_iter(task.flatten()));
             }
             let (sender, caller) = (Some(origin), caller.as_ref());
-            lifecycle::insert_workflow(db, &NewWorkflow { id, name, input, start_hash: 0, sender, caller }, now_ms)
+            let workflow = NewWorkflow { id, name, input, start_hash: 0, sender, caller };
+            let task = lifecycle::insert_workflow(db, &workflow, now_ms)?;
+            if outbox::is_restored_message(db, origin, sequence)? {
+                copies::mark_restored(db, id)?;
+            }
+            Ok(task)
         }
         Message::Reply { workflow_key, callee_id, outcome, is_tracked, call_created_at_ms } => {
             let is_awaited = !is_tracked || calls::delete_call(db, *workflow_key, callee_id, *call_created_at_ms)?;

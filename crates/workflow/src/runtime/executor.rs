@@ -389,8 +389,8 @@ impl Executor<'_> {
                 Exit::Returned(outcome) => {
                     transaction.tasks.extend(row.finish(transaction.step, outcome, retention_ms)?)
                 }
-                // A deployment does not decide this, so it must not resume the workflow.
-                Exit::Paused(Defect(reason)) if reason == AMBIGUOUS_ORDER_REASON => {
+                // A deployment decides neither, so it must not resume the workflow.
+                Exit::Paused(Defect(reason)) if reason == AMBIGUOUS_ORDER_REASON || reason == copies::PAUSE_REASON => {
                     row.mark_paused(db, reason, None)?
                 }
                 Exit::Paused(Defect(reason)) => row.mark_paused(db, reason, Some(release))?,

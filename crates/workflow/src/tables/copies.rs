@@ -45,6 +45,12 @@ pub(super) fn mark_copies(db: &Connection, session: &SessionId, now_ms: u64) -> 
     record_session(db, session)
 }
 
+/// Marks workflow `id`, which a message of the session's own restored outbox has started. Its source may have run it.
+pub fn mark_restored(db: &Connection, id: &str) -> Result<()> {
+    let sql = "INSERT OR IGNORE INTO _quirelog_workflow_senders SELECT 'copy:' || key, ?2 FROM _quirelog_workflows WHERE id = ?1";
+    execute(db, sql, (id, Mark::Restored as i64)).map(drop)
+}
+
 /// Whether the workflow must pause before a new message or external call. A delivered cancellation changes the answer.
 pub fn needs_pause(db: &Connection, key: i64) -> Result<bool> {
     let sql = "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders, _quirelog_workflows \

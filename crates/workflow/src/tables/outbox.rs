@@ -85,6 +85,12 @@ fn find_former_origin(db: &Connection, sequence: i64) -> Result<Option<(String, 
     Ok(db.prepare_cached(sql)?.query_row([sequence], |row| row.try_into()).optional()?)
 }
 
+/// Whether message `sequence` of `origin` was in this session's own outbox when that was restored.
+pub fn is_restored_message(db: &Connection, origin: &str, sequence: i64) -> Result<bool> {
+    let sql = "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin = 'own:' || ?1 AND sequence >= ?2)";
+    query_value(db, sql, (origin, sequence))
+}
+
 pub fn delete_messages(db: &Connection, target: &SessionId, last_sequence: i64) -> Result<()> {
     let sql = "DELETE FROM _quirelog_workflow_outbox WHERE target = ?1 AND sequence <= ?2";
     execute(db, sql, (target.as_str(), last_sequence)).map(drop)
