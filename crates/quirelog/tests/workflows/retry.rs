@@ -321,3 +321,54 @@ async fn retry_tells_select_from_try_join_whatever_steps_follow_the_past_deadlin
     assert_eq!(read_events(&mut engine, "other").await?, ["credit"]);
     Ok(())
 }
+
+/// A known issue: the dry run follows only the path that its placeholders select.
+#[tokio::test]
+#[should_panic(expected = "the retried call and its timeout both took effect")]
+async fn retry_does_not_abandon_a_call_whose_past_deadline_applies_under_a_condition() {
+    async fn call_until_overdue(context: Context, (): ()) -> quirelog::Result<i64> {
+        use futures::future::{Either, select};
+        let call = Box::pin(context.call("other", "credit", &()));
+        match select(call, Box::pin(context.sleep("timer", DAY))).await {
+            Either::Left((result, _)) => result,
+            Either::Right((_, call)) => match context.transact("is_overdue", |_| Ok(true)).await? {
+                true => post_event(&context, "event").await,
+                false => call.await,
+            },
+        }
+    }
+    let credit = async |context: Context, (): ()| post_if_repaired(&context, "credit", "credit").await;
+    let app = App::new().workflow("main", call_until_overdue).workflow("credit", credit);
+    let mut engine = TestEngine::start(app).await.unwrap();
+    start_main(&mut engine).await.unwrap();
+    engine.advance_clock(DAY).await.unwrap();
+    engine.execute("other", &["CREATE TABLE repaired(n)"]).await.unwrap();
+    drop(engine.retry_workflow(SESSION, ID).await);
+    let (events, credits) = (read_events(&mut engine, SESSION).await, read_events(&mut engine, "other").await);
+    assert!(
+        events.unwrap().is_empty() || credits.unwrap().is_empty(),
+        "the retried call and its timeout both took effect"
+    );
+}
+
+#[tokio::test]
+async fn retry_continues_a_stream_whose_consumer_takes_a_step_after_a_past_timer() -> Result<()> {
+    async fn consume_items(context: Context, (): ()) -> quirelog::Result<()> {
+        use futures::{FutureExt, StreamExt};
+        let call = context.call::<i64>("other", "credit", &()).map(|result| result.map(drop)).boxed();
+        let mut items = futures::stream::FuturesUnordered::from_iter([call, context.sleep("timer", DAY).boxed()]);
+        while let Some(result) = items.next().await {
+            result?;
+            post_event(&context, "item").await?;
+        }
+        Ok(())
+    }
+    let credit = async |context: Context, (): ()| post_if_repaired(&context, "credit", "credit").await;
+    let mut engine = TestEngine::start(App::new().workflow("main", consume_items).workflow("credit", credit)).await?;
+    start_main(&mut engine).await?;
+    engine.advance_clock(DAY).await?;
+    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+    engine.retry_workflow(SESSION, ID).await?;
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["item", "item"]);
+    Ok(())
+}
