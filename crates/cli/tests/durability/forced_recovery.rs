@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use quirelog_client::{Method, Request, Statement};
-use quirelog_testkit::{Role, TestCluster, wait_until};
+use quirelog_testkit::{DevOptions, Role, TestCluster, wait_until};
 
 use crate::bucket::list_object_keys;
 use crate::files::replace_directory;
@@ -95,7 +95,8 @@ async fn lagging_survivor_resumes_alone_reuses_no_object_key_and_grows_again() {
     cluster.kill_node("store-2").unwrap();
 
     assert_refused(recover_store(&cluster, &["--lost-nodes=2,3"]), "loses every acknowledged step");
-    assert_refused(recover_store(&cluster, &["--lost-nodes=2", "--accept-data-loss"]), "no group");
+    let output = recover_store(&cluster, &["--lost-nodes=2", "--accept-data-loss"]);
+    assert!(String::from_utf8_lossy(&output.stdout).contains("once the nodes [3] have also run"), "{output:?}");
     let output = recover_store(&cluster, &["--lost-nodes=2,3", "--accept-data-loss"]);
     assert!(output.status.success(), "{output:?}");
     cluster.start_node("store-0").unwrap();
@@ -175,6 +176,72 @@ async fn stale_survivor_waits_for_a_newer_one_that_it_has_never_heard_of() {
     cluster.start_node("store-3").unwrap();
     ledger.assert_intact().await;
     ledger.append_rows(1).await;
+}
+
+#[tokio::test]
+async fn survivor_that_the_recovered_map_lacks_becomes_a_member() {
+    let mut cluster = start_cluster(3, |_| {}).await;
+    // The only surviving replica of the control group then predates `store-3`.
+    cluster.kill_node("store-0").unwrap();
+    add_store(&mut cluster, 3).await;
+    wait_until_node_ready(&cluster, "store-3").await;
+    assert!(list_replicas(&cluster, "store-3").await.unwrap().iter().all(|replica| replica["group"] != 0));
+
+    let survivors = recover_survivors(&mut cluster, &[1, 2]);
+    set_peers(&mut cluster, &survivors);
+    survivors.iter().for_each(|name| cluster.start_node(name).unwrap());
+    Ledger::create(&cluster.client, "acme", 2).await.assert_intact().await;
+    add_store(&mut cluster, 4).await;
+    wait_until_replicated_on(&cluster, &[0, 3, 4]).await;
+}
+
+#[tokio::test]
+async fn intact_survivor_recovers_beside_one_with_an_old_disk() {
+    let mut cluster = start_cluster(3, |_| {}).await;
+    let mut ledger = Ledger::create(&cluster.client, "acme", 2).await;
+    let (data_directory, backup_directory) =
+        (get_data_directory(&cluster, "store-1"), cluster.directory().join("backup"));
+    cluster.kill_node("store-1").unwrap();
+    replace_directory(&data_directory, &backup_directory);
+    resume_cluster(&mut cluster).await;
+    cluster.kill_node("store-2").unwrap();
+    ledger.append_rows(1).await;
+    kill_stores(&mut cluster);
+    replace_directory(&backup_directory, &data_directory);
+
+    let survivors = recover_survivors(&mut cluster, &[2]);
+    survivors.iter().for_each(|name| cluster.start_node(name).unwrap());
+    ledger.assert_intact().await;
+    ledger.append_rows(1).await;
+}
+
+/// The survivors' disks are then a complete control group, whose map has the addresses of the original.
+#[tokio::test]
+async fn rehearsal_with_a_lost_node_does_not_contact_that_node_of_the_original() {
+    let configure_cluster = |options: &mut DevOptions| (options.servers, options.stores) = (1, Some(4));
+    let mut original = start_cluster(4, |_| {}).await;
+    let mut ledger = Ledger::create(&original.client, "acme", 2).await;
+    assert!(list_replicas(&original, "store-3").await.unwrap().iter().all(|replica| replica["group"] != 0));
+    let mut rehearsal = original.start_neighbor(configure_cluster).await.unwrap();
+    rehearsal.kill_all_nodes().unwrap();
+    original.kill_all_nodes().unwrap();
+    for name in ["store-0", "store-1", "store-2"] {
+        replace_directory(&get_data_directory(&original, name), &get_data_directory(&rehearsal, name));
+        remove_witness(&rehearsal, name);
+    }
+    resume_cluster(&mut original).await;
+
+    let survivors = recover_survivors(&mut rehearsal, &[3]);
+    set_peers(&mut rehearsal, &survivors);
+    survivors.iter().for_each(|name| rehearsal.start_node(name).unwrap());
+    // A group would otherwise take the original's `store-3` as a learner or a voter.
+    wait_until_replicated_on(&rehearsal, &[0, 1, 2]).await;
+    for node in original.list_nodes(Role::Store) {
+        let log = std::fs::read_to_string(node.log_file).unwrap();
+        assert!(!log.contains("--node-id"), "{log}");
+    }
+    ledger.append_rows(1).await;
+    ledger.assert_intact().await;
 }
 
 #[tokio::test]

@@ -6,11 +6,12 @@
 
 mod plan;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quirelog_format::CommitRecord;
-use quirelog_protocol::control::NodeId;
+use quirelog_protocol::control::{ControlCommand, NodeId, StoreInfo};
 use quirelog_protocol::shard::{Command, KnownHistory, RecordId};
+use quirelog_state::ControlMachine;
 use raft::eraftpb::EntryType;
 
 pub use self::plan::{GroupPlan, RecoveryPlan, SurvivingReplica, SurvivorReport, SurvivorReports, list_known_nodes};
@@ -49,8 +50,9 @@ pub fn force_recovery(
     let report = create_report(disks)?;
     let mut outcomes: Vec<_> =
         report.load_errors.iter().map(|(&group, reason)| (group, RecoveryOutcome::Damaged(reason.clone()))).collect();
-    for (group, plan) in RecoveryPlan::create(&[(node, report)].into(), lost_nodes).list_groups_of(node) {
-        outcomes.push((group, recover_group(disks, group, plan, lost_nodes, Vec::new())?));
+    let plan = RecoveryPlan::create(&[(node, report)].into(), lost_nodes);
+    for (group, _) in plan.list_groups_of(node) {
+        outcomes.push((group, recover_group(disks, group, &plan, lost_nodes, Vec::new())?));
     }
     Ok(outcomes)
 }
@@ -104,7 +106,8 @@ fn replay_log(disks: &Disks, group: GroupId, record: &LogRecord) -> DiskResult<O
     for entry in entries {
         last_position = LogPosition { term: entry.term, index: entry.index };
         if entry.entry_type != EntryType::EntryNormal {
-            has_unapplied_change |= entry.index > membership.index;
+            // A start applies the log only up to the stored commit index, which may be older than `membership`.
+            has_unapplied_change |= entry.index > membership.index.min(record.commit_index);
         } else if !entry.data.is_empty() {
             machine.apply_entry(group, &entry)?;
         }
@@ -148,10 +151,11 @@ pub fn read_buffered_records(disks: &Disks, group: GroupId, cursor: Option<Recor
 pub fn recover_group(
     disks: &Disks,
     group: GroupId,
-    plan: &GroupPlan,
+    plan: &RecoveryPlan,
     lost_nodes: &[NodeId],
     other_records: Vec<CommitRecord>,
 ) -> DiskResult<RecoveryOutcome> {
+    let (survivors, plan) = (&plan.survivors, &plan.groups[&group]);
     let mut record = read_resumed_records(disks)?.remove(&group).unwrap_or_default();
     let (SurvivingReplica { last_position, damage, .. }, mut machine) = replay_log(disks, group, &record)?
         .ok_or_else(|| DiskError::Corrupt(format!("the replica of {group} that was reported is missing")))?;
@@ -171,13 +175,28 @@ pub fn recover_group(
             }
             machine.start_generation();
         }
-        Machine::Control(machine) => machine.start_generation(lost_nodes),
+        Machine::Control(machine) => {
+            machine.start_generation(lost_nodes);
+            add_unlisted_survivors(machine, survivors);
+        }
     }
     let applied = AppliedRecord { position: plan.position, membership: create_membership(plan) };
     match disks.applied.write(group, &create_flush_batch(machine.flush(), &applied)) {
         // After `Corrupt` the write is durable, and the running node deals with the damaged value.
         Ok(()) | Err(DiskError::Corrupt(_)) => Ok(outcome),
         Err(error) => Err(error),
+    }
+}
+
+/// The map may predate a survivor, and a node that has held a replica does not ask to be added. Its announcement completes
+/// the entry.
+fn add_unlisted_survivors(machine: &mut ControlMachine, survivors: &BTreeSet<NodeId>) {
+    for &node in survivors {
+        if !machine.get_map().stores.contains_key(&node) {
+            let info =
+                StoreInfo { name: String::new(), address: String::new(), zone: String::new(), is_draining: false };
+            machine.apply(ControlCommand::AddStore { node, info }).expect("a node id is not 0");
+        }
     }
 }
 
@@ -197,4 +216,44 @@ pub fn discard_replaced_replicas(disks: &Disks, node: NodeId, plan: &RecoveryPla
         disks.applied.install_staged(group)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use quirelog_format::ClusterId;
+    use quirelog_protocol::control::ClusterSettings;
+
+    use super::*;
+    use crate::memory::MemoryDisk;
+    use crate::node::format_disks;
+    use crate::storage::Entry;
+
+    const SHARD: GroupId = GroupId(1);
+
+    /// Reports a replica that has applied a membership change at index 2, and has stored `commit_index`.
+    fn report_replica(commit_index: u64) -> SurvivingReplica {
+        let disks = Arc::new(MemoryDisk::default()).to_disks();
+        let settings = ClusterSettings {
+            cluster_id: ClusterId(7),
+            shard_count: 1,
+            hot_budget_bytes: 1 << 30,
+            promotion_threshold_bytes: 8 << 20,
+        };
+        let info = StoreInfo { name: String::new(), address: String::new(), zone: String::new(), is_draining: false };
+        format_disks(&disks, NodeId(1), settings, [1, 2, 3].map(|id| (NodeId(id), info.clone())).into()).unwrap();
+        let mut record = read_resumed_records(&disks).unwrap().remove(&SHARD).unwrap();
+        (record.last_index, record.commit_index) = (2, commit_index);
+        record.update_membership(&Membership { index: 2, voters: vec![NodeId(1), NodeId(2)], learners: Vec::new() });
+        let change = Entry { entry_type: EntryType::EntryConfChange, term: 1, index: 2, ..Default::default() };
+        write_log(&disks, LogWrite { entries: vec![change], ..record.to_write(SHARD) }).unwrap();
+        create_report(&disks).unwrap().replicas.remove(&SHARD).unwrap()
+    }
+
+    #[test]
+    fn known_membership_change_above_the_stored_commit_index_is_unapplied() {
+        assert!(report_replica(1).has_unapplied_change);
+        assert!(!report_replica(2).has_unapplied_change);
+    }
 }

@@ -45,9 +45,6 @@ pub fn recover_store(options: RecoverOptions) -> anyhow::Result<()> {
         !report.replicas.is_empty() || report.load_errors.is_empty(),
         "no group on this node can be loaded; name it in --lost-nodes on the other survivors"
     );
-    if let [lost_node] = lost_nodes[..] {
-        ensure!(!report.tolerates_loss(lost_node), "no group loses its majority with node {}", lost_node.0);
-    }
     let known_nodes = list_known_nodes(&[(node, report.clone())].into());
     let other_ids: Vec<_> = known_nodes
         .iter()

@@ -30,7 +30,7 @@ pub struct SurvivingReplica {
     /// Why later entries are unreadable.
     pub damage: Option<String>,
     pub(super) membership: Membership,
-    /// Whether the log holds a membership change that `membership` does not reflect.
+    /// Whether the log holds a membership change that `membership` does not reflect, or that a start would not apply.
     pub(super) has_unapplied_change: bool,
     pub(super) has_loss: bool,
     /// An unverified replica votes only after every other voter has answered.
@@ -63,14 +63,6 @@ pub type SurvivorReports = BTreeMap<NodeId, SurvivorReport>;
 impl SurvivorReport {
     fn has_group(&self, group: GroupId) -> bool {
         self.replicas.contains_key(&group) || self.load_errors.contains_key(&group)
-    }
-
-    /// Whether the node holds every group of its cluster, and each would continue without `lost_node`.
-    pub fn tolerates_loss(&self, lost_node: NodeId) -> bool {
-        let is_intact = |voter| voter != lost_node;
-        self.replicas.len() == usize::from(self.shard_count) + 1
-            && self.shard_count > 0
-            && self.replicas.values().all(|replica| !replica.has_loss && replica.can_continue(is_intact))
     }
 }
 
@@ -105,7 +97,7 @@ pub fn list_known_nodes(reports: &SurvivorReports) -> BTreeSet<NodeId> {
 
 impl RecoveryPlan {
     /// `reports` must include every survivor. Without `lost_nodes` the disks are restored backups, so every group is
-    /// recovered.
+    /// recovered. The control group always is, because its map may list the nodes of a cluster that still runs.
     pub fn create(reports: &SurvivorReports, lost_nodes: &[NodeId]) -> Self {
         let plan_group = |(group, (node, newest)): (GroupId, (NodeId, &SurvivingReplica))| {
             let has_all_voters = newest.membership.voters.iter().all(|voter| reports.contains_key(voter));
@@ -119,7 +111,7 @@ impl RecoveryPlan {
             };
             let holders = reports.iter().filter(|(other, report)| **other != node && report.has_group(group));
             let other_holders = holders.map(|(&other, _)| other).collect();
-            (lost_nodes.is_empty() || !newest.can_continue(is_intact))
+            (lost_nodes.is_empty() || group == GroupId::CONTROL || !newest.can_continue(is_intact))
                 .then_some((group, GroupPlan { node, position: newest.recovered_position, other_holders }))
         };
         let groups = find_newest_replicas(reports).into_iter().filter_map(plan_group).collect();
@@ -135,6 +127,8 @@ impl RecoveryPlan {
 mod tests {
     use super::*;
 
+    const SHARD: GroupId = GroupId(1);
+
     fn create_report(index: u64, voters: &[u64], learners: &[u64]) -> SurvivorReport {
         let [voters, learners] = [voters, learners].map(|ids| ids.iter().copied().map(NodeId).collect());
         let replica = SurvivingReplica {
@@ -148,13 +142,13 @@ mod tests {
             requires_recovery: false,
             recovered_position: LogPosition::default(),
         };
-        SurvivorReport { replicas: [(GroupId::CONTROL, replica)].into(), ..SurvivorReport::default() }
+        SurvivorReport { replicas: [(SHARD, replica)].into(), ..SurvivorReport::default() }
     }
 
     /// Returns which of the survivors 1 and 4 recovers the group after the loss of the nodes 2 and 3.
     fn find_recovering_node(first: SurvivorReport, fourth: SurvivorReport) -> Option<u64> {
         let plan = RecoveryPlan::create(&[(NodeId(1), first), (NodeId(4), fourth)].into(), &[NodeId(2), NodeId(3)]);
-        plan.groups.get(&GroupId::CONTROL).map(|group| group.node.0)
+        plan.groups.get(&SHARD).map(|group| group.node.0)
     }
 
     #[test]

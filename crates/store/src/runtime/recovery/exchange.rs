@@ -146,9 +146,8 @@ impl PendingRecovery {
                 Ok(records) => records,
                 Err(cause) => return Ok(Err(cause)),
             };
-            let (recovery, group_plan, lost_nodes) = (self.clone(), group_plan.clone(), lost_nodes.to_vec());
-            let recover =
-                move || recovery.use_disks(|disks| recover_group(disks, group, &group_plan, &lost_nodes, records));
+            let (recovery, plan, lost_nodes) = (self.clone(), plan.clone(), lost_nodes.to_vec());
+            let recover = move || recovery.use_disks(|disks| recover_group(disks, group, &plan, &lost_nodes, records));
             let outcome = spawn_blocking(recover).await??;
             tracing::warn!(%group, ?outcome, "this node is now the group's only voter");
         }

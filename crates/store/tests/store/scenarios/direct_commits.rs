@@ -249,9 +249,9 @@ fn forced_recovery_keeps_the_buffered_records_of_a_survivor_that_it_does_not_cho
     let reports = [(NodeId(1), create_report(&first).unwrap()), (NodeId(2), create_report(&second).unwrap())];
     let plan = RecoveryPlan::create(&reports.into(), &[]);
     assert_eq!(plan.groups[&SHARD].node, NodeId(1));
-    for (group, group_plan) in plan.list_groups_of(NodeId(1)) {
+    for (group, _) in plan.list_groups_of(NodeId(1)) {
         let records = read_buffered_records(&second, group, None).unwrap();
-        recover_group(&first, group, group_plan, &[NodeId(3)], records).unwrap();
+        recover_group(&first, group, &plan, &[NodeId(3)], records).unwrap();
     }
     discard_replaced_replicas(&second, NodeId(2), &plan).unwrap();
     cluster.isolated_nodes.clear();
