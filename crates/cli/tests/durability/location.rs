@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quirelog_client::{Method, Request};
 use quirelog_testkit::{Signal, TcpProxy, TestCluster, wait_until};
+use serde_json::json;
 
 use crate::bucket::{delete_objects, list_all_keys, list_object_keys};
 use crate::files::replace_directory;
@@ -134,6 +135,43 @@ async fn process_that_was_paused_during_a_move_writes_nothing_to_the_original() 
     assert!(!keys.iter().any(|key| key.starts_with("v1/") && key.ends_with(".pack")), "{keys:?}");
     wait_until_unready(&cluster, "server-0", "a copy of the objects that server-1 uses").await;
     ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn segment_that_a_paused_process_uploads_after_a_move_leaves_no_hole_in_the_backup() {
+    let mut cluster = start_cluster(1, |options| {
+        (options.servers, options.shard_count) = (2, Some(1));
+        TestCluster::enable_backup(options);
+    })
+    .await;
+    let mut ledger = Ledger::create(&cluster.client, "acme", 2).await;
+    stop_node(&mut cluster, "server-1").await;
+    cluster.wait_for_backup().await;
+    let request = Request::new(Method::PUT, "/_fault_points").with_body(json!({ "archive.built": "pause" }));
+    // The process may pause before it replies.
+    let _ = create_single_attempt_client(&cluster, "server-0", Duration::from_secs(5)).send(request).await;
+    let status_path = format!("/proc/{}/status", cluster.find_node("server-0").unwrap().pid.unwrap());
+    wait_until("the process has paused", async || {
+        std::fs::read_to_string(&status_path).unwrap().contains("(stopped)").then_some(())
+    })
+    .await;
+    copy_objects(&cluster, PREFIX).await;
+    set_option(&mut cluster, "server-1", "bulk-prefix", Some(PREFIX));
+    // The new process must not archive the same events first.
+    set_option(&mut cluster, "server-1", "backup-interval", Some("1000h"));
+    cluster.start_node("server-1").unwrap();
+    wait_until_node_ready(&cluster, "server-1").await;
+    cluster.signal_node("server-0", Signal::CONT).unwrap();
+    wait_until_unready(&cluster, "server-0", "a copy of the objects that server-1 uses").await;
+
+    cluster.kill_node("server-0").unwrap();
+    stop_node(&mut cluster, "server-1").await;
+    set_option(&mut cluster, "server-1", "backup-interval", Some("200ms"));
+    cluster.start_node("server-1").unwrap();
+    ledger.append_rows(1).await;
+    cluster.wait_for_backup().await;
+    let output = cluster.run_backup_command(&["verify", "--all-history", "--bulk-prefix", PREFIX]).await.unwrap();
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quirelog_testkit::{TestCluster, wait_until};
+use quirelog_testkit::{FaultSettings, TestCluster, wait_until};
 
 use crate::files::replace_directory;
 use crate::forced_recovery::recover_store;
@@ -12,6 +12,8 @@ use crate::nodes::*;
 
 /// Longer than the time without an update of the marker after which a generation counts as stopped.
 const OUTAGE_DURATION: Duration = Duration::from_secs(7);
+/// Longer than the interval between two reads of the marker.
+const LOST_REPLY_DURATION: Duration = Duration::from_secs(3);
 
 /// Returns the original and its recovered copy, whose nodes are stopped and use the original's bucket.
 async fn create_rehearsal() -> (TestCluster, TestCluster, Ledger) {
@@ -78,6 +80,21 @@ async fn rehearsal_does_not_take_an_outage_of_the_bucket_for_a_stop_of_the_origi
     set_outage(&original, true).await;
     tokio::time::sleep(OUTAGE_DURATION).await;
     set_outage(&original, false).await;
+    wait_until_unready(&rehearsal, "server-0", "the cluster from before the forced recovery still runs").await;
+    ledger.append_rows(1).await;
+    ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn rehearsal_does_not_take_a_lost_reply_of_the_bucket_for_a_stop_of_the_original() {
+    let (original, mut rehearsal, mut ledger) = create_rehearsal().await;
+    rehearsal.start_node("store-0").unwrap();
+    wait_until_node_ready(&rehearsal, "store-0").await;
+    let probe = original.get_bulk_probe().unwrap();
+    probe.set_faults(FaultSettings { drop_response_rate: 1.0, ..Default::default() }).await.unwrap();
+    tokio::time::sleep(LOST_REPLY_DURATION).await;
+    probe.set_faults(FaultSettings::default()).await.unwrap();
+    rehearsal.start_node("server-0").unwrap();
     wait_until_unready(&rehearsal, "server-0", "the cluster from before the forced recovery still runs").await;
     ledger.append_rows(1).await;
     ledger.assert_intact().await;

@@ -144,6 +144,10 @@ impl RequestRunner {
             let error = match result {
                 Some(Ok(value)) => {
                     self.rate_limit.record_success();
+                    drop(permit);
+                    if request.priority == Priority::Maintenance {
+                        self.config.gate.confirm_write().await?;
+                    }
                     return Ok(value);
                 }
                 Some(Err(error)) => error,

@@ -15,7 +15,7 @@ use quirelog_protocol::control::{
     ClusterMap, ControlCommand, ControlReply, ControlRequest, RecordedLocation, ServerId, ServerInfo,
 };
 use quirelog_protocol::version::VersionRange;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::identity::describe_store_failure;
@@ -33,6 +33,9 @@ const MIN_ABSENT_ATTEMPT_COUNT: u32 = 5;
 /// They last longer than the silence after which the control group removes a process.
 const EXPIRY_HEARTBEAT_COUNT: u32 = 10;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A confirmation lasts for two of these, which is far less than the absence that precedes a move.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// The control group's newest answer.
@@ -56,8 +59,32 @@ fn includes_location(recorded: &RecordedLocation, own: &BulkLocation) -> bool {
 }
 
 impl History {
-    /// Reads the location after each change of the map.
     pub async fn watch_location(&self, membership: &Membership) {
+        futures::join!(self.read_location_after_changes(membership), self.confirm_writes(membership));
+    }
+
+    /// A process that was paused through a move may finish an upload before it gets the new map. The gate withholds that
+    /// result until the control group has answered again. Writes continue while that group is down, since nothing moves then.
+    async fn confirm_writes(&self, membership: &Membership) {
+        if self.location.is_none() {
+            return;
+        }
+        membership.wait_for_routes(|routes| routes.map.cluster_version >= MIN_CHECK_VERSION).await;
+        loop {
+            let started_at = Instant::now();
+            let request = timeout(CONFIRMATION_TIMEOUT, self.call_location(ControlRequest::GetLocation));
+            let deadline = match request.await {
+                Ok(Ok(_)) => started_at,
+                // After a pause, the request has not had its time.
+                _ if started_at.elapsed() > 2 * CONFIRMATION_TIMEOUT => continue,
+                _ => Instant::now() + CONFIRMATION_TIMEOUT,
+            };
+            self.gate.confirm_until(deadline + 2 * CONFIRMATION_INTERVAL);
+            sleep(CONFIRMATION_INTERVAL).await;
+        }
+    }
+
+    async fn read_location_after_changes(&self, membership: &Membership) {
         while self.location.is_some() {
             let checked_version = self.location_status.borrow().map_version;
             membership.wait_for_routes(|routes| routes.map.version > checked_version).await;

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -22,6 +24,9 @@ use super::evidence::Evidence;
 const FORMAT_VERSION: u32 = 1;
 const EVIDENCE_DIRECTORY: &str = "receipts";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// One lost reply must not keep the marker unread or unchanged for the time after which a forced recovery concludes that
+/// the old processes have read it, or have stopped.
+const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
 /// One page of a listing.
 const SAMPLED_OBJECT_COUNT: usize = 1000;
 
@@ -91,7 +96,12 @@ fn decode_object<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     Ok(contents)
 }
 
-/// Sends each request once, past the bulk scheduler, which refuses all requests until the marker has been checked.
+fn decode_stored_object<T: DeserializeOwned>(path: &Path, bytes: Option<Bytes>) -> Result<Option<T>, BucketError> {
+    let describe_error = |error| BucketError::Unavailable(format!("cannot decode {path}: {error}"));
+    bytes.map(|bytes| decode_object(&bytes).map_err(describe_error)).transpose()
+}
+
+/// Repeats no failed request, and bypasses the bulk scheduler, which refuses all requests until the marker has been checked.
 pub struct Bucket {
     pub store: Arc<dyn BulkStore>,
     pub cluster: ClusterId,
@@ -107,19 +117,22 @@ impl Bucket {
     }
 
     pub async fn read_marker(&self) -> Result<Option<Marker>, BucketError> {
-        self.read_object(&self.get_marker_path()).await
+        let path = self.get_marker_path();
+        decode_stored_object(&path, send_request(&path, send_hedged(|| self.fetch_bytes(&path))).await?)
     }
 
     pub async fn read_object<T: DeserializeOwned>(&self, path: &Path) -> Result<Option<T>, BucketError> {
-        let read = async { self.store.get(path).await?.bytes().await };
-        let bytes = send_request(path, read.map(allow_absence)).await?;
-        let describe_error = |error| BucketError::Unavailable(format!("cannot decode {path}: {error}"));
-        bytes.map(|bytes| decode_object(&bytes).map_err(describe_error)).transpose()
+        let bytes = send_request(path, self.fetch_bytes(path)).await?;
+        decode_stored_object(path, bytes)
+    }
+
+    async fn fetch_bytes(&self, path: &Path) -> object_store::Result<Option<Bytes>> {
+        allow_absence(async { self.store.get(path).await?.bytes().await }.await)
     }
 
     pub async fn write_marker(&self, marker: &Marker) -> Result<(), BucketError> {
         let path = self.get_marker_path();
-        send_request(&path, self.store.put(&path, encode_object(marker).into())).await.map(drop)
+        send_request(&path, send_hedged(|| self.store.put(&path, encode_object(marker).into()))).await.map(drop)
     }
 
     /// The name is a hash of the contents, so a deletion never removes newer receipts.
@@ -185,6 +198,17 @@ fn allow_absence<T>(result: object_store::Result<T>) -> object_store::Result<Opt
     match result {
         Err(object_store::Error::NotFound { .. }) => Ok(None),
         result => result.map(Some),
+    }
+}
+
+/// Calls `send` again after each `HEDGE_INTERVAL` without a result, and returns the first result of any call.
+async fn send_hedged<F: Future>(send: impl Fn() -> F) -> F::Output {
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.push(send());
+        if let Ok(Some(result)) = timeout(HEDGE_INTERVAL, attempts.next()).await {
+            return result;
+        }
     }
 }
 
