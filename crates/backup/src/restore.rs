@@ -123,7 +123,9 @@ impl RestorePlan {
         // Otherwise all shards are complete, and a serving process may finish one at any time.
         if unfinished_shards.len() == self.shards.len() {
             let begin = |shard: &ShardPlan| {
-                let generation = get_generation(shard.mark.last_sequence.0) + 1;
+                // The tombstone of a purge can be from a generation after the cut.
+                let last_sequence = shard.tombstones.values().copied().fold(shard.mark.last_sequence, Ord::max);
+                let generation = get_generation(last_sequence.0) + 1;
                 target.submit(shard.get_id(), RestoreCommand::Begin { point: self.point, generation })
             };
             try_join_all(self.shards.iter().map(begin)).await?;

@@ -6,10 +6,12 @@ use std::time::Duration;
 use futures::poll;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use quirelog_backup::{Bucket, RestorePlan, VerifyOptions};
+use quirelog_backup::{Bucket, RestorePlan, VerifyOptions, fetch_status, submit_command};
 use quirelog_engine::clock::format_time;
-use quirelog_format::{ClusterId, ObjectKey};
+use quirelog_format::{ClusterId, ObjectKey, SessionId, get_generation};
+use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
+use quirelog_protocol::shard::{ArchiveCommand, Query, Reply, RestoreCommand};
 use quirelog_state::MemoryStore;
 use tokio::task::unconstrained;
 
@@ -169,6 +171,36 @@ async fn repeated_restore_deletes_its_copies_of_a_session_that_was_purged_since(
     assert_eq!(plan.count_sessions(), 1);
     assert!(!expected_packs.is_empty());
     assert_eq!(list_copies().await, expected_packs);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_shard_allocates_above_the_tombstone_of_a_purge_from_a_later_generation() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let point = backup.plan_restore(u64::MAX).await.unwrap().point;
+    backup.cluster.store.recover_shard(backup.shard, backup.cluster.store.copy_shard(backup.shard));
+    wait_until(async || backup.api.transact("a", &["INSERT INTO items VALUES ('2')"]).await.status == 200).await;
+    backup.wait_for_backup().await;
+    backup.delete_session().await;
+    backup.api.send("POST", "/v1/sessions/a/purge", None, "").await.expect_ok();
+    wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
+
+    let plan = RestorePlan::create(&Bucket::new(backup.cluster.bulk.clone()), point.source, point.cut).await.unwrap();
+    let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
+    for is_interrupted in [false, true] {
+        let target = MemoryStore::new(settings);
+        if is_interrupted {
+            // From a run that was planned before the purge.
+            let begin = RestoreCommand::Begin { point: plan.point, generation: 1 };
+            submit_command(&target, backup.shard, ArchiveCommand::Restore(begin)).await.unwrap();
+        }
+        plan.restore_cluster(&target, settings.cluster_id, 4, &|_| {}).await.unwrap();
+        let reply = target.query(backup.shard, Query::GetTombstone(SessionId::new("a").unwrap())).await;
+        let Ok(Reply::Tombstone(Some(tombstone))) = reply else { panic!("{reply:?}") };
+        assert_eq!(get_generation(tombstone.sequence.0), 1);
+        assert_eq!(fetch_status(&target, backup.shard).await.unwrap().generation, 2, "{is_interrupted}");
+    }
 }
 
 /// A known issue: the bucket does not show that a period has expired until its catalog is deleted.

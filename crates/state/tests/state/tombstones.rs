@@ -90,3 +90,22 @@ fn shard_reports_no_absence_until_its_restore_has_finished() {
         }
     }
 }
+
+#[test]
+fn purge_covers_no_live_incarnation_below_a_restored_tombstone() {
+    let (mut shard, id) = (Shard::new(), parse_id("a"));
+    let point = RestorePoint { source: quirelog_format::ClusterId(7), cut: Cut::default() };
+    let tombstone = ShardSequence(quirelog_format::skip_to_next_generation(0) + 1000);
+    for command in [
+        RestoreCommand::Begin { point, generation: 1 },
+        RestoreCommand::AddTombstones(vec![(id.clone(), tombstone)]),
+        RestoreCommand::Finish,
+    ] {
+        shard.apply(Command::Archive(ArchiveCommand::Restore(command))).unwrap();
+    }
+    let live_uid = shard.create_session("a", SMALL_PAGE_COUNT).ownership.uid;
+    shard.apply(Command::Archive(ArchiveCommand::RequestPurge(id))).unwrap();
+    let reply = shard.query(Query::Archive(ArchiveQuery::GetStatus));
+    let purges = expect_reply!(reply, Reply::ArchiveStatus(status) => status.purges);
+    assert_eq!(purges[0].tombstone, ShardSequence(live_uid.sequence()));
+}

@@ -89,18 +89,22 @@ impl ShardMachine {
 
     fn begin_restore(&mut self, point: RestorePoint, generation: u64) -> Result<(), Rejection> {
         let stage = self.archive.state.restore_stage;
-        if stage == RestoreStage::Restoring(point) {
+        let is_repeated = stage == RestoreStage::Restoring(point);
+        if is_repeated && self.protocol_version < 4 {
             return Ok(());
         }
         let is_unused = matches!(stage, RestoreStage::Running | RestoreStage::Awaiting);
-        ensure_valid!(is_unused && self.is_empty(), "the shard is not empty");
+        ensure_valid!(is_repeated || (is_unused && self.is_empty()), "the shard is not empty");
         ensure_valid!(generation <= MAX_GENERATION, "generation {generation} exceeds {MAX_GENERATION}");
-        self.stop_recording();
-        let state = &mut self.archive.state;
-        state.restore_stage = RestoreStage::Restoring(point);
-        // The empty shard's history must not pass for a backup of the restored one.
-        state.spans.clear();
-        (state.expired_position, state.enabled_at_ms) = (state.end_position, 0);
+        if !is_repeated {
+            self.stop_recording();
+            let state = &mut self.archive.state;
+            state.restore_stage = RestoreStage::Restoring(point);
+            // The empty shard's history must not pass for a backup of the restored one.
+            state.spans.clear();
+            (state.expired_position, state.enabled_at_ms) = (state.end_position, 0);
+        }
+        // A purge in the source can raise `generation` between two runs of a restore.
         while get_generation(self.header.last_sequence) < generation {
             self.header.last_sequence = skip_to_next_generation(self.header.last_sequence);
             self.header.last_pack_sequence = skip_to_next_generation(self.header.last_pack_sequence);

@@ -163,7 +163,11 @@ impl ShardMachine {
     }
 
     pub(super) fn request_purge(&mut self, session: SessionId) -> Result<(), Rejection> {
-        let tombstone = *self.tombstones.get(&session).ok_or(Rejection::NotFound)?;
+        let mut tombstone = *self.tombstones.get(&session).ok_or(Rejection::NotFound)?;
+        // A restore by release 0.2.0 can have left a tombstone above the uid of the live incarnation.
+        if let Some(uid) = self.uids_by_id.get(&session).filter(|_| self.protocol_version >= 4) {
+            tombstone.0 = tombstone.0.min(uid.sequence());
+        }
         let purge_count = self.archive.list_pending_purges().len();
         ensure_valid!(purge_count < MAX_PURGE_COUNT, "the shard already has {purge_count} pending purges");
         let snapshots = self.list_pins(&session).pins.into_iter().filter(|status| status.is_session_deleted);
