@@ -159,8 +159,10 @@ pub async fn copy_database(engine: &Arc<Engine>, request: &SessionRequest) -> Re
             status.tail_bytes + status.manifest.packs.iter().map(|info| info.hot_size_bytes()).sum::<u64>()
         }
     };
-    let size_bytes = CHUNK_BYTES + (CLONE_MEMORY_FACTOR * hot_bytes) as usize;
-    let permit = engine.runner.admission.work_memory.acquire((&request.session).into(), size_bytes).await;
+    let pool = &engine.runner.admission.work_memory;
+    // A larger permit could wait for an empty pool, and then exclude all others. Two of this size do not fit together.
+    let size_bytes = (CHUNK_BYTES + (CLONE_MEMORY_FACTOR * hot_bytes) as usize).min(pool.capacity() / 2);
+    let permit = pool.acquire((&request.session).into(), size_bytes).await;
     let source = match point {
         Some(point) => TemporaryPin::create_past(engine, &source, point).await?,
         None => TemporaryPin::create(engine, &source).await?,

@@ -223,3 +223,29 @@ async fn clones_beyond_the_work_memory_run_one_after_another() {
     let (reply, ()) = tokio::join!(api.post("/v1/sessions/cold/clone", json!({"target": "first"})), clone_second);
     reply.expect_ok();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clone_that_exceeds_the_work_memory_leaves_room_for_a_small_one() {
+    let cluster = Cluster::start_with(1, |config| config.limits.work_memory_bytes = 6 << 20).await;
+    let (api, are_replies_held) = (cluster.api(0), &cluster.nodes[0].link.are_replies_held);
+    api.transact("small", &["CREATE TABLE items(value)"]).await.expect_ok();
+    api.transact("large", &["CREATE TABLE items(value)"]).await.expect_ok();
+    for _ in 0..4 {
+        api.transact("large", &["INSERT INTO items VALUES (randomblob(500000))"]).await.expect_ok();
+    }
+    // The clone of `large` keeps its permit while it waits for the unconfirmed step of its target.
+    are_replies_held.send_replace(true);
+    let clone_large = async {
+        wait_until(async || api.get("/v1/sessions/first").await.status == 200).await;
+        api.post("/v1/sessions/large/clone", json!({"target": "first"})).await
+    };
+    let clone_small = async {
+        wait_until(async || api.get("/v1/sessions/large/snapshots").await.expect_ok()["snapshots"] != json!([])).await;
+        api.post("/v1/sessions/small/clone", json!({"target": "second"})).await.expect_ok();
+        are_replies_held.send_replace(false);
+    };
+    let (step, clone, ()) =
+        tokio::join!(api.transact("first", &["CREATE TABLE items(value)"]), clone_large, clone_small);
+    step.expect_ok();
+    assert_eq!(clone.json()["code"], "already_exists");
+}
