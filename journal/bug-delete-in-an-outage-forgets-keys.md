@@ -8,9 +8,8 @@
 
 **Fix.** The delete waits for the journal like any read, and fails with the read's retryable error and `not_committed`. A damaged journal still does not prevent it.
 
-**Still open.** Deleting a session must relieve a full shard, also in an outage. So from 70% of the shard's share, a session with bulk packs is deleted as before.
-Two alternatives were rejected without being built. A pin from which to read the keys later would keep the bytes that the delete is to free. Refusing every key of that id
-would lock plain clients out of it indefinitely. `key_is_refused_after_a_delete_from_a_full_shard_during_an_outage` is the expected failure.
+**A full shard.** Deleting a session must relieve it, also in an outage. So from 70% of the shard's share, a session with bulk packs is deleted although its keys cannot be read.
+The shard then refuses every unbound key of that id for the retention (`key_is_refused_after_a_delete_from_a_full_shard_during_an_outage`). A pin from which to read the keys later would keep the bytes that the delete is to free.
 
 **Test.** `incarnations::delete_is_refused_until_it_can_read_the_keys`.
 

@@ -18,10 +18,15 @@ Rejected:
 - Refusing every keyed write without a sequence once an id has been deleted. That is complete and needs no state, but no plain client could ever use the id again.
 - `session_deleted` as the code. Routing and clients answer that by binding the request again.
 
-**Still open.** An older key, or one that later deletes have displaced, runs again. So does the retry of a workflow's start, which has no key, and any key if the journal could not be read within 5 s at the delete.
-A restore does not bring the hashes back. `older_key_of_a_deleted_incarnation_is_refused` is the expected failure.
+**Missing hashes.** An older key, one that later deletes had displaced, and any key of a journal that could not be read still ran again. The record now says whether its hashes are complete, and has the range of all positions
+in the journal's index. Displacement drops only the hashes. Where hashes are missing, a key in that range is refused for the retention. A version 7 UUID sorts by time, so a new one is above the range, whatever any clock says.
+The test is `older_key_of_a_deleted_incarnation_is_refused`.
+
+**Limits.** An unbound start of a workflow has no key, and the same bytes as a new start, so no server can tell them apart. A delete before cluster version 4 leaves no record, and a restore of the cluster does not bring the records back.
+A tombstone has no time, so refusing keys for those ids would never end.
 
 **Test.** `incarnations::key_of_a_deleted_incarnation_is_refused_unless_the_request_is_bound`.
 
 **Cost.** A command, a query and a stored value at protocol version 4. A delete reads the journal's end and takes one more round trip, as does each keyed write without a sequence to an id that was once deleted.
-A plain client that loads a deleted session again under the same keys must now send the header.
+A plain client that loads a deleted session again under the same keys must now send the header. For the retention after the delete of a session with over 4,096 entries,
+it needs the header or version 7 UUIDs for new keys too. A shard keeps one small record for each deleted id, as it does a tombstone.

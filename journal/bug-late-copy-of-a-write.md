@@ -32,9 +32,10 @@ Rejected:
 - Learning the sequence from a refusal, as transactions do. With a stalled first attempt, the client may no longer change it.
 - Answering a superseded change with success. It would be linearizable, but a reused sequence would then be a silently lost write.
 
-**Still open.** The copy of a request for a snapshot creates a second one of the same incarnation, which nobody knows and which expires after its `ttl_ms`. It changes no answer, but counts
-against the limits on snapshots. Giving both copies one pin was considered and not built: for a past state, a copy that fails to load it releases the pin that the other has returned. Never repeating the request
-would fail it at every pause. `late_copy_of_a_snapshot_request_creates_no_second_snapshot` is the expected failure.
+**Snapshots.** The copy of a request for a snapshot created a second one, which nobody knew and which counted against the limits until it expired. The clients now send one `Quirelog-Request-Id` with all attempts.
+A copy first creates its own pin, and then claims it under that id. If another copy came first, the shard releases the pin and returns the first. Sharing a pin from the start would let a copy that fails to load
+a past state release the other's. The shard keeps its last 256 claims, at the cost of one more round trip for each snapshot. A copy that is later than those, or than the first snapshot's expiry, still creates one that expires unused,
+as does a command that the serving process repeats. The test is `late_copy_of_a_snapshot_request_creates_no_second_snapshot`.
 
 **Tests.** The two `late_copy_of_a_write` tests in `crates/quirelog/tests/http/write_routes.rs` replay both the Rust client's request and the process's commands for every write route of the OpenAPI
 document. `test_late_copy_of_any_write_is_refused_by_a_later_incarnation` covers every write method of both Python clients.

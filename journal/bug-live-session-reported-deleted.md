@@ -14,8 +14,12 @@ Rejected:
 - Reading it once for each session. A long-lived client would stay wrong for any delete after that.
 - Comparing the tombstone's age with the call's. A wrong or suspended clock would then commit a step twice.
 
-**Still open.** A write that starts within about three seconds of another client's delete, and loses its first reply, still fails this way. It has no effect, and reports `unknown`.
-`lost_reply_is_retried_right_after_the_session_was_created_again` is the expected failure.
+**Within three seconds of the delete** the client's sequence is still old. The refusal now has `Quirelog-Delete-Age-Ms` if the session exists again and the shard's [record of deleted keys](bug-keyed-retry-after-delete.md)
+rules out the request's key. The client binds again if the delete preceded its call, and so does a serving process after a failover. The key decides that the step commits once. A wrong clock can only order an overlapping write after the delete.
+The tests are `lost_reply_is_retried_right_after_the_session_was_created_again`, and `test_lost_reply_with_an_outdated_sequence_is_retried_only_if_the_delete_preceded_the_call` for Python.
+
+**Still open.** A write whose key the shard cannot rule out, such as a workflow's start, which has none, still fails this way. It has no effect, and reports `unknown`. The age alone would let a wrong clock run it twice.
+`lost_reply_to_a_start_is_retried_right_after_the_session_was_created_again` is the expected failure.
 
 **Tests.** `lost_reply_is_retried_in_a_session_that_was_deleted_and_created_earlier`, for the Rust client and both Python clients.
 

@@ -26,6 +26,7 @@ from quirelog.files import ImportSource
 from quirelog.messages import Request, Response, TransportError
 from quirelog.retries import Call
 from quirelog.router import Router
+from quirelog.session_routes import generate_key
 
 Servers = list[dict[str, Any]]
 # Runs a method of either client, and collects the items of a listing.
@@ -402,6 +403,15 @@ def test_late_copy_of_a_refused_signal_is_refused_but_its_key_stays_free(
     resolve(session.signal_workflow("w", "go", key="approval"))
 
 
+def test_late_copy_of_a_snapshot_request_gets_the_same_snapshot(
+    session: Any, resolve: Resolve, servers: Servers, requests: list[Request]
+) -> None:
+    resolve(session.transact("SELECT 1"))
+    snapshot = resolve(session.create_snapshot())
+    assert send_copy(servers[0]["url"], requests[-1]).json() == snapshot
+    assert len(resolve(session.list_snapshots())) == 1
+
+
 def test_late_copy_of_a_retention_change_does_not_undo_a_later_one(
     client: Any, resolve: Resolve, servers: Servers, requests: list[Request]
 ) -> None:
@@ -434,6 +444,40 @@ def test_lost_reply_is_retried_in_a_session_that_was_deleted_and_created_earlier
     monkeypatch.setattr("quirelog.sequences.FIRST_FETCH_TIMEOUT_S", 60)
     assert resolve(connect(url).get_session(session.id).transact("SELECT 1")).lsn == 2
     assert len(lost_responses) == 1
+
+
+@pytest.mark.parametrize("is_deleted_during_call", [False, True])
+def test_lost_reply_with_an_outdated_sequence_is_retried_only_if_the_delete_preceded_the_call(
+    connect: Callable[..., Any],
+    resolve: Resolve,
+    servers: Servers,
+    monkeypatch: pytest.MonkeyPatch,
+    is_deleted_during_call: bool,
+) -> None:
+    url, record_response, lost_responses = servers[0]["url"], Router.record_response, []
+    session = connect(url).get_session(generate_key())
+    path, body = f"{url}/v1/sessions/{session.id}", {"statements": [{"sql": "SELECT 1"}]}
+
+    def recreate_session() -> None:
+        httpx.delete(path, timeout=60).raise_for_status()
+        httpx.post(f"{path}/transactions", json=body, timeout=60).raise_for_status()
+
+    def lose_first_response(router: Router, attempt: Any, response: Any) -> None:
+        if attempt.session_id is not None and not lost_responses:
+            lost_responses.append(response)
+            if is_deleted_during_call:
+                recreate_session()
+            raise TransportError(url, ConnectionResetError(), was_connected=True)
+        record_response(router, attempt, response)
+
+    httpx.post(f"{path}/transactions", json=body, timeout=60).raise_for_status()
+    monkeypatch.setattr(Router, "record_response", lose_first_response)
+    monkeypatch.setattr("quirelog.sequences.ShardSequences.get_sequence", lambda *_: 0)
+    if is_deleted_during_call:
+        assert get_error(resolve, lambda: session.transact("SELECT 1")) == ("session_deleted", "unknown")
+    else:
+        recreate_session()
+        assert resolve(session.transact("SELECT 1")).lsn == 2
 
 
 def test_search_continues_after_an_unreadable_session_and_fails_at_the_end(

@@ -21,11 +21,11 @@ const MAX_FAILED_COPY_COUNT: u32 = 3;
 /// `send_request` adds the given header. A copy is due after `interval` for each request that is pending, and is sent
 /// if `try_start_copy` returns true.
 pub(crate) async fn send_with_copies<T, F: Future<Output = Result<T, Failure>>>(
+    id: String,
     send_request: impl Fn((HeaderName, String)) -> F,
     interval: Duration,
     try_start_copy: impl Fn() -> bool,
 ) -> Result<T, Failure> {
-    let id = uuid::Uuid::now_v7().to_string();
     let start_request = |is_copy| {
         send_request((if is_copy { COPY_OF } else { REQUEST_ID }, id.clone())).map(move |result| (is_copy, result))
     };

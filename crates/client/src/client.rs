@@ -28,6 +28,7 @@ const SESSION_CACHE_CAPACITY: usize = 100_000;
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const OVERLOAD_SCOPE: HeaderName = HeaderName::from_static("quirelog-overload-scope");
 const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
+const DELETE_AGE: HeaderName = HeaderName::from_static("quirelog-delete-age-ms");
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 /// As the server's `Retry-After`.
 const THROTTLED_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -114,8 +115,12 @@ impl Request {
         self.method == Method::POST && matches!(route, Some("transactions" | "workflows"))
     }
 
-    fn is_signal(&self) -> bool {
-        self.needs_key() && self.path.split('/').nth(6) == Some("signals")
+    /// Whether the server recognizes the attempts of one call by their request id: a refused signal's key may be used
+    /// again, and a snapshot has none.
+    fn needs_request_id(&self) -> bool {
+        let segments: Vec<_> = self.path.split('/').skip(2).collect();
+        self.method == Method::POST
+            && matches!(segments[..], ["sessions", _, "snapshots"] | ["sessions", _, "workflows", _, "signals", _])
     }
 }
 
@@ -140,11 +145,13 @@ pub(crate) struct Failure {
     pub retry_after: Duration,
     /// The session's current sequence, if the attempt was refused for an outdated one.
     pub current_sequence: Option<u64>,
+    /// The age of the delete that outdated it, if no attempt with the request's key has committed.
+    pub delete_age: Option<Duration>,
 }
 
 impl<E: Into<Error>> From<E> for Failure {
     fn from(error: E) -> Self {
-        Self { error: error.into(), retry_after: Duration::ZERO, current_sequence: None }
+        Self { error: error.into(), retry_after: Duration::ZERO, current_sequence: None, delete_age: None }
     }
 }
 
@@ -268,10 +275,9 @@ impl Client {
             true => request.is_idempotent && !self.0.options.retry_timeout.is_zero(),
             false => request.is_idempotent && has_time_for(Duration::ZERO),
         };
-        // The server records the refusal of a signal under this id, since its key may be used again.
-        let signal_id = request.is_signal().then(|| (REQUEST_ID, uuid::Uuid::now_v7().to_string()));
+        let request_id = request.needs_request_id().then(|| uuid::Uuid::now_v7().to_string());
         let run_attempt = |endpoint: Arc<Endpoint>, bound_sequence, timeout, is_retry| {
-            let (request, read_response, signal_id) = (&request, &read_response, &signal_id);
+            let (request, read_response, request_id) = (&request, &read_response, request_id.clone());
             Box::pin(async move {
                 let endpoint = &endpoint;
                 let send_request = move |id_header: Option<(HeaderName, String)>| async move {
@@ -285,14 +291,15 @@ impl Client {
                     Ok(read_response(response).await?)
                 };
                 if !request.is_long_running {
-                    return send_request(signal_id.clone()).await;
+                    return send_request(request_id.map(|id| (REQUEST_ID, id))).await;
                 }
                 let try_start_copy = || {
                     let is_due = may_copy() && endpoint.may_be_load_balancer() && !endpoint.is_suspected();
                     self.0.retry_count.fetch_add(is_due.into(), Ordering::Relaxed);
                     is_due
                 };
-                let attempt = send_with_copies(|id_header| send_request(Some(id_header)), timeout, try_start_copy);
+                let id = request_id.unwrap_or_else(|| uuid::Uuid::now_v7().to_string());
+                let attempt = send_with_copies(id, |id_header| send_request(Some(id_header)), timeout, try_start_copy);
                 fail_on_silence(endpoint, self.0.options.attempt_timeout, attempt).await
             })
         };
@@ -309,9 +316,10 @@ impl Client {
         // The first attempt that stalled stays in progress, so that a wrong suspicion does not restart a slow step.
         let mut stalled_attempt = None;
         loop {
+            let call_age = started_at.elapsed();
             let mut attempt = run_attempt(endpoint.clone(), bound_sequence, attempt_timeout, is_retry);
             let wait_for_stall = router.wait_for_stall(&endpoint, session, stalled_attempt.is_some());
-            let Failure { error, retry_after, current_sequence } = tokio::select! {
+            let Failure { error, retry_after, current_sequence, delete_age } = tokio::select! {
                 biased;
                 Some(Ok(value)) = OptionFuture::from(stalled_attempt.as_mut()) => return Ok(value),
                 result = &mut attempt => match result {
@@ -326,6 +334,8 @@ impl Client {
                 }
             };
             may_have_committed |= error.outcome() == Outcome::Unknown;
+            // The delete preceded this call, and no attempt with the outdated sequence has committed or still can.
+            may_have_committed &= delete_age.is_none_or(|delete_age| delete_age < call_age);
             if current_sequence.is_some() && current_sequence != bound_sequence && !may_have_committed {
                 bound_sequence = current_sequence;
                 continue;
@@ -387,19 +397,12 @@ impl Client {
             endpoint.get_shared_pool().await
         };
         let acquire_permits = |session| {
-            let permits = state
-                .session_throttle
-                .acquire_permit(session, is_retry)
-                .zip(state.url_throttle.acquire_permit(url, is_retry));
-            permits.ok_or_else(|| Failure {
-                error: Error::create_throttled(url),
-                retry_after: THROTTLED_RETRY_DELAY,
-                current_sequence: None,
-            })
+            let permit = state.session_throttle.acquire_permit(session, is_retry);
+            permit.zip(state.url_throttle.acquire_permit(url, is_retry)).ok_or_else(|| Error::create_throttled(url))
         };
         // A long poll or a transfer would occupy the window without loading the server.
-        let permits =
-            request.session.as_deref().filter(|_| !request.is_long_running).map(acquire_permits).transpose()?;
+        let permits = request.session.as_deref().filter(|_| !request.is_long_running).map(acquire_permits).transpose();
+        let permits = permits.map_err(|error| Failure { retry_after: THROTTLED_RETRY_DELAY, ..error.into() })?;
         let builder = configure(self.build_attempt(request, &pool, url));
         let response = builder.send().await.inspect_err(|error| {
             // A step that is slower than the attempt's timeout says nothing about the process.
@@ -431,11 +434,12 @@ impl Client {
         if let (Some(session), Some(sequence)) = (binding.get_session(), current_sequence) {
             state.bound_sequences.insert(session.clone(), sequence);
         }
+        let delete_age = parse_header(DELETE_AGE).map(Duration::from_millis);
         let retry_after = Duration::from_secs(parse_header(RETRY_AFTER).unwrap_or(0));
         let status = response.status().as_u16();
         let error =
             response.json().await.map_or_else(Error::from, |problem| Error::Problem(Problem { status, ..problem }));
-        Err(Failure { error, retry_after, current_sequence })
+        Err(Failure { error, retry_after, current_sequence, delete_age })
     }
 }
 

@@ -282,6 +282,26 @@ pub fn list_recent_keys(connection: &Connection, entry_count: u32) -> Result<Vec
     Ok(keys.filter_map(Result::transpose).collect::<rusqlite::Result<_>>()?)
 }
 
+/// Whether the journal has more than `entry_count` entries.
+pub fn has_more_entries(connection: &Connection, entry_count: u32) -> Result<bool> {
+    let sql = "SELECT 1 FROM _quirelog_journal ORDER BY lsn DESC LIMIT 1 OFFSET ?1";
+    Ok(has_schema(connection)? && connection.prepare_cached(sql)?.exists([entry_count])?)
+}
+
+/// Returns bounds for the positions of all keys, unless there is none. They include either every hashed position or none.
+pub fn find_position_range(connection: &Connection) -> Result<Option<(i64, i64)>> {
+    if !has_schema(connection)? {
+        return Ok(None);
+    }
+    let sql = "SELECT (SELECT min(position) FROM _quirelog_keys), (SELECT max(position) FROM _quirelog_keys)";
+    let (first, last): (Option<i64>, Option<i64>) = connection.query_row(sql, [], |row| row.try_into())?;
+    // A filter may hold entries that the index lacks.
+    if first.is_some_and(is_hashed) || has_filters(connection)? {
+        return Ok(Some((i64::MIN, last.unwrap_or(-1).max(-1))));
+    }
+    Ok(first.zip(last))
+}
+
 /// Drops the journal and every other `_quirelog_*` object that describes the session, for a database that starts a new one.
 pub fn drop_engine_tables(connection: &Connection) -> Result<()> {
     quirelog_sqlite::set_user_actions_enabled(connection, false)?;
@@ -336,7 +356,7 @@ fn read_version(connection: &Connection) -> Result<i64> {
 
 /// The sort key of `key` in the index. Version 7 UUIDs sort by time above all other keys, so that looking one up reads
 /// the page that the previous step wrote. Part of the stored format.
-fn compute_position(key: &str) -> i64 {
+pub fn compute_position(key: &str) -> i64 {
     match Uuid::try_parse(key) {
         Ok(uuid) if uuid.get_version_num() == 7 => {
             let time_ms = uuid.as_u64_pair().0 >> 16;

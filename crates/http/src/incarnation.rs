@@ -11,8 +11,9 @@ use quirelog_engine::error::{Error, Outcome, Result};
 use quirelog_engine::{BoundSession, Engine};
 use quirelog_protocol::shard::ShardSequence;
 use serde_json::json;
+use tokio::time::Instant;
 
-use super::{Response, Router, SessionRequest, build_json_response};
+use super::{Response, Route, Router, SessionRequest, build_json_response};
 
 /// The sequence that a request is bound to.
 #[derive(Default)]
@@ -81,7 +82,7 @@ impl Router {
         request: &SessionRequest,
         refusal: Error,
         is_first_attempt: bool,
-        sequence_on_arrival: ShardSequence,
+        (arrived_at, sequence_on_arrival): (Instant, ShardSequence),
     ) -> Result<()> {
         let Ok(tombstone) = self.engine.fetch_tombstone(&request.session).await else {
             return Err(if is_first_attempt {
@@ -90,13 +91,30 @@ impl Router {
                 refusal
             });
         };
-        if !is_first_attempt && tombstone.is_none_or(|tombstone| tombstone.sequence > sequence_on_arrival) {
+        let may_have_run =
+            !is_first_attempt && tombstone.is_none_or(|tombstone| tombstone.sequence > sequence_on_arrival);
+        // No retry may create the session again.
+        let needs_age = (may_have_run || request.bound_sequence.is_fixed)
+            && tombstone.is_some_and(|tombstone| tombstone.is_recreated)
+            && records_key(request.route);
+        let elapsed_ms = arrived_at.elapsed().as_millis();
+        let delete_age_ms = match needs_age {
+            true => self.engine.find_delete_age_ms(request.get_target(), &request.idempotency_key).await,
+            false => None,
+        };
+        if may_have_run && delete_age_ms.is_none_or(|age_ms| u128::from(age_ms) < elapsed_ms) {
             return Err(refusal);
         }
         let current_sequence = Some(self.bind_request(request));
         if !request.bound_sequence.is_fixed {
             return Ok(());
         }
-        Err(Error { current_sequence, ..refusal.with_outcome(Outcome::NotCommitted) })
+        Err(Error { current_sequence, delete_age_ms, ..refusal.with_outcome(Outcome::NotCommitted) })
     }
+}
+
+/// Whether every attempt that takes effect leaves its idempotency key in the journal.
+fn records_key(route: Route) -> bool {
+    use Route::*;
+    matches!(route, Transact | SignalWorkflow | CancelWorkflow | ResumeWorkflow | RetryWorkflow)
 }

@@ -125,7 +125,7 @@ impl Router {
     }
 
     async fn route_to_owner(&self, request: &SessionRequest) -> Result<Response> {
-        let sequence_on_arrival = self.bind_request(request);
+        let arrival = (Instant::now(), self.bind_request(request));
         let mut outcome = Outcome::NotCommitted;
         let mut backoff = RETRY_BACKOFF;
         let mut deadline = None;
@@ -143,9 +143,7 @@ impl Router {
             let is_first_attempt = deadline.is_none();
             let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.engine.config.failover_timeout);
             if error.code == ErrorCode::SessionDeleted && can_retry(request, outcome) {
-                self.rebind_request(request, error.with_outcome(outcome), is_first_attempt, sequence_on_arrival)
-                    .boxed()
-                    .await?;
+                self.rebind_request(request, error.with_outcome(outcome), is_first_attempt, arrival).boxed().await?;
                 continue;
             }
             if !error.is_ownership_lost || !can_retry(request, outcome) || Instant::now() >= deadline {

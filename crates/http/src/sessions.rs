@@ -154,9 +154,9 @@ pub async fn delete_session(engine: &Arc<Engine>, request: &SessionRequest) -> R
 async fn delete_unreadable_session(engine: &Engine, request: &SessionRequest) -> Result<()> {
     let session = &request.session;
     let SessionStatus { uid, epoch, .. } = fetch_status(engine, session).await?;
-    request
-        .get_target()
-        .check_incarnation(engine.fetch_tombstone(session).await?.map(|tombstone| tombstone.sequence))?;
+    let last_delete = engine.fetch_tombstone(session).await?.map(|tombstone| tombstone.sequence);
+    request.get_target().check_incarnation(last_delete)?;
+    engine.record_unreadable_keys(session, last_delete).await.map_err(Error::mark_not_committed)?;
     let reply = engine.store.submit(engine.find_shard(session), Command::Delete(Ownership { uid, epoch })).await;
     reply.map(drop).map_err(|error| Error::from(error).with_outcome(Outcome::Unknown))
 }

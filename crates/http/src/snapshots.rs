@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quirelog_engine::clock::parse_time;
-use quirelog_engine::error::{Error, ErrorCode, Result};
+use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
 use quirelog_engine::session::Executor;
 use quirelog_engine::{Engine, PastPoint};
 use quirelog_format::{Epoch, Lsn, PageSource, PinId, SessionId, WorkflowSummary};
@@ -53,7 +53,7 @@ pub async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Resul
     if request.bound_sequence.get_fixed().is_some() {
         check_last_delete(engine, request).await?;
     }
-    let (pin, lsn) = match point {
+    let snapshot = match point {
         Some(point) => {
             let (pin, view) = engine.create_past_snapshot(&request.session, point, ttl_ms).await?;
             (pin, view.state().lsn)
@@ -61,6 +61,9 @@ pub async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Resul
         None => (engine.pages.create_snapshot(request.session.clone(), Duration::from_millis(ttl_ms)).await)
             .map_err(|error| convert_creation_error(error, &request.session))?,
     };
+    let request_id = request.id.as_ref().and_then(|id| id.get_text()).unwrap_or_default();
+    let claim = engine.claim_snapshot(&request.session, request_id, &request.body, snapshot).await;
+    let (pin, lsn) = claim.map_err(|error| error.with_outcome(Outcome::Unknown))?;
     Ok(build_json_response(&json!({"snapshot_id": format_snapshot_id(pin, point.is_some()), "lsn": lsn})))
 }
 

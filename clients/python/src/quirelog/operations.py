@@ -48,7 +48,7 @@ class Operation(Generic[T]):
     is_cluster_change: bool = False
     # A process of the previous release ignores the sequence of a purge, and so would not refuse a late copy.
     is_purge: bool = False
-    # The server records the refusal of a signal under this id, since its key may be used again.
+    # Identifies the attempts of one call: a refused signal's key may be used again, and a snapshot has none.
     request_id: str | None = None
 
 

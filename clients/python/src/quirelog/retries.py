@@ -1,6 +1,7 @@
 """What each attempt of a request carries, and what follows its failure. This module does no I/O."""
 
 import time
+from dataclasses import replace
 from typing import Any
 
 from .backoff import Backoff
@@ -15,6 +16,7 @@ LONG_RUNNING_TIMEOUT_S = 3600
 SESSION_CACHE_CAPACITY = 100_000
 BOUND_SEQUENCE_HEADER = "quirelog-bound-sequence"
 CHANGE_SEQUENCE_HEADER = "quirelog-change-sequence"
+DELETE_AGE_HEADER = "quirelog-delete-age-ms"
 
 
 def decode_sequence(response: Response) -> int | None:
@@ -75,7 +77,8 @@ class Call:
         self._is_idempotent = operation.is_idempotent
         self._is_purge = operation.is_purge
         self.session_id = session_id
-        self.deadline = time.monotonic() + wait_s + policy.retry_timeout_s
+        self._started_at = self._attempt_started_at = time.monotonic()
+        self.deadline = self._started_at + wait_s + policy.retry_timeout_s
         self.may_have_committed = False
         self._policy = policy
         self._key = key
@@ -107,7 +110,8 @@ class Call:
     def try_start_copy(self) -> bool:
         """Returns whether another attempt may run beside a stalled one. Two downloads would both replace the file."""
         is_allowed = self._is_idempotent and self.request.download is None and time.monotonic() < self.deadline
-        self.may_have_committed |= is_allowed
+        if is_allowed:
+            self.may_have_committed, self._attempt_started_at = True, time.monotonic()
         return is_allowed
 
     def handle_refusal(self, response: Response) -> float:
@@ -118,8 +122,14 @@ class Call:
             and (sequence := response.headers.get(BOUND_SEQUENCE_HEADER, "").encode())
         ):
             self._policy.store_bound_sequence(self._bound_id, sequence)
+            # The server names the age only if no attempt with the outdated sequence has committed or still can.
+            delete_age_ms = response.headers.get(DELETE_AGE_HEADER, "")
+            if delete_age_ms.isdecimal() and int(delete_age_ms) / 1000 >= self._attempt_started_at - self._started_at:
+                self.may_have_committed = False
             if not self.may_have_committed:
-                self.request.headers[BOUND_SEQUENCE_HEADER] = sequence
+                self._attempt_started_at = time.monotonic()
+                # A stalled attempt may not have sent its headers yet, and must keep its sequence.
+                self.request = replace(self.request, headers={**self.request.headers, BOUND_SEQUENCE_HEADER: sequence})
                 return 0
         retry_after = response.headers.get("retry-after", "")
         return self.handle_error(response.parse_problem(), int(retry_after) if retry_after.isdecimal() else 0)
@@ -130,6 +140,7 @@ class Call:
         delay_s = self._backoff.take_delay_s(min_delay_s)
         may_repeat = self._is_idempotent or not self.may_have_committed
         if error.retryable and may_repeat and time.monotonic() + delay_s <= self.deadline:
+            self._attempt_started_at = time.monotonic() + delay_s
             return delay_s
         error.outcome = "unknown" if self.may_have_committed else "not_committed"
         error.idempotency_key = self._key

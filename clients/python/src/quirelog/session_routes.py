@@ -134,7 +134,8 @@ class SessionRoutes:
     ) -> Operation[dict[str, Any]]:
         """Pins the current state, or the one at a past time or LSN, and returns its `snapshot_id` and `lsn`."""
         body = encode_json({"ttl_ms": round(ttl_s * 1000), **encode_past_point(at, lsn)})
-        return Operation("POST", f"{self._path}/snapshots", Response.parse_json, body, reads_sequence=True)
+        path = f"{self._path}/snapshots"
+        return Operation("POST", path, Response.parse_json, body, reads_sequence=True, request_id=generate_key())
 
     @declare_operation
     def query_snapshot(self, snapshot_id: str, *statements: Statement) -> Operation[Reply]:

@@ -1,19 +1,21 @@
 //! Keeps the keyed retry of a client that binds no sequence from running again after a delete.
 //!
-//! A session's keys are deleted with it, so its shard keeps the hashes of the last ones. See
-//! journal/bug-keyed-retry-after-delete.md.
+//! A session's keys are deleted with it, so its shard keeps the hashes of the last ones, and the range of all their
+//! positions in the journal's index. See journal/bug-keyed-retry-after-delete.md.
 
 use std::time::Duration;
 
+use quirelog_format::SessionId;
 use quirelog_protocol::StoreError;
-use quirelog_protocol::shard::{Command, Query, Rejection, Reply};
+use quirelog_protocol::shard::{Command, Query, Rejection, Reply, ShardSequence};
+use rusqlite::Connection;
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Engine;
+use super::{BoundSession, Engine};
 use crate::error::{Error, ErrorCode, Result};
 use crate::idempotency_key::canonicalize_key;
-use crate::journal::list_recent_keys;
+use crate::journal::{compute_position, find_position_range, has_more_entries, list_recent_keys};
 use crate::session::Session;
 
 const REQUIRED_CLUSTER_VERSION: u32 = 4;
@@ -23,14 +25,35 @@ const RECORDED_ENTRY_COUNT: u32 = 4_096;
 const URGENT_USE_PERCENT: u64 = 70;
 const URGENT_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// See `Command::RecordDeletedKeys`.
+#[derive(Debug)]
+struct KeySummary {
+    key_hashes: Vec<u64>,
+    is_complete: bool,
+    position_range: Option<(i64, i64)>,
+}
+
+impl KeySummary {
+    /// Any key may have been used.
+    const UNREADABLE: Self =
+        Self { key_hashes: Vec::new(), is_complete: false, position_range: Some((i64::MIN, i64::MAX)) };
+
+    fn read(connection: &Connection) -> Result<Self> {
+        Ok(Self {
+            key_hashes: list_recent_keys(connection, RECORDED_ENTRY_COUNT)?.iter().map(|key| hash_key(key)).collect(),
+            is_complete: !has_more_entries(connection, RECORDED_ENTRY_COUNT)?,
+            position_range: find_position_range(connection)?,
+        })
+    }
+}
+
 impl Engine {
     /// Fails while the keys may become readable later, unless the delete is urgent. A damaged journal is no failure.
     pub async fn record_deleted_keys(&self, session: &Session) -> Result<()> {
         if !self.supports_deleted_keys() {
             return Ok(());
         }
-        let read =
-            async { session.read(|step| list_recent_keys(step.engine(), RECORDED_ENTRY_COUNT)).await?.wait().await? };
+        let read = async { session.read(|step| KeySummary::read(step.engine())).await?.wait().await? };
         let is_urgent = session.pages().has_bulk_packs() && self.is_shard_nearly_full(session).await?;
         let result = if is_urgent { timeout(URGENT_READ_TIMEOUT, read).await } else { Ok(read.await) };
         let keys = match result {
@@ -38,27 +61,71 @@ impl Engine {
             Ok(Err(error)) if error.is_ownership_lost || (error.is_retryable() && !is_urgent) => return Err(error),
             failure => {
                 tracing::warn!(session = %session.id(), ?failure, "cannot read the keys of the session before its delete");
-                Vec::new()
+                KeySummary::UNREADABLE
             }
         };
-        if !keys.is_empty() {
-            let key_hashes = keys.iter().map(|key| hash_key(key)).collect();
-            let command = Command::RecordDeletedKeys { session: session.id().clone(), key_hashes };
-            self.store.submit(self.find_shard(session.id()), command).await?;
-        }
-        Ok(())
+        self.submit_key_summary(session.id(), session.pages().last_delete(), keys).await
     }
 
-    /// Fails if `key` committed in a deleted incarnation, unless an import has restored it.
+    /// As `record_deleted_keys`, for a session that cannot be opened.
+    pub async fn record_unreadable_keys(&self, session: &SessionId, last_delete: Option<ShardSequence>) -> Result<()> {
+        if !self.supports_deleted_keys() {
+            return Ok(());
+        }
+        self.submit_key_summary(session, last_delete, KeySummary::UNREADABLE).await
+    }
+
+    async fn submit_key_summary(
+        &self,
+        session: &SessionId,
+        last_delete: Option<ShardSequence>,
+        keys: KeySummary,
+    ) -> Result<()> {
+        let KeySummary { key_hashes, is_complete, position_range } = keys;
+        let command = Command::RecordDeletedKeys {
+            session: session.clone(),
+            key_hashes,
+            is_complete,
+            position_range,
+            previous_delete: last_delete.unwrap_or_default(),
+            time_ms: self.clock.read_time().latest_ms(),
+        };
+        Ok(self.store.submit(self.find_shard(session), command).await.map(drop)?)
+    }
+
+    /// Whether `key` may have committed in a deleted incarnation. Without hashes, only deletes since `cutoff_ms` count.
+    async fn may_have_deleted_key(&self, session: &SessionId, key: &str, cutoff_ms: u64) -> Result<bool> {
+        let (key_hash, position) = (hash_key(key), compute_position(&canonicalize_key(key)));
+        let query = Query::FindDeletedKey { session: session.clone(), key_hash, position, cutoff_ms };
+        match self.store.query(self.find_shard(session), query).await {
+            Ok(_) => Ok(true),
+            Err(StoreError::Rejected(Rejection::NotFound)) => Ok(false),
+            Err(error) => Err(Error::from(error).mark_not_committed()),
+        }
+    }
+
+    /// Returns the age of the last delete, if the shard shows that `key` did not commit in `target`, which is deleted.
+    pub async fn find_delete_age_ms(&self, target: BoundSession<'_>, key: &str) -> Option<u32> {
+        if !self.supports_deleted_keys() {
+            return None;
+        }
+        let query = Query::FindDeleteTime { session: target.id.clone(), sequence: target.sequence };
+        let Ok(Reply::DeleteTime { time_ms }) = self.store.query(self.find_shard(target.id), query).await else {
+            return None;
+        };
+        let age_ms = self.clock.read_time().latest_ms().saturating_sub(time_ms).try_into().unwrap_or(u32::MAX);
+        (self.may_have_deleted_key(target.id, key, 0).await == Ok(false)).then_some(age_ms)
+    }
+
+    /// Fails if `key` may have committed in a deleted incarnation, unless an import has restored it.
     pub async fn check_deleted_key(&self, session: &Session, key: &str) -> Result<()> {
         if session.pages().last_delete().is_none() || !self.supports_deleted_keys() {
             return Ok(());
         }
-        let query = Query::FindDeletedKey { session: session.id().clone(), key_hash: hash_key(key) };
-        match self.store.query(self.find_shard(session.id()), query).await {
-            Ok(_) => {}
-            Err(StoreError::Rejected(Rejection::NotFound)) => return Ok(()),
-            Err(error) => return Err(Error::from(error).mark_not_committed()),
+        let cutoff_ms =
+            self.clock.read_time().earliest_ms().saturating_sub(self.config.limits.retention.as_millis() as u64);
+        if !self.may_have_deleted_key(session.id(), key, cutoff_ms).await? {
+            return Ok(());
         }
         let read =
             async { session.read(|step| step.find_keyed_step(key, 0).map(|step| step.is_some())).await?.wait().await? };
@@ -68,7 +135,7 @@ impl Engine {
             Ok(false) | Err(Error { code: ErrorCode::NotFound, .. }) => Err(Error::new(
                 ErrorCode::IdempotencyConflict,
                 format!(
-                    "idempotency key {key:?} was used before session {:?} was deleted; to use it again, send \
+                    "idempotency key {key:?} may have been used before session {:?} was deleted; to use it now, send \
                      Quirelog-Bound-Sequence",
                     session.id().as_str()
                 ),

@@ -10,6 +10,7 @@ mod incarnation;
 mod load_meter;
 mod membership;
 mod session_table;
+mod snapshot_claims;
 
 use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, OnceLock, Weak};

@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 use quirelog_format::{
-    CommitRecord, DatabaseState, Epoch, PackId, PackInfo, PinId, SessionId, SessionUid, WorkflowSummary,
+    CommitRecord, DatabaseState, Epoch, Lsn, PackId, PackInfo, PinId, SessionId, SessionUid, WorkflowSummary,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ArchiveCommand, CreditClass, EnsembleCommand, KnownHistory, Precondition, RestoreCommand, WriterId};
+use super::{
+    ArchiveCommand, CreditClass, EnsembleCommand, KnownHistory, Precondition, RestoreCommand, ShardSequence, WriterId,
+};
 use crate::control::ServerId;
 use crate::version::{BASE_VERSION, PROTOCOL_VERSION};
 
@@ -101,14 +103,29 @@ pub enum Command {
         precondition: Precondition,
         command: ArchiveCommand,
     },
-    /// Precedes a `Delete` with the hashes of the session's last idempotency keys. Replies `Done`.
+    /// Precedes a `Delete` with what is known of the session's idempotency keys. Replies `Done`.
     RecordDeletedKeys {
         session: SessionId,
+        /// Those of the last keys.
         key_hashes: Vec<u64>,
+        /// Whether there are no other keys.
+        is_complete: bool,
+        /// The lowest and the highest position of all keys in the journal's index.
+        position_range: Option<(i64, i64)>,
+        /// The tombstone that preceded this incarnation, or the default.
+        previous_delete: ShardSequence,
+        time_ms: u64,
     },
     /// Keeps the shard from asking for the demotion of a small session whose promotion an operator requested. It lasts
     /// until the session exceeds the promotion threshold. Replies `Done`.
     KeepInBulk(Ownership),
+    /// Follows the creation of `pin` for a client's request. If a copy of that request has created another, releases `pin`.
+    /// Replies `SnapshotCreated` for the one that all copies share.
+    ClaimSnapshot {
+        request_hash: u64,
+        pin: PinId,
+        lsn: Lsn,
+    },
 }
 
 impl Command {
@@ -118,6 +135,7 @@ impl Command {
         match self {
             Self::NextRelease => PROTOCOL_VERSION + 1,
             Self::ConditionalArchive { .. } | Self::RecordDeletedKeys { .. } | Self::KeepInBulk(_) => 4,
+            Self::ClaimSnapshot { .. } => 4,
             Self::Archive(ArchiveCommand::Restore(RestoreCommand::Prepare { .. })) => 4,
             Self::Leader(LeaderCommand::SetProtocolVersion(version)) => (*version).max(4),
             Self::Archive(ArchiveCommand::ExtendRetention(_) | ArchiveCommand::DetachHold(_)) => 4,
@@ -176,6 +194,7 @@ impl Command {
             | Self::NextRelease
             | Self::RecordDeletedKeys { .. }
             | Self::KeepInBulk(_)
+            | Self::ClaimSnapshot { .. }
             | Self::Ensemble(_) => false,
         }
     }

@@ -3,7 +3,7 @@
 use quirelog_format::{PackId, PinId, SessionId, SlotId};
 use serde::{Deserialize, Serialize};
 
-use super::{ArchiveQuery, KnownHistory, Ownership};
+use super::{ArchiveQuery, KnownHistory, Ownership, ShardSequence};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
@@ -72,10 +72,19 @@ pub enum Query {
         after: Option<PackId>,
         limit: u32,
     },
-    /// Requires cluster version 4. Replies `Done` if the shard has the hash from `RecordDeletedKeys`, and otherwise `NotFound`.
+    /// Requires cluster version 4. Replies `Done` if a deleted incarnation may have had the key, and otherwise `NotFound`. That is
+    /// if the shard has `key_hash`, or if it lacks hashes of a delete since `cutoff_ms` whose range includes `position`.
     FindDeletedKey {
         session: SessionId,
         key_hash: u64,
+        position: i64,
+        cutoff_ms: u64,
+    },
+    /// Requires cluster version 4. Replies `DeleteTime` for the id's last delete, if the shard has recorded every
+    /// incarnation since the one that `sequence` binds to, and otherwise `NotFound`.
+    FindDeleteTime {
+        session: SessionId,
+        sequence: ShardSequence,
     },
 }
 
@@ -104,6 +113,7 @@ impl Query {
             | Self::GetPackStatuses(_)
             | Self::GetTombstone(_)
             | Self::FindDeletedKey { .. }
+            | Self::FindDeleteTime { .. }
             | Self::Archive(_)
             | Self::GetHistoryStatus
             | Self::ReportBucketCheck { .. }

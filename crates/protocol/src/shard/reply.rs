@@ -37,6 +37,7 @@ pub enum Reply {
     ArchiveRetention(RetentionStatus),
     HistoryStatus(HistoryStatus),
     BulkObjects(Vec<BulkObject>),
+    DeleteTime { time_ms: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

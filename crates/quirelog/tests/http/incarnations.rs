@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use quirelog::{App, Context};
-use quirelog_client::{Client, ClientOptions, Statement};
+use quirelog_client::{Client, ClientOptions, Session, Statement};
 use quirelog_format::SessionId;
 use quirelog_protocol::Store;
 use quirelog_protocol::shard::{Query, Reply};
@@ -19,6 +19,7 @@ const CREATE: &str = "CREATE TABLE IF NOT EXISTS items(value)";
 const INSERT: &str = "INSERT INTO items VALUES (1)";
 const COUNT: &str = "SELECT count(*) FROM items";
 const SESSION_PATH: &str = "/v1/sessions/a";
+const HOUR_MS: u64 = 3_600_000;
 
 async fn delete_session(api: &Api) {
     api.send("DELETE", SESSION_PATH, None, "").await.expect_ok();
@@ -225,13 +226,15 @@ async fn connect_through_proxy(api: &Api, loses_reply: Arc<AtomicBool>) -> Clien
             tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut server_writer).await });
             let loses_reply = loses_reply.clone();
             tokio::spawn(async move {
-                let mut reply = Vec::new();
+                // A shorter read could split the header's name.
+                let mut reply = Vec::with_capacity(1 << 16);
                 while server_reader.read_buf(&mut reply).await? > 0 {
                     let is_session_reply = String::from_utf8_lossy(&reply).contains("quirelog-owner");
                     if is_session_reply && loses_reply.swap(false, Ordering::Relaxed) {
                         break;
                     }
-                    client_writer.write_all(&std::mem::take(&mut reply)).await?;
+                    client_writer.write_all(&reply).await?;
+                    reply.clear();
                 }
                 std::io::Result::Ok(())
             });
@@ -256,29 +259,68 @@ async fn lost_reply_is_retried_in_a_session_that_was_deleted_and_created_earlier
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a live session was reported as deleted")]
 async fn lost_reply_is_retried_right_after_the_session_was_created_again() {
+    lose_replies_after_recreations(async |session| session.transact(&[Statement::new(INSERT)]).await.map(drop)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uncommitted_write_is_not_bound_again_if_the_delete_is_younger_than_the_call() {
     let cluster = start_cluster().await;
     let (api, loses_reply) = (cluster.api(0), Arc::new(AtomicBool::new(false)));
     let session = connect_through_proxy(&api, loses_reply.clone()).await.session("a");
     // A round succeeds if the client happens to fetch the sequences between the delete and its write.
+    wait_until(async || {
+        cluster.clock.offset_ms.store(HOUR_MS, Ordering::Relaxed);
+        delete_session(&api).await;
+        api.transact("a", &[CREATE]).await.expect_ok();
+        cluster.clock.offset_ms.store(0, Ordering::Relaxed);
+        loses_reply.store(true, Ordering::Relaxed);
+        session.transact(&[Statement::new(INSERT)]).await.is_err_and(|error| error.code() == Some("session_deleted"))
+    })
+    .await;
+    assert_eq!(api.query_value("a", COUNT).await, 0);
+}
+
+/// A known issue: a start has no key by which the shard could show that it did not run.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a live session was reported as deleted")]
+async fn lost_reply_to_a_start_is_retried_right_after_the_session_was_created_again() {
+    let input = json!({"steps": [build_statements(&[INSERT])]});
+    lose_replies_after_recreations(async |session| {
+        session.start_workflow("w", "sql_script", input.clone()).await.map(drop)
+    })
+    .await;
+}
+
+/// `write` must insert one row.
+async fn lose_replies_after_recreations(write: impl AsyncFn(&Session) -> Result<(), quirelog_client::Error>) {
+    let cluster = start_cluster().await;
+    let (api, loses_reply) = (cluster.api(0), Arc::new(AtomicBool::new(false)));
+    let session = connect_through_proxy(&api, loses_reply.clone()).await.session("a");
+    // A round tests nothing if the client happens to fetch the sequences between the delete and its write.
     for _ in 0..50 {
         delete_session(&api).await;
         api.transact("a", &[CREATE]).await.expect_ok();
+        // The age of the delete is compared in whole milliseconds.
+        cluster.clock.offset_ms.fetch_add(10, Ordering::Relaxed);
         loses_reply.store(true, Ordering::Relaxed);
-        if let Err(error) = session.transact(&[Statement::new(INSERT)]).await {
+        if let Err(error) = write(&session).await {
             assert_eq!(error.code(), Some("session_deleted"));
             panic!("a live session was reported as deleted");
         }
+        wait_until(async || api.query_value("a", COUNT).await == 1).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a keyed retry ran again")]
 async fn older_key_of_a_deleted_incarnation_is_refused() {
+    const OLD_UUID: &str = "01890000-0000-7000-8000-000000000000";
+    const NEW_UUID: &str = "ffff0000-0000-7000-8000-000000000000";
     let cluster = start_cluster().await;
     let api = cluster.api(1);
-    api.transact_with_key("a", "old", &[CREATE, INSERT]).await.expect_ok();
+    for key in ["old", OLD_UUID] {
+        api.transact_with_key("a", key, &[CREATE, INSERT]).await.expect_ok();
+    }
     let run_steps = async |_| {
         for _ in 0..512 {
             wait_until(async || api.transact("a", &["SELECT 1"]).await.status == 200).await;
@@ -286,7 +328,14 @@ async fn older_key_of_a_deleted_incarnation_is_refused() {
     };
     futures::future::join_all((0..8).map(run_steps)).await;
     delete_session(&api).await;
-    assert_ne!(api.transact_with_key("a", "old", &[CREATE, INSERT]).await.status, 200, "a keyed retry ran again");
+    for key in ["old", OLD_UUID] {
+        let problem =
+            api.transact_with_key("a", key, &[CREATE, INSERT]).await.expect_error(409, "idempotency_conflict");
+        assert!(problem["detail"].as_str().unwrap().contains("Quirelog-Bound-Sequence"), "{problem}");
+    }
+    api.transact_with_key("a", NEW_UUID, &[CREATE]).await.expect_ok();
+    cluster.clock.offset_ms.store(46 * 86_400_000, Ordering::Relaxed);
+    wait_until(async || api.transact_with_key("a", "old", &[CREATE, INSERT]).await.status == 200).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -352,9 +401,7 @@ async fn delete_is_refused_until_it_can_read_the_keys() {
     api.transact_with_key("a", "last", &[CREATE]).await.expect_error(409, "idempotency_conflict");
 }
 
-/// The delete must succeed. Its loss of the keys is a known issue: see journal/bug-delete-in-an-outage-forgets-keys.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a keyed retry ran again")]
 async fn key_is_refused_after_a_delete_from_a_full_shard_during_an_outage() {
     let cluster = start_outage_with_cold_journal().await;
     let (api, settings) = (cluster.api(1), cluster.store.get_settings());

@@ -318,12 +318,15 @@ async fn late_copy_of_a_write_is_refused_by_a_later_incarnation() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the copy created a second snapshot")]
 async fn late_copy_of_a_snapshot_request_creates_no_second_snapshot() {
     let route = list_write_routes().await.into_iter().find(|route| route.operation_id == "create_snapshot").unwrap();
     let cluster = start_cluster().await;
-    let (_, has_effect) = RecordedWrite::send(&cluster, &route).await.replay(&cluster).await;
-    assert!(!has_effect, "the copy created a second snapshot");
+    let (api, write) = (cluster.api(0), RecordedWrite::send(&cluster, &route).await);
+    assert_eq!(write.replay(&cluster).await, (200, false), "the copy created a second snapshot");
+    let list = api.get("/v1/sessions/a/snapshots").await.expect_ok();
+    let path = format!("{SESSION_PATH}/snapshots/{}", list["snapshots"][0]["snapshot_id"].as_str().unwrap());
+    api.send("DELETE", &path, None, "").await.expect_ok();
+    assert_eq!(write.replay(&cluster).await, (200, false), "the copy replaced the released snapshot");
 }
 
 /// Returns the actions whose copy takes effect, if each was refused because `session` lacked the workflow.

@@ -1,43 +1,104 @@
 //! The hashes of the last idempotency keys of recently deleted sessions, by which a retry is told from a new write.
+//! Where hashes are missing, the range of the keys' positions stands in for them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use quirelog_format::SessionId;
+use quirelog_protocol::shard::ShardSequence;
+use serde::{Deserialize, Serialize};
 
 use super::keys;
 use crate::storage::{StateStorage, StateWrite, StorageError, decode_value, encode_value};
 
-/// 4 MiB. Beyond it, the oldest records are dropped.
+/// 4 MiB. Beyond it, the oldest records lose their hashes.
 const MAX_HASH_COUNT: usize = 1 << 19;
 /// What a record counts besides its hashes, which also limits the number of records that a lookup visits.
 const RECORD_CHARGE: usize = 64;
 
-type Record = (SessionId, Vec<u64>);
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeleteRecord {
+    pub session: SessionId,
+    pub time_ms: u64,
+    pub position_range: Option<(i64, i64)>,
+    /// `None` once later deletes have displaced them.
+    pub keys: Option<IncarnationKeys>,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IncarnationKeys {
+    pub key_hashes: Vec<u64>,
+    pub is_complete: bool,
+    pub previous_delete: ShardSequence,
+}
+
+impl DeleteRecord {
+    fn compute_charge(&self) -> usize {
+        self.keys.as_ref().map_or(0, |keys| RECORD_CHARGE + keys.key_hashes.len())
+    }
+}
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct DeletedKeys {
-    /// Oldest first.
-    pub records: BTreeMap<u64, Record>,
+    /// Oldest first. Those below `first_hashed_index` have no `keys`, and there is at most one of them for each id.
+    pub records: BTreeMap<u64, DeleteRecord>,
     pub changed_indexes: BTreeSet<u64>,
+    first_hashed_index: u64,
+    displaced_indexes: BTreeMap<SessionId, u64>,
 }
 
 impl DeletedKeys {
-    pub fn insert(&mut self, session: SessionId, key_hashes: Vec<u64>) {
+    pub fn insert(&mut self, record: DeleteRecord) {
         let index = self.records.last_key_value().map_or(0, |(index, _)| index + 1);
-        self.records.insert(index, (session, key_hashes));
+        self.records.insert(index, record);
         self.changed_indexes.insert(index);
-        let compute_charge = |(_, key_hashes): &Record| RECORD_CHARGE + key_hashes.len();
-        let mut total_charge: usize = self.records.values().map(compute_charge).sum();
+        let mut total_charge: usize =
+            self.records.range(self.first_hashed_index..).map(|(_, record)| record.compute_charge()).sum();
         while total_charge > MAX_HASH_COUNT
-            && let Some((index, record)) = self.records.pop_first()
+            && let Some(record) = self.records.remove(&self.first_hashed_index)
         {
-            total_charge -= compute_charge(&record);
-            self.changed_indexes.insert(index);
+            total_charge -= record.compute_charge();
+            self.displace_hashes(record);
         }
     }
 
-    pub fn contains(&self, session: &SessionId, key_hash: u64) -> bool {
-        self.records.values().any(|(id, key_hashes)| id == session && key_hashes.contains(&key_hash))
+    /// Stores `record` at `first_hashed_index` without its hashes, merged with the earlier such record of its id.
+    fn displace_hashes(&mut self, mut record: DeleteRecord) {
+        let index = self.first_hashed_index;
+        let earlier_index = self.displaced_indexes.insert(record.session.clone(), index);
+        if let Some(earlier) = earlier_index.and_then(|index| self.records.remove(&index)) {
+            let ranges = record.position_range.into_iter().chain(earlier.position_range);
+            record.position_range = ranges.reduce(|first, second| (first.0.min(second.0), first.1.max(second.1)));
+            record.time_ms = record.time_ms.max(earlier.time_ms);
+        }
+        self.records.insert(index, DeleteRecord { keys: None, ..record });
+        self.changed_indexes.extend(earlier_index.into_iter().chain([index]));
+        self.first_hashed_index += 1;
+    }
+
+    /// Oldest first.
+    fn list_records(&self, session: &SessionId) -> impl Iterator<Item = &DeleteRecord> {
+        let displaced = self.displaced_indexes.get(session).map(|index| &self.records[index]);
+        let hashed = self.records.range(self.first_hashed_index..).map(|(_, record)| record);
+        displaced.into_iter().chain(hashed.filter(move |record| record.session == *session))
+    }
+
+    /// See `Query::FindDeletedKey`.
+    pub fn may_contain(&self, session: &SessionId, key_hash: u64, position: i64, cutoff_ms: u64) -> bool {
+        self.list_records(session).any(|record| match &record.keys {
+            Some(keys) if keys.key_hashes.contains(&key_hash) => true,
+            Some(keys) if keys.is_complete => false,
+            _ => {
+                record.time_ms >= cutoff_ms
+                    && record.position_range.is_some_and(|(first, last)| (first..=last).contains(&position))
+            }
+        })
+    }
+
+    /// See `Query::FindDeleteTime`. Every delete that follows a recorded one is recorded too.
+    pub fn find_delete_time_ms(&self, session: &SessionId, sequence: ShardSequence) -> Option<u64> {
+        let is_bound =
+            |record: &DeleteRecord| record.keys.as_ref().is_some_and(|keys| keys.previous_delete <= sequence);
+        self.list_records(session).skip_while(|record| !is_bound(record)).map(|record| record.time_ms).max()
     }
 
     pub fn flush(&mut self) -> Vec<StateWrite> {
@@ -51,7 +112,12 @@ impl DeletedKeys {
     pub fn load(storage: &dyn StateStorage) -> Result<Self, StorageError> {
         let mut deleted_keys = Self::default();
         storage.scan_prefix(keys::DELETED_KEYS_PREFIX, &mut |key, value| {
-            deleted_keys.records.extend([decode_value::<(u64, Record)>(key, value)?]);
+            let (index, record): (u64, DeleteRecord) = decode_value(key, value)?;
+            if record.keys.is_none() {
+                deleted_keys.displaced_indexes.insert(record.session.clone(), index);
+                deleted_keys.first_hashed_index = deleted_keys.first_hashed_index.max(index + 1);
+            }
+            deleted_keys.records.insert(index, record);
             Ok(())
         })?;
         Ok(deleted_keys)

@@ -30,7 +30,7 @@ mod state_hash;
 mod supervisor;
 mod tail;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use quirelog_format::{PackId, PinId, SessionId, SessionUid, ShardId, SlotId};
 use quirelog_protocol::control::ClusterSettings;
@@ -42,7 +42,7 @@ use serde::{Deserialize, Serialize};
 use self::archive::Archive;
 use self::budget::Budget;
 pub use self::commit::validate_record;
-use self::deleted_keys::DeletedKeys;
+use self::deleted_keys::{DeleteRecord, DeletedKeys, IncarnationKeys};
 use self::ensemble::Ending;
 pub use self::ensemble::{DirectCommits, EpochStatus};
 use self::epoch::EndedEpochs;
@@ -52,6 +52,7 @@ use self::persistence::Unflushed;
 pub use self::read::PendingRead;
 pub use self::repair::MissingValue;
 use self::session::Session;
+use self::snapshots::SnapshotClaim;
 pub use self::supervisor::ShardSupervisor;
 
 /// The outcome of a command or query that the shard did not reject.
@@ -94,6 +95,8 @@ pub struct ShardMachine {
     last_retention_change: RetentionChange,
     /// Small sessions whose promotion an operator requested.
     uids_kept_in_bulk: BTreeSet<SessionUid>,
+    /// Oldest first.
+    snapshot_claims: VecDeque<SnapshotClaim>,
     history: History,
     direct_commits: DirectCommits,
     /// Includes deleted sessions that still have pins.
@@ -140,6 +143,7 @@ impl ShardMachine {
             protocol_version,
             last_retention_change: RetentionChange::default(),
             uids_kept_in_bulk: BTreeSet::new(),
+            snapshot_claims: VecDeque::new(),
             history: History::default(),
             direct_commits: DirectCommits::default(),
             sessions: FxHashMap::default(),
@@ -195,7 +199,17 @@ impl ShardMachine {
                 self.seal_epoch(ownership, Ending::Delete)?;
                 self.delete_with_tombstone(ownership)?;
             }
-            Command::RecordDeletedKeys { session, key_hashes } => self.deleted_keys.insert(session, key_hashes),
+            Command::RecordDeletedKeys {
+                session,
+                key_hashes,
+                is_complete,
+                position_range,
+                previous_delete,
+                time_ms,
+            } => {
+                let keys = Some(IncarnationKeys { key_hashes, is_complete, previous_delete });
+                self.deleted_keys.insert(DeleteRecord { session, time_ms, position_range, keys });
+            }
             Command::DeleteWithoutTombstone(ownership) => self.delete_session(ownership)?,
             Command::Reserve { ownership, count } => {
                 return Ok(Answer::Ready(Reply::Reserved(self.reserve_packs(ownership, count)?)));
@@ -207,7 +221,10 @@ impl ShardMachine {
             Command::Pin { session, ttl_ms } => return self.create_pin(&session, ttl_ms),
             Command::Snapshot { session, ttl_ms } => return self.create_snapshot(&session, ttl_ms),
             Command::RenewPin(pin) => return Ok(Answer::Ready(Reply::PinRenewed { ttl_ms: self.renew_pin(pin)? })),
-            Command::Unpin(pin) => self.release_pin(pin),
+            Command::ClaimSnapshot { request_hash, pin, lsn } => {
+                return Ok(self.claim_snapshot(request_hash, pin, lsn));
+            }
+            Command::Unpin(pin) => self.release_snapshot(pin),
             Command::ForgetGarbage(packs) => self.forget_garbage(&packs),
             Command::RequestCredit { server, class, minimum_bytes, target_bytes, returned_bytes } => {
                 self.header.budget.return_credit((server, class), returned_bytes);

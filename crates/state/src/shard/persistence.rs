@@ -66,7 +66,7 @@ impl ShardMachine {
                 &(
                     &self.header,
                     self.get_totals(),
-                    (version, self.last_retention_change, &self.uids_kept_in_bulk),
+                    (version, self.last_retention_change, &self.uids_kept_in_bulk, &self.snapshot_claims),
                     &self.archive.erasure,
                 ),
             ),
@@ -138,18 +138,27 @@ impl ShardMachine {
         decode_records: SegmentDecoder,
     ) -> Result<Option<Self>, StorageError> {
         let Some(header) = storage.get(keys::HEADER)? else { return Ok(None) };
-        let (header, expected_totals, (protocol_version, last_retention_change, uids_kept_in_bulk), erasure): (
-            _,
-            Totals,
-            _,
-            _,
-        ) = decode_value(keys::HEADER, header.clone()).or_else(|_| {
+        let (
+            header,
+            expected_totals,
+            (protocol_version, last_retention_change, uids_kept_in_bulk, snapshot_claims),
+            erasure,
+        ): (_, Totals, _, _) = decode_value(keys::HEADER, header.clone()).or_else(|_| {
             decode_value(keys::HEADER, header).map(|(header, totals)| {
-                (header, totals, (BASE_VERSION, Default::default(), Default::default()), Default::default())
+                (
+                    header,
+                    totals,
+                    (BASE_VERSION, Default::default(), Default::default(), Default::default()),
+                    Default::default(),
+                )
             })
         })?;
-        let mut machine =
-            Self { last_retention_change, uids_kept_in_bulk, ..Self::from_header(header, protocol_version) };
+        let mut machine = Self {
+            last_retention_change,
+            uids_kept_in_bulk,
+            snapshot_claims,
+            ..Self::from_header(header, protocol_version)
+        };
         if let Some(value) = storage.get(keys::REMOVED_EPOCHS)? {
             machine.removed_epochs = decode_value(keys::REMOVED_EPOCHS, value)?;
         }

@@ -55,9 +55,13 @@ impl ShardMachine {
                 Reply::BulkObjects(self.list_bulk_objects(*after, *limit as usize))
             }
             Query::GetUsage => Reply::Usage(self.get_usage()),
-            Query::FindDeletedKey { session, key_hash } => {
-                self.deleted_keys.contains(session, *key_hash).then_some(Reply::Done).ok_or(Rejection::NotFound)?
+            Query::FindDeletedKey { session, key_hash, position, cutoff_ms } => {
+                let may_contain = self.deleted_keys.may_contain(session, *key_hash, *position, *cutoff_ms);
+                may_contain.then_some(Reply::Done).ok_or(Rejection::NotFound)?
             }
+            Query::FindDeleteTime { session, sequence } => Reply::DeleteTime {
+                time_ms: self.deleted_keys.find_delete_time_ms(session, *sequence).ok_or(Rejection::NotFound)?,
+            },
             Query::GetTombstone(id) => {
                 let is_recreated = self.find_visible_session(id).is_ok();
                 Reply::Tombstone(self.tombstones.get(id).map(|&sequence| Tombstone { sequence, is_recreated }))

@@ -5,8 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use quirelog_format::{PinId, SessionId, Tier};
+use quirelog_format::{Lsn, PinId, SessionId, Tier};
 use quirelog_protocol::shard::{PinList, PinStatus, Rejection, Reply};
+use serde::{Deserialize, Serialize};
 
 use super::budget::take_percent;
 use super::pins::{MAX_PINS_PER_SESSION, Pin};
@@ -21,8 +22,42 @@ const RETAINED_LIMIT_PERCENT: u64 = 8;
 /// rewritten, but at least `RETAINED_LIMIT_PERCENT`, and at most the second value, which leaves room to grow.
 const REWRITTEN_USE_PERCENT: u64 = 75;
 const MAX_PINNED_PERCENT: u64 = 33;
+/// Every flush stores them all.
+const MAX_CLAIM_COUNT: usize = 256;
+
+/// The snapshot that all copies of one request get.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotClaim {
+    request_hash: u64,
+    pin: PinId,
+    lsn: Lsn,
+    is_released: bool,
+}
 
 impl ShardMachine {
+    pub(super) fn claim_snapshot(&mut self, request_hash: u64, pin: PinId, lsn: Lsn) -> Answer {
+        let claim = self.snapshot_claims.iter().rfind(|claim| claim.request_hash == request_hash);
+        // After an expiry, unlike a release, the client may still wait for its first reply.
+        if let Some(&SnapshotClaim { pin: first_pin, lsn, is_released, .. }) = claim
+            && (is_released || self.renew_pin(first_pin).is_ok())
+        {
+            if pin != first_pin {
+                self.release_pin(pin);
+            }
+            return Answer::Ready(Reply::SnapshotCreated { pin: first_pin, lsn });
+        }
+        if self.snapshot_claims.len() == MAX_CLAIM_COUNT {
+            self.snapshot_claims.pop_front();
+        }
+        self.snapshot_claims.push_back(SnapshotClaim { request_hash, pin, lsn, is_released: false });
+        Answer::Ready(Reply::SnapshotCreated { pin, lsn })
+    }
+
+    pub(super) fn release_snapshot(&mut self, pin: PinId) {
+        self.snapshot_claims.iter_mut().filter(|claim| claim.pin == pin).for_each(|claim| claim.is_released = true);
+        self.release_pin(pin);
+    }
+
     pub(super) fn create_snapshot(&mut self, id: &SessionId, ttl_ms: u64) -> Result<Answer, Rejection> {
         self.find_visible_session(id)?;
         let sessions = self.find_pinned_sessions(id);

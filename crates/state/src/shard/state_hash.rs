@@ -16,6 +16,7 @@ impl ShardMachine {
             protocol_version,
             last_retention_change,
             uids_kept_in_bulk,
+            snapshot_claims,
             history,
             direct_commits,
             sessions,
@@ -56,6 +57,7 @@ impl ShardMachine {
             last_retention_change,
             &deleted_keys.records,
             uids_kept_in_bulk,
+            snapshot_claims,
         )))
     }
 }

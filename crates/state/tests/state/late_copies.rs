@@ -2,10 +2,13 @@
 
 use quirelog_format::SlotId;
 use quirelog_protocol::control::{ChangeSubject, ControlCommand, ServerId, ServerInfo};
-use quirelog_protocol::shard::{ArchiveCommand, Command, Precondition, Query, Rejection, Reply, RetentionChange};
+use quirelog_protocol::shard::{
+    ArchiveCommand, Command, LeaderCommand, Precondition, Query, Rejection, Reply, RetentionChange, ShardSequence,
+};
 use quirelog_state::{ControlMachine, MemoryStorage, ShardMachine};
 
-use crate::fixture::{SETTINGS, Shard, assert_invalid, parse_id};
+use crate::expect_reply;
+use crate::fixture::{SETTINGS, SMALL_PAGE_COUNT, Shard, assert_invalid, parse_id};
 
 #[test]
 fn control_group_applies_each_change_once_and_in_sequence() {
@@ -76,18 +79,73 @@ fn shard_applies_each_retention_once_and_in_sequence() {
 }
 
 #[test]
-fn shard_stores_the_keys_of_deleted_sessions_and_drops_the_oldest() {
+fn shard_stores_the_keys_of_deleted_sessions_and_keeps_the_range_of_the_oldest() {
     let mut shard = Shard::new();
     for index in 0..200 {
-        let (session, key_hashes) = (parse_id(&index.to_string()), (0..4_096).collect());
-        shard.apply(Command::RecordDeletedKeys { session, key_hashes }).unwrap();
+        // The first ten deletes are of one id.
+        let (session, key_hashes) = (parse_id(&index.max(9).to_string()), (0..4_096).collect());
+        let (is_complete, position_range) = (index != 198, Some((index, index)));
+        let previous_delete = ShardSequence(5);
+        let command = Command::RecordDeletedKeys {
+            session,
+            key_hashes,
+            is_complete,
+            position_range,
+            previous_delete,
+            time_ms: 7,
+        };
+        shard.apply(command).unwrap();
         if index % 50 == 49 {
             shard.restart();
         }
     }
-    let has_key = |id, key_hash| shard.query(Query::FindDeletedKey { session: parse_id(id), key_hash }).is_ok();
+    for (id, key_hash, position, cutoff_ms, is_expected) in [
+        ("9", 1, 10, 0, false),
+        ("9", 4_096, 0, 7, true),
+        ("9", 4_096, 9, 7, true),
+        ("9", 4_096, 9, 8, false),
+        ("100", 1, 0, 8, true),
+        ("198", 4_096, 198, 7, true),
+        ("198", 4_096, 199, 7, false),
+        ("199", 1, 0, 0, true),
+        ("199", 4_096, 199, 0, false),
+    ] {
+        let query = Query::FindDeletedKey { session: parse_id(id), key_hash, position, cutoff_ms };
+        assert_eq!(shard.query(query.clone()).is_ok(), is_expected, "{query:?}");
+    }
+    let find_time = |id, sequence| {
+        shard.query(Query::FindDeleteTime { session: parse_id(id), sequence: ShardSequence(sequence) }).ok()
+    };
     assert_eq!(
-        [has_key("0", 1), has_key("100", 1), has_key("199", 1), has_key("199", 4_096)],
-        [false, true, true, false]
+        [find_time("9", 5), find_time("199", 5), find_time("199", 4)],
+        [None, Some(Reply::DeleteTime { time_ms: 7 }), None]
     );
+}
+
+#[test]
+fn copies_of_a_snapshot_request_share_one_snapshot_unless_it_has_expired() {
+    let mut shard = Shard::new();
+    shard.create_session("a", SMALL_PAGE_COUNT);
+    let create_snapshot = |shard: &mut Shard, request_hash| {
+        let reply = shard.apply(Command::Snapshot { session: parse_id("a"), ttl_ms: 2_000 });
+        let (pin, lsn) = expect_reply!(reply, Reply::SnapshotCreated { pin, lsn } => (pin, lsn));
+        let claim = Command::ClaimSnapshot { request_hash, pin, lsn };
+        let reply = shard.apply(claim.clone());
+        shard.restart();
+        assert_eq!(shard.apply(claim), reply);
+        expect_reply!(reply, Reply::SnapshotCreated { pin, .. } => pin)
+    };
+    let list_pins = |shard: &Shard| -> Vec<_> {
+        let list = expect_reply!(shard.query(Query::ListPins(parse_id("a"))), Reply::Pins(list) => list);
+        list.pins.iter().map(|status| status.pin).collect()
+    };
+    let [first, copy, other] = [1, 1, 2].map(|request_hash| create_snapshot(&mut shard, request_hash));
+    assert_eq!((copy, list_pins(&shard)), (first, vec![first, other]));
+
+    shard.apply(Command::Unpin(first)).unwrap();
+    for sequence in 0..100 {
+        shard.apply(Command::Leader(LeaderCommand::ExpirePin { pin: other, sequence })).unwrap();
+    }
+    let [copy, replacement] = [1, 2].map(|request_hash| create_snapshot(&mut shard, request_hash));
+    assert_eq!((copy, list_pins(&shard)), (first, vec![replacement]));
 }
