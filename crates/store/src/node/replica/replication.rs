@@ -189,8 +189,14 @@ impl Replica {
             }
             let membership = Membership::new(entry.index, &state);
             tracing::debug!(group = %self.group, ?membership, "membership changed");
-            self.raft.mut_store().record.update_membership(&membership);
-            self.raft.mut_store().membership = membership;
+            let log = self.raft.mut_store();
+            log.record.update_membership(&membership);
+            log.membership = membership;
+            // After a restart with a lower commit index, an election would need a majority of the former voters.
+            if log.record.commit_index < entry.index {
+                log.record.commit_index = entry.index;
+                context.write_log(log.record.to_write(self.group));
+            }
             // A replica can be elected with its own removal in its log, and raft-rs would let it go on leading.
             if !self.raft.raft.promotable() && self.raft.raft.state != StateRole::Follower {
                 self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);

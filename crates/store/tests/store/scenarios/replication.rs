@@ -5,7 +5,7 @@ use quirelog_format::ShardId;
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::envelope::{CommandBatch, RequestBody, ResponseBody};
 use quirelog_store::node::Input;
-use quirelog_store::storage::LogWrite;
+use quirelog_store::storage::{GroupId, LogWrite};
 
 use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD};
 
@@ -16,6 +16,26 @@ fn single_store_survives_a_power_loss() {
     cluster.cut_power(1);
     cluster.start_node(1);
     cluster.assert_nothing_lost();
+}
+
+#[test]
+fn any_two_nodes_resume_after_a_crash_of_all_that_follows_a_promotion() {
+    let groups = [GroupId::CONTROL, SHARD];
+    for started_nodes in [[1, 2], [1, 3], [2, 3]] {
+        let mut cluster = Cluster::create(2);
+        cluster.commit_records(5);
+        cluster.start_node(3);
+        cluster.wait_until(|cluster| {
+            let has_three_voters = |node, group| {
+                cluster.get_replica(node, group).is_some_and(|status| status.membership.voters.len() == 3)
+            };
+            (1..=3).all(|node| groups.iter().all(|&group| has_three_voters(node, group)))
+        });
+        (1..=3).for_each(|node| cluster.kill_node(node));
+        started_nodes.into_iter().for_each(|node| cluster.start_node(node));
+        cluster.wait_until(|cluster| groups.iter().all(|&group| cluster.find_leader(group).is_some()));
+        cluster.assert_nothing_lost();
+    }
 }
 
 #[test]
