@@ -35,7 +35,7 @@ Rejected:
 **Snapshots.** The copy of a request for a snapshot created a second one, which nobody knew and which counted against the limits until it expired. The clients now send one `Quirelog-Request-Id` with all attempts.
 A copy first creates its own pin, and then claims it under that id. If another copy came first, the shard releases the pin and returns the first. Sharing a pin from the start would let a copy that fails to load
 a past state release the other's. The shard keeps its last 256 claims, at the cost of one more round trip for each snapshot. A copy that is later than those, or than the first snapshot's expiry, still creates one that expires unused,
-as does a command that the serving process repeats. The test is `late_copy_of_a_snapshot_request_creates_no_second_snapshot`.
+as does a command that the serving process repeats. The test is `late_copy_of_a_snapshot_request_creates_no_second_snapshot`, and `copy_of_a_snapshot_request_creates_no_second_snapshot_after_many_others` is the expected failure.
 
 **Tests.** The two `late_copy_of_a_write` tests in `crates/quirelog/tests/http/write_routes.rs` replay both the Rust client's request and the process's commands for every write route of the OpenAPI
 document. `test_late_copy_of_any_write_is_refused_by_a_later_incarnation` covers every write method of both Python clients.

@@ -329,6 +329,32 @@ async fn late_copy_of_a_snapshot_request_creates_no_second_snapshot() {
     assert_eq!(write.replay(&cluster).await, (200, false), "the copy replaced the released snapshot");
 }
 
+/// A known issue: a shard keeps only its last 256 claims.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the copy created a second snapshot")]
+async fn copy_of_a_snapshot_request_creates_no_second_snapshot_after_many_others() {
+    let route = list_write_routes().await.into_iter().find(|route| route.operation_id == "create_snapshot").unwrap();
+    let cluster = start_cluster().await;
+    let session = Client::new([&cluster.api(0).url]).unwrap().session("a");
+    let write = RecordedWrite::send(&cluster, &route).await;
+    for _ in 0..256 {
+        session.create_snapshot(Duration::from_secs(600)).await.unwrap();
+    }
+    assert_eq!(write.replay(&cluster).await, (200, false), "the copy created a second snapshot");
+}
+
+/// A known issue: without a sequence, the retry of a start has the same bytes as a new start.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the retried start recreated the session")]
+async fn unbound_retry_of_a_start_does_not_recreate_a_deleted_session() {
+    let cluster = start_cluster().await;
+    let (api, body) = (cluster.api(0), build_start(json!({"signal": "approval"})));
+    put(&api, WORKFLOW_PATH, body.clone()).await;
+    api.send("DELETE", SESSION_PATH, None, "").await.expect_ok();
+    let reply = api.send("PUT", WORKFLOW_PATH, None, body.to_string()).await;
+    assert_ne!(reply.status, 200, "the retried start recreated the session");
+}
+
 /// Returns the actions whose copy takes effect, if each was refused because `session` lacked the workflow.
 async fn list_effective_copies_of_refused_actions(session: &str) -> Vec<&'static str> {
     let mut actions = Vec::new();
