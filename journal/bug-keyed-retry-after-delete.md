@@ -29,4 +29,4 @@ A tombstone has no time, so refusing keys for those ids would never end.
 
 **Cost.** A command, a query and a stored value at protocol version 4. A delete reads the journal's end and takes one more round trip, as does each keyed write without a sequence to an id that was once deleted.
 A plain client that loads a deleted session again under the same keys must now send the header. For the retention after the delete of a session with over 4,096 entries,
-it needs the header or version 7 UUIDs for new keys too. A shard keeps one small record for each deleted id, as it does a tombstone.
+it needs the header or version 7 UUIDs for new keys too, unless it [has been restored](bug-restored-session-refuses-new-keys.md). A shard keeps one small record for each deleted id, as it does a tombstone.

@@ -42,6 +42,8 @@ const PRUNE_ROWS_SQL: &str = "DELETE FROM _quirelog_journal WHERE committed_at_m
 const SWEEP_KEYS_SQL: &str = "DELETE FROM _quirelog_keys WHERE position BETWEEN ?1 AND \
     (SELECT max(position) FROM (SELECT position FROM _quirelog_keys WHERE position >= ?1 ORDER BY position LIMIT ?2)) \
     AND lsn < (SELECT min(lsn) FROM _quirelog_journal)";
+/// The position and the LSN of the index entry that marks a restored journal. It names no row, and no sweep removes it.
+const RESTORE_MARK: [i64; 2] = [0, i64::MAX];
 /// Below this LSN the index has so few pages that it stays warm without filters.
 const MIN_FILTERED_LSN: i64 = 1_024;
 
@@ -300,6 +302,16 @@ pub fn find_position_range(connection: &Connection) -> Result<Option<(i64, i64)>
         return Ok(Some((i64::MIN, last.unwrap_or(-1).max(-1))));
     }
     Ok(first.zip(last))
+}
+
+/// Records that an import has brought this journal back after a delete. The journal's tables must exist.
+pub fn mark_restored(connection: &Connection) -> Result<()> {
+    Ok(connection.execute("INSERT OR IGNORE INTO _quirelog_keys VALUES (?1, ?2)", RESTORE_MARK).map(drop)?)
+}
+
+pub fn is_restored(connection: &Connection) -> Result<bool> {
+    let sql = "SELECT 1 FROM _quirelog_keys WHERE position = ?1 AND lsn = ?2";
+    Ok(has_schema(connection)? && connection.prepare_cached(sql)?.exists(RESTORE_MARK)?)
 }
 
 /// Drops the journal and every other `_quirelog_*` object that describes the session, for a database that starts a new one.

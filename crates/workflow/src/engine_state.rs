@@ -76,6 +76,9 @@ fn restore_engine_state(session: &Session, step: &mut Step<'_>) -> Result<Lsn> {
         return Ok(Lsn(1));
     }
     journal::check_key_filters(step.engine())?;
+    if session.pages().last_delete().is_some() {
+        journal::mark_restored(step.engine())?;
+    }
     // LSNs continue after the journal's, so a retried key still gets its first reply.
     Ok(find_last_lsn(step.engine())?.next())
 }

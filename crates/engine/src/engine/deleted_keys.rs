@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{BoundSession, Engine};
 use crate::error::{Error, ErrorCode, Result};
 use crate::idempotency_key::canonicalize_key;
-use crate::journal::{compute_position, find_position_range, has_more_entries, list_recent_keys};
+use crate::journal::{compute_position, find_position_range, has_more_entries, is_restored, list_recent_keys};
 use crate::session::Session;
 
 const REQUIRED_CLUSTER_VERSION: u32 = 4;
@@ -117,7 +117,8 @@ impl Engine {
         (self.may_have_deleted_key(target.id, key, 0).await == Ok(false)).then_some(age_ms)
     }
 
-    /// Fails if `key` may have committed in a deleted incarnation, unless an import has restored it.
+    /// Fails if `key` may have committed in a deleted incarnation, unless an import has restored it. A restored journal
+    /// has the key of every step that its database contains, so there only a recorded hash refuses a key.
     pub async fn check_deleted_key(&self, session: &Session, key: &str) -> Result<()> {
         if session.pages().last_delete().is_none() || !self.supports_deleted_keys() {
             return Ok(());
@@ -127,12 +128,15 @@ impl Engine {
         if !self.may_have_deleted_key(session.id(), key, cutoff_ms).await? {
             return Ok(());
         }
-        let read =
-            async { session.read(|step| step.find_keyed_step(key, 0).map(|step| step.is_some())).await?.wait().await? };
-        match read.await {
-            // The step itself compares the request.
-            Ok(true) | Err(Error { code: ErrorCode::IdempotencyConflict, .. }) => Ok(()),
-            Ok(false) | Err(Error { code: ErrorCode::NotFound, .. }) => Err(Error::new(
+        let read = session.read(|step| match step.find_keyed_step(key, 0)? {
+            Some(_) => Ok(None),
+            None => is_restored(step.engine()).map(Some),
+        });
+        match async { read.await?.wait().await? }.await {
+            // The journal has the key, and the step itself compares the request.
+            Ok(None) | Err(Error { code: ErrorCode::IdempotencyConflict, .. }) => Ok(()),
+            Ok(Some(true)) if !self.may_have_deleted_key(session.id(), key, u64::MAX).await? => Ok(()),
+            Ok(Some(_)) | Err(Error { code: ErrorCode::NotFound, .. }) => Err(Error::new(
                 ErrorCode::IdempotencyConflict,
                 format!(
                     "idempotency key {key:?} may have been used before session {:?} was deleted; to use it now, send \

@@ -14,6 +14,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::{Api, Cluster, HttpReply, build_bulk_insert, build_statements, wait_until};
+use crate::restore::{export_session, import_session};
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS items(value)";
 const INSERT: &str = "INSERT INTO items VALUES (1)";
@@ -312,6 +313,32 @@ async fn lose_replies_after_recreations(write: impl AsyncFn(&Session) -> Result<
     }
 }
 
+/// Commits as many steps as a delete records keys for.
+async fn displace_recent_keys(api: &Api) {
+    let run_steps = async |_| {
+        for _ in 0..512 {
+            wait_until(async || api.transact("a", &["SELECT 1"]).await.status == 200).await;
+        }
+    };
+    futures::future::join_all((0..8).map(run_steps)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_session_accepts_new_keys_although_its_delete_recorded_only_the_last() {
+    let cluster = start_cluster().await;
+    let api = cluster.api(1);
+    let first_reply = api.transact_with_key("a", "old", &[CREATE, INSERT]).await.expect_ok();
+    let file = export_session(&api, "a").await;
+    displace_recent_keys(&api).await;
+    api.transact_with_key("a", "last", &[INSERT]).await.expect_ok();
+    delete_session(&api).await;
+    import_session(&api, "a", "?engine_state=keep", file).await.expect_ok();
+    api.transact_with_key("a", "new", &[INSERT]).await.expect_ok();
+    assert_eq!(api.transact_with_key("a", "old", &[CREATE, INSERT]).await.expect_ok(), first_reply);
+    api.transact_with_key("a", "last", &[INSERT]).await.expect_error(409, "idempotency_conflict");
+    assert_eq!(api.query_value("a", COUNT).await, 2);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn older_key_of_a_deleted_incarnation_is_refused() {
     const OLD_UUID: &str = "01890000-0000-7000-8000-000000000000";
@@ -321,12 +348,7 @@ async fn older_key_of_a_deleted_incarnation_is_refused() {
     for key in ["old", OLD_UUID] {
         api.transact_with_key("a", key, &[CREATE, INSERT]).await.expect_ok();
     }
-    let run_steps = async |_| {
-        for _ in 0..512 {
-            wait_until(async || api.transact("a", &["SELECT 1"]).await.status == 200).await;
-        }
-    };
-    futures::future::join_all((0..8).map(run_steps)).await;
+    displace_recent_keys(&api).await;
     delete_session(&api).await;
     for key in ["old", OLD_UUID] {
         let problem =
