@@ -199,6 +199,13 @@ async fn assert_truncation_is_refused(keeps_later_segments: bool, expected_evide
     })
     .await;
     source.kill_node("server-0").unwrap();
+    // An upload that is still in progress must not add a segment after the deletions.
+    source.kill_node("s3").unwrap();
+    source.start_node("s3").unwrap();
+    wait_until("the bucket answers", async || {
+        client.send(Request::new(Method::GET, "/quirelog?list-type=2")).await.ok()
+    })
+    .await;
     for key in list_segments(&source).await[old_count..].iter().take(if keeps_later_segments { 1 } else { usize::MAX })
     {
         delete_objects(&source, key).await;

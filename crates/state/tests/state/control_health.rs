@@ -1,6 +1,8 @@
 //! Which serving processes lose their slots for being stalled, slow or without the bucket.
 
-use quirelog_protocol::control::{BucketAccess, ControlCommand, ControlReply, FULL_LOAD, ServerHealth, ServerId};
+use quirelog_protocol::control::{
+    BucketAccess, ControlCommand, ControlReply, FULL_LOAD, ServerHealth, ServerId, ServerInfo,
+};
 
 use crate::control_slots::{Cluster, create_server_info};
 
@@ -121,6 +123,15 @@ fn silence_does_not_end_an_exclusion() {
     cluster.run_for(30_000);
     cluster.live_servers.insert(0, info);
     cluster.assert_stable(&[SLOW]);
+}
+
+#[test]
+fn draining_process_outside_the_map_does_not_replace_the_only_server() {
+    for health in [SLOW, STALLED] {
+        let mut cluster = Cluster::start(1);
+        cluster.live_servers.insert(1, ServerInfo { is_draining: true, ..create_server_info(1) });
+        cluster.assert_stable(&[health]);
+    }
 }
 
 #[test]
