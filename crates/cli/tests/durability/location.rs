@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quirelog_client::{Method, Request};
-use quirelog_testkit::{Signal, TcpProxy, TestCluster, wait_until};
+use quirelog_testkit::{FaultSettings, Signal, TcpProxy, TestCluster, wait_until};
 use serde_json::json;
 
 use crate::bucket::{delete_objects, list_all_keys, list_object_keys};
@@ -217,6 +217,31 @@ async fn move_that_starts_during_an_outage_finishes_once_the_bucket_is_back() {
     for name in SERVERS {
         wait_until_packs_are_readable(&ledger, name).await;
     }
+}
+
+#[tokio::test]
+async fn move_that_starts_during_an_outage_finishes_while_requests_to_the_bucket_fail() {
+    const SERVERS: [&str; 5] = ["server-0", "server-1", "server-2", "server-3", "server-4"];
+    let mut cluster = start_cluster(1, |options| (options.servers, options.shard_count) = (5, Some(1))).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    ledger.promote_packs().await;
+    for name in SERVERS {
+        stop_node(&mut cluster, name).await;
+        set_option(&mut cluster, name, "bulk-prefix", Some(PREFIX));
+    }
+    copy_objects(&cluster, PREFIX).await;
+    set_outage(&cluster, true).await;
+    resume_cluster(&mut cluster).await;
+    let faults = FaultSettings { error_rate: 0.3, ..Default::default() };
+    cluster.get_bulk_probe().unwrap().set_faults(faults).await.unwrap();
+    let has_moved = |name: &&str| {
+        let log = std::fs::read_to_string(&cluster.find_node(name).unwrap().log_file);
+        log.is_ok_and(|log| log.contains("moving the cluster's location"))
+    };
+    wait_until("a process has moved the cluster", async || SERVERS.iter().any(has_moved).then_some(())).await;
+    set_outage(&cluster, false).await;
+    let verify_packs = async || ledger.session.verify().await.ok().filter(|verification| verification.ok);
+    wait_until("the packs are readable", verify_packs).await;
 }
 
 #[tokio::test]

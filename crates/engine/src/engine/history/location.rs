@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use object_store::path::Path;
 use quirelog_format::get_generation;
 use quirelog_pages::bulk::BulkLocation;
 use quirelog_protocol::control::{
@@ -52,6 +53,8 @@ struct MemberAttempts {
     present_count: u32,
     /// Those that have found none since.
     absent_count: u32,
+    /// The move requests that exist. An error ends the wait, so no attempt repeats the request for one of them.
+    request_paths: BTreeSet<Path>,
 }
 
 fn includes_location(recorded: &RecordedLocation, own: &BulkLocation) -> bool {
@@ -242,17 +245,18 @@ impl History {
         can_move: bool,
         attempts: &mut MemberAttempts,
     ) -> Result<bool, BucketError> {
-        if can_move && map.servers.contains_key(&self.server) {
+        let own_path = self.bucket.get_move_request_path(recorded, self.server);
+        if can_move && map.servers.contains_key(&self.server) && attempts.request_paths.insert(own_path) {
             self.bucket.write_move_request(recorded, self.server).await?;
         }
-        let other_user = self.find_other_user(map, recorded).await?;
+        let other_user = self.find_other_user(map, recorded, &mut attempts.request_paths).await?;
         if can_move && other_user.is_none() {
             attempts.absent_count += 1;
             if attempts.absent_count > MIN_ABSENT_ATTEMPT_COUNT {
                 return Ok(true);
             }
         } else {
-            *attempts = MemberAttempts { present_count: attempts.present_count + 1, absent_count: 0 };
+            (attempts.present_count, attempts.absent_count) = (attempts.present_count + 1, 0);
             if attempts.present_count > MAX_MEMBER_ATTEMPT_COUNT {
                 return Err(self.reject_copy(recorded, other_user, can_move));
             }
@@ -269,11 +273,14 @@ impl History {
         &self,
         map: &'a ClusterMap,
         recorded: &RecordedLocation,
+        request_paths: &mut BTreeSet<Path>,
     ) -> Result<Option<&'a ServerInfo>, BucketError> {
         for (server, info) in map.servers.iter().filter(|(server, _)| **server != self.server) {
-            if !self.bucket.has_move_request(recorded, *server).await? {
+            let path = self.bucket.get_move_request_path(recorded, *server);
+            if !request_paths.contains(&path) && !self.bucket.has_object(&path).await? {
                 return Ok(Some(info));
             }
+            request_paths.insert(path);
         }
         Ok(None)
     }

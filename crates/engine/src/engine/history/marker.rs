@@ -171,12 +171,8 @@ impl Bucket {
         send_request(&path, self.store.put(&path, format!("{}\n", recorded.path).into())).await.map(drop)
     }
 
-    pub async fn has_move_request(&self, recorded: &RecordedLocation, server: ServerId) -> Result<bool, BucketError> {
-        self.has_object(&self.get_move_request_path(recorded, server)).await
-    }
-
     /// The name changes with each move and each accepted endpoint, either of which can make `server` a user.
-    fn get_move_request_path(&self, recorded: &RecordedLocation, server: ServerId) -> Path {
+    pub fn get_move_request_path(&self, recorded: &RecordedLocation, server: ServerId) -> Path {
         let (move_count, endpoint_count) = (recorded.move_count, recorded.endpoint_hashes.len());
         self.get_metadata_path(&format!("move-request-{move_count}-{endpoint_count}-{:016x}", server.0))
     }
