@@ -15,4 +15,4 @@ A new `SSLContext` in the child was rejected: with a whole new client, 1 of 4,30
 
 **Test.** `test_fork_waits_until_openssl_has_processed_a_message`.
 
-**Cost.** A process computes one handshake step at a time, and a fork waits for that step.
+**Cost.** A fork waits for the handshake steps in progress. The first fix [serialized them](bug-tls-handshakes-share-one-lock.md).

@@ -17,6 +17,7 @@ import pytest
 from conftest import BINARY
 
 from quirelog import Client, QuirelogError, connections
+from quirelog.process import get_fork_lock
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
 
@@ -94,3 +95,39 @@ def test_certificate_must_match_the_ca_and_the_host(port: int, ca_file: str, mon
         client = Client(f"https://{host}:{port}", ca_file=trusted_file, retry_timeout_s=0)
         with client, pytest.raises(QuirelogError, match="CERTIFICATE_VERIFY_FAILED"):
             client.get_session("a").get_status()
+
+
+def test_handshakes_of_different_threads_overlap(port: int, ca_file: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(connections, "CONNECT_TIMEOUT_S", 60)
+    barrier = threading.Barrier(2)
+
+    def get_status_beside_another_handshake() -> Any:
+        has_waited = threading.Event()
+
+        def wait_in_openssl(*_: Any) -> None:
+            if not has_waited.is_set():
+                has_waited.set()
+                barrier.wait(25)
+
+        with Client(f"https://127.0.0.1:{port}", ca_file=ca_file) as client:
+            client._transport._tls_context._msg_callback = wait_in_openssl
+            return client.get_session("a").get_status()
+
+    with ThreadPoolExecutor() as executor:
+        statuses = [executor.submit(get_status_beside_another_handshake) for _ in range(2)]
+        assert [status.result() for status in statuses] == [{}, {}]
+    assert not barrier.broken
+
+
+def test_handshake_waits_for_a_pending_fork(port: int, ca_file: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(connections, "CONNECT_TIMEOUT_S", 60)
+    has_entered = threading.Event()
+    with Client(f"https://127.0.0.1:{port}", ca_file=ca_file) as client, ThreadPoolExecutor() as executor:
+        client._transport._tls_context._msg_callback = lambda *_: has_entered.set()
+        get_fork_lock().start_fork()
+        try:
+            status = executor.submit(client.get_session("a").get_status)
+            assert not has_entered.wait(0.3)
+        finally:
+            get_fork_lock().finish_fork()
+        assert status.result() == {}

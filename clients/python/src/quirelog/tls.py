@@ -40,7 +40,7 @@ class ForkSafeSocket(ssl.SSLSocket):
         try:
             while True:
                 try:
-                    with get_fork_lock():
+                    with get_fork_lock().block_forks():
                         return operation()
                 except ssl.SSLWantReadError:
                     event = selectors.EVENT_READ
@@ -61,7 +61,7 @@ class ForkSafeConnection(HTTPSConnection):
         HTTPConnection.connect(self)
         self._context.sslsocket_class = ForkSafeSocket
         try:
-            with get_fork_lock():
+            with get_fork_lock().block_forks():
                 self.sock = self._context.wrap_socket(
                     self.sock, server_hostname=self.host, do_handshake_on_connect=False
                 )

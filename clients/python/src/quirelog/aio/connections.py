@@ -45,13 +45,15 @@ class AsyncConnectionPool:
         # A download may take any time while it makes progress.
         total_s, read_s = (None, request.timeout_s) if request.download else (request.timeout_s, None)
         timeout = aiohttp.ClientTimeout(total=total_s, sock_read=read_s, sock_connect=CONNECT_TIMEOUT_S)
+        # A proxy that compresses an export removes Content-Length, which is the only size that release 0.2.0 announces.
+        encoding = {"accept-encoding": "identity"} if request.download else {}
         with open_body(request) as (body, headers):
             try:
                 async with self._http.request(
                     request.method,
                     URL(url + request.path, encoded=True),
                     data=body,
-                    headers={name: value.decode() for name, value in headers.items()},
+                    headers={name: value.decode() for name, value in headers.items()} | encoding,
                     timeout=timeout,
                     allow_redirects=False,
                 ) as head:
