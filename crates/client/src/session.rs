@@ -10,13 +10,15 @@ use tokio_util::io::ReaderStream;
 
 use crate::parameter::build_statements_body;
 use crate::{
-    Client, EngineState, Error, PastPoint, Request, SessionStatus, Snapshot, SnapshotList, Statement, StepReply,
-    Verification, Workflow,
+    Client, EngineState, Error, Outcome, PastPoint, Request, SessionStatus, Snapshot, SnapshotList, Statement,
+    StepReply, Verification, Workflow,
 };
 
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 
 const UPLOAD_CHUNK_BYTES: usize = 1 << 20;
+/// A delete may read slow bulk storage, so the attempt timeout is too short. Behind a load balancer nothing else ends it.
+const DELETE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Streams `file` to [`Session::import`]. `Body::from` reads a file 4 KiB at a time, which takes several times as long.
 pub fn build_file_body(file: tokio::fs::File) -> Body {
@@ -87,9 +89,13 @@ impl Session {
 
     /// Not retried after an unknown outcome, because a retry could delete a re-created session.
     pub async fn delete(&self) -> Result<(), Error> {
-        self.client
-            .call_without_result(Request { is_idempotent: false, ..self.build_request(Method::DELETE, "")? })
-            .await
+        let request = Request { is_idempotent: false, ..self.build_request(Method::DELETE, "")?.without_timeout() };
+        tokio::time::timeout(DELETE_TIMEOUT, self.client.call_without_result(request)).await.unwrap_or_else(|_| {
+            Err(Error::create_unavailable(
+                format!("the delete got no reply within {DELETE_TIMEOUT:?}"),
+                Outcome::Unknown,
+            ))
+        })
     }
 
     /// Runs the application's migrations that the session lacks, and returns its schema version.

@@ -4,9 +4,9 @@ use std::io;
 use std::time::Duration;
 
 use axum::http::{HeaderMap, StatusCode};
-use axum::routing::{get, post, put};
+use axum::routing::{delete, get, post, put};
 use axum::{Json, Router};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use quirelog_client::{Body, Client, ClientOptions, Outcome, Session};
 use serde_json::json;
 use tokio::net::TcpListener;
@@ -69,4 +69,13 @@ async fn slow_step_keeps_its_outcome_if_its_copies_are_refused() {
     let router = Router::new().route("/v1/sessions/a/migrate", post(run_step));
     let error = serve_session(router, Duration::from_secs(2)).await.migrate().await.unwrap_err();
     assert_eq!((error.code(), error.outcome()), (Some("sql_error"), Outcome::NotCommitted));
+}
+
+/// A delete reads the session's last keys, which may be in slow bulk storage.
+#[tokio::test]
+async fn delete_may_take_longer_than_the_attempt_timeout() {
+    let router = Router::new()
+        .route("/healthz", get(async || ()))
+        .route("/v1/sessions/a", delete(|| sleep(Duration::from_secs(7)).map(|()| Json(json!({})))));
+    serve_session(router, Duration::from_secs(5)).await.delete().await.unwrap();
 }
