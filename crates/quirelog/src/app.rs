@@ -115,10 +115,7 @@ impl App {
             .enable_all()
             .build()?;
         workers.spawn(quirelog_watchdog::suspend_spare_workers(options.min_active_threads));
-        let result = workers.block_on(async { self.run(options, quirelog_process::wait_for_shutdown_signal()).await });
-        // A step that is still on a blocking thread can no longer commit, so the exit does not wait for it.
-        workers.shutdown_background();
-        result
+        run_before_exit(workers, async { self.run(options, quirelog_process::wait_for_shutdown_signal()).await })
     }
 
     /// Serves on the caller's multi-threaded tokio runtime until `shutdown_signal` resolves, and then hands the sessions
@@ -165,6 +162,14 @@ impl App {
     }
 }
 
+/// A step that is still on a blocking thread can no longer commit, so the exit does not wait for it. `runtime` is leaked,
+/// because that thread would panic if it polled a timer after the runtime's shutdown.
+fn run_before_exit<T>(runtime: Runtime, future: impl Future<Output = T>) -> T {
+    let result = runtime.block_on(future);
+    std::mem::forget(runtime);
+    result
+}
+
 /// A runtime that SQL cannot starve. Unlike a `Runtime`, it may be dropped in async code.
 struct HeartbeatRuntime {
     handle: Handle,
@@ -201,5 +206,18 @@ async fn connect_store(transport: Arc<TcpTransport>, mut seeds: Vec<String>) -> 
             Err(error) => tracing::warn!(%error, "waiting for the store nodes"),
         }
         tokio::time::sleep(CONNECT_RETRY_DELAY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocking_read_can_wait_for_a_timer_until_the_process_exits() {
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let handle = run_before_exit(runtime, async { Handle::current() });
+        let read = std::thread::spawn(move || handle.block_on(async { tokio::time::sleep(CONNECT_RETRY_DELAY).await }));
+        assert!(read.join().is_ok());
     }
 }
