@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quirelog_client::{Method, Request, Statement};
 use quirelog_testkit::{FaultSettings, Role, Signal, TestCluster, read_metric, wait_until};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::bucket::{delete_objects, list_all_keys, list_object_keys};
 use crate::files::replace_directory;
@@ -345,6 +345,41 @@ async fn nodes_that_a_forced_recovery_declared_lost_report_no_status_during_an_o
         wait_for_error("/v1/sessions/acme"),
         wait_for_error("/v1/sessions/acme/snapshots")
     );
+}
+
+#[tokio::test]
+async fn nodes_that_a_forced_recovery_declared_lost_acknowledge_no_change_of_the_cluster() {
+    let (mut cluster, ledger) = recover_without_lost_nodes().await;
+    set_outage(&cluster, true).await;
+    ["store-1", "store-2", "server-1"].iter().for_each(|name| cluster.start_node(name).unwrap());
+    wait_until_node_ready(&cluster, "server-1").await;
+    let client = &create_single_attempt_client(&cluster, "server-1", REQUEST_TIMEOUT);
+    let wait_for_refusals = async |detail: &str| {
+        let changes = [
+            (Method::PUT, "backup", json!({"retention_ms": 86_400_000})),
+            (Method::PUT, "hot_budget", json!({"hot_budget_bytes": 1 << 30})),
+            (Method::PUT, "version", json!({"cluster_version": 4})),
+            (Method::POST, "release_workflows", json!({})),
+        ];
+        let wait_for_change = async |(method, route, body): (Method, &str, Value)| {
+            wait_until(&format!("the change of {route} is refused"), async || {
+                let request = Request::new(method.clone(), format!("/v1/cluster/{route}")).with_body(body.clone());
+                let error = client.send(request).await.expect_err("a lost node acknowledged a change");
+                error.to_string().contains(detail).then_some(())
+            })
+            .await
+        };
+        futures::future::join_all(changes.map(wait_for_change)).await;
+    };
+    wait_for_refusals("only the marker can show").await;
+    set_outage(&cluster, false).await;
+    assert_refused_as_rolled_back(&cluster, "server-1", &ledger).await;
+    wait_until("the process has polled the rolled-back shard", async || {
+        let error = client.send(Request::new(Method::GET, "/readyz")).await.err()?;
+        error.to_string().contains("shard 0: ").then_some(())
+    })
+    .await;
+    wait_for_refusals("shard 0 lacks the history of a forced recovery").await;
 }
 
 /// A known issue: see journal/bug-lost-nodes-during-an-outage.md.

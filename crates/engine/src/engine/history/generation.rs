@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use quirelog_format::{Epoch, ShardId, get_generation};
 use quirelog_protocol::shard::Receipt;
 use tokio::time::{sleep, timeout};
@@ -36,6 +37,18 @@ impl History {
     /// For a query that opens no session. Waits until nodes that a forced recovery has replaced would refuse it.
     pub async fn wait_for_current_history(&self, shard: ShardId) -> Result<()> {
         self.wait_until_open(shard, 0).await
+    }
+
+    /// For an operator's change. The control group has no receipt, so only the shards show that its nodes were replaced.
+    pub async fn wait_for_current_cluster(&self) -> Result<()> {
+        try_join_all(self.list_shards().map(|shard| self.wait_for_current_history(shard))).await?;
+        let status = self.status.borrow();
+        match status.shards.iter().position(|shard| shard.is_rolled_back && shard.recorded_generation > 0) {
+            Some(index) => Err(Error::unavailable(format!(
+                "shard {index} lacks the history of a forced recovery, so the control group may have been replaced too"
+            ))),
+            None => Ok(()),
+        }
     }
 
     async fn wait_until_open(&self, shard: ShardId, generation: u64) -> Result<()> {
