@@ -8,8 +8,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
-use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
+use quirelog_engine::{BoundSession, Engine};
 use quirelog_protocol::control::SlotAssignment;
 use quirelog_random::Backoff;
 use quirelog_workflow::{Registry, Runtime};
@@ -113,8 +113,18 @@ impl Router {
 
     /// A refusal would consume the upload, so the first attempt must know of every earlier delete.
     async fn route_import(&self, request: &SessionRequest) -> Result<Response> {
-        self.engine.fetch_tombstone(&request.session).await?;
-        self.route_to_owner(request).await
+        let fetch_last_delete = async || {
+            self.engine.fetch_tombstone(&request.session).await.map(|last| last.map(|tombstone| tombstone.sequence))
+        };
+        let target = BoundSession { id: &request.session, sequence: fetch_last_delete().await?.unwrap_or_default() };
+        let result = self.route_to_owner(request).await;
+        // A delete ends the epoch as a failover does, and an import has no second attempt that would tell them apart.
+        if let Err(error @ Error { is_ownership_lost: true, .. }) = &result
+            && let Ok(Ok(last_delete)) = timeout(TOMBSTONE_TIMEOUT, fetch_last_delete()).await
+        {
+            target.check_incarnation(last_delete).map_err(|refusal| refusal.with_outcome(error.outcome))?;
+        }
+        result
     }
 
     /// The client's next write through this process is then bound to the next incarnation from its first attempt.

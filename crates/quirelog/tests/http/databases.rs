@@ -4,6 +4,8 @@ use futures::StreamExt;
 use object_store::ObjectStore;
 use rusqlite::Connection;
 use serde_json::json;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
 
 use crate::harness::{Cluster, build_bulk_insert, wait_until};
 
@@ -248,4 +250,31 @@ async fn clone_that_exceeds_the_work_memory_leaves_room_for_a_small_one() {
         tokio::join!(api.transact("first", &["CREATE TABLE items(value)"]), clone_large, clone_small);
     step.expect_ok();
     assert_eq!(clone.json()["code"], "already_exists");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_that_overlaps_a_delete_fails_with_session_deleted() {
+    let (cluster, (file, _)) = (Cluster::start(1).await, create_database_file("PRAGMA page_size = 4096"));
+    let api = cluster.api(0);
+    let address = api.url.trim_start_matches("http://");
+    let mut stream = BufReader::new(TcpStream::connect(address).await.unwrap());
+    let head = format!(
+        "PUT /v1/sessions/a/database HTTP/1.1\r\nHost: {address}\r\nContent-Length: {}\r\n\
+         Expect: 100-continue\r\nConnection: close\r\n\r\n",
+        file.len()
+    );
+    stream.write_all(head.as_bytes()).await.unwrap();
+    // The server asks for the body once it has opened the session.
+    let mut reply = String::new();
+    stream.read_line(&mut reply).await.unwrap();
+    assert!(reply.contains("100 Continue"), "{reply}");
+
+    api.transact("a", &["CREATE TABLE items(value)"]).await.expect_ok();
+    api.send("DELETE", "/v1/sessions/a", None, "").await.expect_ok();
+    stream.write_all(&file).await.unwrap();
+    stream.read_to_string(&mut reply).await.unwrap();
+    for expected_text in ["HTTP/1.1 404", "\"session_deleted\"", "\"not_committed\""] {
+        assert!(reply.contains(expected_text), "{reply}");
+    }
+    api.get("/v1/sessions/a").await.expect_error(404, "not_found");
 }
