@@ -195,7 +195,7 @@ impl ServeOptions {
             config.pool.temporary_directory = directory.clone();
             config.receipt_directory = Some(directory.clone());
             let disk_cache = DiskCacheConfig { directory: directory.clone(), size_bytes: self.disk_cache };
-            config.pages.read.disk_cache = (self.disk_cache != Some(0)).then_some(disk_cache);
+            config.pages.read.disk_cache = Some(disk_cache);
         }
         Ok(config)
     }

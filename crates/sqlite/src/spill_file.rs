@@ -188,6 +188,23 @@ mod tests {
     }
 
     #[test]
+    fn write_that_fails_halfway_beyond_the_end_keeps_the_earlier_contents() {
+        let (mut file, mut expected) = (create_file(1 << 20), vec![0; 8 * size_of::<Block>()]);
+        expected[10..5_010].fill(7);
+        file.write_all_at(&expected[10..5_010], 10).unwrap();
+        let (offset, has_failed) = (7 * BLOCK_BYTES, std::cell::Cell::new(false));
+        let result = file.write_block_with(7, &[9; _], |file| match has_failed.replace(true) {
+            false => file.write_all_at(&[9; 2], offset).and(Err(ErrorKind::StorageFull.into())),
+            true => file.write_all_at(&[9; size_of::<Block>()], offset),
+        });
+        result.unwrap();
+        expected[offset as usize..].fill(9);
+        let mut actual = vec![1; expected.len()];
+        file.read_exact_at(&mut actual, 0).unwrap();
+        assert!(file.is_in_memory && actual == expected);
+    }
+
+    #[test]
     fn unaligned_writes_and_truncations_match_a_vector() {
         let (mut file, mut expected, mut generator) = (create_file(0), vec![0; 100_000], ChaCha8Rng::seed_from_u64(1));
         for _ in 0..500 {

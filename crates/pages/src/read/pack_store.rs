@@ -51,7 +51,8 @@ impl PackStore {
         cluster: ClusterId,
         config: ReadConfig,
     ) -> io::Result<Self> {
-        let disk = config.disk_cache.as_ref().map(|disk_config| DiskCache::start(disk_config, cluster)).transpose()?;
+        let disk = config.disk_cache.as_ref().map(|disk_config| DiskCache::start(disk_config, cluster));
+        let disk = disk.transpose()?.flatten();
         let filled_disk = disk.clone().filter(|_| config.fill_cluster_bytes_per_s > 0);
         let (filler, fill_task) = filled_disk.map(|disk| Filler::start(disk, &config)).unzip();
         Ok(Self(Arc::new(Shared {

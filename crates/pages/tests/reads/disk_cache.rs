@@ -123,6 +123,17 @@ async fn start_deletes_the_cache_of_another_cluster_or_release_and_no_other_file
 }
 
 #[tokio::test(start_paused = true)]
+async fn start_with_a_size_of_zero_deletes_the_cache_and_writes_none() {
+    let directory = TempDir::new().unwrap();
+    let mut fixture = Fixture::new(build_disk_config(&directory, None));
+    let set = fixture.open_bulk_pack(PAGE_COUNT).await;
+    assert!(!list_files(directory.path()).is_empty());
+    let set = restart_process(&mut fixture, build_disk_config(&directory, Some(0)), set);
+    assert_eq!(read_blocks(&fixture, &set, PAGE_COUNT).await, BLOCK_COUNT);
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn cache_recovers_from_a_directory_that_was_deleted_or_refused_writes() {
     let directory = TempDir::new().unwrap();
     let fixture = Fixture::new(build_disk_config(&directory, None));

@@ -19,7 +19,7 @@ use super::DiskConfig;
 use super::directory::{DataDirectory, describe_io_error};
 use super::erasure::ErasureTimer;
 use super::log_file::DirectFileSystem;
-use super::sync_mark::{SyncMark, SyncMarkFile};
+use super::sync_mark::{RecordHashes, SyncMark, SyncMarkFile};
 use crate::storage::{DiskError, DiskResult, Entry, GroupId, LogStorage, LogWrite, WriteStamp};
 
 /// The engine's id for data of the whole node. It is outside the range of `GroupId`.
@@ -50,6 +50,7 @@ pub(super) struct EngineLog {
     /// The mark of the last synced batch.
     mark: Mutex<SyncMark>,
     mark_file: Mutex<SyncMarkFile>,
+    record_hashes: Mutex<RecordHashes>,
     is_loss_stored: AtomicBool,
     /// Held by a write, and by an erasure, which could otherwise purge the file of a write that is not indexed yet.
     write_lock: Mutex<()>,
@@ -81,18 +82,23 @@ impl EngineLog {
             ..Config::default()
         };
         let mark_file = SyncMarkFile::open(path)?;
-        let file_system = Arc::new(DirectFileSystem::default());
+        let file_system = Arc::new(DirectFileSystem::new(path).map_err(|error| describe_io_error(path, error))?);
         let open_engine = || Engine::open_with_file_system(config, file_system.clone());
         let engine = catch_panic(|| open_engine().map_err(classify_read_error))?;
         file_system.sync_rewrite_queue(path).map_err(|error| describe_io_error(path, error))?;
-        let last_mark = engine.get(NODE_REGION, MARK_KEY).and_then(|bytes| SyncMark::decode(&bytes));
+        let encoded_mark = engine.get(NODE_REGION, MARK_KEY).unwrap_or_default();
+        let (last_mark, record_hashes) = (SyncMark::decode(&encoded_mark), hash_records(&engine));
         let [batch_count, synced_count] =
             [last_mark, mark_file.mark].map(|mark| mark.map_or(0, |mark| mark.batch_count));
         let is_rewrite_cut = file_system.get_rewrite_end() < mark_file.rewrite_end;
-        let has_lost_writes = batch_count < synced_count || is_rewrite_cut;
+        let lacks_record = record_hashes.differs_from(&encoded_mark);
+        let has_lost_writes = batch_count < synced_count || is_rewrite_cut || lacks_record;
         if has_lost_writes {
             let path = path.display();
-            tracing::error!(%path, batch_count, synced_count, is_rewrite_cut, "the log lacks writes that were synced");
+            tracing::error!(
+                %path, batch_count, synced_count, is_rewrite_cut, lacks_record,
+                "the log lacks writes that were synced"
+            );
         }
         let is_loss_stored = has_lost_writes || engine.get(NODE_REGION, LOSS_KEY).is_some();
         let find_last_index = |region| Some((region, engine.last_index(region)?));
@@ -110,6 +116,7 @@ impl EngineLog {
             write_failure: OnceLock::new(),
             mark: Mutex::new(SyncMark::generate(batch_count)),
             mark_file: Mutex::new(mark_file),
+            record_hashes: Mutex::new(record_hashes),
             is_loss_stored: is_loss_stored.into(),
             _directory: directory,
         };
@@ -129,7 +136,9 @@ impl EngineLog {
         let (mut batch, mark) = (LogBatch::default(), self.mark.lock().get_next());
         catch_panic(|| {
             let result = fill_batch(&mut batch)
-                .and_then(|()| batch.put(NODE_REGION, MARK_KEY.to_vec(), mark.encode()))
+                .and_then(|()| {
+                    batch.put(NODE_REGION, MARK_KEY.to_vec(), self.record_hashes.lock().encode_with_mark(mark))
+                })
                 .and_then(|()| self.engine.write(&mut batch, true));
             result.map(drop).map_err(|error| DiskError::Io(format!("Raft log write: {error}")))
         })
@@ -228,6 +237,7 @@ impl LogStorage for EngineLog {
                     batch.add_command(region, Command::Compact { index });
                 }
                 batch.put(region, RECORD_KEY.to_vec(), write.record.to_vec())?;
+                self.record_hashes.lock().set_record(region, &write.record);
             }
             if self.is_loss_stored.swap(false, Ordering::Relaxed) {
                 batch.delete(NODE_REGION, LOSS_KEY.to_vec());
@@ -259,6 +269,16 @@ impl LogStorage for EngineLog {
         metrics::gauge!("quirelog_store_log_disk_bytes").set(self.engine.get_used_size() as f64);
         Ok(regions.into_iter().filter_map(convert_region).collect())
     }
+}
+
+fn hash_records(engine: &Engine<DirectFileSystem>) -> RecordHashes {
+    let mut hashes = RecordHashes::default();
+    for region in engine.raft_groups() {
+        if let Some(record) = engine.get(region, RECORD_KEY) {
+            hashes.set_record(region, &record);
+        }
+    }
+    hashes
 }
 
 /// Call it right after the open, when the engine has no recycled files.

@@ -10,6 +10,7 @@
 #[cfg(test)]
 mod power_loss_tests;
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
@@ -33,15 +34,31 @@ use super::sync_mark::RewritePosition;
 const EXTENSION_BYTES: usize = 256 << 10;
 /// Bounds the buffer of a writer.
 const MAX_WRITE_BYTES: usize = 2 << 20;
+const FILE_NUMBER_WIDTH: usize = 16;
 
-#[derive(Default)]
 pub(super) struct DirectFileSystem {
+    /// The log files that the engine has not opened yet. Its scan skips a file whose `stat` fails.
+    unopened_paths: Mutex<BTreeSet<PathBuf>>,
     rewrite_end: Arc<Mutex<RewritePosition>>,
     /// While it is set, a recycled file is replaced with an empty one.
     pub is_erasing: AtomicBool,
 }
 
 impl DirectFileSystem {
+    pub fn new(directory: &Path) -> io::Result<Self> {
+        let mut paths: BTreeSet<_> =
+            fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
+        paths.retain(|path| parse_file_number(path, ".raftlog").or(parse_rewrite_file_number(path)).is_some());
+        Ok(Self { unopened_paths: paths.into(), rewrite_end: Arc::default(), is_erasing: false.into() })
+    }
+
+    /// The engine opens all files before it reads or creates one. Without one, it would cut or overwrite the log.
+    fn check_no_file_is_skipped(&self) -> io::Result<()> {
+        self.unopened_paths.lock().first().map_or(Ok(()), |path| {
+            Err(io::Error::other(format!("{}: stat has failed, or it is not a regular file", path.display())))
+        })
+    }
+
     /// Where the engine will next write in its rewrite queue.
     pub fn get_rewrite_end(&self) -> RewritePosition {
         *self.rewrite_end.lock()
@@ -50,14 +67,18 @@ impl DirectFileSystem {
     /// Makes the rewrite queue durable up to its end, and the names of all files in `directory`. The engine's open syncs
     /// neither the first files that it creates nor the last batch that a killed process left.
     pub fn sync_rewrite_queue(&self, directory: &Path) -> io::Result<()> {
-        let path = directory.join(format!("{:016}.rewrite", self.get_rewrite_end().file_number));
+        let path = directory.join(format!("{:0FILE_NUMBER_WIDTH$}.rewrite", self.get_rewrite_end().file_number));
         self.open(&path, Permission::ReadWrite)?.sync()?;
         sync_parent(&path)
     }
 }
 
 fn parse_rewrite_file_number(path: &Path) -> Option<u64> {
-    path.file_name()?.to_str()?.strip_suffix(".rewrite")?.parse().ok()
+    parse_file_number(path, ".rewrite")
+}
+
+fn parse_file_number(path: &Path, suffix: &str) -> Option<u64> {
+    path.file_name()?.to_str()?.strip_suffix(suffix).filter(|number| number.len() == FILE_NUMBER_WIDTH)?.parse().ok()
 }
 
 pub(super) struct LogFile {
@@ -110,12 +131,14 @@ impl FileSystem for DirectFileSystem {
     type Writer = LogFileWriter;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
+        self.check_no_file_is_skipped()?;
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         Ok(LogFile::new(file, path.as_ref()))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
         let file = File::options().read(true).write(permission == Permission::ReadWrite).open(&path)?;
+        self.unopened_paths.lock().remove(path.as_ref());
         Ok(LogFile::new(file, path.as_ref()))
     }
 
@@ -136,6 +159,7 @@ impl FileSystem for DirectFileSystem {
     }
 
     fn new_reader(&self, handle: Arc<LogFile>) -> io::Result<LogFileReader> {
+        self.check_no_file_is_skipped()?;
         Ok(LogFileReader { handle, offset: 0 })
     }
 

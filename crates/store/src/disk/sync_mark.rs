@@ -8,11 +8,16 @@
 //!
 //! The engine also moves old records to a second queue of `.rewrite` files, and cuts the newest of those likewise, which
 //! can uncover an older record. Its batches there hold no new mark, so `log-mark` also holds the synced end of that queue.
+//!
+//! A missing older file leaves both ends intact. So [`RecordHashes`] follows the mark in every batch.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::directory::{describe_io_error, sync_parent};
 use super::sector::{SECTOR_BYTES, SectorFile, correct_bit, create_encoder, read_payload};
@@ -47,6 +52,30 @@ impl SyncMark {
         let (salt, remainder) = bytes.split_first_chunk()?;
         let mark = Self { salt: *salt, batch_count: u64::from_le_bytes(*remainder.first_chunk()?) };
         bytes.starts_with(&mark.encode()).then_some(mark)
+    }
+}
+
+/// The hash of each region's current record, which describes the region's entries.
+#[derive(Default)]
+pub(super) struct RecordHashes(BTreeMap<u64, u64>);
+
+impl RecordHashes {
+    pub fn set_record(&mut self, region: u64, record: &[u8]) {
+        self.0.insert(region, xxh3_64_with_seed(record, region));
+    }
+
+    /// `mark`, followed by a checksum of all records.
+    pub fn encode_with_mark(&self, mark: SyncMark) -> Vec<u8> {
+        [&mark.encode()[..], &self.compute_checksum()].concat()
+    }
+
+    /// Whether `encoded_mark` was written with other records. The mark of an earlier release has no checksum.
+    pub fn differs_from(&self, encoded_mark: &[u8]) -> bool {
+        encoded_mark.len() > MARK_BYTES && !encoded_mark[MARK_BYTES..].starts_with(&self.compute_checksum())
+    }
+
+    fn compute_checksum(&self) -> [u8; 8] {
+        self.0.values().fold(0, |checksum, hash| checksum ^ hash).to_le_bytes()
     }
 }
 

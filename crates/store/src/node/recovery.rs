@@ -88,8 +88,12 @@ fn read_resumed_records(disks: &Disks) -> DiskResult<BTreeMap<GroupId, LogRecord
     Ok(records)
 }
 
+/// A write ends the log's own report of lost writes, so it also stores that loss in the records of the other groups.
 fn write_log(disks: &Disks, write: LogWrite) -> DiskResult<()> {
-    disks.log.write(disks.log.read_stamp()?.unwrap_or(FORMATTED_STAMP), &[write])
+    let mut records = if disks.log.has_lost_writes() { read_log_records(disks)? } else { BTreeMap::new() };
+    records.remove(&write.group);
+    let writes: Vec<_> = records.into_iter().map(|(group, record)| record.to_write(group)).chain([write]).collect();
+    disks.log.write(disks.log.read_stamp()?.unwrap_or(FORMATTED_STAMP), &writes)
 }
 
 /// Applies the readable log in memory. Returns `None` for an empty replica.

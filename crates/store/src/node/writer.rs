@@ -78,6 +78,8 @@ pub(super) fn read_log_records(disks: &Disks) -> DiskResult<BTreeMap<GroupId, Lo
         let mut record = LogRecord::decode(&bytes)?;
         if disks.log.has_lost_writes() {
             (record.vote_floor, record.loss, record.is_loss_accepted) = (None, Some(Loss::DamagedLog), false);
+            // The replica may have returned in the lost writes, and its applied state may be the only copy.
+            record.is_discarded = false;
         }
         records.insert(group, record);
     }

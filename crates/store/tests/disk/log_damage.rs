@@ -94,3 +94,59 @@ fn older_record_from_a_damaged_rewrite_file_is_a_loss() {
     }
     assert!(stale_count > 0);
 }
+
+/// The engine ignores every file before a gap in the file numbers.
+#[test]
+fn missing_older_file_is_a_loss_if_it_held_a_current_record() {
+    const IDLE_GROUP: GroupId = GroupId(2);
+    let original = tempdir().unwrap();
+    let log = open_node(original.path()).unwrap().log;
+    let (mut indexes, records) = (1.., [1, 2].map(|byte| Bytes::from(vec![byte; 100])));
+    // The first record reaches a `.rewrite` file, and the second stays in a file before the newest.
+    for (record, write_count) in records.iter().zip([150, 20]) {
+        let write = LogWrite { record: record.clone(), ..create_append(IDLE_GROUP, Vec::new()) };
+        log.write(create_stamp(0), &[write]).unwrap();
+        for index in indexes.by_ref().take(write_count) {
+            let write = LogWrite { truncate_before: Some(index), ..create_append(GROUP, vec![create_entry(index, 1)]) };
+            log.write(create_stamp(index), &[write]).unwrap();
+            if *record == records[0] {
+                log.reclaim_space().unwrap();
+            }
+        }
+    }
+    let (mut stale_count, mut current_count) = (0, 0);
+    for file_index in 0..list_append_files(&original).len() - 1 {
+        let root = copy_directory(original.path());
+        fs::remove_file(&list_append_files(&root)[file_index]).unwrap();
+        // The evidence must outlast a restart.
+        for _ in 0..2 {
+            let log = open_node(root.path()).unwrap().log;
+            let record = BTreeMap::from_iter(log.read_records().unwrap()).remove(&IDLE_GROUP);
+            let is_current = record.as_ref() == Some(&records[1]);
+            stale_count += usize::from(record.as_ref() == Some(&records[0]));
+            current_count += usize::from(is_current);
+            assert_eq!(log.has_lost_writes(), !is_current, "file_index is {file_index}");
+        }
+    }
+    assert!(stale_count > 0 && current_count > 0);
+}
+
+/// The engine skips a file whose `stat` fails, as it does one that is not a regular file.
+#[test]
+fn start_that_skips_a_log_file_fails_and_changes_nothing() {
+    for entry_count in [1, 40] {
+        let root = create_log(entry_count);
+        let paths = list_files(&root.path().join("data/log"));
+        let read_files = || Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
+        let (expected, moved_path) = (read_files(), root.path().join("moved"));
+        for path in paths.iter().filter(|path| path.extension().is_some()) {
+            fs::rename(path, &moved_path).unwrap();
+            std::os::unix::fs::symlink("/dev/null", path).unwrap();
+            let error = open_node(root.path()).err();
+            assert!(matches!(&error, Some(DiskError::Io(message)) if message.contains("stat")), "{path:?}: {error:?}");
+            fs::rename(&moved_path, path).unwrap();
+            assert!(list_files(&root.path().join("data/log")) == paths && read_files() == expected, "{path:?}");
+        }
+        assert!(!open_node(root.path()).unwrap().log.has_lost_writes());
+    }
+}

@@ -139,13 +139,7 @@ impl Directory {
 
     /// Adopts the files of earlier processes, and deletes those that are unfinished, damaged or of another cluster.
     pub fn load_files(&self) {
-        std::fs::remove_file(self.parent.join(RING_FILE_NAME)).ok();
-        for (name, path) in list_directory(&self.parent) {
-            let cluster = name.strip_prefix(DIRECTORY_PREFIX).filter(|cluster| cluster.len() == 16);
-            if cluster.is_some_and(|cluster| u64::from_str_radix(cluster, 16).is_ok()) && path != self.path {
-                std::fs::remove_dir_all(path).ok();
-            }
-        }
+        delete_caches(&self.parent, Some(&self.path));
         for (name, path) in list_directory(&self.path) {
             let load_file = || {
                 let name = FileName::parse(&name).ok_or(io::ErrorKind::InvalidFilename)?;
@@ -306,6 +300,17 @@ impl Directory {
         std::fs::remove_file(self.get_path(entry.name)).ok();
         self.open_files.remove(&entry.name);
         self.set_allocated_bytes(&entry.allocated_bytes, 0);
+    }
+}
+
+/// Deletes the caches of all clusters and releases in `parent`, except `retained_path`.
+pub(super) fn delete_caches(parent: &Path, retained_path: Option<&Path>) {
+    std::fs::remove_file(parent.join(RING_FILE_NAME)).ok();
+    for (name, path) in list_directory(parent) {
+        let cluster = name.strip_prefix(DIRECTORY_PREFIX).filter(|cluster| cluster.len() == 16);
+        if cluster.is_some_and(|cluster| u64::from_str_radix(cluster, 16).is_ok()) && Some(&*path) != retained_path {
+            std::fs::remove_dir_all(path).ok();
+        }
     }
 }
 

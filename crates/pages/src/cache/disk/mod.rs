@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 pub(crate) use cached_pack::CachedPack;
-use directory::Directory;
+use directory::{Directory, delete_caches};
 pub(crate) use draft::DraftPack;
 use parking_lot::Mutex;
 use quirelog_format::{Block, ClusterId, PackId, SessionUid};
@@ -38,7 +38,7 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub struct DiskCacheConfig {
     pub directory: PathBuf,
-    /// With `None`, the size follows the free space of the file system.
+    /// With `None`, the size follows the free space of the file system. 0 turns the cache off.
     pub size_bytes: Option<u64>,
 }
 
@@ -59,13 +59,19 @@ pub(crate) struct DiskCache {
 }
 
 impl DiskCache {
-    /// Must be called inside a tokio runtime. A full or failing disk is no error.
-    pub fn start(config: &DiskCacheConfig, cluster: ClusterId) -> io::Result<Arc<Self>> {
+    /// Must be called inside a tokio runtime. A full or failing disk is no error. Returns `None` if `size_bytes` is 0.
+    pub fn start(config: &DiskCacheConfig, cluster: ClusterId) -> io::Result<Option<Arc<Self>>> {
+        if config.size_bytes == Some(0) {
+            // No sweep would remove a deleted session from the files of earlier processes.
+            let parent = config.directory.clone();
+            tokio::task::spawn_blocking(move || delete_caches(&parent, None));
+            return Ok(None);
+        }
         let (directory, loaded) = (Arc::new(Directory::new(config, cluster)), Arc::new(SetOnce::new()));
         directory.check_path()?;
         let (jobs, receiver) = mpsc::unbounded_channel();
         tokio::spawn(run_writer(directory.clone(), receiver, loaded.clone()));
-        Ok(Arc::new(Self {
+        Ok(Some(Arc::new(Self {
             directory,
             jobs,
             queue_budget: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
@@ -73,7 +79,7 @@ impl DiskCache {
             blocking_read_lock: Mutex::new(()),
             loaded,
             is_slow: AtomicBool::new(false),
-        }))
+        })))
     }
 
     /// The packs that have a file.

@@ -413,6 +413,14 @@ impl Cluster {
         self.ledger.as_ref().unwrap().assert_complete(unwrap_reply(load_response));
     }
 
+    /// A forced recovery ends the ledger's epoch, so only an open returns its records.
+    #[track_caller]
+    pub fn assert_complete_after_recovery(&mut self) {
+        let reply = unwrap_reply(self.call_leader(wrap_command(&Ledger::create_open_command(ShardId(0), 1))));
+        let Reply::Opened { image, .. } = reply else { panic!("expected Opened, got {reply:?}") };
+        self.assert_complete(ResponseBody::Replies(vec![Ok(Reply::Image(image))]));
+    }
+
     /// Asserts that `node` itself holds every acknowledged record, by reading them while it leads.
     #[track_caller]
     pub fn assert_replica_complete(&mut self, node: u64) {

@@ -254,10 +254,7 @@ fn applied_state_that_outlives_its_log_is_not_replaced_by_a_stale_one() {
     (1..=3).filter(|&node| node != leader).for_each(|node| cluster.restore_node(node, DiskImage::default()));
     cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(leader));
     assert_eq!(get_status(&cluster, leader).usage.unwrap().hot_bytes, hot_bytes);
-    // The recovery has ended the ledger's epoch, so only an open returns its records.
-    let reply = unwrap_reply(cluster.call_leader(wrap_command(&Ledger::create_open_command(ShardId(0), 1))));
-    let Reply::Opened { image, .. } = reply else { panic!("expected Opened, got {reply:?}") };
-    cluster.assert_complete(ResponseBody::Replies(vec![Ok(Reply::Image(image))]));
+    cluster.assert_complete_after_recovery();
 }
 
 #[test]

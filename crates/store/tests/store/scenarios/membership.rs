@@ -2,9 +2,10 @@
 
 use quirelog_protocol::control::{ControlCommand, NodeId};
 use quirelog_store::memory::DiskImage;
+use quirelog_store::node::force_recovery;
 use quirelog_store::storage::GroupId;
 
-use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD};
+use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD, list_founders};
 
 #[track_caller]
 fn commit_until_voters_are(cluster: &mut Cluster, expected_voters: &[u64]) {
@@ -229,4 +230,35 @@ fn start_finishes_the_deletion_of_a_moved_replica() {
     cluster.start_node(follower);
     cluster.run_ticks(LONG_WAIT_TICKS);
     assert!(cluster.copy_disk(follower).maps.values().all(|map| map.values.is_empty()));
+}
+
+#[test]
+fn replica_that_has_returned_survives_a_cut_of_the_log_to_its_deletion() {
+    for has_start_before_recovery in [true, false] {
+        let mut cluster = Cluster::create(3);
+        add_node(&mut cluster, 4);
+        cluster.change_cluster(ControlCommand::DrainStore(NodeId(3)));
+        commit_until_voters_are(&mut cluster, &[1, 2, 4]);
+        cluster.wait_until(|cluster| cluster.copy_disk(3).maps.values().all(|map| map.values.is_empty()));
+        cluster.run_ticks(LONG_WAIT_TICKS);
+        let earlier_image = cluster.copy_disk(3);
+        let info = list_founders(3).remove(&NodeId(3)).unwrap();
+        cluster.change_cluster(ControlCommand::RemoveStore(NodeId(3)));
+        cluster.change_cluster(ControlCommand::AddStore { node: NodeId(3), info });
+        cluster.change_cluster(ControlCommand::DrainStore(NodeId(4)));
+        commit_until_voters_are(&mut cluster, &[1, 2, 3]);
+        cluster.run_ticks(10 * LONG_WAIT_TICKS);
+        (1..=4).for_each(|node| cluster.kill_node(node));
+        cluster.get_disk(3).image.lock().cut_log(earlier_image);
+        if has_start_before_recovery {
+            cluster.start_node(3);
+            cluster.run_ticks(LONG_WAIT_TICKS);
+            cluster.kill_node(3);
+        }
+        let outcomes = force_recovery(&cluster.get_disk(3).to_disks(), NodeId(3), &[1, 2, 4].map(NodeId)).unwrap();
+        assert_eq!(outcomes.iter().filter(|(_, outcome)| outcome.is_recovered()).count(), 2);
+        cluster.start_node(3);
+        [1, 2, 4].into_iter().for_each(|node| cluster.restore_node(node, DiskImage::default()));
+        cluster.assert_complete_after_recovery();
+    }
 }
