@@ -5,8 +5,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
+use futures::FutureExt;
 use parking_lot::MutexGuard;
 use rusqlite::Connection;
+use tokio::task::unconstrained;
 
 use super::Context;
 use super::entry::{Defect, Entry, EntryKind, Outcome, StepId, TrialPoll};
@@ -88,8 +90,10 @@ impl FutureInstance {
             if !self.wake_flag.take_wake_up() {
                 return true;
             }
+            self.context.shared.operations.lock().poll_count += 1;
             let mut context = std::task::Context::from_waker(&self.waker);
-            let poll = AssertUnwindSafe(|| future.as_mut().poll(&mut context));
+            // `tokio::select!` polls no branch while the task's cooperative budget is exhausted.
+            let poll = AssertUnwindSafe(|| unconstrained(future).poll_unpin(&mut context));
             let exit = match self.hang_guard.run_code(|| catch_unwind(poll)) {
                 Ok(Poll::Pending) => continue,
                 Ok(Poll::Ready(result)) => result.map_or_else(Exit::Paused, Exit::Returned),

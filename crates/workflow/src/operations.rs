@@ -80,6 +80,10 @@ pub struct Operation {
     pub origin: Origin,
     pub race_path: RacePath,
     is_suspended: bool,
+    /// The value of `Operations::poll_count` at the last poll of the step's future.
+    last_poll_number: u64,
+    /// Whether one poll of the function has polled the step's future twice with another waker than its own, as `Shared` does.
+    is_shared: bool,
 }
 
 /// How the workflow function stopped.
@@ -129,6 +133,13 @@ pub struct Operations {
     pub uses_placeholders: bool,
     /// Whether two steps of one kind and name have been pending at once.
     pub has_name_collision: bool,
+    /// The number of polls of the function.
+    pub poll_count: u64,
+    /// The first id after the last completion, if that was of a shared step.
+    first_id_after_shared_step: Option<OperationId>,
+    /// The index of the last replayed entry that was a shared step's and started several steps of one kind and name.
+    /// Which branch has which of them depends on the state of the combinators, and no origin shows it.
+    pub shared_collision_index: Option<u32>,
 }
 
 impl Operation {
@@ -169,11 +180,24 @@ impl Operations {
         self.next_origin.operation_count = origin.operation_count.wrapping_add(1);
         self.has_new_receiver |= matches!(request, Request::Receive { .. });
         self.markers.add_successor(&step);
-        if let Some(occurrence) = step.occurrence.checked_sub(1).filter(|_| !self.has_name_collision) {
-            self.has_name_collision = self.ids_by_step.contains_key(&StepId { occurrence, ..step.clone() });
+        if let Some(occurrence) = step.occurrence.checked_sub(1)
+            && let Some(previous_id) = self.find(&StepId { occurrence, ..step.clone() })
+        {
+            self.has_name_collision = true;
+            if self.first_id_after_shared_step.is_some_and(|first_id| first_id <= previous_id) {
+                self.shared_collision_index = origin.entry_index;
+            }
         }
-        let race_path = RacePath::get_current();
-        let operation = Operation { step: step.clone(), request, waker: None, origin, race_path, is_suspended: false };
+        let operation = Operation {
+            step: step.clone(),
+            request,
+            waker: None,
+            origin,
+            race_path: RacePath::get_current(),
+            is_suspended: false,
+            last_poll_number: 0,
+            is_shared: false,
+        };
         self.queues.insert(operation.get_queue_key(id));
         self.ids_by_step.insert(step.clone(), id);
         self.pending.insert(id, operation);
@@ -188,6 +212,9 @@ impl Operations {
     pub fn poll_outcome(&mut self, id: OperationId, waker: &Waker) -> Option<Outcome> {
         let Some(operation) = self.pending.get_mut(&id) else { return self.completed.remove(&id) };
         operation.waker = Some(waker.clone());
+        operation.is_shared |=
+            operation.last_poll_number == self.poll_count && waker.data() != Arc::as_ptr(&self.wake_flag).cast();
+        operation.last_poll_number = self.poll_count;
         if std::mem::take(&mut operation.is_suspended) {
             self.queues.insert(operation.get_queue_key(id));
             match operation.request {
@@ -354,6 +381,9 @@ impl Operations {
             let is_unrecorded =
                 operation.step.kind == EntryKind::Version && self.markers.is_unrecorded(&operation.step);
             self.markers.last_unrecorded = is_unrecorded.then(|| operation.step.clone());
+            if !is_unrecorded {
+                self.first_id_after_shared_step = operation.is_shared.then_some(self.next_id);
+            }
             if let (Request::Sleep { until_ms }, Ok(_)) = (&operation.request, &outcome) {
                 self.min_time_ms = self.min_time_ms.max(*until_ms);
             }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::{BoxFuture, select};
+use futures::future::{BoxFuture, select, select_all};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
-use quirelog::testing::TestEngine;
+use quirelog::testing::{ErrorCode, TestEngine};
 use quirelog::workflow::{Status, join, join_all};
 use quirelog::{App, Context};
 use tokio::sync::Notify;
@@ -137,7 +137,7 @@ async fn post_beside_check(context: Context, padding_count: u32) -> quirelog::Re
     };
     let padding = padding.boxed().shared();
     let [first, second] = [1, 2].map(|index| {
-        let post = async move { (index, context.transact("post", |_| Ok(index)).await.ok()) };
+        let post = async move { (index, context.transact(&format!("post_{index}"), |_| Ok(index)).await.ok()) };
         padding.clone().then(|()| post).boxed()
     });
     let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems")?));
@@ -156,4 +156,92 @@ async fn retry_keeps_the_order_of_a_rotating_join() -> Result<()> {
         assert_eq!(engine.get_output::<[(u32, u32); 2]>(SESSION, ID).await?, [(1, 1), (2, 2)]);
     }
     Ok(())
+}
+
+/// The delivery of the failure of `check` changes the order in which the other two branches resume.
+async fn post_beside_reordering_check(context: Context, variant: u32) -> quirelog::Result<Vec<(u32, u32)>> {
+    let context = &context;
+    let opening = context.transact("open", |_| Ok(())).boxed().shared();
+    let [first, second] = [1, 2].map(|index| {
+        let post = context.transact("post", move |_| Ok(index)).map(move |result| Ok((index, result?)));
+        opening.clone().then(|_| post).boxed()
+    });
+    let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems").map(|()| (0, 0))?)).boxed();
+    let mut results = Vec::new();
+    match variant {
+        0 => {
+            let mut branches = vec![check, first, second];
+            while !branches.is_empty() {
+                let (result, _, rest) = select_all(branches).await;
+                results.push(result);
+                branches = rest;
+            }
+        }
+        1 => {
+            let checks = FuturesUnordered::from_iter([check]).collect::<Vec<_>>();
+            let (checks, first, second) = tokio::join!(checks, first, second);
+            results.extend(checks.into_iter().chain([first, second]));
+        }
+        _ => {
+            let streams = (FuturesUnordered::from_iter([check, first]), FuturesUnordered::from_iter([second]));
+            results = stream::select(streams.0, streams.1).collect().await;
+        }
+    }
+    results.into_iter().collect()
+}
+
+#[tokio::test]
+async fn retry_is_refused_if_branches_of_a_shared_step_may_resume_in_another_order() -> Result<()> {
+    for variant in 0..3 {
+        let mut engine = TestEngine::start(App::new().workflow("main", post_beside_reordering_check)).await?;
+        engine.start_workflow(SESSION, ID, "main", &variant).await?;
+        assert_eq!(get_status(&mut engine).await?, Status::Failed);
+        engine.execute(SESSION, &["CREATE TABLE problems(text)"]).await?;
+        let reply = call_route(&mut engine, "POST", &["workflows", ID, "retry"], "").await;
+        assert!(
+            reply.is_err(),
+            "variant {variant} has the output {:?}",
+            engine.get_workflow(SESSION, ID).await?.output
+        );
+        assert_eq!(get_error_code(reply), ErrorCode::InvalidRequest);
+        assert_eq!(get_status(&mut engine).await?, Status::Failed);
+    }
+    Ok(())
+}
+
+/// `tokio::select!` polls no branch while its task's cooperative budget is exhausted.
+#[tokio::test]
+async fn loop_of_steps_in_tokio_select_completes() -> Result<()> {
+    async fn draw_until_stopped(context: Context, (): ()) -> quirelog::Result<()> {
+        let draw_values = async {
+            for _ in 0..1_000 {
+                context.random_u64().await;
+            }
+        };
+        tokio::select! { biased; stop = context.wait_for_signal("stop") => stop, () = draw_values => Ok(()) }
+    }
+    let mut engine = TestEngine::start(App::new().workflow("main", draw_until_stopped)).await?;
+    start_main(&mut engine).await?;
+    let workflow = engine.get_workflow(SESSION, ID).await?;
+    assert_eq!((workflow.status, workflow.error), (Status::Completed, None));
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_is_accepted_if_a_branch_starts_steps_of_one_name_after_an_unshared_step() -> Result<()> {
+    async fn post_beside_failure(context: Context, (): ()) -> quirelog::Result<()> {
+        let context = &context;
+        let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems")?));
+        let postings = (0..40).map(|branch_index| async move {
+            post_index(context, branch_index).await;
+            join_all((1..3).map(|index| post_index(context, index * 100 + branch_index))).await;
+        });
+        join(check, join_all(postings)).await.0
+    }
+    let mut engine = TestEngine::start(App::new().workflow("main", post_beside_failure)).await?;
+    start_main(&mut engine).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Failed);
+    engine.execute(SESSION, &["CREATE TABLE problems(text)"]).await?;
+    call_route(&mut engine, "POST", &["workflows", ID, "retry"], "").await?;
+    engine.get_output(SESSION, ID).await
 }

@@ -36,6 +36,9 @@ async fn finished_workflows_are_pruned_after_45_days_and_others_are_kept() -> Re
         let sql = format!("SELECT count(*) FROM _quirelog_workflow_{table}");
         assert_eq!(engine.query::<(u32,)>(SESSION, &sql).await?, [(expected_count,)], "{table}");
     }
+    let sql = "SELECT id FROM _quirelog_workflows, _quirelog_workflow_inputs AS mode \
+        WHERE mode.key < 0 AND (-mode.key - (1 << 48)) >> 24 = journal_key";
+    assert_eq!(engine.query::<(String,)>(SESSION, sql).await?, [("waiting".into(),)]);
     let last_lsn = call_route(&mut engine, "GET", &[], "").await?["lsn"].as_u64().unwrap();
     assert!(last_lsn - first_lsn >= 4, "1,001 entries were pruned in {} transactions", last_lsn - first_lsn);
     Ok(())

@@ -146,13 +146,16 @@ impl DryRun {
     ///
     /// Kind, name and occurrence cannot show that, because a branch that no longer reaches a step leaves that step's
     /// occurrence to another branch. So each step must have the same origin too, and the withheld entries, delivered
-    /// last, must end the workflow: a branch whose entry was taken would wait for it.
+    /// last, must end the workflow: a branch whose entry was taken would wait for it. The branches that await a shared
+    /// step may resume in another order once an earlier failure is withheld, which nothing shows if their steps share a name.
     pub fn is_equivalent_to(&self, mut dry_run: Self, steps: &[IndexedStep]) -> bool {
         // Code that was deployed after the failure need not have the failed steps, but it must have all the others.
         let matched_count = self.origins.len();
         let (matched_steps, unmatched_steps) =
             steps.split_at(steps.partition_point(|&(index, _)| (index as usize) < matched_count));
+        let collision_index = self.instance.lock_operations().shared_collision_index;
         !dry_run.is_mismatch
+            && steps.iter().all(|&(index, _)| Some(index) >= collision_index)
             && dry_run.origins.starts_with(&self.origins)
             && dry_run.origins.len() <= matched_count + unmatched_steps.len()
             && matched_steps.iter().all(|(_, step)| dry_run.instance.lock_operations().find(step).is_some())
