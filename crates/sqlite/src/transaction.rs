@@ -205,11 +205,8 @@ impl<'a> Transaction<'a> {
         if outdated_keys.is_some() {
             unchecked_changes.get_or_insert_default().has_changed_orphan_rows = true;
         }
-        // Without enforcement, a step can put back an imported violation whose repair has cancelled a new one in the count.
-        if let Some(changes) = &mut unchecked_changes
-            && (changes.has_changed_orphan_rows
-                || (self.properties.has_orphan_table && changes.has_disabled_enforcement))
-        {
+        // An unchecked change can put back an imported violation whose repair has cancelled a new one in the count.
+        if let Some(changes) = unchecked_changes.as_mut().filter(|_| self.properties.has_orphan_table) {
             changes.changed_tables.extend(targets.iter().cloned());
         }
         if let Some(changes) = unchecked_changes.filter(|_| self.handle.has_written()) {

@@ -70,8 +70,9 @@ impl Enforcement {
             action == ffi::SQLITE_READ || (action == ffi::SQLITE_DELETE && first != "sqlite_master");
         match (action, second) {
             (ffi::SQLITE_PRAGMA, Some(value)) if first.eq_ignore_ascii_case("foreign_keys") => {
-                self.is_disabled_by_pragma = parse_boolean(value) == Some(false);
-                if self.is_disabled_by_pragma {
+                let is_disabled = parse_boolean(value) == Some(false);
+                // ROLLBACK TO can have restored a count other than zero while enforcement was off.
+                if std::mem::replace(&mut self.is_disabled_by_pragma, is_disabled) || is_disabled {
                     self.start_recording(has_deferred_violations()).has_disabled_enforcement = true;
                 }
             }

@@ -154,3 +154,32 @@ fn imported_violation_that_is_deleted_and_inserted_again_does_not_hide_a_new_one
     expect_sql_error(database.execute(&format!("INSERT INTO line VALUES (9); {REINSERT}")), "FOREIGN KEY");
     database.execute(REINSERT).unwrap();
 }
+
+#[test]
+fn imported_violation_that_returns_with_a_replaced_parent_does_not_hide_a_new_one() {
+    for replacement in [
+        "DROP TABLE batch; CREATE TABLE batch (id INTEGER PRIMARY KEY)",
+        "CREATE TABLE new_batch (id INTEGER PRIMARY KEY); DROP TABLE batch; ALTER TABLE new_batch RENAME TO batch",
+    ] {
+        let mut database = import_sql(&format!(
+            "CREATE TABLE account (id INTEGER PRIMARY KEY); CREATE TABLE line (account REFERENCES account {DEFERRED});
+             CREATE TABLE batch (id INTEGER PRIMARY KEY); CREATE TABLE entry (batch REFERENCES batch {DEFERRED});
+             INSERT INTO entry VALUES (5)"
+        ));
+        let script = format!("INSERT INTO batch VALUES (5); {replacement}");
+        expect_sql_error(database.execute(&format!("INSERT INTO line VALUES (9); {script}")), "line(account) = (9)");
+        database.execute(&script).unwrap();
+    }
+}
+
+#[test]
+fn violation_that_a_savepoint_restores_without_enforcement_is_checked() {
+    let mut database = import_sql(&format!(
+        "CREATE TABLE account (id INTEGER PRIMARY KEY); CREATE TABLE line (account REFERENCES account {DEFERRED});
+         CREATE TABLE batch (id INTEGER PRIMARY KEY); CREATE TABLE entry (batch REFERENCES batch {DEFERRED})"
+    ));
+    let script = "INSERT INTO line VALUES (9); SAVEPOINT s; DELETE FROM line; PRAGMA foreign_keys = OFF; ROLLBACK TO s;
+         INSERT INTO entry VALUES (5); PRAGMA foreign_keys = ON; INSERT INTO batch VALUES (5);";
+    expect_sql_error(database.execute(script), "line(account) = (9)");
+    database.execute(&format!("{script} INSERT INTO account VALUES (9)")).unwrap();
+}
