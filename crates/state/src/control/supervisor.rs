@@ -163,10 +163,14 @@ impl ControlSupervisor {
         let is_alive = |contact: &ServerContact| {
             !contact.is_disconnected && now_ms.saturating_sub(contact.heard_at_ms) < timeout_ms
         };
-        // A process that reports a drain takes no slots, whether or not the map has it, so it is nobody's peer.
-        let is_peer =
-            |contact: &ServerContact| is_alive(contact) && !contact.info.as_ref().is_some_and(|info| info.is_draining);
-        let live_servers = self.servers.iter().filter(|(_, contact)| is_peer(contact)).map(|(&server, _)| server);
+        // A drained process takes no slots, even if the map lacks it or it has missed its drain, so it is nobody's peer.
+        let is_peer = |server: &ServerId, contact: &ServerContact| {
+            let is_drained =
+                |info: &ServerInfo| info.is_draining || self.drained_servers.get(&info.name) == Some(server);
+            is_alive(contact) && !contact.info.as_ref().is_some_and(is_drained)
+        };
+        let live_servers =
+            self.servers.iter().filter(|(server, contact)| is_peer(server, contact)).map(|(&server, _)| server);
         self.health_monitor.update_exclusions(now_ms, &machine.map, live_servers);
         self.servers.retain(|&server, contact| {
             let is_alive = is_alive(contact);

@@ -151,6 +151,18 @@ fn removed_server_that_missed_its_drain_is_not_registered_again() {
     assert_eq!(cluster.run_with_health(5_000, &[]), [0]);
 }
 
+#[test]
+fn removed_server_that_missed_its_drain_does_not_replace_the_only_server() {
+    for health in [SLOW, STALLED] {
+        let mut cluster = Cluster::start(2);
+        for command in [ControlCommand::DrainServer(ServerId(1)), ControlCommand::RemoveServer(ServerId(1))] {
+            cluster.machine.apply(command).unwrap();
+            cluster.run_for(1_000);
+        }
+        cluster.assert_stable(&[health]);
+    }
+}
+
 /// The recovered disk may be a copy, whose nodes must not contact those of the original.
 #[test]
 fn forced_recovery_leaves_no_address_in_the_map_and_running_servers_register_again() {
