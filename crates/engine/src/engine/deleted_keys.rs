@@ -109,11 +109,13 @@ impl Engine {
         if !self.supports_deleted_keys() {
             return None;
         }
+        // The caller compares the age with a duration that ends now, so slow queries must not add to it.
+        let now_ms = self.clock.read_time().latest_ms();
         let query = Query::FindDeleteTime { session: target.id.clone(), sequence: target.sequence };
         let Ok(Reply::DeleteTime { time_ms }) = self.store.query(self.find_shard(target.id), query).await else {
             return None;
         };
-        let age_ms = self.clock.read_time().latest_ms().saturating_sub(time_ms).try_into().unwrap_or(u32::MAX);
+        let age_ms = now_ms.saturating_sub(time_ms).try_into().unwrap_or(u32::MAX);
         (self.may_have_deleted_key(target.id, key, 0).await == Ok(false)).then_some(age_ms)
     }
 

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures::StreamExt;
 use quirelog::{App, Context};
 use quirelog_client::{Client, ClientOptions, Session, Statement};
 use quirelog_format::SessionId;
@@ -12,6 +13,7 @@ use quirelog_protocol::shard::{Query, Reply};
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 use crate::harness::{Api, Cluster, HttpReply, build_bulk_insert, build_statements, wait_until};
 use crate::restore::{export_session, import_session};
@@ -282,6 +284,80 @@ async fn uncommitted_write_is_not_bound_again_if_the_delete_is_younger_than_the_
     assert_eq!(api.query_value("a", COUNT).await, 0);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_that_a_delete_overtakes_does_not_run_in_the_next_incarnation() {
+    let cluster = start_cluster().await;
+    let (api, proxy) = (cluster.api(0), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (proxy_url, address) = (format!("http://{}", proxy.local_addr().unwrap()), api.url.replace("http://", ""));
+    let (attempt_count, is_released) = (watch::Sender::new(0), watch::Sender::new(false));
+    // Drops the first attempt, and holds the later ones until `is_released`.
+    let forward_connection = async |client: TcpStream| {
+        let (mut client_reader, mut client_writer) = client.into_split();
+        let (mut server_reader, mut server_writer) = TcpStream::connect(&address).await?.into_split();
+        let forward_requests = async {
+            let mut request = Vec::with_capacity(1 << 16);
+            while client_reader.read_buf(&mut request).await? > 0 {
+                if request.starts_with(b"POST ") {
+                    attempt_count.send_modify(|count| *count += 1);
+                    if *attempt_count.borrow() == 1 {
+                        break;
+                    }
+                    is_released.subscribe().wait_for(|is_released| *is_released).await.unwrap();
+                }
+                server_writer.write_all(&request).await?;
+                request.clear();
+            }
+            Ok(0)
+        };
+        tokio::select! {
+            result = forward_requests => result,
+            result = tokio::io::copy(&mut server_reader, &mut client_writer) => result,
+        }
+    };
+    let connections = futures::stream::repeat(()).then(async |()| proxy.accept().await.unwrap().0);
+    let run_proxy = connections.for_each_concurrent(None, async |client| drop(forward_connection(client).await));
+
+    let options = ClientOptions { uses_only_given_urls: true, ..ClientOptions::default() };
+    let (session, started_at) = (Client::with_options([proxy_url], options).unwrap().session("a"), Instant::now());
+    let recreate_session = async {
+        attempt_count.subscribe().wait_for(|count| *count > 1).await.unwrap();
+        delete_session(&api).await;
+        api.transact("a", &[CREATE]).await.expect_ok();
+        // The delete becomes older than the call was when it sent its retry.
+        tokio::time::sleep(started_at.elapsed()).await;
+        is_released.send_replace(true);
+    };
+    let statements = [Statement::new(INSERT)];
+    let (result, ()) = tokio::select! {
+        results = futures::future::join(session.transact(&statements), recreate_session) => results,
+        () = run_proxy => unreachable!(),
+    };
+    assert_eq!(api.query_value("a", COUNT).await, 0, "the retry ran in the next incarnation");
+    assert_eq!(result.unwrap_err().code(), Some("session_deleted"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusal_has_the_delete_age_only_for_an_uncommitted_key_of_a_recreated_session() {
+    let cluster = start_cluster().await;
+    let api = cluster.api(0);
+    let has_delete_age = async |key: &str| {
+        let request = http::Request::post(format!("{}{SESSION_PATH}/transactions", api.url));
+        let request = request.header("Idempotency-Key", key).header("Quirelog-Bound-Sequence", 0);
+        let response = api.client.request(request.body(build_statements(&[CREATE]).to_string().into()).unwrap());
+        let response = response.await.unwrap();
+        assert_eq!(response.status(), 404);
+        response.headers().contains_key("Quirelog-Delete-Age-Ms")
+    };
+    api.transact_with_key("a", "committed", &[CREATE]).await.expect_ok();
+    delete_session(&api).await;
+    assert!(!has_delete_age("unused").await, "a retry must not create the session again");
+    for _ in 0..2 {
+        api.transact("a", &[CREATE]).await.expect_ok();
+        assert_eq!([has_delete_age("committed").await, has_delete_age("unused").await], [false, true]);
+        delete_session(&api).await;
+    }
+}
+
 /// A known issue: a start has no key by which the shard could show that it did not run.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a live session was reported as deleted")]
@@ -337,6 +413,19 @@ async fn restored_session_accepts_new_keys_although_its_delete_recorded_only_the
     assert_eq!(api.transact_with_key("a", "old", &[CREATE, INSERT]).await.expect_ok(), first_reply);
     api.transact_with_key("a", "last", &[INSERT]).await.expect_error(409, "idempotency_conflict");
     assert_eq!(api.query_value("a", COUNT).await, 2);
+}
+
+/// A known issue: see journal/bug-recreated-session-refuses-new-keys.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "an unused key was refused")]
+async fn recreated_session_accepts_new_keys_although_its_delete_recorded_only_the_last() {
+    let cluster = start_cluster().await;
+    let api = cluster.api(1);
+    api.transact_with_key("a", "old", &[INSERT]).await.expect_ok();
+    displace_recent_keys(&api).await;
+    delete_session(&api).await;
+    api.transact("a", &[CREATE]).await.expect_ok();
+    assert_eq!(api.transact_with_key("a", "new", &[INSERT]).await.status, 200, "an unused key was refused");
 }
 
 #[tokio::test(flavor = "multi_thread")]
