@@ -18,6 +18,7 @@ use crate::ledger::Ledger;
 use crate::location::{PREFIX, assert_stale_copy_is_refused, copy_objects, switch_to_stale_copy};
 use crate::membership::add_store;
 use crate::nodes::*;
+use crate::rehearsal::recover_copy;
 
 const STORED_NODES: [&str; 2] = ["store-0", "s3"];
 const BULK_ROW_COUNT: u64 = 200;
@@ -128,6 +129,21 @@ async fn stale_copy_is_refused_before_set_version() {
     resume_cluster(&mut cluster).await;
     ledger.assert_intact().await;
     assert_stored_history_is_readable(&cluster).await;
+}
+
+#[tokio::test]
+async fn refused_rehearsal_opens_no_session_before_set_version() {
+    let mut original = load_fixture("v5", &STORED_NODES).await;
+    resume_cluster(&mut original).await;
+    let ledger = Ledger::create(&original.client, "small", 2).await;
+    let mut rehearsal = recover_copy(&mut original).await;
+    rehearsal.start_node("store-0").unwrap();
+    wait_until_node_ready(&rehearsal, "store-0").await;
+    rehearsal.start_node("server-0").unwrap();
+    wait_until_unready(&rehearsal, "server-0", "the cluster from before the forced recovery still runs").await;
+    let client = create_single_attempt_client(&rehearsal, "server-0", Duration::from_secs(60));
+    let error = ledger.with_client(&client).check_rows().await.expect_err("the rehearsal has opened a session");
+    assert_eq!(error.code(), Some("unavailable"), "{error}");
 }
 
 /// A known issue: see journal/bug-restored-disks-during-an-outage.md.

@@ -245,6 +245,29 @@ async fn rehearsal_with_a_lost_node_does_not_contact_that_node_of_the_original()
 }
 
 #[tokio::test]
+async fn rehearsal_on_the_live_prefix_is_refused_although_its_lost_node_has_no_replica() {
+    let mut original = start_cluster(3, |options| options.shard_count = Some(1)).await;
+    let mut ledger = Ledger::create(&original.client, "acme", 2).await;
+    let configure_cluster = |options: &mut DevOptions| (options.servers, options.stores) = (1, Some(3));
+    let mut rehearsal = original.start_neighbor(configure_cluster).await.unwrap();
+    rehearsal.kill_all_nodes().unwrap();
+    kill_stores(&mut original);
+    for name in ["store-0", "store-1", "store-2"] {
+        replace_directory(&get_data_directory(&original, name), &get_data_directory(&rehearsal, name));
+        remove_witness(&rehearsal, name);
+    }
+    resume_cluster(&mut original).await;
+
+    let survivors = recover_survivors(&mut rehearsal, &[3]);
+    survivors.iter().for_each(|name| rehearsal.start_node(name).unwrap());
+    wait_until_node_ready(&rehearsal, "store-0").await;
+    rehearsal.start_node("server-0").unwrap();
+    wait_until_unready(&rehearsal, "server-0", "the cluster from before the forced recovery still runs").await;
+    ledger.append_rows(1).await;
+    ledger.assert_intact().await;
+}
+
+#[tokio::test]
 async fn restored_backups_of_four_nodes_resume_with_every_shard() {
     let mut cluster = start_cluster(4, |_| {}).await;
     let sessions: Vec<_> = (0..12).map(|index| format!("ledger-{index}")).collect();

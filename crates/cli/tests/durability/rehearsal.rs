@@ -20,19 +20,25 @@ async fn create_rehearsal() -> (TestCluster, TestCluster, Ledger) {
     let mut original = start_cluster(1, |options| options.shard_count = Some(1)).await;
     let ledger = Ledger::create(&original.client, "acme", 20).await;
     ledger.promote_packs().await;
+    let rehearsal = recover_copy(&mut original).await;
+    (original, rehearsal, ledger)
+}
+
+/// `original` must have one store node and one shard.
+pub async fn recover_copy(original: &mut TestCluster) -> TestCluster {
     let configure_cluster = |options: &mut quirelog_testkit::DevOptions| {
         (options.servers, options.stores, options.shard_count) = (1, Some(1), Some(1));
     };
     let mut rehearsal = original.start_neighbor(configure_cluster).await.unwrap();
     rehearsal.kill_all_nodes().unwrap();
     original.kill_node("store-0").unwrap();
-    replace_directory(&get_data_directory(&original, "store-0"), &get_data_directory(&rehearsal, "store-0"));
-    resume_cluster(&mut original).await;
+    replace_directory(&get_data_directory(original, "store-0"), &get_data_directory(&rehearsal, "store-0"));
+    resume_cluster(original).await;
     remove_witness(&rehearsal, "store-0");
     set_option(&mut rehearsal, "server-0", "name", Some("rehearsal"));
     let output = recover_store(&rehearsal, &["--accept-data-loss"]);
     assert!(output.status.success(), "{output:?}");
-    (original, rehearsal, ledger)
+    rehearsal
 }
 
 #[tokio::test]

@@ -74,6 +74,8 @@ impl History {
             let is_recorded = status.shards[index].recorded_generation >= generation;
             match &status.marker {
                 Ok(marker) => return marker.shards[index].open_generation >= generation,
+                // A refusal is no outage, which a cluster before `MIN_CHECK_VERSION` would ignore.
+                Err(_) if self.refusal.get().is_some() && !is_recorded => return false,
                 Err(_) if status.has_read_marker && is_recorded => return true,
                 Err(_) if status.shards[index].checked_generation >= Some(generation) => return true,
                 Err(_) => is_recorded,

@@ -27,6 +27,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// One lost reply must not keep the marker unread or unchanged for the time after which a forced recovery concludes that
 /// the old processes have read it, or have stopped.
 const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
+/// A hold waits for all published receipts. Many are read at once, so their requests are repeated less often.
+const EVIDENCE_HEDGE_INTERVAL: Duration = Duration::from_secs(5);
 /// One page of a listing.
 const SAMPLED_OBJECT_COUNT: usize = 1000;
 
@@ -118,11 +120,11 @@ impl Bucket {
 
     pub async fn read_marker(&self) -> Result<Option<Marker>, BucketError> {
         let path = self.get_marker_path();
-        decode_stored_object(&path, send_request(&path, send_hedged(|| self.fetch_bytes(&path))).await?)
+        decode_stored_object(&path, send_request(&path, send_hedged(HEDGE_INTERVAL, || self.fetch_bytes(&path))).await?)
     }
 
     pub async fn read_object<T: DeserializeOwned>(&self, path: &Path) -> Result<Option<T>, BucketError> {
-        let bytes = send_request(path, self.fetch_bytes(path)).await?;
+        let bytes = send_request(path, send_hedged(EVIDENCE_HEDGE_INTERVAL, || self.fetch_bytes(path))).await?;
         decode_stored_object(path, bytes)
     }
 
@@ -132,7 +134,8 @@ impl Bucket {
 
     pub async fn write_marker(&self, marker: &Marker) -> Result<(), BucketError> {
         let path = self.get_marker_path();
-        send_request(&path, send_hedged(|| self.store.put(&path, encode_object(marker).into()))).await.map(drop)
+        let write = || self.store.put(&path, encode_object(marker).into());
+        send_request(&path, send_hedged(HEDGE_INTERVAL, write)).await.map(drop)
     }
 
     /// The name is a hash of the contents, so a deletion never removes newer receipts.
@@ -144,7 +147,8 @@ impl Bucket {
 
     pub async fn list_evidence(&self) -> Result<BTreeSet<Path>, BucketError> {
         let prefix = self.get_metadata_path(EVIDENCE_DIRECTORY);
-        send_request(&prefix, self.store.list(Some(&prefix)).map_ok(|object| object.location).try_collect()).await
+        let list = || self.store.list(Some(&prefix)).map_ok(|object| object.location).try_collect();
+        send_request(&prefix, send_hedged(EVIDENCE_HEDGE_INTERVAL, list)).await
     }
 
     pub async fn delete_objects(&self, paths: Vec<Path>) -> Result<(), BucketError> {
@@ -197,12 +201,12 @@ fn allow_absence<T>(result: object_store::Result<T>) -> object_store::Result<Opt
     }
 }
 
-/// Calls `send` again after each `HEDGE_INTERVAL` without a result, and returns the first result of any call.
-async fn send_hedged<F: Future>(send: impl Fn() -> F) -> F::Output {
+/// Calls `send` again after each `interval` without a result, and returns the first result of any call.
+async fn send_hedged<F: Future>(interval: Duration, send: impl Fn() -> F) -> F::Output {
     let mut attempts = FuturesUnordered::new();
     loop {
         attempts.push(send());
-        if let Ok(Some(result)) = timeout(HEDGE_INTERVAL, attempts.next()).await {
+        if let Ok(Some(result)) = timeout(interval, attempts.next()).await {
             return result;
         }
     }
@@ -215,5 +219,31 @@ async fn send_request<T>(
     match timeout(REQUEST_TIMEOUT, request).await {
         Ok(result) => result.map_err(|error| BucketError::Unavailable(error.to_string())),
         Err(_) => Err(BucketError::Unavailable(format!("no response for {path} within {REQUEST_TIMEOUT:?}"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn listing_and_read_outlast_a_lost_reply() {
+        let delay = 10 * REQUEST_TIMEOUT;
+        let config = ThrottleConfig { wait_list_per_call: delay, wait_get_per_call: delay, ..Default::default() };
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), config));
+        let bucket = Bucket { store: store.clone(), cluster: ClusterId(7) };
+        let path = bucket.get_metadata_path(&format!("{EVIDENCE_DIRECTORY}/1"));
+        let marker = Marker::new(ClusterIdentity(1), 1);
+        store.put(&path, encode_object(&marker).into()).await.unwrap();
+        let end_fault = async {
+            sleep(HEDGE_INTERVAL / 2).await;
+            store.config_mut(|config| *config = ThrottleConfig::default());
+        };
+        let (paths, object, ()) = futures::join!(bucket.list_evidence(), bucket.read_object(&path), end_fault);
+        assert_eq!((paths, object), (Ok([path].into()), Ok(Some(marker))));
     }
 }

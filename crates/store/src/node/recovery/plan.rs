@@ -104,9 +104,10 @@ impl RecoveryPlan {
             let is_intact = |voter| {
                 let Some(report) = reports.get(&voter) else { return false };
                 report.replicas.get(&group).is_some_and(|replica| {
-                    let is_verified = replica.is_verified && report.has_witness != Some(false);
+                    // Without a witness the disk may be a copy, which must not continue the generation of its original.
+                    let is_current = !replica.has_loss && report.has_witness != Some(false);
                     let has_partner = replica.partner.is_none_or(|partner| reports.contains_key(&partner));
-                    !replica.has_loss && (has_all_voters || (is_verified && has_partner))
+                    is_current && (has_all_voters || (replica.is_verified && has_partner))
                 })
             };
             let holders = reports.iter().filter(|(other, report)| **other != node && report.has_group(group));
@@ -185,8 +186,15 @@ mod tests {
         assert_eq!(change_replica(|replica| replica.partner = Some(NodeId(1))), None);
         let rebooted_report = SurvivorReport { has_witness: Some(false), ..create_intact_report() };
         assert_eq!(find_recovering_node(create_intact_report(), rebooted_report), Some(1));
-        let rebooted_report = SurvivorReport { has_witness: Some(false), ..create_report(9, &[1, 4], &[]) };
-        assert_eq!(find_recovering_node(rebooted_report.clone(), rebooted_report), None);
+        let mut unverified_report = create_report(9, &[1, 4], &[]);
+        unverified_report.replicas.values_mut().for_each(|replica| replica.is_verified = false);
+        assert_eq!(find_recovering_node(unverified_report.clone(), unverified_report), None);
+    }
+
+    #[test]
+    fn disks_without_a_witness_are_recovered_although_no_voter_is_lost() {
+        let report = SurvivorReport { has_witness: Some(false), ..create_report(9, &[1, 4], &[]) };
+        assert_eq!(find_recovering_node(report.clone(), report), Some(1));
     }
 
     #[test]
