@@ -183,3 +183,18 @@ fn violation_that_a_savepoint_restores_without_enforcement_is_checked() {
     expect_sql_error(database.execute(script), "line(account) = (9)");
     database.execute(&format!("{script} INSERT INTO account VALUES (9)")).unwrap();
 }
+
+/// A known issue: SQLite subtracts the violation of the deleted row twice, for the trigger's update and for the delete.
+#[test]
+#[should_panic(expected = "the new orphan row was committed")]
+fn before_trigger_that_changes_its_own_row_does_not_hide_a_new_violation() {
+    let mut database = import_sql(&format!(
+        "CREATE TABLE account (id INTEGER PRIMARY KEY); CREATE TABLE line (account REFERENCES account {DEFERRED});
+         CREATE TABLE batch (id INTEGER PRIMARY KEY);
+         CREATE TABLE entry (batch REFERENCES batch ON DELETE SET NULL {DEFERRED});
+         CREATE TRIGGER delete_batch BEFORE DELETE ON entry BEGIN DELETE FROM batch WHERE id = old.batch; END;
+         INSERT INTO batch VALUES (1); INSERT INTO entry VALUES (1)"
+    ));
+    let result = database.execute("INSERT INTO line VALUES (9); DELETE FROM entry");
+    assert!(result.is_err(), "the new orphan row was committed");
+}
