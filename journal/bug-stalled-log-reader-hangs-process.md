@@ -24,4 +24,4 @@ standard output, which can be the same pipe. Commands and the simulator still wr
 
 ## Cost
 
-One thread and the crate `tracing-appender`. A process that is killed loses the lines that were still queued. A panic's message is still written directly.
+One thread and the crate `tracing-appender`. A process that is killed loses the lines that were still queued, unless it [logs to a file](bug-kill-loses-log-lines.md). A panic's message is still written directly.

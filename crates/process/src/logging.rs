@@ -1,6 +1,8 @@
 //! What a process writes to standard error: its log, and the error that ends it.
 
+use std::fs::File;
 use std::io::{IsTerminal, Write};
+use std::os::fd::AsFd;
 use std::process::ExitCode;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -22,8 +24,12 @@ pub fn init_logging() {
 }
 
 /// As `init_logging`, for a node: a thread writes the lines, and those that a stalled reader leaves no room for are dropped.
-/// The process must end with `report_exit`.
+/// A regular file has no reader, and is written directly, so that a kill loses no line. The process must end with `report_exit`.
 pub fn init_queued_logging() {
+    let stderr = std::io::stderr().as_fd().try_clone_to_owned().map(File::from);
+    if stderr.and_then(|file| file.metadata()).is_ok_and(|metadata| metadata.is_file()) {
+        return init_logging();
+    }
     let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_LINE_COUNT).thread_name("log");
     let (writer, guard) = builder.finish(std::io::stderr());
     if install_subscriber(writer.clone()) {

@@ -44,3 +44,23 @@ fn stalled_log_reader_blocks_neither_logging_nor_the_exit() {
     _ = child.kill();
     assert!(child.wait().unwrap().success());
 }
+
+/// Runs itself in a child process whose standard error is a file, and which ends without a flush, as at a kill.
+#[test]
+fn log_file_has_every_line_from_before_a_kill() {
+    const LINE_COUNT: usize = 50_000;
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        quirelog_process::init_queued_logging();
+        std::thread::scope(|scope| {
+            for _ in 0..10 {
+                scope.spawn(|| (0..LINE_COUNT / 10).for_each(|index| tracing::error!(index, "a line")));
+            }
+        });
+        std::process::exit(0);
+    }
+    let log_file = tempfile::NamedTempFile::new().unwrap();
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args(["--nocapture", "log_file_has_every_line"]).env(CHILD_VARIABLE, "1");
+    assert!(command.stderr(log_file.reopen().unwrap()).output().unwrap().status.success());
+    assert_eq!(std::fs::read_to_string(log_file.path()).unwrap().lines().count(), LINE_COUNT);
+}
