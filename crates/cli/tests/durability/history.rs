@@ -348,6 +348,22 @@ async fn nodes_that_a_forced_recovery_declared_lost_report_no_status_during_an_o
 }
 
 #[tokio::test]
+async fn nodes_that_a_forced_recovery_declared_lost_report_no_session_as_absent_during_an_outage() {
+    let (mut cluster, _) = recover_without_lost_nodes().await;
+    set_outage(&cluster, true).await;
+    ["store-1", "store-2", "server-1"].iter().for_each(|name| cluster.start_node(name).unwrap());
+    wait_until_node_ready(&cluster, "server-1").await;
+    // The recovered cluster may have created this session.
+    let session = create_single_attempt_client(&cluster, "server-1", REQUEST_TIMEOUT).session("new");
+    wait_until("the query is refused", async || {
+        let error = session.query(&[Statement::new("SELECT 1")]).await.unwrap_err().to_string();
+        assert!(!error.contains("does not exist"), "a lost node reported the session as absent: {error}");
+        error.contains("only the marker can show").then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn nodes_that_a_forced_recovery_declared_lost_acknowledge_no_change_of_the_cluster() {
     let (mut cluster, ledger) = recover_without_lost_nodes().await;
     set_outage(&cluster, true).await;

@@ -136,6 +136,10 @@ impl Engine {
             let shard = self.find_shard(id);
             self.history.check_shard(shard)?;
             self.history.wait_for_location(version).await?;
+            if !create {
+                // An absent session has no epoch whose generation could be checked.
+                self.history.wait_for_current_history(shard).await?;
+            }
             let owned = self.pages.open_session(id.clone(), version, create).await.map_err(|error| match error {
                 quirelog_pages::Error::NotFound => Error::session_not_found(id),
                 quirelog_pages::Error::StoreUnavailable(_) => Error::ownership_lost(error.to_string()),
