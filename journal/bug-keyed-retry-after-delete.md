@@ -23,7 +23,8 @@ in the journal's index. Displacement drops only the hashes. Where hashes are mis
 The test is `older_key_of_a_deleted_incarnation_is_refused`.
 
 **Limits.** An unbound start of a workflow has no key, and the same bytes as a new start, so no server can tell them apart. A delete before cluster version 4 leaves no record, and a restore of the cluster does not bring the records back.
-A tombstone has no time, so refusing keys for those ids would never end.
+A tombstone has no time, so refusing keys for those ids would never end. The expected failures are `key_of_an_incarnation_that_was_deleted_before_set_version_is_refused`
+and `key_of_a_deleted_incarnation_is_refused_after_a_restore_of_the_cluster`.
 
 **Test.** `incarnations::key_of_a_deleted_incarnation_is_refused_unless_the_request_is_bound`.
 

@@ -42,3 +42,4 @@ document. `test_late_copy_of_any_write_is_refused_by_a_later_incarnation` covers
 
 **Cost.** Three new commands and two stored values at protocol version 4. These calls take one more round trip, and a change of the retention now needs the control group.
 Of two different concurrent changes of one subject, one can fail with `superseded`. At cluster version 3 the clients send such a call only once, and the serving process's own late copy is still possible.
+The expected failure is `late_copy_of_a_command_reverts_no_setting_before_set_version`.

@@ -18,7 +18,8 @@ the request waited for the archiver, and the search stopped at an incarnation ne
 version 4 the shard remembers, for each id with an earlier tombstone, the last uid and the highest LSN of the deletes that it has not archived (`unarchived_deletes.rs`), until the history before them expires.
 An LSN that such a successor reached is `not_found`. Refusing every LSN of a session that was deleted in a gap was rejected: it loses history that is promised.
 
-**What remains.** A delete at cluster version 3 is not remembered. Several such deletes of one id share an entry, so an LSN of one that the bucket has in part can be refused; its time selects it.
+**What remains.** A delete at cluster version 3 is not remembered. The expected failure is `lsn_of_a_session_that_lived_only_in_a_gap_selects_no_older_one_before_set_version`.
+Several unarchived deletes of one id share an entry, so an LSN of one that the bucket has in part can be refused; its time selects it.
 
 **Tests.** `lsn_in_a_gap_selects_no_older_incarnation`, `lsn_of_a_session_that_lived_only_in_a_gap_selects_no_older_one`, `session_that_is_replaced_during_a_search_is_still_found` and `restored_export_hides_no_earlier_lsn_and_has_no_earlier_time` in `crates/quirelog/tests/http/past_states.rs`.
 

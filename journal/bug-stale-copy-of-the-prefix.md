@@ -42,6 +42,7 @@ A comparison beside a running cluster would miss the objects that were added aft
   control group, in which it must go on, so only the shards could stop it. That needs a stored fence in each shard for its epochs and for the archiver, and was not built. The procedure says to stop all processes. The expected failure is
   `process_without_the_control_group_publishes_no_pack_after_a_move_of_the_prefix`.
 - *At cluster version 3*, a copy is accepted if its marker is absent or was last written by the previous release, if only the endpoint differs, and if it is the location that the cluster has left.
+  The expected failures are `stale_copy_with_a_marker_of_the_previous_release_is_refused_before_set_version` and `stale_copy_at_another_endpoint_is_refused_before_set_version`.
 - A missing segment directly before a base looks like a gap.
 
 **Tests.** `durability/location.rs`, and those that end in `before_set_version` in `durability/compatibility.rs`.

@@ -9,7 +9,7 @@ use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_testkit::{Node, Role, Signal, TestCluster, wait_until};
 use serde_json::{Value, json};
 
-use crate::bucket::assert_bucket_is_exact;
+use crate::bucket::{assert_bucket_is_exact, list_all_keys};
 use crate::files::{find_text, replace_directory};
 use crate::forced_recovery::recover_store;
 use crate::history::{back_up_stores, replace_server, restore_stores, wait_for_marker_updates, wait_for_refusal};
@@ -129,6 +129,41 @@ async fn stale_copy_is_refused_before_set_version() {
     resume_cluster(&mut cluster).await;
     ledger.assert_intact().await;
     assert_stored_history_is_readable(&cluster).await;
+}
+
+/// A known issue: see journal/bug-stale-copy-of-the-prefix.md.
+#[tokio::test]
+#[should_panic(expected = "the stale copy was accepted")]
+async fn stale_copy_with_a_marker_of_the_previous_release_is_refused_before_set_version() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    // No serving process has run yet, so the copy gets the fixture's marker.
+    copy_objects(&cluster, PREFIX).await;
+    assert!(list_all_keys(&cluster).await.iter().any(|key| key.starts_with(PREFIX) && key.ends_with("/meta/marker")));
+    resume_cluster(&mut cluster).await;
+    Ledger::create(&cluster.client, "late", 20).await.promote_packs().await;
+    stop_node(&mut cluster, "server-0").await;
+    set_option(&mut cluster, "server-0", "bulk-prefix", Some(PREFIX));
+    assert_stale_copy_is_refused(&mut cluster).await;
+}
+
+/// A known issue: see journal/bug-stale-copy-of-the-prefix.md.
+#[tokio::test]
+#[should_panic(expected = "the stale copy was accepted")]
+async fn stale_copy_at_another_endpoint_is_refused_before_set_version() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    resume_cluster(&mut cluster).await;
+    wait_for_marker_updates(&cluster).await;
+    let mut copy = start_small_cluster().await;
+    copy.kill_all_nodes().unwrap();
+    cluster.kill_all_nodes().unwrap();
+    replace_directory(&get_data_directory(&cluster, "s3"), &get_data_directory(&copy, "s3"));
+    copy.start_node("s3").unwrap();
+    wait_until("the copy answers", async || copy.get_bulk_probe().unwrap().get_stats().await.ok()).await;
+    resume_cluster(&mut cluster).await;
+    Ledger::create(&cluster.client, "late", 20).await.promote_packs().await;
+    stop_node(&mut cluster, "server-0").await;
+    set_option(&mut cluster, "server-0", "bulk-endpoint", Some(&copy.find_node("s3").unwrap().url));
+    assert_stale_copy_is_refused(&mut cluster).await;
 }
 
 #[tokio::test]

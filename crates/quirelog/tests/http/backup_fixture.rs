@@ -5,11 +5,13 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::ObjectStore;
 use object_store::path::Path;
+use quirelog::App;
 use quirelog::server::{Clock, EngineConfig};
 use quirelog_backup::{Bucket, RestorePlan, VerifyOptions, fetch_status};
 use quirelog_engine::clock::format_time;
 use quirelog_format::{SessionId, ShardId};
 use quirelog_protocol::shard::{ArchiveQuery, ArchiveStatus, Cut, Query, Rejection};
+use quirelog_protocol::version::PROTOCOL_VERSION;
 use serde_json::{Value, json};
 
 use crate::harness::{Api, Cluster, HttpReply, build_statements, wait_until};
@@ -31,7 +33,11 @@ impl BackupCluster {
 
     /// The retention is 8 days.
     pub async fn start_with(configure: impl Fn(&mut EngineConfig)) -> Self {
-        let cluster = Cluster::start_with(1, |config| {
+        Self::start_at_version(PROTOCOL_VERSION, configure).await
+    }
+
+    pub async fn start_at_version(cluster_version: u32, configure: impl Fn(&mut EngineConfig)) -> Self {
+        let cluster = Cluster::start_at_version(cluster_version, 1, App::new, |config| {
             config.backup_interval = Duration::from_millis(25);
             config.garbage_collection_interval = Duration::from_millis(25);
             configure(config);

@@ -7,14 +7,18 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use quirelog::{App, Context};
 use quirelog_client::{Client, ClientOptions, Session, Statement};
-use quirelog_format::SessionId;
+use quirelog_format::{ClusterId, SessionId};
 use quirelog_protocol::Store;
+use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{Query, Reply};
+use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
+use quirelog_state::MemoryStore;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
+use crate::backup_fixture::BackupCluster;
 use crate::harness::{Api, Cluster, HttpReply, build_bulk_insert, build_statements, wait_until};
 use crate::restore::{export_session, import_session};
 
@@ -447,6 +451,42 @@ async fn older_key_of_a_deleted_incarnation_is_refused() {
     api.transact_with_key("a", NEW_UUID, &[CREATE]).await.expect_ok();
     cluster.clock.offset_ms.store(46 * 86_400_000, Ordering::Relaxed);
     wait_until(async || api.transact_with_key("a", "old", &[CREATE, INSERT]).await.status == 200).await;
+}
+
+async fn assert_keyed_retry_is_refused(api: &Api) {
+    let reply = api.transact_with_key("a", "key", &[CREATE, INSERT]).await;
+    assert_ne!(reply.status, 200, "the keyed retry ran again");
+    reply.expect_error(409, "idempotency_conflict");
+}
+
+/// A known issue: see journal/bug-keyed-retry-after-delete.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the keyed retry ran again")]
+async fn key_of_an_incarnation_that_was_deleted_before_set_version_is_refused() {
+    let cluster = Cluster::start_at_version(BASE_VERSION, 1, App::new, |_| {}).await;
+    let api = cluster.api(0);
+    api.transact_with_key("a", "key", &[CREATE, INSERT]).await.expect_ok();
+    delete_session(&api).await;
+    assert_keyed_retry_is_refused(&api).await;
+}
+
+/// A known issue: see journal/bug-keyed-retry-after-delete.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the keyed retry ran again")]
+async fn key_of_a_deleted_incarnation_is_refused_after_a_restore_of_the_cluster() {
+    let backup = BackupCluster::start().await;
+    backup.api.transact_with_key("a", "key", &[CREATE, INSERT]).await.expect_ok();
+    backup.delete_session().await;
+    backup.api.transact_with_key("a", "key", &[CREATE, INSERT]).await.expect_error(409, "idempotency_conflict");
+    backup.wait_for_backup().await;
+
+    let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
+    let (store, plan) = (Arc::new(MemoryStore::new(settings)), backup.plan_restore(u64::MAX).await.unwrap());
+    plan.restore_cluster(&*store, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await.unwrap();
+    let mut target = Cluster { nodes: Vec::new(), store, ..backup.cluster };
+    target.add_node("server-0", App::new(), |_| {}).await;
+    target.api(0).get(SESSION_PATH).await.expect_error(404, "not_found");
+    assert_keyed_retry_is_refused(&target.api(0)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

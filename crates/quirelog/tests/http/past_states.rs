@@ -10,6 +10,7 @@ use quirelog_engine::clock::parse_time;
 use quirelog_format::{Lsn, SessionId};
 use quirelog_protocol::Store;
 use quirelog_protocol::shard::{Query, Rejection, Reply};
+use quirelog_protocol::version::BASE_VERSION;
 use serde_json::json;
 
 use crate::backup_fixture::{BackupCluster, DAY_MS, LIST_SQL};
@@ -288,6 +289,23 @@ async fn last_cut_of_all_shards_outlives_the_retention_while_one_shard_is_down()
     let expired_position = backup.fetch_status().await.expired_position;
     *backup.cluster.nodes[0].link.unavailable_shard.lock() = None;
     wait_until(async || backup.fetch_status().await.expired_position > expired_position).await;
+}
+
+/// A known issue: see journal/bug-lsn-selects-wrong-incarnation.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the LSN selected an older session")]
+async fn lsn_of_a_session_that_lived_only_in_a_gap_selects_no_older_one_before_set_version() {
+    let backup = BackupCluster::start_at_version(BASE_VERSION, |_| {}).await;
+    backup.insert_values(&["old"; 3]).await;
+    let replace_session = async {
+        backup.delete_session().await;
+        backup.insert_values(&["new"; 2]).await;
+        backup.delete_session().await;
+    };
+    backup.run_in_gap(replace_session).await;
+    let values = backup.list_values_at_lsn(2).await;
+    assert_ne!(values, "old,old", "the LSN selected an older session");
+    assert_eq!(values, "not_found");
 }
 
 #[tokio::test(flavor = "multi_thread")]

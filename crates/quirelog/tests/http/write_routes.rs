@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use quirelog::{App, Migration};
 use quirelog_client::{Client, ClientOptions, EngineState, Request};
 use quirelog_protocol::Store;
+use quirelog_protocol::version::BASE_VERSION;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -226,15 +227,19 @@ impl RecordedWrite {
         Self { request: last_write.lock().clone(), commands: cluster.nodes[0].link.operator_commands.lock().clone() }
     }
 
-    /// Delivers copies of the request and of its commands. Returns the request's status and whether the state changed.
-    async fn replay(&self, cluster: &Cluster) -> (u16, bool) {
-        let state = read_state(&cluster.api(0)).await;
+    async fn replay_commands(&self, cluster: &Cluster) {
         for command in self.commands.clone() {
             match command {
                 OperatorCommand::Shard(shard, command) => _ = cluster.store.submit(shard, command).await,
                 OperatorCommand::Control(request) => _ = cluster.store.call_control(request).await,
             }
         }
+    }
+
+    /// Delivers copies of the request and of its commands. Returns the request's status and whether the state changed.
+    async fn replay(&self, cluster: &Cluster) -> (u16, bool) {
+        let state = read_state(&cluster.api(0)).await;
+        self.replay_commands(cluster).await;
         let mut stream = connect(&cluster.api(0)).await;
         stream.write_all(&self.request).await.unwrap();
         let status_line = BufReader::new(stream).lines().next_line().await.unwrap().unwrap();
@@ -292,6 +297,19 @@ async fn late_copy_of_a_write_changes_nothing_after_its_call_has_succeeded() {
         operation_ids.extend(has_effect.then_some(route.operation_id));
     }
     assert_eq!(operation_ids, [""; 0]);
+}
+
+/// A known issue: see journal/bug-late-copy-of-a-write.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the late copy reverted the hot budget")]
+async fn late_copy_of_a_command_reverts_no_setting_before_set_version() {
+    let route = list_write_routes().await.into_iter().find(|route| route.operation_id == "set_hot_budget").unwrap();
+    let mut cluster = Cluster::start_at_version(BASE_VERSION, 1, App::new, |_| {}).await;
+    let write = RecordedWrite::send(&cluster, &route).await;
+    revert_write(&mut cluster, &route).await;
+    assert_eq!(cluster.store.get_settings().hot_budget_bytes, 1 << 29);
+    write.replay_commands(&cluster).await;
+    assert_eq!(cluster.store.get_settings().hot_budget_bytes, 1 << 29, "the late copy reverted the hot budget");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,4 +1,7 @@
+use quirelog_format::ShardId;
 use quirelog_protocol::shard::*;
+use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
+use quirelog_state::ShardMachine;
 
 use crate::expect_reply;
 use crate::fixture::*;
@@ -93,7 +96,19 @@ fn shard_reports_no_absence_until_its_restore_has_finished() {
 
 #[test]
 fn purge_covers_no_live_incarnation_below_a_restored_tombstone() {
-    let (mut shard, id) = (Shard::new(), parse_id("a"));
+    assert_purge_excludes_live_incarnation(PROTOCOL_VERSION);
+}
+
+/// A known issue: see journal/bug-restore-starts-below-a-tombstone.md.
+#[test]
+#[should_panic(expected = "the purge covers the live incarnation")]
+fn purge_covers_no_live_incarnation_below_a_restored_tombstone_before_set_version() {
+    assert_purge_excludes_live_incarnation(BASE_VERSION);
+}
+
+fn assert_purge_excludes_live_incarnation(protocol_version: u32) {
+    let machine = ShardMachine::create_at_version(ShardId(0), SETTINGS, protocol_version);
+    let (mut shard, id) = (Shard { machine, ..Shard::new() }, parse_id("a"));
     let point = RestorePoint { source: quirelog_format::ClusterId(7), cut: Cut::default() };
     let tombstone = ShardSequence(quirelog_format::skip_to_next_generation(0) + 1000);
     for command in [
@@ -107,5 +122,6 @@ fn purge_covers_no_live_incarnation_below_a_restored_tombstone() {
     shard.apply(Command::Archive(ArchiveCommand::RequestPurge(id))).unwrap();
     let reply = shard.query(Query::Archive(ArchiveQuery::GetStatus));
     let purges = expect_reply!(reply, Reply::ArchiveStatus(status) => status.purges);
+    assert!(purges[0].tombstone.0 <= live_uid.sequence(), "the purge covers the live incarnation");
     assert_eq!(purges[0].tombstone, ShardSequence(live_uid.sequence()));
 }
