@@ -149,6 +149,7 @@ impl Archiver {
                         builder.add_entry(Entry::Delete { session, uid, tombstone });
                     }
                     ArchiveEvent::Cut(mark) => builder.add_entry(Entry::Cut(mark)),
+                    ArchiveEvent::DeletedKeys { .. } => builder.add_deleted_keys(encoded),
                 }
                 position += size_bytes;
                 if builder.size_bytes >= SEGMENT_TARGET_BYTES {

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{GetRange, ObjectMeta};
 use quirelog_format::{ClusterId, Lsn, SessionId, SessionUid, ShardId};
 use quirelog_protocol::codec::decode_message;
-use quirelog_protocol::shard::{ArchiveEvent, Catalog, CutMark, SessionImage};
+use quirelog_protocol::shard::{ArchiveEvent, Catalog, CutMark, DeleteRecord, SessionImage};
 
 use crate::layout::{BaseKey, Layout, SegmentKey, parse_base_key, parse_segment_key};
 use crate::segment::{Entry, Extent, Image, decode_checked, get_checked_size, take_event};
@@ -207,6 +207,25 @@ impl ShardArchive {
                 .map_err(|problem| Error::Corrupt(format!("session {:?} {problem}", chain.session.as_str())))
         };
         chains.iter().map(assemble_image).collect()
+    }
+
+    /// Returns the records in the `extents` of `Entry::DeletedKeys`, each with its index.
+    pub(crate) async fn read_deleted_keys(
+        &self,
+        segment: SegmentKey,
+        extents: Vec<Extent>,
+    ) -> Result<Vec<(u64, DeleteRecord)>> {
+        let mut records = Vec::new();
+        for (_, mut bytes) in self.read_extents(segment, extents).await? {
+            while !bytes.is_empty() {
+                let Ok((ArchiveEvent::DeletedKeys { index, record }, _)) = take_event(&mut bytes) else {
+                    let path = self.layout.get_segment_path(segment);
+                    return Err(Error::Corrupt(format!("{path} has a malformed record of deleted keys")));
+                };
+                records.push((index, record));
+            }
+        }
+        Ok(records)
     }
 
     async fn read_extents(&self, segment: SegmentKey, extents: Vec<Extent>) -> Result<Vec<((SegmentKey, u64), Bytes)>> {

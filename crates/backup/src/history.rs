@@ -79,7 +79,7 @@ impl Follower {
             (&Entry::Records { uid, last_lsn, extent }, Some(state)) if state.chain.uid == uid => {
                 state.chain.add_records(*segment, extent, last_lsn);
             }
-            (Entry::Records { .. } | Entry::Cut(_), _) => {}
+            (Entry::Records { .. } | Entry::Cut(_) | Entry::DeletedKeys { .. }, _) => {}
             (Entry::Delete { .. }, _) => self.deleted.extend(self.current.take()),
             (Entry::Create { .. } | Entry::Image { .. }, _) => {
                 self.current = Chain::start(*segment, entry).map(|chain| PastState { chain, base_position });
@@ -182,6 +182,7 @@ impl<'a> SessionHistory<'a> {
             }
             Entry::Records { uid, .. } => uids.contains(uid),
             Entry::Cut(_) => true,
+            Entry::DeletedKeys { .. } => false,
         };
         let select_entries = |entries: &mut Vec<Entry>| entries.retain(&mut is_selected);
         let mut period = self.archive.read_period(&self.bases, index, select_entries).await?;

@@ -9,7 +9,7 @@ use quirelog_protocol::shard::{Catalog, Cut, CutMark, RestorePoint, ShardSequenc
 use crate::chain::{Chain, Period};
 use crate::layout::{BaseKey, SegmentKey};
 use crate::purge_records::PurgeRecord;
-use crate::segment::Entry;
+use crate::segment::{Entry, Extent};
 use crate::{Bucket, Error, Result, ShardArchive};
 
 /// The bytes of sessions that are loaded together. Each batch costs one request for each segment.
@@ -27,6 +27,7 @@ pub(crate) struct ShardPlan {
     /// In uid order.
     pub chains: Vec<Chain>,
     pub tombstones: BTreeMap<SessionId, ShardSequence>,
+    pub deleted_key_extents: BTreeMap<SegmentKey, Vec<Extent>>,
     /// The sessions that were damaged on every store node when they were archived.
     pub omitted_sessions: Vec<SessionId>,
 }
@@ -97,9 +98,9 @@ impl MarkSearch {
             }
             fold.apply_purge(&record, self.bases[base_index].position);
         }
-        let ShardFold { chains, tombstones, omitted_sessions, .. } = fold;
+        let ShardFold { chains, tombstones, deleted_key_extents, omitted_sessions, .. } = fold;
         let (chains, omitted_sessions) = (chains.into_values().collect(), omitted_sessions.into_values().collect());
-        Ok(ShardPlan { archive: self.archive, mark, chains, tombstones, omitted_sessions })
+        Ok(ShardPlan { archive: self.archive, mark, chains, tombstones, deleted_key_extents, omitted_sessions })
     }
 }
 
@@ -107,6 +108,7 @@ impl MarkSearch {
 struct ShardFold {
     chains: BTreeMap<SessionUid, Chain>,
     tombstones: BTreeMap<SessionId, ShardSequence>,
+    deleted_key_extents: BTreeMap<SegmentKey, Vec<Extent>>,
     omitted_sessions: BTreeMap<SessionUid, SessionId>,
     /// The sessions of the catalog that no entry has started or ended yet.
     pending_uids: BTreeSet<SessionUid>,
@@ -117,6 +119,7 @@ impl ShardFold {
         Self {
             chains: BTreeMap::new(),
             tombstones: catalog.tombstones.into_iter().collect(),
+            deleted_key_extents: BTreeMap::new(),
             omitted_sessions: BTreeMap::new(),
             pending_uids: catalog.sessions.into_iter().map(|(_, uid, _)| uid).collect(),
         }
@@ -134,6 +137,9 @@ impl ShardFold {
     }
 
     fn apply_entry(&mut self, segment: SegmentKey, entry: &Entry) {
+        if let Entry::DeletedKeys { extent } = *entry {
+            self.deleted_key_extents.entry(segment).or_default().push(extent);
+        }
         let Some(uid) = entry.get_uid() else { return };
         if let Entry::Records { last_lsn, extent, .. } = *entry {
             self.chains.entry(uid).and_modify(|chain| chain.add_records(segment, extent, last_lsn));

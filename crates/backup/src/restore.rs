@@ -18,9 +18,12 @@ use crate::{Bucket, Error, RestorePlan, Result, fetch_status, submit_command};
 
 const SHARD_CONCURRENCY: usize = 8;
 const SESSION_CONCURRENCY: usize = 32;
+const DELETED_KEYS_CONCURRENCY: usize = 8;
 const COPY_CONCURRENCY: usize = 512;
 const MAX_RECORDS_BYTES: usize = 512 << 10;
 const MAX_TOMBSTONE_COUNT: usize = 2048;
+const MAX_DELETE_RECORD_COUNT: usize = 256;
+const MAX_KEY_HASH_COUNT: usize = 32_768;
 const MAX_UID_COUNT: usize = 16_384;
 /// The part of a shard's share that the restored bytes may fill. Steps of large sessions are refused a little above it.
 const MAX_USE_PERCENT: u64 = 70;
@@ -32,6 +35,7 @@ type Omissions = BTreeMap<SessionUid, String>;
 struct Target<'a> {
     store: &'a dyn Store,
     cluster: ClusterId,
+    cluster_version: u32,
     copy_permits: Semaphore,
     report_progress: &'a (dyn Fn(u64) + Sync),
 }
@@ -113,7 +117,8 @@ impl RestorePlan {
         cluster_version: u32,
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Vec<String>> {
-        let target = Target { store, cluster, copy_permits: Semaphore::new(COPY_CONCURRENCY), report_progress };
+        let target =
+            Target { store, cluster, cluster_version, copy_permits: Semaphore::new(COPY_CONCURRENCY), report_progress };
         let statuses = try_join_all(self.shards.iter().map(|shard| fetch_status(store, shard.get_id()))).await?;
         let shards = self.shards.iter().zip(statuses);
         let unfinished_shards: Vec<_> = shards
@@ -160,6 +165,9 @@ impl Target<'_> {
         for tombstones in tombstones.chunks(MAX_TOMBSTONE_COUNT) {
             self.submit(plan.archive.layout.shard, RestoreCommand::AddTombstones(tombstones.to_vec())).await?;
         }
+        if self.cluster_version >= 4 {
+            self.restore_deleted_keys(plan).await?;
+        }
         for chains in plan.iterate_batches() {
             let images = plan.load_unpurged_images(chains).await?;
             if images.len() < chains.len() {
@@ -176,6 +184,39 @@ impl Target<'_> {
             (self.report_progress)(chains.iter().map(|chain| chain.get_size_bytes()).sum());
         }
         Ok(omissions)
+    }
+
+    /// Every run for one cut sends the same records in the same order, so the shard can skip those that it has.
+    async fn restore_deleted_keys(&self, plan: &ShardPlan) -> Result<()> {
+        let mut reads = stream::iter(plan.deleted_key_extents.clone())
+            .map(|(segment, extents)| plan.archive.read_deleted_keys(segment, extents))
+            .buffered(DELETED_KEYS_CONCURRENCY);
+        let (mut last_source_index, mut sent_count) = (None, 0);
+        let mut submit_batch = |records: Vec<_>| {
+            let first_index = sent_count;
+            sent_count += records.len() as u64;
+            self.submit(plan.get_id(), RestoreCommand::AddDeletedKeys { first_index, records })
+        };
+        let (mut batch, mut hash_count) = (Vec::new(), 0);
+        while let Some(records) = reads.try_next().await? {
+            for (source_index, record) in records {
+                // A later base that is incomplete at the cut repeats the records.
+                if Some(source_index) <= last_source_index {
+                    continue;
+                }
+                last_source_index = Some(source_index);
+                hash_count += record.keys.as_ref().map_or(0, |keys| keys.key_hashes.len());
+                batch.push(record);
+                if batch.len() >= MAX_DELETE_RECORD_COUNT || hash_count >= MAX_KEY_HASH_COUNT {
+                    submit_batch(std::mem::take(&mut batch)).await?;
+                    hash_count = 0;
+                }
+            }
+        }
+        if !batch.is_empty() {
+            submit_batch(batch).await?;
+        }
+        Ok(())
     }
 
     /// Removes what an interrupted run added and this one lacks, and checks that the rest is complete.

@@ -18,6 +18,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 const FORMAT_VERSION: u8 = 1;
 /// The size of the value (u32), its version (u8), and a hash of all before it (u64).
 const TRAILER_BYTES: usize = 13;
+/// Orders the extents of `Entry::DeletedKeys` after those of all sessions. It is not stored.
+const DELETED_KEYS_UID: SessionUid = SessionUid(u64::MAX);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
@@ -52,6 +54,10 @@ pub enum Entry {
         tombstone: Option<ShardSequence>,
     },
     Cut(CutMark),
+    /// From cluster version 4. The extent holds `ArchiveEvent::DeletedKeys`.
+    DeletedKeys {
+        extent: Extent,
+    },
 }
 
 /// All that the hot tier holds of one state of a session.
@@ -108,13 +114,13 @@ impl Entry {
             | Self::Create { uid, .. }
             | Self::Image { uid, .. }
             | Self::Delete { uid, .. } => Some(uid),
-            Self::Cut(_) => None,
+            Self::Cut(_) | Self::DeletedKeys { .. } => None,
         }
     }
 
     pub fn get_extent(&self) -> Option<Extent> {
         match *self {
-            Self::Records { extent, .. } => Some(extent),
+            Self::Records { extent, .. } | Self::DeletedKeys { extent } => Some(extent),
             Self::Image { extent, .. } => extent,
             Self::Create { .. } | Self::Delete { .. } | Self::Cut(_) => None,
         }
@@ -178,6 +184,14 @@ impl SegmentBuilder {
         self.add_part(uid, index, encoded_event);
     }
 
+    pub fn add_deleted_keys(&mut self, encoded_event: Bytes) {
+        let index = *self.open_entries.entry(DELETED_KEYS_UID).or_insert(self.entries.len());
+        if index == self.entries.len() {
+            self.entries.push(Entry::DeletedKeys { extent: Extent::default() });
+        }
+        self.add_part(DELETED_KEYS_UID, index, encoded_event);
+    }
+
     pub fn add_image(&mut self, session: SessionId, uid: SessionUid, image: Option<&Image>) {
         if let Some(image) = image {
             self.add_part(uid, self.entries.len(), encode_message(image).into());
@@ -213,7 +227,9 @@ impl SegmentBuilder {
         for ((_, index), parts) in self.extents {
             let offset = body.len();
             parts.iter().for_each(|part| body.extend_from_slice(part));
-            if let Entry::Records { extent, .. } | Entry::Image { extent: Some(extent), .. } = &mut self.entries[index]
+            if let Entry::Records { extent, .. }
+            | Entry::Image { extent: Some(extent), .. }
+            | Entry::DeletedKeys { extent } = &mut self.entries[index]
             {
                 let contents = &body[offset..];
                 *extent = Extent { offset: offset as u64, size_bytes: contents.len() as u64, hash: xxh3_64(contents) };

@@ -150,7 +150,9 @@ impl ShardPlan {
             let result = self.ignore_expired(key.start, result).await;
             let Some((bytes, entries)) = verification.record_result(None, result)?.flatten() else { continue };
             let base = bases.iter().rfind(|base| base.position <= key.start);
-            for (index, entry) in entries.iter().enumerate() {
+            // A base's copy of the deleted keys precedes even the cut that starts a recording.
+            let entries = entries.iter().filter(|entry| !matches!(entry, Entry::DeletedKeys { .. }));
+            for (index, entry) in entries.enumerate() {
                 match entry {
                     Entry::Cut(mark) => {
                         named_bases.extend(mark.base_position.filter(|position| *position > first_position));

@@ -52,6 +52,23 @@ pub struct Catalog {
     pub tombstones: Vec<(SessionId, ShardSequence)>,
 }
 
+/// What a shard knows of a deleted session's idempotency keys. See `Command::RecordDeletedKeys`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeleteRecord {
+    pub session: SessionId,
+    pub time_ms: u64,
+    pub position_range: Option<(i64, i64)>,
+    /// `None` once later deletes have displaced them.
+    pub keys: Option<IncarnationKeys>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IncarnationKeys {
+    pub key_hashes: Vec<u64>,
+    pub is_complete: bool,
+    pub previous_delete: ShardSequence,
+}
+
 /// Also a stored format: only append variants.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ArchiveEvent {
@@ -74,6 +91,11 @@ pub enum ArchiveEvent {
     },
     Base(Catalog),
     Cut(CutMark),
+    /// From protocol version 4: a new record, or after a `Base` a copy of an earlier one. `index` orders a shard's records.
+    DeletedKeys {
+        index: u64,
+        record: DeleteRecord,
+    },
 }
 
 /// Part of the stored format of a log entry: only append variants. All reply `Done`, except `Hold`.
@@ -149,6 +171,11 @@ pub enum RestoreCommand {
         after: Option<SessionUid>,
         uids: Vec<SessionUid>,
         is_last: bool,
+    },
+    /// `first_index` is the number of records that earlier commands of this restore have added.
+    AddDeletedKeys {
+        first_index: u64,
+        records: Vec<DeleteRecord>,
     },
 }
 

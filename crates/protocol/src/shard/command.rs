@@ -137,6 +137,7 @@ impl Command {
             Self::ConditionalArchive { .. } | Self::RecordDeletedKeys { .. } | Self::KeepInBulk(_) => 4,
             Self::ClaimSnapshot { .. } => 4,
             Self::Archive(ArchiveCommand::Restore(RestoreCommand::Prepare { .. })) => 4,
+            Self::Archive(ArchiveCommand::Restore(RestoreCommand::AddDeletedKeys { .. })) => 4,
             Self::Leader(LeaderCommand::SetProtocolVersion(version)) => (*version).max(4),
             Self::Archive(ArchiveCommand::ExtendRetention(_) | ArchiveCommand::DetachHold(_)) => 4,
             Self::Open(_)

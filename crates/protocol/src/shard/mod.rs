@@ -11,9 +11,9 @@ mod reply;
 mod tombstone;
 
 pub use archive::{
-    ArchiveCommand, ArchiveEvent, ArchiveHold, ArchiveQuery, ArchiveStatus, Catalog, Cut, CutMark, Purge,
-    RestoreCommand, RestorePoint, RestoreStage, RetentionStatus, UnarchivedDelete, get_first_position,
-    get_position_generation, get_retention_cutoff_ms,
+    ArchiveCommand, ArchiveEvent, ArchiveHold, ArchiveQuery, ArchiveStatus, Catalog, Cut, CutMark, DeleteRecord,
+    IncarnationKeys, Purge, RestoreCommand, RestorePoint, RestoreStage, RetentionStatus, UnarchivedDelete,
+    get_first_position, get_position_generation, get_retention_cutoff_ms,
 };
 pub use command::{Command, Edit, EditKind, LeaderCommand, MAX_BLOB_BYTES, NewPack, OpenRequest, Ownership};
 pub use credit::{

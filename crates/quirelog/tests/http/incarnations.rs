@@ -470,23 +470,62 @@ async fn key_of_an_incarnation_that_was_deleted_before_set_version_is_refused() 
     assert_keyed_retry_is_refused(&api).await;
 }
 
-/// A known issue: see journal/bug-keyed-retry-after-delete.md.
+/// Restores the state of `backup` at `time_ms` into a new cluster, whose backup is off.
+async fn restore_cluster(backup: BackupCluster, time_ms: u64) -> BackupCluster {
+    let settings = backup.cluster.store.get_settings();
+    let settings = ClusterSettings { cluster_id: ClusterId(settings.cluster_id.0 + 1), ..settings };
+    let (store, plan) = (Arc::new(MemoryStore::new(settings)), backup.plan_restore(time_ms).await.unwrap());
+    plan.restore_cluster(&*store, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await.unwrap();
+    let mut cluster = Cluster { nodes: Vec::new(), store, ..backup.cluster };
+    cluster.add_node("server-0", App::new(), |config| config.backup_interval = Duration::from_millis(25)).await;
+    cluster.api(0).get(SESSION_PATH).await.expect_error(404, "not_found");
+    BackupCluster { api: cluster.api(0), cluster, shard: backup.shard }
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the keyed retry ran again")]
 async fn key_of_a_deleted_incarnation_is_refused_after_a_restore_of_the_cluster() {
     let backup = BackupCluster::start().await;
     backup.api.transact_with_key("a", "key", &[CREATE, INSERT]).await.expect_ok();
     backup.delete_session().await;
     backup.api.transact_with_key("a", "key", &[CREATE, INSERT]).await.expect_error(409, "idempotency_conflict");
     backup.wait_for_backup().await;
+    let target = restore_cluster(backup, u64::MAX).await;
+    assert_keyed_retry_is_refused(&target.api).await;
 
-    let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
-    let (store, plan) = (Arc::new(MemoryStore::new(settings)), backup.plan_restore(u64::MAX).await.unwrap());
-    plan.restore_cluster(&*store, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await.unwrap();
-    let mut target = Cluster { nodes: Vec::new(), store, ..backup.cluster };
-    target.add_node("server-0", App::new(), |_| {}).await;
-    target.api(0).get(SESSION_PATH).await.expect_error(404, "not_found");
-    assert_keyed_retry_is_refused(&target.api(0)).await;
+    target.set_retention(HOUR_MS).await;
+    target.wait_for_backup().await;
+    assert_keyed_retry_is_refused(&restore_cluster(target, u64::MAX).await.api).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_has_the_keys_of_a_delete_in_a_gap_but_none_from_after_its_cut() {
+    let backup = BackupCluster::start().await;
+    backup.api.transact_with_key("a", "key", &[CREATE, INSERT]).await.expect_ok();
+    backup.run_in_gap(backup.delete_session()).await;
+    let time_ms = backup.take_time_ms().await;
+    backup.wait_for_backup().await;
+    backup.api.transact_with_key("a", "lost", &[CREATE, INSERT]).await.expect_ok();
+    backup.delete_session().await;
+    backup.wait_for_backup().await;
+    assert_eq!(backup.list_problems().await, [] as [String; 0]);
+    let target = restore_cluster(backup, time_ms).await;
+    assert_keyed_retry_is_refused(&target.api).await;
+    target.api.transact_with_key("a", "lost", &[CREATE, INSERT]).await.expect_ok();
+}
+
+/// A known issue: see journal/bug-keyed-retry-after-delete.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the keyed retry ran again")]
+async fn key_of_a_purged_incarnation_is_refused_after_a_restore_to_before_its_delete() {
+    let backup = BackupCluster::start().await;
+    backup.api.transact_with_key("a", "key", &[CREATE, INSERT]).await.expect_ok();
+    backup.wait_for_backup().await;
+    let time_ms = backup.take_time_ms().await;
+    backup.wait_for_backup().await;
+    backup.delete_session().await;
+    backup.api.send("POST", "/v1/sessions/a/purge", None, "").await.expect_ok();
+    wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
+    assert_keyed_retry_is_refused(&restore_cluster(backup, time_ms).await.api).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,8 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quirelog_format::SessionId;
-use quirelog_protocol::shard::ShardSequence;
-use serde::{Deserialize, Serialize};
+use quirelog_protocol::shard::{DeleteRecord, ShardSequence};
 
 use super::keys;
 use crate::storage::{StateStorage, StateWrite, StorageError, decode_value, encode_value};
@@ -14,27 +13,12 @@ use crate::storage::{StateStorage, StateWrite, StorageError, decode_value, encod
 const MAX_HASH_COUNT: usize = 1 << 19;
 /// What a record counts besides its hashes, which also limits the number of records that a lookup visits.
 const RECORD_CHARGE: usize = 64;
+/// The largest encodings of a hash, and of an `ArchiveEvent::DeletedKeys` apart from its id and its hashes.
+const MAX_HASH_BYTES: usize = 10;
+const MAX_EVENT_OVERHEAD_BYTES: usize = 64;
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DeleteRecord {
-    pub session: SessionId,
-    pub time_ms: u64,
-    pub position_range: Option<(i64, i64)>,
-    /// `None` once later deletes have displaced them.
-    pub keys: Option<IncarnationKeys>,
-}
-
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IncarnationKeys {
-    pub key_hashes: Vec<u64>,
-    pub is_complete: bool,
-    pub previous_delete: ShardSequence,
-}
-
-impl DeleteRecord {
-    fn compute_charge(&self) -> usize {
-        self.keys.as_ref().map_or(0, |keys| RECORD_CHARGE + keys.key_hashes.len())
-    }
+fn compute_charge(record: &DeleteRecord) -> usize {
+    record.keys.as_ref().map_or(0, |keys| RECORD_CHARGE + keys.key_hashes.len())
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -47,16 +31,41 @@ pub struct DeletedKeys {
 }
 
 impl DeletedKeys {
+    pub fn get_next_index(&self) -> u64 {
+        self.records.last_key_value().map_or(0, |(index, _)| index + 1)
+    }
+
+    pub fn clear(&mut self) {
+        let Self { records, changed_indexes, .. } = std::mem::take(self);
+        self.changed_indexes = changed_indexes.into_iter().chain(records.into_keys()).collect();
+    }
+
+    /// Returns copies whose events fit in `max_bytes`, oldest first. To fit, the oldest records lose their hashes, and
+    /// only then are the oldest omitted.
+    pub fn copy_records(&self, mut max_bytes: usize) -> Vec<(u64, DeleteRecord)> {
+        let mut reserve_bytes = |size_bytes| max_bytes.checked_sub(size_bytes).map(|rest| max_bytes = rest).is_some();
+        let mut copies: Vec<_> = (self.records.iter().rev())
+            .take_while(|(_, record)| reserve_bytes(MAX_EVENT_OVERHEAD_BYTES + record.session.as_str().len()))
+            .map(|(index, record)| (*index, record.clone()))
+            .collect();
+        let all_keys = copies.iter().map_while(|(_, record)| record.keys.as_ref());
+        let hashed_count = all_keys.take_while(|keys| reserve_bytes(MAX_HASH_BYTES * keys.key_hashes.len())).count();
+        copies[hashed_count..].iter_mut().for_each(|(_, record)| record.keys = None);
+        copies.reverse();
+        copies
+    }
+
+    /// A restored `record` without `keys` displaces the hashes of all earlier ones.
     pub fn insert(&mut self, record: DeleteRecord) {
-        let index = self.records.last_key_value().map_or(0, |(index, _)| index + 1);
+        let (index, is_displaced) = (self.get_next_index(), record.keys.is_none());
         self.records.insert(index, record);
         self.changed_indexes.insert(index);
         let mut total_charge: usize =
-            self.records.range(self.first_hashed_index..).map(|(_, record)| record.compute_charge()).sum();
-        while total_charge > MAX_HASH_COUNT
+            self.records.range(self.first_hashed_index..).map(|(_, record)| compute_charge(record)).sum();
+        while (is_displaced || total_charge > MAX_HASH_COUNT)
             && let Some(record) = self.records.remove(&self.first_hashed_index)
         {
-            total_charge -= record.compute_charge();
+            total_charge -= compute_charge(&record);
             self.displace_hashes(record);
         }
     }

@@ -34,7 +34,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use quirelog_format::{PackId, PinId, SessionId, SessionUid, ShardId, SlotId};
 use quirelog_protocol::control::ClusterSettings;
-use quirelog_protocol::shard::{Command, LeaderCommand, Rejection, Reply, RetentionChange, ShardSequence};
+use quirelog_protocol::shard::{
+    Command, DeleteRecord, IncarnationKeys, LeaderCommand, Rejection, Reply, RetentionChange, ShardSequence,
+};
 use quirelog_protocol::version::VersionRange;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -42,7 +44,7 @@ use serde::{Deserialize, Serialize};
 use self::archive::Archive;
 use self::budget::Budget;
 pub use self::commit::validate_record;
-use self::deleted_keys::{DeleteRecord, DeletedKeys, IncarnationKeys};
+use self::deleted_keys::DeletedKeys;
 use self::ensemble::Ending;
 pub use self::ensemble::{DirectCommits, EpochStatus};
 use self::epoch::EndedEpochs;
@@ -208,7 +210,9 @@ impl ShardMachine {
                 time_ms,
             } => {
                 let keys = Some(IncarnationKeys { key_hashes, is_complete, previous_delete });
-                self.deleted_keys.insert(DeleteRecord { session, time_ms, position_range, keys });
+                let record = DeleteRecord { session, time_ms, position_range, keys };
+                self.archive.record_deleted_keys(self.deleted_keys.get_next_index(), record.clone());
+                self.deleted_keys.insert(record);
             }
             Command::DeleteWithoutTombstone(ownership) => self.delete_session(ownership)?,
             Command::Reserve { ownership, count } => {

@@ -1,9 +1,10 @@
 //! An operator's commands that arrive again after later ones, and after a restart.
 
-use quirelog_format::SlotId;
-use quirelog_protocol::control::{ChangeSubject, ControlCommand, ServerId, ServerInfo};
+use quirelog_format::{ClusterId, SlotId};
+use quirelog_protocol::control::{ChangeSubject, ClusterSettings, ControlCommand, ServerId, ServerInfo};
 use quirelog_protocol::shard::{
-    ArchiveCommand, Command, LeaderCommand, Precondition, Query, Rejection, Reply, RetentionChange, ShardSequence,
+    ArchiveCommand, ArchiveEvent, ArchiveQuery, Command, Cut, LeaderCommand, Precondition, Query, Rejection, Reply,
+    RestoreCommand, RestorePoint, RetentionChange, ShardSequence,
 };
 use quirelog_state::{ControlMachine, MemoryStorage, ShardMachine};
 
@@ -120,6 +121,56 @@ fn shard_stores_the_keys_of_deleted_sessions_and_keeps_the_range_of_the_oldest()
         [find_time("9", 5), find_time("199", 5), find_time("199", 4)],
         [None, Some(Reply::DeleteTime { time_ms: 7 }), None]
     );
+}
+
+#[test]
+fn base_without_room_for_all_hashes_restores_their_ranges_once() {
+    let hot_budget_bytes = u64::from(SETTINGS.shard_count) << 20;
+    let mut source = Shard::with_settings(ClusterSettings { hot_budget_bytes, ..SETTINGS });
+    for index in 0..100 {
+        let command = Command::RecordDeletedKeys {
+            session: parse_id(&index.to_string()),
+            key_hashes: (u64::MAX - 4_095..=u64::MAX).collect(),
+            is_complete: true,
+            position_range: Some((1, 1)),
+            previous_delete: ShardSequence::default(),
+            time_ms: 7,
+        };
+        source.apply(command).unwrap();
+    }
+    source.apply(Command::Archive(ArchiveCommand::Configure { retention_ms: 1_000, time_ms: 8 })).unwrap();
+    let reply = source.query(Query::Archive(ArchiveQuery::GetStatus));
+    let status = expect_reply!(reply, Reply::ArchiveStatus(status) => status);
+    assert!(!status.lacks_base);
+    let (mut position, mut records) = (status.start_position, Vec::new());
+    while position < status.end_position {
+        let reply = source.query(Query::Archive(ArchiveQuery::ReadEvents { position }));
+        let bytes = expect_reply!(reply, Reply::Blob(bytes) => bytes);
+        let (event, remainder) = postcard::take_from_bytes(&bytes).unwrap();
+        position += (bytes.len() - remainder.len()) as u64;
+        if let ArchiveEvent::DeletedKeys { record, .. } = event {
+            records.push(record);
+        }
+    }
+
+    let mut target = Shard::new();
+    let begin =
+        RestoreCommand::Begin { point: RestorePoint { source: ClusterId(9), cut: Cut::default() }, generation: 1 };
+    let add_records = |range: std::ops::Range<usize>| RestoreCommand::AddDeletedKeys {
+        first_index: range.start as u64,
+        records: records[range].to_vec(),
+    };
+    for command in [begin.clone(), add_records(0..98), begin, add_records(0..100), add_records(0..98)] {
+        target.apply(Command::Archive(ArchiveCommand::Restore(command))).unwrap();
+        target.restart();
+    }
+    target.apply(Command::Archive(ArchiveCommand::Restore(RestoreCommand::Finish))).unwrap();
+    for (id, key_hash, position, is_expected) in
+        [("0", u64::MAX, 1, true), ("0", u64::MAX, 2, false), ("99", u64::MAX, 1, true), ("99", 0, 1, false)]
+    {
+        let query = Query::FindDeletedKey { session: parse_id(id), key_hash, position, cutoff_ms: 0 };
+        assert_eq!(target.query(query.clone()).is_ok(), is_expected, "{query:?}");
+    }
 }
 
 #[test]

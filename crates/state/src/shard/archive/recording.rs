@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use quirelog_format::{CommitRecord, Lsn, SessionId, SessionUid, get_generation};
-use quirelog_protocol::shard::{ArchiveEvent, Catalog, Cut, CutMark, Rejection, ShardSequence, get_first_position};
+use quirelog_protocol::shard::{
+    ArchiveEvent, Catalog, Cut, CutMark, DeleteRecord, Rejection, ShardSequence, get_first_position,
+};
 
 use super::{Archive, Base, IMAGE_PIN_TTL_MS, ImagePin, Recording};
 use crate::shard::budget::take_percent;
@@ -37,6 +39,9 @@ const MIN_BASES_PER_RETENTION: u64 = 4;
 const MIN_CAPTURE_BYTES: u64 = 2 << 20;
 const MAX_CAPTURE_BYTES: u64 = 16 << 20;
 const MAX_CAPTURE_COUNT: usize = 512;
+/// A base's copy of the deleted keys takes at most one part in this many of the queue's room, so that it cannot keep a
+/// recording from starting, and fits in the base's first segment.
+const DELETED_KEYS_ROOM_DIVISOR: u64 = 4;
 
 impl Archive {
     fn push_event(&mut self, event: &ArchiveEvent) {
@@ -53,6 +58,10 @@ impl Archive {
         self.push_event(&event);
         let ArchiveEvent::Record(record) = event else { unreachable!("the event is built above") };
         record
+    }
+
+    pub fn record_deleted_keys(&mut self, index: u64, record: DeleteRecord) {
+        self.push_event(&ArchiveEvent::DeletedKeys { index, record });
     }
 
     pub fn record_delete(&mut self, session: &SessionId, uid: SessionUid, tombstone: Option<ShardSequence>) {
@@ -114,11 +123,16 @@ impl ShardMachine {
 
     /// Call it after every command.
     pub(in crate::shard) fn limit_event_queue(&mut self) {
-        let (state, budget) = (&self.archive.state, &self.header.budget);
-        let free_bytes = budget.get_enforced_bytes().saturating_sub(self.index.hot_bytes + budget.credit_bytes);
-        if state.end_position - state.start_position > free_bytes.min(MAX_QUEUE_BYTES) {
+        if self.get_queue_room_bytes().is_none() {
             self.stop_recording();
         }
+    }
+
+    /// Returns `None` if the queue exceeds its limit.
+    fn get_queue_room_bytes(&self) -> Option<u64> {
+        let (state, budget) = (&self.archive.state, &self.header.budget);
+        let free_bytes = budget.get_enforced_bytes().saturating_sub(self.index.hot_bytes + budget.credit_bytes);
+        free_bytes.min(MAX_QUEUE_BYTES).checked_sub(state.end_position - state.start_position)
     }
 
     fn start_base(&mut self, time_ms: u64) {
@@ -135,6 +149,10 @@ impl ShardMachine {
         recording.base = Base { position: state.end_position, time_ms, segment_count: 0, pending_uids };
         recording.note_completion();
         self.archive.push_event(&ArchiveEvent::Base(catalog));
+        let max_bytes = self.get_queue_room_bytes().unwrap_or(0) / DELETED_KEYS_ROOM_DIVISOR;
+        for (index, record) in self.deleted_keys.copy_records(max_bytes as usize) {
+            self.archive.record_deleted_keys(index, record);
+        }
     }
 
     pub(super) fn mark_cut(&mut self, cut: Cut) -> Result<(), Rejection> {

@@ -64,6 +64,12 @@ impl ShardMachine {
                     self.insert_tombstone(id, sequence);
                 }
             }
+            (RestoreCommand::AddDeletedKeys { first_index, records }, _) => {
+                let next_index = self.deleted_keys.get_next_index();
+                ensure_valid!(first_index <= next_index, "first_index is {first_index}, expected at most {next_index}");
+                let new_records = records.into_iter().skip((next_index - first_index) as usize);
+                new_records.for_each(|record| self.deleted_keys.insert(record));
+            }
             (RestoreCommand::AddSession { session, uid, manifest, summary }, _) => {
                 self.restore_session(session, uid, manifest, summary)?;
             }
@@ -98,6 +104,7 @@ impl ShardMachine {
         ensure_valid!(generation <= MAX_GENERATION, "generation {generation} exceeds {MAX_GENERATION}");
         if !is_repeated {
             self.stop_recording();
+            self.deleted_keys.clear();
             let state = &mut self.archive.state;
             state.restore_stage = RestoreStage::Restoring(point);
             // The empty shard's history must not pass for a backup of the restored one.
