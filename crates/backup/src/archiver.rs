@@ -224,7 +224,8 @@ impl Archiver {
         }
         if status.expired_position > state.deleted_position {
             quirelog_faults::reach("archive.expired");
-            match self.delete_expired_objects(status.expired_position).await {
+            let needs_record = cluster_version >= 4 && status.retention_ms > 0;
+            match self.delete_expired_objects(status.expired_position, needs_record).await {
                 Ok(()) => state.deleted_position = status.expired_position,
                 Err(error) => tracing::warn!(shard = %self.shard, %error, "cannot delete an expired object"),
             }
@@ -261,17 +262,29 @@ impl Archiver {
         Ok(())
     }
 
-    /// Catalogs go first, so that no reader starts from a base whose segments are partly gone. Purge records go last.
-    async fn delete_expired_objects(&self, position: u64) -> Result<()> {
+    /// Catalogs go first, so that no reader starts from a base whose segments are partly gone. Purge records and older
+    /// expiry records go last.
+    async fn delete_expired_objects(&self, position: u64, needs_record: bool) -> Result<()> {
         let layout = self.archive.layout;
         let bases = self.archive.list_bases().await?.into_iter().filter(|base| base.position < position);
-        let segments = self.archive.list_segments(0..position).await?.into_iter();
         let base_paths: Vec<_> = bases.map(|base| layout.get_base_path(base)).collect();
+        // A bucket that is full refuses the record, and needs the deletions.
+        if needs_record
+            && !base_paths.is_empty()
+            && let Err(error) = self.archive.write_expiry_record(position).await
+        {
+            tracing::warn!(shard = %self.shard, %error, "cannot record the expired position");
+        }
+        let segments = self.archive.list_segments(0..position).await?.into_iter();
         let records = self.archive.list_purge_records(layout.get_purge_prefix()).await?.into_iter();
         let record_paths = records.filter(|(_, end)| *end <= position).map(|(path, _)| path).collect();
         let base_result = self.delete_objects(base_paths).await;
         self.delete_objects(segments.map(|(key, _)| layout.get_segment_path(key)).collect()).await.and(base_result)?;
-        self.delete_objects(record_paths).await
+        self.delete_objects(record_paths).await?;
+        let mut records = self.archive.list_expiry_records().await?;
+        // The newest one covers a catalog that a late PUT brings back.
+        records.retain(|(_, end)| *end < position || (*end == position && !needs_record));
+        self.delete_objects(records.into_iter().map(|(path, _)| path).collect()).await
     }
 
     /// An object that cannot be deleted does not keep the others, unless so many fail that the bucket seems to be down.

@@ -63,6 +63,14 @@ impl Layout {
         Path::from(format!("{start}-{:016x}-{:016x}", purge.tombstone.0, purge.position))
     }
 
+    pub fn get_expiry_prefix(self) -> Path {
+        self.get_prefix("expired")
+    }
+
+    pub fn get_expiry_path(self, position: u64) -> Path {
+        self.get_prefix(&format!("expired/{position:016x}"))
+    }
+
     pub fn get_copy_prefix(self) -> Path {
         self.get_prefix("snapshots")
     }

@@ -11,6 +11,7 @@ mod completion;
 mod cutoff;
 mod cuts;
 mod error;
+mod expiry_records;
 mod history;
 mod holds;
 mod latest_cut;

@@ -99,9 +99,9 @@ impl ShardPlan {
         self.mark.base_position.unwrap_or_default()
     }
 
-    /// Whether the period with `position` has expired. Its catalog is deleted before its segments.
+    /// Whether the period with `position` has expired. That is recorded, or its catalog deleted, before its segments are.
     async fn has_expired(&self, position: u64) -> Result<bool> {
-        Ok(self.archive.list_bases().await?.first().is_some_and(|base| base.position > position))
+        Ok(self.archive.list_retained_bases().await?.first().is_some_and(|base| base.position > position))
     }
 
     /// Returns `None` instead of the error of an object at `position` that has expired since it was listed.
@@ -132,13 +132,13 @@ impl ShardPlan {
 
     /// A hole ends a plan's search early, so a lost segment would otherwise look like an older, intact backup.
     async fn verify_segments(&self, options: VerifyOptions, verification: &mut Verification) -> Result<()> {
-        let bases = self.archive.list_bases().await?;
+        let bases = self.archive.list_retained_bases().await?;
         let first_base =
             if options.include_history { bases.first().map(|base| base.position) } else { self.mark.base_position };
         let mut first_position = first_base.unwrap_or_default();
         let mut segments = self.archive.list_segments(first_position..u64::MAX).await?;
         // A period that expires during the listing is listed in part.
-        let bases = self.archive.list_bases().await?;
+        let bases = self.archive.list_retained_bases().await?;
         first_position = bases.first().map_or(first_position, |base| base.position.max(first_position));
         segments.retain(|(key, _)| key.start >= first_position);
         verification.problems.extend(self.describe_holes(&bases, &segments));
@@ -176,7 +176,7 @@ impl ShardPlan {
             }
         }
         // Bases start and expire during the verification.
-        let bases = self.archive.list_bases().await?;
+        let bases = self.archive.list_retained_bases().await?;
         let listed_positions: BTreeSet<_> = bases.iter().map(|base| base.position).collect();
         for position in named_bases.difference(&listed_positions).filter(|base| Some(*base) > listed_positions.first())
         {

@@ -203,10 +203,8 @@ async fn restored_shard_allocates_above_the_tombstone_of_a_purge_from_a_later_ge
     }
 }
 
-/// A known issue: the bucket does not show that a period has expired until its catalog is deleted.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "an expired pack was reported")]
-async fn packs_of_an_expired_period_whose_deletion_is_delayed_are_not_missing() {
+/// The first period has expired and lost its packs, but its catalog and segments are in the bucket.
+async fn start_with_undeleted_period() -> BackupCluster {
     let backup = start_with_old_period().await;
     let (paths, mut objects) = (list_first_period(&backup).await, Vec::new());
     for path in paths.clone() {
@@ -217,6 +215,33 @@ async fn packs_of_an_expired_period_whose_deletion_is_delayed_are_not_missing() 
     wait_until(async || !backup.list_all_paths().await.iter().any(is_expired)).await;
     for (bytes, path) in objects {
         backup.cluster.bulk.put(&path, bytes.into()).await.unwrap();
+    }
+    backup
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn packs_of_an_expired_period_whose_deletion_is_delayed_are_not_missing() {
+    let backup = start_with_undeleted_period().await;
+    assert_eq!(backup.list_problems().await, [] as [String; 0]);
+
+    // The record hides no loss in the oldest retained period.
+    let first_name = backup.list_paths("expired").await.pop().unwrap().filename().unwrap().to_owned();
+    let segments = backup.list_paths("segments").await;
+    let path = segments.iter().find(|path| path.filename().unwrap().starts_with(&first_name)).unwrap();
+    backup.cluster.bulk.put(path, "damaged".into()).await.unwrap();
+    assert!(backup.list_problems().await.iter().any(|text| text.contains(path.as_ref())));
+
+    backup.set_retention(0).await;
+    wait_until(async || backup.list_paths("expired").await.is_empty()).await;
+}
+
+/// A known issue: the bucket does not show that a period has expired until the archiver can write or delete.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "an expired pack was reported")]
+async fn packs_of_an_expired_period_whose_record_is_delayed_too_are_not_missing() {
+    let backup = start_with_undeleted_period().await;
+    for path in backup.list_paths("expired").await {
+        backup.cluster.bulk.delete(&path).await.unwrap();
     }
     assert!(!backup.list_problems().await.iter().any(|text| text.contains(".pack")), "an expired pack was reported");
 }
