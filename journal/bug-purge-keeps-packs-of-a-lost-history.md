@@ -9,9 +9,12 @@
 **Fix.** In a shard that was recovered or restored, a requested purge lists the shard's objects, and deletes those of the purged uids that the shard does not know (`orphans.rs`). The uids come from the segments and from the
 shard, which now remembers every deleted session of an earlier generation, so this also works after the history has expired, or with the backup off.
 
-**What remains.** Without a purge those objects stay, and so do those of a session that existed only in the lost history, which cannot be purged. Sweeping them was rejected: they can be the only copy of the lost steps,
-and a second recovery from another disk needs them. The expected failure is `packs_that_only_a_lost_history_knew_expire_without_a_purge`.
+Without a purge, a sweep deletes them once the session has a tombstone, its history has expired, and the shard has no snapshot or pack of it left. By then the garbage collector has deleted its other objects too.
 
-**Test.** `purge_deletes_the_packs_that_only_a_lost_history_knew` in `crates/quirelog/tests/http/erasure.rs`.
+**What remains.** The objects of a session that lives on stay until it is deleted, and so do those of a session that existed only in the lost history, which cannot be purged. Sweeping them was rejected: they can be the only copy of the lost steps,
+and a second recovery from another disk needs them. The expected failure is `packs_of_a_session_that_only_a_lost_history_knew_expire`.
 
-**Cost.** In such a shard, one listing of its objects for each batch of purges, and an entry in its header for each deleted session from before the recovery or restore.
+**Tests.** `purge_deletes_the_packs_that_only_a_lost_history_knew`, `packs_that_only_a_lost_history_knew_expire_without_a_purge` and
+`snapshot_of_a_lost_state_keeps_its_packs_beyond_the_retention` in `crates/quirelog/tests/http/erasure.rs`.
+
+**Cost.** In such a shard, one listing of its objects for each batch of purges and for each sweep after such a delete has expired, and an entry in its header for each deleted session from before the recovery or restore.

@@ -15,6 +15,14 @@ records, so removing them would take a new image of every session at the cutoff.
 
 **Rejected.** Expiring the long span at once: that loses history within the retention. Purging whenever a span is long: after an outage it would rewrite segments that are about to expire.
 
+A new image at the cutoff was examined and not implemented, because neither place for it is safe in this format:
+
+- In the old segments. A purge only zeroes bytes, so a late PUT of the original or of another archiver's rewrite is harmless. Here it would remove the only image on which the retained records build,
+  after their predecessors were erased. Running restores and lookups also hold the offsets of those predecessors, for sessions that they must not skip.
+- In a base of its own. Every retained mark names the old base, and the shard's spans, holds and retained packs are keyed by its position, so all of them would have to change in one step with the bucket.
+
+The cutoff also moves through the old period, so either would have to be repeated, each time for the whole hot tier. The expected failure is `shorter_retention_erases_overwritten_rows_at_once`.
+
 **Test.** `shorter_retention_ends_older_history_within_a_base` in `crates/quirelog/tests/http/erasure.rs`.
 
 **Cost.** Shortening the retention can rewrite segments, as a purge does.

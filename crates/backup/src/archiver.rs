@@ -10,13 +10,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use quirelog_format::{PinId, ShardId};
+use quirelog_format::{PinId, SessionUid, ShardId};
 use quirelog_protocol::shard::{ArchiveCommand, ArchiveEvent, ArchiveQuery, Query, Rejection, Reply, RetentionStatus};
 use quirelog_protocol::{Store, StoreError};
 use tokio::time::Instant;
 
 use crate::cutoff::OldestDeletes;
 use crate::layout::{BaseKey, SegmentKey};
+use crate::orphans::delete_orphan_packs;
 use crate::purge::Targets;
 use crate::purge_records::PurgeRecord;
 use crate::segment::{Entry, Image, SegmentBuilder, encode_checked, take_event};
@@ -53,12 +54,15 @@ pub struct CleanupState {
     targets: Targets,
     copied_pins: Option<Vec<PinId>>,
     oldest_deletes: OldestDeletes,
+    /// The last `RetentionStatus::expired_uids` whose packs were deleted.
+    swept_uids: Vec<SessionUid>,
+    are_lost_packs_swept: bool,
 }
 
 impl CleanupState {
     /// Makes the next cleanup list the bucket for objects that a late PUT has brought back.
     pub fn request_sweep(&mut self) {
-        (self.deleted_position, self.is_erased) = (0, false);
+        (self.deleted_position, self.is_erased, self.are_lost_packs_swept) = (0, false, false);
     }
 }
 
@@ -258,6 +262,12 @@ impl Archiver {
         for record in records {
             self.finish_purge(&record.purge, &state.targets).await?;
             state.oldest_deletes.records.retain(|other| *other != record);
+        }
+        if !std::mem::replace(&mut state.are_lost_packs_swept, true) && retention.expired_uids != state.swept_uids {
+            let ShardArchive { bucket, layout, .. } = &self.archive;
+            let is_expired = |uid| retention.expired_uids.binary_search(&uid).is_ok();
+            delete_orphan_packs(&*self.store, bucket, layout.cluster, self.shard, is_expired).await?;
+            state.swept_uids = retention.expired_uids;
         }
         Ok(())
     }

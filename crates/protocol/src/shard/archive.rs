@@ -259,6 +259,9 @@ pub struct RetentionStatus {
     /// The deleted incarnations that the pending purges cover, and that may have bulk objects.
     pub purged_uids: Vec<SessionUid>,
     pub unarchived_deletes: Vec<(SessionId, UnarchivedDelete)>,
+    /// The deleted incarnations of earlier generations whose history has expired, and of which the shard has no snapshot
+    /// or pack left. Any bulk object that they still have is from a lost history.
+    pub expired_uids: Vec<SessionUid>,
 }
 
 /// The incarnations of an id that had a predecessor and were deleted in a gap.

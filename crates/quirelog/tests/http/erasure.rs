@@ -6,6 +6,7 @@ use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use quirelog::App;
+use quirelog_engine::clock::format_time;
 use quirelog_protocol::shard::{Query, Rejection};
 use serde_json::{Value, json};
 
@@ -96,6 +97,7 @@ impl BackupCluster {
         let configure = |config: &mut quirelog::server::EngineConfig| {
             config.backup_interval = Duration::from_millis(25);
             config.garbage_collection_interval = Duration::from_millis(25);
+            config.sweep_interval = Duration::from_millis(250);
         };
         self.cluster.add_node(&format!("reader-{index}"), App::new(), configure).await;
         self.insert_values(&["successor"]).await;
@@ -296,12 +298,46 @@ async fn purge_deletes_the_packs_that_only_a_lost_history_knew() {
     tokio::join!(check_purge(8 * DAY_MS), check_purge(0));
 }
 
-/// A known issue: the sweeper keeps the objects of earlier generations, which may be the only copy of the lost steps.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the lost history's pack has outlived the retention")]
 async fn packs_that_only_a_lost_history_knew_expire_without_a_purge() {
     let backup = BackupCluster::start_with(|config| config.sweep_interval = Duration::from_millis(25)).await;
     backup.delete_session_with_lost_pack().await;
+    backup.advance_to_next_base(3 * DAY_MS).await;
+    assert!(backup.count_bulk_packs().await > 0);
+    backup.expire_history().await;
+    wait_until(async || backup.count_bulk_packs().await == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshot_of_a_lost_state_keeps_its_packs_beyond_the_retention() {
+    let mut backup = BackupCluster::start_with(|config| config.sweep_interval = Duration::from_millis(25)).await;
+    backup.api.transact("a", &["CREATE TABLE other(value)"]).await.expect_ok();
+    let survivor = backup.cluster.store.copy_shard(backup.shard);
+    backup.create_large_session().await;
+    backup.wait_for_backup().await;
+    let at = format_time(backup.take_time_ms().await);
+    backup.wait_for_backup().await;
+    backup.cluster.store.recover_shard(backup.shard, survivor);
+    wait_until(async || backup.api.transact("a", &["INSERT INTO other VALUES (1)"]).await.status == 200).await;
+    backup.wait_for_backup().await;
+    let snapshot = backup.create_snapshot(json!({"at": at, "ttl_ms": DAY_MS})).await.expect_ok();
+    backup.delete_session().await;
+    backup.expire_history().await;
+    backup.wait_for_backup().await;
+    assert_eq!(backup.query_on_new_node(&snapshot, SUM_SQL).await, 20_000_000);
+    backup.release_snapshot(&snapshot).await;
+    wait_until(async || backup.count_bulk_packs().await == 0).await;
+}
+
+/// A known issue: the packs of a session that nobody has deleted may be the only copy of the lost steps.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the lost history's pack has outlived the retention")]
+async fn packs_of_a_session_that_only_a_lost_history_knew_expire() {
+    let backup = BackupCluster::start_with(|config| config.sweep_interval = Duration::from_millis(25)).await;
+    let survivor = backup.cluster.store.copy_shard(backup.shard);
+    backup.insert_values(&["1"]).await;
+    backup.api.run_maintenance("a", "promote").await;
+    backup.cluster.store.recover_shard(backup.shard, survivor);
     backup.expire_history().await;
     backup.wait_for_backup().await;
     assert_eq!(backup.count_bulk_packs().await, 0, "the lost history's pack has outlived the retention");

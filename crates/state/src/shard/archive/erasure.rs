@@ -72,7 +72,7 @@ impl Archive {
         self.state.purges.values().chain(finished_purges).cloned().collect()
     }
 
-    pub(super) fn get_retention_status(&self) -> RetentionStatus {
+    pub(super) fn get_retention_status(&self, expired_uids: Vec<SessionUid>) -> RetentionStatus {
         RetentionStatus {
             needed_position: self.state.get_needed_position().unwrap_or_default(),
             attached_holds: self.iterate_attached_holds().map(|(pin, hold)| (pin, hold.clone())).collect(),
@@ -80,11 +80,39 @@ impl Archive {
             shortened_position: self.erasure.shortened_position,
             purged_uids: self.state.purges.values().flat_map(|purge| self.erasure.list_deleted_uids(purge)).collect(),
             unarchived_deletes: self.erasure.unarchived_deletes.list_dropped(),
+            expired_uids,
         }
     }
 }
 
 impl ShardMachine {
+    /// See `RetentionStatus::expired_uids`.
+    pub(super) fn list_expired_uids(&self) -> Vec<SessionUid> {
+        // A restore copies a session's packs before the shard knows them.
+        if self.is_restoring() {
+            return Vec::new();
+        }
+        let Archive { erasure, retained_packs, state, .. } = &self.archive;
+        let generation = get_generation(self.header.last_sequence);
+        let mut uids: BTreeSet<_> = (erasure.deleted_sessions.iter())
+            .filter(|(uid, (_, position))| {
+                get_generation(uid.sequence()) < generation && *position <= state.expired_position
+            })
+            // A session that is closed without a commit has no tombstone, and the lost history may have its first steps.
+            .filter(|(uid, (id, _))| self.tombstones.get(id).is_some_and(|tombstone| uid.sequence() < tombstone.0))
+            .map(|(uid, _)| *uid)
+            .filter(|uid| !self.sessions.contains_key(uid))
+            .collect();
+        if !uids.is_empty() {
+            // A pack stays on the garbage list while a replica that lags may name it.
+            let pack_uids = retained_packs.values().map(|pack| &pack.uid).chain(self.garbage.values());
+            for uid in pack_uids.chain(state.holds.values().map(|(hold, _)| &hold.uid)) {
+                uids.remove(uid);
+            }
+        }
+        uids.into_iter().collect()
+    }
+
     /// Call it before the retention changes to `retention_ms` at `time_ms`.
     pub(super) fn note_retention(&mut self, retention_ms: u64, time_ms: u64) {
         if self.protocol_version < 4 {

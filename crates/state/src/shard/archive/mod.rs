@@ -175,7 +175,9 @@ impl ShardMachine {
                 let events = is_queued.then(|| self.archive.queue.read_events(position));
                 Reply::Blob(events.flatten().ok_or(Rejection::NotFound)?)
             }
-            ArchiveQuery::GetRetention => Reply::ArchiveRetention(self.archive.get_retention_status()),
+            ArchiveQuery::GetRetention => {
+                Reply::ArchiveRetention(self.archive.get_retention_status(self.list_expired_uids()))
+            }
             ArchiveQuery::GetHold(pin) => {
                 Reply::ArchiveHold(state.holds.get(&pin).ok_or(Rejection::PinExpired)?.0.clone())
             }
