@@ -3,13 +3,13 @@
 use quirelog_format::{ClusterId, SlotId};
 use quirelog_protocol::control::{ChangeSubject, ClusterSettings, ControlCommand, ServerId, ServerInfo};
 use quirelog_protocol::shard::{
-    ArchiveCommand, ArchiveEvent, ArchiveQuery, Command, Cut, LeaderCommand, Precondition, Query, Rejection, Reply,
-    RestoreCommand, RestorePoint, RetentionChange, ShardSequence,
+    ArchiveCommand, ArchiveEvent, ArchiveQuery, Command, Cut, LeaderCommand, PackStatus, Precondition, Query,
+    Rejection, Reply, RestoreCommand, RestorePoint, RetentionChange, SessionImage, ShardSequence,
 };
 use quirelog_state::{ControlMachine, MemoryStorage, ShardMachine};
 
 use crate::expect_reply;
-use crate::fixture::{SETTINGS, SMALL_PAGE_COUNT, Shard, assert_invalid, parse_id};
+use crate::fixture::{SETTINGS, SMALL_PAGE_COUNT, Shard, assert_invalid, create_bytes, parse_id};
 
 #[test]
 fn control_group_applies_each_change_once_and_in_sequence() {
@@ -171,6 +171,34 @@ fn base_without_room_for_all_hashes_restores_their_ranges_once() {
         let query = Query::FindDeletedKey { session: parse_id(id), key_hash, position, cutoff_ms: 0 };
         assert_eq!(target.query(query.clone()).is_ok(), is_expected, "{query:?}");
     }
+}
+
+#[test]
+fn backup_retains_the_packs_of_a_restored_session_whose_uid_the_shard_has_used() {
+    let mut shard = Shard::new();
+    let apply_archive_command = |shard: &mut Shard, command| shard.apply(Command::Archive(command)).unwrap();
+    shard.apply(Command::Leader(LeaderCommand::SetProtocolVersion(4))).unwrap();
+    apply_archive_command(&mut shard, ArchiveCommand::Configure { retention_ms: 1_000, time_ms: 1 });
+    let ownership = shard.open_session("uncommitted", 1).ownership;
+    shard.apply(Command::Close(ownership)).unwrap();
+
+    let mut source = Shard::new();
+    let mut owner = source.create_session("a", SMALL_PAGE_COUNT);
+    let pack = source.promote_session(&mut owner).unwrap();
+    let SessionImage { session, uid, manifest, summary, .. } = source.pin_session("a").1;
+    assert_eq!(uid, ownership.uid);
+    let blob = create_bytes(manifest.packs[0].hot_size_bytes() as usize);
+    for command in [
+        RestoreCommand::Begin { point: RestorePoint { source: ClusterId(9), cut: Cut::default() }, generation: 1 },
+        RestoreCommand::AddSession { session, uid, manifest, summary },
+        RestoreCommand::AddBlob { pack, blob },
+        RestoreCommand::Finish,
+    ] {
+        apply_archive_command(&mut shard, ArchiveCommand::Restore(command));
+    }
+    let mut owner = shard.open_session("a", 1);
+    shard.promote_session(&mut owner).unwrap();
+    assert_eq!(shard.get_pack_status(pack), PackStatus::Retained);
 }
 
 #[test]

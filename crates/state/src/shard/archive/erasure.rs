@@ -39,6 +39,10 @@ impl ErasureState {
         sessions.filter(|(uid, (id, _))| purge.covers_incarnation(id, **uid)).map(|(uid, _)| *uid)
     }
 
+    pub(super) fn forget_deleted_session(&mut self, uid: SessionUid) {
+        self.deleted_sessions.remove(&uid);
+    }
+
     pub(super) fn forget_hold(&mut self, pin: PinId) {
         self.detached_holds.remove(&pin);
     }

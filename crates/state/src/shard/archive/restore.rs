@@ -147,6 +147,8 @@ impl ShardMachine {
             "session {id:?} with uid {uid} conflicts with the ids of shard {}",
             self.header.shard
         );
+        // The shard may have given this uid to a session that it removed without a commit.
+        self.archive.erasure.forget_deleted_session(uid);
         self.uids_by_id.insert(id.clone(), uid);
         self.sessions.insert(uid, Box::new(Session::new(id, uid)));
         self.update_session(uid, |machine, session| {

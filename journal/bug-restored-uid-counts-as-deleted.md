@@ -1,0 +1,14 @@
+# The backup did not retain the packs of a restored session
+
+**Found by** a developer who read the expiry of deleted sessions. No release had it.
+
+**How it showed.** Only in a test of the shard: a replaced bulk pack of a restored session became garbage at once, although the backup named it.
+
+**Cause.** A shard remembers the uid of each removed session, and retains none of its packs once that point has expired. A session that is opened and closed without a commit leaves such an entry in a shard that is still empty.
+Without `--await-restore` that can precede a restore, which can then add a live session with the same uid.
+
+**Fix.** A restore removes the entry of each uid that it adds.
+
+**Test.** `backup_retains_the_packs_of_a_restored_session_whose_uid_the_shard_has_used` in `crates/state/tests/state/late_copies.rs`.
+
+**Cost.** None.
