@@ -7,7 +7,7 @@
 **Cause.** Where the shard lacks hashes, it [refuses the whole range](bug-keyed-retry-after-delete.md) of the deleted session's key positions. That includes every key but a new version 7 UUID, and those too after the delete of an unreadable session.
 
 **Fix.** An import with `keep` after a delete marks its journal, with the entry (0, 2^63 - 1) in `_quirelog_keys`, which earlier releases ignore. Such a journal has the key of every step that its database contains,
-so no retry can be applied to it twice. There only a recorded hash refuses a key. A session that is created again in any other way still refuses the range.
+so no retry can be applied to it twice. There only a recorded hash refuses a key. A session that is created again in any other way still refuses the range, as does [the export of a clone](bug-restored-clone-repeats-a-step.md).
 
 Rejected: recognizing a restore by a journal row that is older than the delete. That row can be pruned while the range still applies.
 

@@ -305,7 +305,15 @@ pub fn find_position_range(connection: &Connection) -> Result<Option<(i64, i64)>
 }
 
 /// Records that an import has brought this journal back after a delete. The journal's tables must exist.
+///
+/// A journal that began after a clone or an import gets no mark, because its database may contain steps whose keys it
+/// lacks. Once it has been pruned, the retention of those keys has ended.
 pub fn mark_restored(connection: &Connection) -> Result<()> {
+    let first_lsn: Option<i64> =
+        connection.query_row("SELECT min(lsn) FROM _quirelog_journal", [], |row| row.get(0))?;
+    if !first_lsn.is_some_and(|lsn| lsn == 1 || lsn > PRUNED_ROW_COUNT) {
+        return Ok(());
+    }
     Ok(connection.execute("INSERT OR IGNORE INTO _quirelog_keys VALUES (?1, ?2)", RESTORE_MARK).map(drop)?)
 }
 

@@ -419,6 +419,20 @@ async fn restored_session_accepts_new_keys_although_its_delete_recorded_only_the
     assert_eq!(api.query_value("a", COUNT).await, 2);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn older_key_is_refused_after_the_export_of_a_clone_is_restored() {
+    let cluster = start_cluster().await;
+    let api = cluster.api(1);
+    api.transact_with_key("a", "old", &[INSERT]).await.expect_ok();
+    api.post(&format!("{SESSION_PATH}/clone"), json!({"target": "repair"})).await.expect_ok();
+    api.transact("repair", &["CREATE TABLE corrections(value)"]).await.expect_ok();
+    displace_recent_keys(&api).await;
+    delete_session(&api).await;
+    import_session(&api, "a", "?engine_state=keep", export_session(&api, "repair").await).await.expect_ok();
+    api.transact_with_key("a", "old", &[INSERT]).await.expect_error(409, "idempotency_conflict");
+    assert_eq!(api.query_value("a", COUNT).await, 1);
+}
+
 /// A known issue: see journal/bug-recreated-session-refuses-new-keys.md.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "an unused key was refused")]
