@@ -18,4 +18,4 @@ before every signal, and any client could fill that store with ids that never ex
 and `test_late_copy_of_a_refused_signal_is_refused_but_its_key_stays_free` for the Python clients.
 
 **Cost.** A refusal is a commit. A cancellation, resume or retry needs a new key after one. The previous release answers the copy of a recorded refusal with `idempotency_conflict`,
-unless it is a signal, on which it acts.
+unless it is a signal or a resume, on which it acts.
