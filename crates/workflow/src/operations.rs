@@ -82,8 +82,11 @@ pub struct Operation {
     is_suspended: bool,
     /// The value of `Operations::poll_count` at the last poll of the step's future.
     last_poll_number: u64,
-    /// Whether one poll of the function has polled the step's future twice with another waker than its own, as `Shared` does.
+    /// Whether one poll of the function has polled the step's future twice with another waker than its own, or its result
+    /// has woken the function twice. `Shared` causes both.
     is_shared: bool,
+    /// The value of `Operations::last_shared_index` when the step was registered.
+    previous_shared_index: Option<u32>,
 }
 
 /// How the workflow function stopped.
@@ -137,7 +140,11 @@ pub struct Operations {
     pub poll_count: u64,
     /// The first id after the last completion, if that was of a shared step.
     first_id_after_shared_step: Option<OperationId>,
-    /// The index of the last replayed entry that was a shared step's and started several steps of one kind and name.
+    /// The index of the last replayed entry that was a shared step's.
+    last_shared_index: Option<u32>,
+    /// By kind and name, the highest `previous_shared_index` of a completed step that was not shared.
+    previous_shared_indexes: FxHashMap<(EntryKind, Arc<str>), u32>,
+    /// The index of the last replayed entry that was a shared step's and preceded several steps of one kind and name.
     /// Which branch has which of them depends on the state of the combinators, and no origin shows it.
     pub shared_collision_index: Option<u32>,
 }
@@ -197,6 +204,7 @@ impl Operations {
             is_suspended: false,
             last_poll_number: 0,
             is_shared: false,
+            previous_shared_index: self.last_shared_index,
         };
         self.queues.insert(operation.get_queue_key(id));
         self.ids_by_step.insert(step.clone(), id);
@@ -381,9 +389,6 @@ impl Operations {
             let is_unrecorded =
                 operation.step.kind == EntryKind::Version && self.markers.is_unrecorded(&operation.step);
             self.markers.last_unrecorded = is_unrecorded.then(|| operation.step.clone());
-            if !is_unrecorded {
-                self.first_id_after_shared_step = operation.is_shared.then_some(self.next_id);
-            }
             if let (Request::Sleep { until_ms }, Ok(_)) = (&operation.request, &outcome) {
                 self.min_time_ms = self.min_time_ms.max(*until_ms);
             }
@@ -393,7 +398,26 @@ impl Operations {
                 self.markers.set_version(&operation.step, current_version, version);
             }
             self.completed.insert(id, outcome);
+            let wake_up_count = self.wake_flag.get_wake_up_count();
             operation.wake();
+            // A `FuturesUnordered` within `Shared` polls the step only once, but `Shared` wakes each of its branches.
+            operation.is_shared |= self.wake_flag.get_wake_up_count() > wake_up_count + 1;
+            if !is_unrecorded {
+                self.track_shared_steps(&operation);
+            }
+        }
+    }
+
+    /// Also finds the steps of one kind and name that are never pending at once, as those of a stream's consumer.
+    fn track_shared_steps(&mut self, completed: &Operation) {
+        self.first_id_after_shared_step = completed.is_shared.then_some(self.next_id);
+        if completed.is_shared {
+            self.last_shared_index = self.next_origin.entry_index;
+        } else if let Some(index) = completed.previous_shared_index {
+            let key = (completed.step.kind, completed.step.name.clone());
+            let other_index = self.previous_shared_indexes.get(&key).copied();
+            self.shared_collision_index = self.shared_collision_index.max(other_index.min(Some(index)));
+            self.previous_shared_indexes.insert(key, index.max(other_index.unwrap_or(0)));
         }
     }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Wake, Waker};
 
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use super::operations::OperationId;
 #[derive(Default)]
 pub struct WakeFlag {
     is_set: AtomicBool,
+    wake_up_count: AtomicU64,
     woken_attempts: Mutex<BTreeSet<OperationId>>,
     notify: Notify,
 }
@@ -28,6 +29,7 @@ struct AttemptWaker {
 
 impl Wake for WakeFlag {
     fn wake(self: Arc<Self>) {
+        self.wake_up_count.fetch_add(1, Ordering::Relaxed);
         self.is_set.store(true, Ordering::Release);
         self.notify.notify_one();
     }
@@ -43,6 +45,10 @@ impl WakeFlag {
     /// Returns whether the workflow's function has been woken since the last call.
     pub fn take_wake_up(&self) -> bool {
         self.is_set.swap(false, Ordering::AcqRel)
+    }
+
+    pub fn get_wake_up_count(&self) -> u64 {
+        self.wake_up_count.load(Ordering::Relaxed)
     }
 
     pub fn wake_attempt(&self, id: OperationId) {

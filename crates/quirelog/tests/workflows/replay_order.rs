@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::{BoxFuture, select, select_all};
-use futures::stream::{self, FuturesUnordered};
-use futures::{FutureExt, StreamExt};
+use futures::future::{BoxFuture, OptionFuture, select, select_all};
+use futures::stream::{self, BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use quirelog::testing::{ErrorCode, TestEngine};
 use quirelog::workflow::{Status, join, join_all};
 use quirelog::{App, Context};
@@ -207,6 +207,71 @@ async fn retry_is_refused_if_branches_of_a_shared_step_may_resume_in_another_ord
         assert_eq!(get_status(&mut engine).await?, Status::Failed);
     }
     Ok(())
+}
+
+/// As `post_beside_reordering_check`, but the `FuturesUnordered` in `opening` polls its step once for both branches.
+async fn post_after_shared_stream(context: Context, is_enclosed: bool) -> quirelog::Result<Vec<(u32, u32)>> {
+    let context = &context;
+    let opening = FuturesUnordered::from_iter([context.transact("open", |_| Ok(())).boxed()]).count().shared();
+    let [first, second] = [1, 2].map(|index| {
+        let post = context.transact("post", move |_| Ok(index)).map(move |result| Ok((index, result?)));
+        opening.clone().then(|_| post).boxed()
+    });
+    let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems").map(|()| (0, 0))?)).boxed();
+    let results = stream_results(vec![check, first, second]).collect::<Vec<_>>().boxed();
+    let results = if is_enclosed { FuturesUnordered::from_iter([results]).concat().await } else { results.await };
+    results.into_iter().collect()
+}
+
+/// The steps named `post` are never pending at once.
+async fn post_each_shared_result(context: Context, (): ()) -> quirelog::Result<Vec<(u32, u32)>> {
+    let context = &context;
+    let opening = context.transact("open", |_| Ok(())).boxed().shared();
+    let [first, second] = [1, 2].map(|index| opening.clone().map(move |_| Ok(index)).boxed());
+    let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems").map(|()| 0)?)).boxed();
+    let post = |index| context.transact("post", move |_| Ok(index)).map(move |result| Ok((index, result?))).boxed();
+    stream_results(vec![check, first, second]).and_then(post).collect::<Vec<_>>().boxed().await.into_iter().collect()
+}
+
+fn stream_results<'a, T: Send + 'a>(branches: Vec<BoxFuture<'a, T>>) -> BoxStream<'a, T> {
+    let select_next = |branches: Vec<BoxFuture<'a, T>>| {
+        let selection = (!branches.is_empty()).then(|| select_all(branches));
+        OptionFuture::from(selection.map(|selection| selection.map(|(result, _, rest)| (result, rest))))
+    };
+    stream::unfold(branches, select_next).boxed()
+}
+
+/// The retry must be refused, or leave each step its own result.
+async fn assert_retry_keeps_results(app: App, input: serde_json::Value) -> Result<()> {
+    let mut engine = TestEngine::start(app).await?;
+    engine.start_workflow(SESSION, ID, "main", &input).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Failed);
+    engine.execute(SESSION, &["CREATE TABLE problems(text)"]).await?;
+    let reply = call_route(&mut engine, "POST", &["workflows", ID, "retry"], "").await;
+    if reply.is_ok() {
+        let results: Vec<(u32, u32)> = engine.get_output(SESSION, ID).await?;
+        assert!(results.iter().all(|(index, result)| index == result), "the retry exchanged results: {results:?}");
+    } else {
+        assert_eq!(get_error_code(reply), ErrorCode::InvalidRequest);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_exchanges_no_results_after_a_shared_stream() -> Result<()> {
+    assert_retry_keeps_results(App::new().workflow("main", post_after_shared_stream), false.into()).await
+}
+
+/// A known issue: see journal/bug-retry-misses-shared-step.md.
+#[tokio::test]
+#[should_panic(expected = "the retry exchanged results")]
+async fn retry_exchanges_no_results_after_a_shared_stream_within_another() {
+    assert_retry_keeps_results(App::new().workflow("main", post_after_shared_stream), true.into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn retry_exchanges_no_results_of_sequential_steps_after_a_shared_step() -> Result<()> {
+    assert_retry_keeps_results(App::new().workflow("main", post_each_shared_result), ().into()).await
 }
 
 /// `tokio::select!` polls no branch while its task's cooperative budget is exhausted.
