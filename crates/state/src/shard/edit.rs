@@ -56,9 +56,8 @@ impl ShardMachine {
         let state = get_edited_state(&session.manifest, &edit.kind);
         let charged_pins =
             session.iterate_effective_pins().filter(|pin| !(pin.is_image() && self.are_backup_bytes_exempt()));
-        let pinned_ranges: Vec<_> = charged_pins.map(|pin| pin.get_tail_range()).collect();
-        let freed_bytes =
-            session.tail.sum_charges(|lsn| lsn <= state.lsn && !pinned_ranges.iter().any(|range| range.contains(&lsn)));
+        let kept_ranges = charged_pins.map(|pin| pin.get_tail_range()).chain([state.lsn.next()..=Lsn(u64::MAX)]);
+        let freed_bytes = session.tail.sum_charges(|_| true) - session.tail.sum_range_charges(kept_ranges);
         let removed_bytes: u64 = edit.remove.iter().map(|id| session.packs[id].get_hot_bytes()).sum();
         let growth_bytes = added_bytes.saturating_sub(freed_bytes);
 

@@ -46,12 +46,12 @@ impl Session {
                 bytes.backup_only += pack.get_hot_bytes();
             }
         }
-        let tail_range = self.get_tail_range();
-        let is_client_pinned = |lsn| client_pins().any(|pin| pin.get_tail_range().contains(&lsn));
-        let retained_record_bytes = self.tail.sum_charges(|lsn| !tail_range.contains(&lsn) && is_client_pinned(lsn));
-        bytes.by_clients += self.tail.sum_charges(is_client_pinned);
-        bytes.retained_by_clients += retained_record_bytes;
-        bytes.backup_only += self.tail.sum_charges(|lsn| !tail_range.contains(&lsn)) - retained_record_bytes;
+        let client_ranges = || client_pins().map(|pin| pin.get_tail_range());
+        let tail_bytes = self.tail.sum_range_charges([self.get_tail_range()]);
+        let tail_and_client_bytes = self.tail.sum_range_charges(client_ranges().chain([self.get_tail_range()]));
+        bytes.by_clients += self.tail.sum_range_charges(client_ranges());
+        bytes.retained_by_clients += tail_and_client_bytes - tail_bytes;
+        bytes.backup_only += self.tail.sum_charges(|_| true) - tail_and_client_bytes;
         bytes
     }
 }

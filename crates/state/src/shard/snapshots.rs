@@ -123,7 +123,7 @@ fn describe_pin(session: &Session, id: PinId, pin: &Pin) -> PinStatus {
         lsn: pin.lsn,
         ttl_ms: pin.ttl_ms,
         hot_bytes: packs.clone().map(|info| info.hot_size_bytes()).sum::<u64>()
-            + session.tail.sum_charges(|lsn| tail_range.contains(&lsn)),
+            + session.tail.sum_range_charges([tail_range]),
         bulk_bytes: packs.filter(|info| info.tier == Tier::Bulk).map(|info| info.size_bytes).sum(),
         is_session_deleted: session.is_deleted,
         is_archived: false,

@@ -150,15 +150,23 @@ impl Tail {
         self.entries.iter().filter(|entry| is_included(entry.lsn)).map(|entry| u64::from(entry.charge_bytes)).sum()
     }
 
+    /// Counts a record once, even if several of `ranges` contain it.
+    pub fn sum_range_charges(&self, ranges: impl IntoIterator<Item = LsnRange>) -> u64 {
+        let find_entries = |range: LsnRange| {
+            let entries = &self.entries[self.entries.partition_point(|entry| entry.lsn < *range.start())..];
+            &entries[..entries.partition_point(|entry| entry.lsn <= *range.end())]
+        };
+        merge_ranges(ranges).into_iter().flat_map(find_entries).map(|entry| u64::from(entry.charge_bytes)).sum()
+    }
+
     /// Drops the records outside `needed_ranges`. Returns the first LSN of each segment that can now be deleted.
     pub fn trim(&mut self, needed_ranges: &[LsnRange]) -> Vec<Lsn> {
-        let is_needed = |lsn: Lsn| needed_ranges.iter().any(|range| range.contains(&lsn));
-        self.entries.retain(|entry| is_needed(entry.lsn));
+        let needed_ranges = merge_ranges(needed_ranges.iter().cloned());
+        let mut is_entry_needed = create_overlap_filter(&needed_ranges);
+        let mut is_segment_needed = create_overlap_filter(&needed_ranges);
+        self.entries.retain(|entry| is_entry_needed(&(entry.lsn..=entry.lsn)));
         self.entries.shrink_to(2 * self.entries.len());
-        self.segments
-            .extract_if(.., |segment| !needed_ranges.iter().any(|range| is_overlapping(range, segment)))
-            .map(|segment| *segment.start())
-            .collect()
+        self.segments.extract_if(.., |segment| !is_segment_needed(segment)).map(|segment| *segment.start()).collect()
     }
 
     /// Returns the first LSNs of the flushed segments that hold records of `range`, and its unflushed records.
@@ -183,6 +191,29 @@ impl Tail {
 
 fn get_lsn_range(records: &[CommitRecord]) -> Option<LsnRange> {
     Some(records.first()?.state.lsn..=records.last()?.state.lsn)
+}
+
+/// Returns the same LSNs as disjoint, non-empty ranges in ascending order.
+fn merge_ranges(ranges: impl IntoIterator<Item = LsnRange>) -> Vec<LsnRange> {
+    let mut ranges: Vec<_> = ranges.into_iter().filter(|range| !range.is_empty()).collect();
+    ranges.sort_by_key(|range| *range.start());
+    ranges.dedup_by(|range, previous| {
+        let should_merge = is_overlapping(range, previous);
+        if should_merge {
+            *previous = *previous.start()..=*previous.end().max(range.end());
+        }
+        should_merge
+    });
+    ranges
+}
+
+/// The result tells whether its argument overlaps any of `merged_ranges`. Its arguments must come in ascending order.
+fn create_overlap_filter(merged_ranges: &[LsnRange]) -> impl FnMut(&LsnRange) -> bool {
+    let mut ranges = merged_ranges.iter().peekable();
+    move |lsns| {
+        while ranges.next_if(|range| range.end() < lsns.start()).is_some() {}
+        ranges.peek().is_some_and(|range| is_overlapping(range, lsns))
+    }
 }
 
 fn is_overlapping(left: &LsnRange, right: &LsnRange) -> bool {
@@ -224,4 +255,30 @@ fn parse_segment(key: &[u8], payload: Bytes) -> Result<Vec<CommitRecord>, Storag
         Ok(CommitRecord { deltas: payload.slice_ref(deltas), ..record })
     };
     headers.into_iter().map(attach_deltas).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sums_and_trimming_match_a_comparison_with_each_range() {
+        let all_ranges: Vec<_> = (0..=7).flat_map(|start| (0..=7).map(move |end| Lsn(start)..=Lsn(end))).collect();
+        let create_entry =
+            |lsn| Entry { lsn: Lsn(lsn), checksum: Checksum::default(), page_count: 1, charge_bytes: 1 << lsn };
+        let create_tail = || Tail {
+            entries: [1, 2, 3, 5, 6].map(create_entry).to_vec(),
+            segments: vec![Lsn(1)..=Lsn(1), Lsn(2)..=Lsn(5), Lsn(6)..=Lsn(6)],
+        };
+        for index in 0..all_ranges.len().pow(3) {
+            let ranges =
+                [0, 1, 2].map(|digit| all_ranges[index / all_ranges.len().pow(digit) % all_ranges.len()].clone());
+            let (mut tail, mut expected) = (create_tail(), create_tail());
+            expected.entries.retain(|entry| ranges.iter().any(|range| range.contains(&entry.lsn)));
+            expected.segments.retain(|segment| ranges.iter().any(|range| is_overlapping(range, segment)));
+            assert_eq!(tail.sum_range_charges(ranges.clone()), expected.sum_charges(|_| true), "{ranges:?}");
+            tail.trim(&ranges);
+            assert_eq!(tail, expected, "{ranges:?}");
+        }
+    }
 }

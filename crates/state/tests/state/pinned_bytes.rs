@@ -1,5 +1,7 @@
 //! What the backup's pins and clients' snapshots may take of the hot budget.
 
+use std::time::{Duration, Instant};
+
 use quirelog_format::ShardId;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
 use quirelog_protocol::shard::*;
@@ -109,4 +111,33 @@ fn snapshots_of_many_sessions_leave_room_for_steps() {
         shard.commit_record(&mut large, 1_000).unwrap();
         shard.pin_session("s0");
     }
+}
+
+/// Returns the duration of a renewal while `snapshot_count` snapshots together retain 20,000 records. It is
+/// the least of many short runs, so that a preemption does not count.
+fn measure_renewal(snapshot_count: usize) -> Duration {
+    let mut shard = Shard::with_settings(ClusterSettings { hot_budget_bytes: 1 << 40, ..SETTINGS });
+    let mut owner = shard.create_session("a", SMALL_PAGE_COUNT);
+    let mut pins = Vec::new();
+    for _ in 0..snapshot_count {
+        for _ in 0..20_000 / snapshot_count {
+            assert!(shard.machine.apply(Command::Commit(owner.create_record(100))).is_ok());
+        }
+        let reply = shard.apply(Command::Snapshot { session: parse_id("a"), ttl_ms: 1_000 });
+        pins.push(expect_reply!(reply, Reply::SnapshotCreated { pin, .. } => pin));
+        let edit = Edit { remove: owner.get_pack_ids(), ..owner.create_checkpoint(100) };
+        shard.edit_manifest(&mut owner, edit).unwrap();
+    }
+    let measure_duration = |_| {
+        let started_at = Instant::now();
+        assert!(shard.machine.apply(Command::RenewPin(pins[0])).is_ok());
+        started_at.elapsed()
+    };
+    (0..500).map(measure_duration).min().unwrap()
+}
+
+#[test]
+fn renewal_does_not_compare_every_record_with_every_pin() {
+    let (one_pin, many_pins) = (measure_renewal(1), measure_renewal(1_000));
+    assert!(many_pins < 30 * one_pin, "{many_pins:?} with 1,000 snapshots, {one_pin:?} with one");
 }
