@@ -46,7 +46,7 @@ impl Admission {
             cpu: Scheduler::new(&Handle::current()),
             request_memory: Pool::new("memory for requests", limits.request_memory_bytes),
             reply_memory: Pool::new("memory for unsent replies", limits.request_memory_bytes),
-            work_memory: Pool::new("memory for replays and imports", limits.work_memory_bytes),
+            work_memory: Pool::with_bounded_overtaking("memory for replays and imports", limits.work_memory_bytes),
             query_threads: Pool::with_session_limit(
                 "threads for queries",
                 limits.thread_count,

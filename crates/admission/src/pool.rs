@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -25,12 +25,15 @@ struct Shared {
     name: &'static str,
     capacity: usize,
     session_limit: usize,
+    is_overtaking_bounded: bool,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
     used_amount: usize,
+    /// The sum of `Permit::overtaking_amount`.
+    overtaking_amount: usize,
     /// Has no entry with 0.
     session_amounts: FxHashMap<SessionKey, usize>,
     waiters: VecDeque<Waiter>,
@@ -49,6 +52,17 @@ pub struct Permit {
     pool: Pool,
     session: SessionKey,
     amount: usize,
+    /// What it was granted ahead of an earlier waiter, in a pool that bounds overtaking.
+    overtaking_amount: usize,
+}
+
+/// When dropped, admits the waiters that only a cancelled one delayed.
+struct CancellationGuard<'a>(&'a Pool);
+
+impl Drop for CancellationGuard<'_> {
+    fn drop(&mut self) {
+        self.0.admit_waiters(self.0.0.state.lock());
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,7 +78,14 @@ impl Pool {
     }
 
     pub fn with_session_limit(name: &'static str, capacity: usize, session_limit: usize) -> Self {
-        Self(Arc::new(Shared { name, capacity, session_limit, state: Mutex::default() }))
+        Self(Arc::new(Shared { name, capacity, session_limit, is_overtaking_bounded: false, state: Mutex::default() }))
+    }
+
+    /// As `new`, for waits that have no timeout. The callers of `acquire` that overtake the first waiter must together
+    /// leave room for it, so it is admitted at the latest when the permits from before its turn have been released.
+    pub fn with_bounded_overtaking(name: &'static str, capacity: usize) -> Self {
+        let session_limit = capacity / SHARE_DIVISOR;
+        Self(Arc::new(Shared { name, capacity, session_limit, is_overtaking_bounded: true, state: Mutex::default() }))
     }
 
     pub fn capacity(&self) -> usize {
@@ -94,7 +115,7 @@ impl Pool {
 
     /// A permit for nothing yet, which `Permit::try_resize` can grow.
     pub fn create_permit(&self, session: SessionKey) -> Permit {
-        Permit { pool: self.clone(), session, amount: 0 }
+        Permit { pool: self.clone(), session, amount: 0, overtaking_amount: 0 }
     }
 
     pub fn try_acquire(&self, session: SessionKey, amount: usize) -> Result<Permit, PoolExhausted> {
@@ -107,8 +128,9 @@ impl Pool {
     pub async fn acquire(&self, session: SessionKey, amount: usize) -> Permit {
         let receiver = {
             let mut state = self.0.state.lock();
-            if self.0.try_add(&mut state, session, 0, amount) {
-                return Permit { pool: self.clone(), session, amount };
+            let queue_index = state.waiters.len();
+            if let Some(permit) = self.try_grant_permit(&mut state, queue_index, session, amount) {
+                return permit;
             }
             // Amortized over the queue's growth, this keeps cancelled waiters from piling up while nothing is released.
             if state.waiters.len() == state.waiters.capacity() {
@@ -118,36 +140,80 @@ impl Pool {
             state.waiters.push_back(Waiter { session, amount, sender });
             receiver
         };
+        let _guard = self.0.is_overtaking_bounded.then(|| CancellationGuard(self));
         receiver.await.expect("a waiter leaves the queue only with its permit")
     }
 
-    fn release(&self, session: SessionKey, amount: usize) {
+    /// The waiters before `queue_index` arrived earlier.
+    fn try_grant_permit(
+        &self,
+        state: &mut State,
+        queue_index: usize,
+        session: SessionKey,
+        amount: usize,
+    ) -> Option<Permit> {
+        let mut overtaking_amount = 0;
+        if self.0.is_overtaking_bounded
+            && let Some(reserved_amount) = self.0.find_reserved_amount(state, queue_index)
+        {
+            if state.overtaking_amount + amount + reserved_amount > self.0.capacity {
+                return None;
+            }
+            overtaking_amount = amount;
+        }
+        self.0.try_add(state, session, 0, amount).then(|| {
+            state.overtaking_amount += overtaking_amount;
+            Permit { pool: self.clone(), session, amount, overtaking_amount }
+        })
+    }
+
+    fn release(&self, session: SessionKey, amount: usize, overtaking_amount: usize) {
         let mut state = self.0.state.lock();
+        state.overtaking_amount -= overtaking_amount;
         state.used_amount -= amount;
         let session_amount = state.session_amounts.get_mut(&session).expect("a permit's amount is recorded");
         *session_amount -= amount;
         if *session_amount == 0 {
             state.session_amounts.remove(&session);
         }
+        self.admit_waiters(state);
+    }
+
+    fn admit_waiters(&self, mut state: MutexGuard<'_, State>) {
         let (mut admitted_waiters, mut index) = (Vec::new(), 0);
         while let Some(&Waiter { session, amount, ref sender }) = state.waiters.get(index) {
             if sender.is_closed() {
                 state.waiters.remove(index);
-            } else if self.0.try_add(&mut state, session, 0, amount) {
-                admitted_waiters.extend(state.waiters.remove(index));
+            } else if let Some(permit) = self.try_grant_permit(&mut state, index, session, amount) {
+                admitted_waiters.push((state.waiters.remove(index).expect("index is in the queue").sender, permit));
             } else {
                 index += 1;
             }
         }
         // A permit whose waiter has just left is dropped here, which locks the state again.
         drop(state);
-        for Waiter { session, amount, sender } in admitted_waiters {
-            drop(sender.send(Permit { pool: self.clone(), session, amount }));
+        for (sender, permit) in admitted_waiters {
+            drop(sender.send(permit));
         }
     }
 }
 
 impl Shared {
+    /// A session's first unit needs no headroom, so that all threads of a pool can be used.
+    fn get_headroom(&self, session_amount: usize) -> usize {
+        (session_amount.saturating_sub(1) * HEADROOM_FACTOR).min(self.capacity / SHARE_DIVISOR)
+    }
+
+    /// The room that the first waiter before `queue_index` needs. One that waits for its own session does not count.
+    fn find_reserved_amount(&self, state: &State, queue_index: usize) -> Option<usize> {
+        state.waiters.range(..queue_index).filter(|waiter| !waiter.sender.is_closed()).find_map(|waiter| {
+            let previous_amount = state.session_amounts.get(&waiter.session).copied().unwrap_or(0);
+            let session_amount = previous_amount + waiter.amount;
+            (previous_amount == 0 || session_amount <= self.session_limit)
+                .then(|| waiter.amount + self.get_headroom(session_amount))
+        })
+    }
+
     /// Records `added_amount` for a permit that has `held_amount`, if there is room.
     fn try_add(&self, state: &mut State, session: SessionKey, held_amount: usize, added_amount: usize) -> bool {
         if added_amount == 0 {
@@ -155,8 +221,7 @@ impl Shared {
         }
         let previous_amount = state.session_amounts.get(&session).copied().unwrap_or(0);
         let session_amount = previous_amount + added_amount;
-        // A session's first unit needs no headroom, so that all threads of a pool can be used.
-        let headroom = ((session_amount - 1) * HEADROOM_FACTOR).min(self.capacity / SHARE_DIVISOR);
+        let headroom = self.get_headroom(session_amount);
         let is_within_limit = previous_amount == held_amount || session_amount <= self.session_limit;
         let has_room = is_within_limit && state.used_amount + added_amount + headroom <= self.capacity;
         if !has_room && state.used_amount != held_amount {
@@ -182,7 +247,9 @@ impl Permit {
     pub fn try_resize(&mut self, amount: usize) -> Result<(), PoolExhausted> {
         let shared = &*self.pool.0;
         if amount < self.amount {
-            self.pool.release(self.session, self.amount - amount);
+            let released_overtaking_amount = self.overtaking_amount.saturating_sub(amount);
+            self.overtaking_amount -= released_overtaking_amount;
+            self.pool.release(self.session, self.amount - amount, released_overtaking_amount);
         } else if amount > self.amount
             && !shared.try_add(&mut shared.state.lock(), self.session, self.amount, amount - self.amount)
         {
@@ -196,7 +263,7 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         if self.amount > 0 {
-            self.pool.release(self.session, self.amount);
+            self.pool.release(self.session, self.amount, self.overtaking_amount);
         }
     }
 }

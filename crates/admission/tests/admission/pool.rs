@@ -1,5 +1,5 @@
 use futures::FutureExt;
-use quirelog_admission::{Permit, Pool};
+use quirelog_admission::{Admission, AdmissionLimits, Permit, Pool};
 
 use crate::get_key;
 
@@ -57,4 +57,54 @@ fn waiters_that_fit_go_first_and_cancelled_ones_keep_nothing() {
     drop(same_session);
     drop((last.now_or_never().unwrap(), permit));
     assert_eq!(pool.get_used_amount(), 0);
+}
+
+fn create_work_memory(work_memory_bytes: usize) -> Pool {
+    Admission::new(&AdmissionLimits { request_memory_bytes: 1, work_memory_bytes, thread_count: 1 }).work_memory
+}
+
+#[tokio::test]
+async fn waiter_for_work_memory_is_admitted_when_the_earlier_holders_end() {
+    for (large_amount, small_amount, client_count) in [(256, 150, 2), (150, 22, 16), (128, 1, 400)] {
+        let pool = create_work_memory(512);
+        let earlier_permits: Vec<_> =
+            (1..=client_count).map(|index| pool.try_acquire(get_key(index), small_amount).unwrap()).collect();
+        let mut large = Box::pin(pool.acquire(get_key(0), large_amount));
+        assert!(large.as_mut().now_or_never().is_none());
+        // Each client replaces its request with one that never ends.
+        let mut later_requests = Vec::new();
+        for (index, permit) in (1_000..).zip(earlier_permits) {
+            drop(permit);
+            let mut request = Box::pin(pool.acquire(get_key(index), small_amount));
+            later_requests.push((request.as_mut().now_or_never(), request));
+            tokio::task::yield_now().await;
+        }
+        assert!(large.now_or_never().is_some(), "requests for {small_amount} starve one for {large_amount}");
+        drop(later_requests);
+        assert_eq!(pool.get_used_amount(), 0);
+    }
+}
+
+#[tokio::test]
+async fn waiter_for_work_memory_delays_only_requests_that_need_its_room_and_only_until_it_is_cancelled() {
+    let pool = create_work_memory(512);
+    let _holder = pool.try_acquire(get_key(0), 150).unwrap();
+    let [mut large, mut medium] =
+        [(1, 256), (2, 150)].map(|(index, amount)| Box::pin(pool.acquire(get_key(index), amount)));
+    assert!(large.as_mut().now_or_never().is_none());
+    assert!(medium.as_mut().now_or_never().is_none());
+    for index in 3..10 {
+        assert!(pool.acquire(get_key(index), 100).now_or_never().is_some());
+    }
+    drop(large);
+    assert!(medium.now_or_never().is_some());
+}
+
+#[tokio::test]
+async fn waiter_beyond_its_session_limit_reserves_no_work_memory() {
+    let pool = create_work_memory(512);
+    let _holder = pool.try_acquire(get_key(0), 150).unwrap();
+    let mut same_session = Box::pin(pool.acquire(get_key(0), 256));
+    assert!(same_session.as_mut().now_or_never().is_none());
+    assert!(pool.acquire(get_key(1), 150).now_or_never().is_some());
 }

@@ -55,7 +55,9 @@ impl Session {
         while let Some(chunk) = chunks.try_next().await? {
             received_bytes += chunk.len();
             if received_bytes > SMALL_IMPORT_BYTES && permit.is_none() {
-                permit = Some(runner.admission.work_memory.acquire(self.get_key(), IMPORT_MEMORY_BYTES).await);
+                let pool = &runner.admission.work_memory;
+                // A larger permit could exclude every clone and replay until the upload ends.
+                permit = Some(pool.acquire(self.get_key(), IMPORT_MEMORY_BYTES.min(pool.capacity() / 2)).await);
             }
             let pages = self.convert_blocking_result(splitter.split_chunk::<Error>(&chunk), None)?;
             writer.add_pages(pages).await.map_err(|error| self.convert_error(error))?;

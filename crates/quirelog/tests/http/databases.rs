@@ -278,3 +278,24 @@ async fn import_that_overlaps_a_delete_fails_with_session_deleted() {
     }
     api.get("/v1/sessions/a").await.expect_error(404, "not_found");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_that_exceeds_the_work_memory_leaves_room_for_a_small_clone() {
+    let cluster = Cluster::start_with(1, |config| config.limits.work_memory_bytes = 128 << 20).await;
+    let (file, _) = create_database_file("CREATE TABLE documents AS SELECT zeroblob(48 << 20) AS content");
+    let api = cluster.api(0);
+    cluster.create_ledger("small", 0).await;
+    let address = api.url.trim_start_matches("http://");
+    let mut stream = BufReader::new(TcpStream::connect(address).await.unwrap());
+    let head =
+        format!("PUT /v1/sessions/a/database HTTP/1.1\r\nHost: {address}\r\nContent-Length: {}\r\n\r\n", file.len());
+    let (first_bytes, last_byte) = file.split_at(file.len() - 1);
+    // `first_bytes` exceeds the socket buffers, so the import has its permit when this write ends.
+    stream.write_all(&[head.as_bytes(), first_bytes].concat()).await.unwrap();
+    api.post("/v1/sessions/small/clone", json!({"target": "copy"})).await.expect_ok();
+
+    stream.write_all(last_byte).await.unwrap();
+    let mut reply = String::new();
+    stream.read_line(&mut reply).await.unwrap();
+    assert!(reply.contains("200 OK"), "the clone waited until the import had timed out: {reply}");
+}
