@@ -3,6 +3,7 @@
 **Found by** an independent model tester of the documented limits. It is still open.
 
 **How it shows.** Node C dies, and B's machine crashes within 30 s. Or C is down for longer, A then crashes, and C returns. The shard has no leader until the missing node starts, on any disk.
+A forced recovery that names C as lost does not prevent this if B reboots after its [first start](bug-recovery-after-a-reboot.md). A second recovery then ends the wait too.
 
 **Cause.** It is the price of [never trusting an old disk](old-disks.md#a-restart-while-a-voter-is-down). Each wait was examined for whether safety needs it.
 
