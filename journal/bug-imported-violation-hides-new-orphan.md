@@ -18,6 +18,10 @@ Rejected:
 **Open.** A session that an earlier release imported has no list, and nothing says that it was imported. Building one at first use would read every existing session in full, which for a cold one of 6 GiB
 cannot end within a step. Exporting and importing it again builds the list.
 
+A prototype built the list at the first write after a session opened. On files that `acb5a70` had imported, it refused the new orphan. But in a session of 116 MiB with six million child rows, an insert
+into an unrelated table took 14 s, in a development build on a loaded machine. The scan counts toward the step's timeout and keeps no progress, so a larger session could never be written again,
+even one without violations. It was not kept. A safe fix needs a resumable background scan and a stored mark for the sessions that it has finished.
+
 **Tests.** `repair_of_an_imported_violation_does_not_hide_a_new_one`, `imported_violations_are_tracked_across_renames_until_the_last_is_repaired` and
 `clone_of_an_import_with_an_orphan_row_refuses_another_in_its_place`. `repair_of_an_unlisted_violation_does_not_hide_a_new_one` is expected to fail.
 

@@ -5,8 +5,10 @@
 
 mod enforcement;
 mod foreign_keys;
+mod nested_writes;
 mod orphan_rows;
 mod parent_key;
+mod write_graph;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -15,6 +17,7 @@ use std::sync::LazyLock;
 
 pub(crate) use enforcement::UncheckedChanges;
 pub(crate) use foreign_keys::check_foreign_keys;
+pub(crate) use nested_writes::{NestedWrites, may_have_nested_writes};
 pub use orphan_rows::ORPHAN_TABLE;
 pub(crate) use orphan_rows::{StepChanges, find_outdated_keys, has_orphan_table, record_orphan_rows};
 use rusqlite::{Connection, Row, ffi};
@@ -98,9 +101,16 @@ pub(crate) struct Sandbox {
     trigger_targets: RefCell<BTreeSet<String>>,
     pub denial_reason: Cell<Option<String>>,
     pub enforcement: RefCell<enforcement::Enforcement>,
+    /// Of the schema that the connection opened with.
+    pub may_have_nested_writes: Cell<bool>,
+    pub write_tracker: RefCell<nested_writes::WriteTracker>,
 }
 
 impl Sandbox {
+    pub fn should_track_writes(&self) -> bool {
+        self.may_have_nested_writes.get() || self.has_compiled_ddl.get()
+    }
+
     /// `action`, `first` and `second` are the arguments of SQLite's authorizer callback.
     pub fn authorize(&self, action: c_int, first: &str, second: Option<&str>, is_restricted: bool) -> bool {
         if is_schema_change(action, first) {

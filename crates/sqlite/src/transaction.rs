@@ -9,8 +9,8 @@ use crate::connection::SchemaProperties;
 use crate::error::{Failure, create_sql_error};
 use crate::ffi::{Handle, RESET_CHANGES_SQL};
 use crate::sandbox::{
-    StepChanges, UncheckedChanges, check_foreign_keys, check_user_schema, count_reserved_objects, find_outdated_keys,
-    has_orphan_table, record_orphan_rows,
+    NestedWrites, StepChanges, UncheckedChanges, check_foreign_keys, check_user_schema, count_reserved_objects,
+    find_outdated_keys, has_orphan_table, record_orphan_rows,
 };
 
 /// The borrow rules keep the two connections apart: no engine statement is reachable while user code runs.
@@ -169,6 +169,10 @@ impl<'a> Transaction<'a> {
         context.total_changes_at_start.set(handle.engine().total_changes());
         handle.set_max_value_size(context.limits.get().max_value_size_bytes);
         context.sandbox.denial_reason.take();
+        if !context.is_read_only.get() {
+            context.sandbox.write_tracker.borrow_mut().start_step();
+            handle.install_trace_callback();
+        }
         context.sandbox.is_active.set(true);
         Ok(reserved_object_count)
     }
@@ -205,6 +209,15 @@ impl<'a> Transaction<'a> {
         if outdated_keys.is_some() {
             unchecked_changes.get_or_insert_default().has_changed_orphan_rows = true;
         }
+        // Without another unchecked change, a count other than zero fails the step at no cost.
+        if (unchecked_changes.is_some() || !self.handle.has_deferred_violations())
+            && let Some(nested_writes) = self.find_nested_writes(unchecked_changes.as_ref())?
+        {
+            let changes = unchecked_changes.get_or_insert_default();
+            run_restricted(self.handle, || nested_writes.check_indexes(self.engine(), &changes.renamed_tables))?;
+            changes.has_nested_writes = true;
+            changes.changed_tables.extend(nested_writes.written_tables);
+        }
         // An unchecked change can put back an imported violation whose repair has cancelled a new one in the count.
         if let Some(changes) = unchecked_changes.as_mut().filter(|_| self.properties.has_orphan_table) {
             changes.changed_tables.extend(targets.iter().cloned());
@@ -220,6 +233,22 @@ impl<'a> Transaction<'a> {
             check_user_schema(self.engine(), reserved_object_count)?;
         }
         outdated_keys.map_or(Ok(()), |keys| keys.update_list(self.engine(), targets))
+    }
+
+    fn find_nested_writes(&self, changes: Option<&UncheckedChanges>) -> rusqlite::Result<Option<NestedWrites>> {
+        let sandbox = &self.handle.context().sandbox;
+        if !sandbox.should_track_writes() || !self.handle.has_written() {
+            return Ok(None);
+        }
+        // The tracker misses this statement if user code has replaced the trace callback.
+        sandbox.write_tracker.borrow_mut().current_statement = None;
+        run_restricted(self.handle, || execute_cached(self.handle, "SELECT 1 WHERE 0"))?;
+        let mut tracker = sandbox.write_tracker.borrow_mut();
+        if tracker.current_statement.is_none() {
+            tracker.record_unknown_writes();
+        }
+        let removed_tables = changes.iter().flat_map(|changes| changes.dropped_tables.union(&changes.renamed_tables));
+        tracker.find_nested_writes(self.engine(), sandbox.has_compiled_ddl.get(), &removed_tables.collect())
     }
 
     /// Replaces SQLite's count of deferred violations, which has missed `changes`, with a check of the tables.

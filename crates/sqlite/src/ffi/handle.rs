@@ -13,7 +13,7 @@ use rusqlite::{Connection, OpenFlags, ffi};
 use super::check_result_code;
 use super::counters::install_counters;
 use super::excerpt_functions::install_excerpt_functions;
-use super::hooks::install_hooks;
+use super::hooks::{install_hooks, install_trace_callback};
 use super::math::install_math_functions;
 use super::random_blob::install_random_blob;
 use super::text_functions::{install_pattern_functions, install_text_functions};
@@ -139,6 +139,12 @@ impl Handle {
         let size_bytes = c_int::try_from(size_bytes).unwrap_or(c_int::MAX);
         // SAFETY: the connection is open.
         unsafe { ffi::sqlite3_limit(self.owner.raw, ffi::SQLITE_LIMIT_LENGTH, size_bytes) };
+    }
+
+    /// Reports statements to the sandbox's `write_tracker`, until user code installs a trace callback of its own.
+    pub fn install_trace_callback(&self) {
+        // SAFETY: the connection is open, and the owner frees the context after it.
+        unsafe { install_trace_callback(self.owner.raw, self.owner.context) };
     }
 
     /// Removes the only callbacks that rusqlite lets a holder of `&Connection` install.

@@ -1,7 +1,8 @@
-//! The authorizer, progress handler, commit hook and rollback hook. They are installed once per connection, because
-//! installing an authorizer expires every prepared statement; the context tells them who is running.
+//! The authorizer, progress handler, and commit, rollback and update hooks. They are installed once per connection,
+//! because installing an authorizer expires every prepared statement; the context tells them who is running. The trace
+//! callback is installed for each step, because user code can replace it.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 
 use rusqlite::ffi;
 
@@ -29,9 +30,72 @@ pub(super) unsafe fn install_hooks(database: *mut ffi::sqlite3, context: *const 
         ffi::sqlite3_progress_handler(database, PROGRESS_INTERVAL, Some(check_progress), context);
         ffi::sqlite3_commit_hook(database, Some(veto_commit), context);
         ffi::sqlite3_rollback_hook(database, Some(record_rollback), context);
+        ffi::sqlite3_update_hook(database, Some(record_row), context);
         let name = c"quirelog_authorizer".as_ptr();
         check_result_code(ffi::sqlite3_set_clientdata(database, name, authorizer, Some(free_authorizer)))?;
         check_result_code(ffi::sqlite3_set_authorizer(database, Some(authorize_action), authorizer))
+    }
+}
+
+/// # Safety
+/// `database` must be open, and `context` must outlive it.
+pub(super) unsafe fn install_trace_callback(database: *mut ffi::sqlite3, context: *const Context) {
+    // SAFETY: guaranteed by the caller.
+    unsafe {
+        ffi::sqlite3_trace_v2(database, ffi::SQLITE_TRACE_STMT, Some(record_statement), context.cast_mut().cast())
+    };
+}
+
+/// SQLite calls this at the start of a statement, a trigger, a trigger's statement and a foreign key action.
+unsafe extern "C" fn record_statement(
+    _: c_uint,
+    context: *mut c_void,
+    statement: *mut c_void,
+    text: *mut c_void,
+) -> c_int {
+    // SAFETY: `install_trace_callback` registered a live context.
+    let sandbox = &unsafe { &*context.cast::<Context>() }.sandbox;
+    if !sandbox.is_active.get() || !sandbox.should_track_writes() {
+        return 0;
+    }
+    let (statement, text) = (statement.cast::<ffi::sqlite3_stmt>(), text.cast_const().cast::<c_char>());
+    // SAFETY: the statement is running, and this only reads a counter.
+    let get_counter = |counter| unsafe { ffi::sqlite3_stmt_status(statement, counter, 0) };
+    // SAFETY: `text` is a C string that is valid during this call.
+    let get_text = || unsafe { CStr::from_ptr(text) }.to_bytes();
+    // This counter tells two runs apart, because SQLite adds to it only when the statement returns. After DDL, a run can
+    // also return to be compiled again, so consecutive runs then count as one.
+    let instruction_count =
+        if sandbox.has_compiled_ddl.get() { 0 } else { get_counter(ffi::SQLITE_STMTSTATUS_VM_STEP) };
+    let identity = (statement.addr(), instruction_count);
+    let mut tracker = sandbox.write_tracker.borrow_mut();
+    // SAFETY: the statement is running.
+    if text == unsafe { ffi::sqlite3_sql(statement) } {
+        // A foreign key action repeats the text of its statement. A new statement can reuse the address of the last.
+        if tracker.current_statement != Some(identity) || get_counter(ffi::SQLITE_STMTSTATUS_RUN) == 0 {
+            tracker.start_statement(identity, get_text(), sandbox.has_compiled_ddl.get());
+        }
+    } else if tracker.current_statement.is_some_and(|(address, _)| address == statement.addr()) {
+        tracker.observe_trigger_comment(get_text());
+    } else if get_text().starts_with(b"-- -- ") {
+        // A virtual table's own statement has fired a trigger.
+        tracker.record_unknown_writes();
+    }
+    0
+}
+
+unsafe extern "C" fn record_row(
+    context: *mut c_void,
+    action: c_int,
+    _: *const c_char,
+    table: *const c_char,
+    rowid: i64,
+) {
+    // SAFETY: `install_hooks` registered a live context.
+    let sandbox = &unsafe { &*context.cast::<Context>() }.sandbox;
+    if sandbox.is_active.get() && sandbox.should_track_writes() {
+        // SAFETY: `table` is a C string that is valid during this call.
+        sandbox.write_tracker.borrow_mut().observe_row(action, unsafe { CStr::from_ptr(table) }.to_bytes(), rowid);
     }
 }
 
@@ -90,6 +154,9 @@ unsafe extern "C" fn authorize_action(
         return ffi::SQLITE_IGNORE;
     }
     if sandbox.is_active.get() {
+        // SAFETY: `trigger_name` is null or a C string that is valid during this call.
+        let trigger = (!trigger_name.is_null()).then(|| unsafe { CStr::from_ptr(trigger_name) }.to_bytes());
+        sandbox.write_tracker.borrow_mut().observe_action(action, first, second, trigger);
         // SAFETY: the connection is open, and this only reads two counters.
         let has_violations = || unsafe { get_status(database, ffi::SQLITE_DBSTATUS_DEFERRED_FKS) } != 0;
         if let Some(is_enabled) =

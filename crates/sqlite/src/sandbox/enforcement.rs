@@ -19,6 +19,8 @@ pub(crate) struct UncheckedChanges {
     pub affects_all_tables: bool,
     /// The step may have repaired an imported violation, which SQLite subtracts from its count.
     pub has_changed_orphan_rows: bool,
+    /// SQLite may have counted with the outdated values of a row. See `nested_writes.rs`.
+    pub has_nested_writes: bool,
     /// The step has run an ALTER TABLE other than DROP COLUMN.
     pub has_altered_table: bool,
     has_altered_temporary_table: bool,

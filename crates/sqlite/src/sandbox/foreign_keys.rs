@@ -30,6 +30,7 @@ pub(crate) fn check_foreign_keys(
         || comparison.may_have_dropped_parent_key()
         || comparison.affects_all_tables
         || changes.has_disabled_enforcement
+        || changes.has_nested_writes
         || changes.has_changed_orphan_rows)
     {
         return Ok(());
@@ -145,7 +146,8 @@ pub(super) struct ForeignKey {
     pub child_columns: Vec<String>,
     /// Empty if the key refers to the parent's primary key.
     pub parent_columns: Vec<String>,
-    on_delete: String,
+    pub on_delete: String,
+    pub on_update: String,
 }
 
 impl ForeignKey {
@@ -168,7 +170,7 @@ impl ForeignKey {
 
 pub(super) struct Schema<'a> {
     connection: &'a Connection,
-    tables: BTreeSet<String>,
+    pub tables: BTreeSet<String>,
     pub keys: Vec<ForeignKey>,
 }
 
@@ -193,6 +195,7 @@ impl<'a> Schema<'a> {
                         child_columns: Vec::new(),
                         parent_columns: Vec::new(),
                         on_delete: row.get("on_delete")?,
+                        on_update: row.get("on_update")?,
                     });
                 }
                 if let Some(key) = keys.last_mut() {

@@ -7,6 +7,7 @@ mod foreign_keys;
 mod import;
 mod isolation;
 mod math;
+mod nested_writes;
 mod orphan_rows;
 mod random_blob;
 mod random_sql;

@@ -16,7 +16,7 @@ fn import_sql(sql: &str) -> TestDatabase {
 }
 
 /// Makes each read of the rows of `table` fail.
-fn remove_root_page(database: &mut TestDatabase, table: &str) {
+pub fn remove_root_page(database: &mut TestDatabase, table: &str) {
     let sql = format!("SELECT rootpage FROM sqlite_schema WHERE name = '{table}'");
     database.snapshot.missing_numbers.insert(database.query(&sql));
     database.database = create_pool().create_database();
@@ -184,9 +184,8 @@ fn violation_that_a_savepoint_restores_without_enforcement_is_checked() {
     database.execute(&format!("{script} INSERT INTO account VALUES (9)")).unwrap();
 }
 
-/// A known issue: SQLite subtracts the violation of the deleted row twice, for the trigger's update and for the delete.
+/// SQLite subtracts the violation of the deleted row twice, for the trigger's update and for the delete.
 #[test]
-#[should_panic(expected = "the new orphan row was committed")]
 fn before_trigger_that_changes_its_own_row_does_not_hide_a_new_violation() {
     let mut database = import_sql(&format!(
         "CREATE TABLE account (id INTEGER PRIMARY KEY); CREATE TABLE line (account REFERENCES account {DEFERRED});
@@ -196,5 +195,6 @@ fn before_trigger_that_changes_its_own_row_does_not_hide_a_new_violation() {
          INSERT INTO batch VALUES (1); INSERT INTO entry VALUES (1)"
     ));
     let result = database.execute("INSERT INTO line VALUES (9); DELETE FROM entry");
-    assert!(result.is_err(), "the new orphan row was committed");
+    expect_sql_error(result, "line(account) = (9)");
+    database.execute("DELETE FROM entry").unwrap();
 }

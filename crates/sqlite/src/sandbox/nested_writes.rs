@@ -1,0 +1,238 @@
+//! Finds the statements that may have changed a row while they were already deleting or updating it.
+//!
+//! SQLite reads a row's values, runs its BEFORE triggers and the deletes of REPLACE, and then counts foreign key
+//! violations with the values that it read. If a trigger or a key's action has changed them, the count is wrong.
+//!
+//! The authorizer reports what each trigger can write, the trace callback which triggers a statement fired, and the
+//! update hook which rows it wrote twice. `write_graph.rs` compares that with the schema. The pre-update hook would also
+//! see WITHOUT ROWID tables, but a default build of SQLite does not have it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::c_int;
+
+use rusqlite::{Connection, ffi};
+
+use super::foreign_keys::Schema;
+use super::get_lossy_text;
+use super::write_graph::WriteGraph;
+use crate::error::create_sql_error;
+
+/// Per statement and table. Beyond it, a row is assumed to have been written twice.
+const MAX_TRACKED_ROW_COUNT: usize = 100_000;
+const MAX_SAFE_EXECUTION_COUNT: usize = 256;
+
+/// Names are in lower case.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Write {
+    Insert,
+    Update { column: String },
+    Delete,
+}
+
+/// The tables and writes of each trigger. `None` has those of the statements themselves and of foreign key actions.
+pub(super) type CompiledWrites = BTreeMap<Option<String>, BTreeSet<(String, Write)>>;
+
+/// One run of a statement, with its triggers. Names are in lower case.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Execution {
+    pub fired_triggers: BTreeSet<String>,
+    pub has_update_keyword: bool,
+    pub has_replace_keyword: bool,
+    pub has_statement_with_both_keywords: bool,
+    /// The rowid tables that it wrote, and whether it updated or deleted a row that it had already written.
+    pub has_repeated_row_by_table: BTreeMap<String, bool>,
+    /// `fired_triggers` or the step's last schema may not show all that it ran.
+    pub has_unknown_writes: bool,
+}
+
+#[derive(Default)]
+struct WrittenRows {
+    rowids: BTreeSet<i64>,
+    has_repeated_row: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct NestedWrites {
+    /// Every table that the step may have written.
+    pub written_tables: BTreeSet<String>,
+    /// The tables in which the delete of an UPDATE's REPLACE may have changed the row being updated.
+    replaced_tables: BTreeSet<String>,
+}
+
+impl NestedWrites {
+    pub(super) fn add_table(&mut self, table: &str, is_replace: bool) {
+        self.written_tables.insert(table.to_owned());
+        self.replaced_tables.extend(is_replace.then(|| table.to_owned()));
+    }
+
+    /// Fails if such an UPDATE wrote back the old value of a column that it does not set, but not its index entry.
+    pub fn check_indexes(&self, connection: &Connection, renamed_tables: &BTreeSet<String>) -> rusqlite::Result<()> {
+        if self.replaced_tables.is_empty() {
+            return Ok(());
+        }
+        let (schema, is_renamed) = (Schema::read(connection)?, !self.replaced_tables.is_disjoint(renamed_tables));
+        let is_selected = |table: &&String| {
+            self.replaced_tables.contains(*table)
+                || (is_renamed && schema.keys.iter().any(|key| key.child == **table || key.parent == **table))
+        };
+        schema.tables.iter().filter(is_selected).try_for_each(|table| {
+            connection.pragma(Some("main"), "integrity_check", table, |row| {
+                let problem = get_lossy_text(row, "integrity_check")?;
+                if !problem.contains(" index ") {
+                    return Ok(());
+                }
+                let message = format!(
+                    "REPLACE in table {table} changed the row being updated ({problem}); delete the conflicting row \
+                     first, or run REINDEX"
+                );
+                Err(create_sql_error(ffi::SQLITE_CONSTRAINT, message))
+            })
+        })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct WriteTracker {
+    /// Kept for the life of the connection, because a cached statement does not pass the authorizer again.
+    compiled_writes: CompiledWrites,
+    /// Executions without a nested write, given `compiled_writes` and the schema that the connection opened with.
+    safe_executions: BTreeSet<Execution>,
+    executions: BTreeSet<Execution>,
+    current_execution: Execution,
+    current_rows: BTreeMap<Vec<u8>, WrittenRows>,
+    /// The address of the running statement, and its number of instructions in earlier runs.
+    pub current_statement: Option<(usize, c_int)>,
+}
+
+/// False if no statement on a schema with the text `schema_sql` can have a nested write that affects a foreign key.
+pub(crate) fn may_have_nested_writes(schema_sql: &[u8]) -> bool {
+    contains_keyword(schema_sql, "references")
+        && (contains_keyword(schema_sql, "trigger") || contains_keyword(schema_sql, "set"))
+}
+
+/// Also matches in a literal or a comment, but not a part of a name, nor a function call. `keyword` is in lower case.
+pub(super) fn contains_keyword(sql: &[u8], keyword: &str) -> bool {
+    let (keyword, is_name_part) = (keyword.as_bytes(), |byte: &u8| byte.is_ascii_alphabetic() || *byte == b'_');
+    memchr::memchr2_iter(keyword[0], keyword[0].to_ascii_uppercase(), sql).any(|start| {
+        let end = start + keyword.len();
+        sql.get(start..end).is_some_and(|word| word.eq_ignore_ascii_case(keyword))
+            && !sql[..start].last().is_some_and(is_name_part)
+            && !sql.get(end).is_some_and(|byte| is_name_part(byte) || *byte == b'(')
+    })
+}
+
+fn normalize_name(name: &[u8]) -> String {
+    String::from_utf8_lossy(name).to_ascii_lowercase()
+}
+
+impl WriteTracker {
+    /// Takes the authorizer's arguments for an allowed action.
+    pub fn observe_action(&mut self, action: c_int, table: &str, column: Option<&str>, trigger: Option<&[u8]>) {
+        let write = match action {
+            ffi::SQLITE_INSERT => Write::Insert,
+            ffi::SQLITE_UPDATE => Write::Update { column: column.unwrap_or_default().to_ascii_lowercase() },
+            ffi::SQLITE_DELETE => Write::Delete,
+            _ => return,
+        };
+        let writes = self.compiled_writes.entry(trigger.map(normalize_name)).or_default();
+        if !table.starts_with("sqlite_") && writes.insert((table.to_ascii_lowercase(), write)) {
+            self.safe_executions.clear();
+        }
+    }
+
+    pub fn start_step(&mut self) {
+        self.finish_statement();
+        self.executions.clear();
+    }
+
+    pub fn start_statement(&mut self, statement: (usize, c_int), sql: &[u8], has_compiled_ddl: bool) {
+        self.finish_statement();
+        self.current_statement = Some(statement);
+        self.observe_keywords(sql);
+        if has_compiled_ddl && (contains_keyword(sql, "drop") || contains_keyword(sql, "rename")) {
+            let mark_unknown = |mut execution: Execution| {
+                execution.has_unknown_writes |= self.may_nest_writes(&execution);
+                execution
+            };
+            self.executions = self.executions.iter().cloned().map(mark_unknown).collect();
+        }
+    }
+
+    /// Takes the comment that SQLite traces at the start of a trigger, or of one of its statements.
+    pub fn observe_trigger_comment(&mut self, comment: &[u8]) {
+        match comment.strip_prefix(b"-- TRIGGER ") {
+            Some(name) => drop(self.current_execution.fired_triggers.insert(normalize_name(name))),
+            None => self.observe_keywords(comment),
+        }
+    }
+
+    pub fn record_unknown_writes(&mut self) {
+        self.current_execution.has_unknown_writes = true;
+    }
+
+    /// Takes the update hook's arguments.
+    pub fn observe_row(&mut self, action: c_int, table: &[u8], rowid: i64) {
+        let rows = match self.current_rows.get_mut(table) {
+            Some(rows) => rows,
+            None => self.current_rows.entry(table.to_vec()).or_default(),
+        };
+        rows.has_repeated_row |= action != ffi::SQLITE_INSERT
+            && (rows.rowids.len() == MAX_TRACKED_ROW_COUNT || rows.rowids.contains(&rowid));
+        if action != ffi::SQLITE_DELETE && !rows.has_repeated_row && rows.rowids.len() < MAX_TRACKED_ROW_COUNT {
+            rows.rowids.insert(rowid);
+        }
+    }
+
+    /// Ends the step. `removed_tables` has the names of the tables that it dropped or renamed.
+    pub fn find_nested_writes(
+        &mut self,
+        connection: &Connection,
+        has_compiled_ddl: bool,
+        removed_tables: &BTreeSet<&String>,
+    ) -> rusqlite::Result<Option<NestedWrites>> {
+        self.finish_statement();
+        if has_compiled_ddl || self.safe_executions.len() > MAX_SAFE_EXECUTION_COUNT {
+            self.safe_executions.clear();
+        }
+        let candidates: Vec<_> = (self.executions.iter())
+            .filter(|execution| !self.safe_executions.contains(execution) && self.may_nest_writes(execution))
+            .collect();
+        if !candidates.is_empty() {
+            let graph = WriteGraph::read(connection, &self.compiled_writes, has_compiled_ddl, removed_tables)?;
+            let mut nested_writes = NestedWrites::default();
+            for execution in candidates {
+                graph.collect_nested_writes(execution, &mut nested_writes)?;
+            }
+            if !nested_writes.written_tables.is_empty() {
+                nested_writes.written_tables.extend(graph.list_written_tables(&self.executions)?);
+                return Ok(Some(nested_writes));
+            }
+        }
+        self.safe_executions.extend(std::mem::take(&mut self.executions));
+        Ok(None)
+    }
+
+    fn may_nest_writes(&self, execution: &Execution) -> bool {
+        execution.has_unknown_writes
+            || execution.has_update_keyword
+            || self.compiled_writes.keys().flatten().any(|trigger| execution.fired_triggers.contains(trigger))
+    }
+
+    fn observe_keywords(&mut self, sql: &[u8]) {
+        let [has_update, has_replace] = ["update", "replace"].map(|keyword| contains_keyword(sql, keyword));
+        self.current_execution.has_update_keyword |= has_update;
+        self.current_execution.has_replace_keyword |= has_replace;
+        self.current_execution.has_statement_with_both_keywords |= has_update && has_replace;
+    }
+
+    fn finish_statement(&mut self) {
+        self.current_statement = None;
+        let mut execution = std::mem::take(&mut self.current_execution);
+        for (table, rows) in std::mem::take(&mut self.current_rows) {
+            *execution.has_repeated_row_by_table.entry(normalize_name(&table)).or_default() |= rows.has_repeated_row;
+        }
+        if execution != Execution::default() {
+            self.executions.insert(execution);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Statements that change a row while they delete or update it, through a BEFORE trigger or REPLACE.
+
+use quirelog_sqlite::rusqlite::ffi;
+
+use crate::fixture::*;
+use crate::orphan_rows::remove_root_page;
+
+const DEFERRED: &str = "DEFERRABLE INITIALLY DEFERRED";
+const CLEAR_PARENT: &str = "UPDATE node SET parent = NULL WHERE id = old.id; DELETE FROM node WHERE id = old.parent;";
+const HIDE_ORPHAN: &str = "INSERT INTO line VALUES (9); DELETE FROM node WHERE id = 2";
+
+/// Node 1 is the parent of node 2, and node 3 of node 4.
+fn create_tree(name_options: &str, table_options: &str, sql: &str) -> TestDatabase {
+    let schema = format!(
+        "CREATE TABLE account (id INTEGER PRIMARY KEY); CREATE TABLE line (account REFERENCES account {DEFERRED});
+         CREATE TABLE node (
+             id INTEGER PRIMARY KEY, name UNIQUE {name_options}, parent REFERENCES node ON DELETE SET NULL {DEFERRED}, memo
+         ) {table_options};
+         INSERT INTO node VALUES (1, 'a', NULL, ''), (2, 'b', 1, ''), (3, 'c', NULL, ''), (4, 'd', 3, ''); {sql}"
+    );
+    TestDatabase::create(&create_pool(), &schema)
+}
+
+fn execute_cached(database: &mut TestDatabase, script: &str) -> StepResult<()> {
+    database.run_step(|db| script.split(';').try_for_each(|sql| db.prepare_cached(sql)?.execute([]).map(drop)))
+}
+
+#[test]
+fn before_trigger_that_changes_a_key_of_its_row_leaves_no_orphan() {
+    let on_delete = |body: &str| format!("CREATE TRIGGER t DELETE ON node BEGIN {body} END;");
+    let reinsert = "DELETE FROM node WHERE id < 3; INSERT INTO node (id) VALUES (old.id);";
+    let view = format!(
+        "CREATE VIEW v AS SELECT * FROM node; CREATE TRIGGER u INSTEAD OF DELETE ON v BEGIN {CLEAR_PARENT} END;"
+    );
+    let on_update = format!("CREATE TRIGGER t BEFORE UPDATE ON node BEGIN {CLEAR_PARENT} END");
+    for (schema, script) in [
+        (on_delete(CLEAR_PARENT), HIDE_ORPHAN),
+        (on_delete(reinsert), HIDE_ORPHAN),
+        // SQLite runs the newer trigger first.
+        (
+            on_delete("INSERT INTO node (id) VALUES (old.id);")
+                + "CREATE TRIGGER u DELETE ON node BEGIN REPLACE INTO node (id, name) VALUES (1, 'b');
+                   REPLACE INTO node (id, name) VALUES (8, 'b'); END",
+            HIDE_ORPHAN,
+        ),
+        (on_delete("REPLACE INTO node (id, name) VALUES (8, 'a');"), HIDE_ORPHAN),
+        (view + &on_delete("DELETE FROM v WHERE id = old.id;"), HIDE_ORPHAN),
+        (
+            on_delete(&format!("{CLEAR_PARENT} INSERT INTO f VALUES ('a');")) + "CREATE VIRTUAL TABLE f USING fts5(a)",
+            HIDE_ORPHAN,
+        ),
+        (on_update.clone(), "INSERT INTO line VALUES (9); UPDATE node SET parent = 3 WHERE id = 2"),
+        (on_update, "INSERT INTO line VALUES (9); UPDATE node SET id = 7, parent = 3 WHERE id = 2"),
+    ] {
+        for table_options in ["", "WITHOUT ROWID"] {
+            println!("{schema} {table_options} {script}");
+            let mut database = create_tree("", table_options, &schema);
+            for _ in 0..2 {
+                expect_sql_error(execute_cached(&mut database, script), "line(account) = (9)");
+            }
+            execute_cached(&mut database, &script.replace("(9)", "(NULL)")).unwrap();
+        }
+    }
+}
+
+#[test]
+fn replace_that_changes_the_updated_row_leaves_no_orphan_and_no_corrupt_index() {
+    for (name_options, update) in [("", "UPDATE OR REPLACE"), ("ON CONFLICT REPLACE", "UPDATE")] {
+        for table_options in ["", "WITHOUT ROWID"] {
+            let mut database = create_tree(name_options, table_options, "");
+            let sql = format!("{update} node SET name = ? WHERE id = 2");
+            let mut set_name = |name: &str| database.run_step(|db| db.prepare_cached(&sql)?.execute([name]));
+            set_name("c").unwrap();
+            expect_sql_error(set_name("a"), "node(parent) = (1)");
+        }
+    }
+    let trigger = "CREATE TRIGGER t AFTER INSERT ON account BEGIN UPDATE node SET name = 'a' WHERE id = 2; END";
+    expect_sql_error(create_tree("", "", trigger).execute("REPLACE INTO account VALUES (1)"), "node(parent) = (1)");
+    for suffix in ["", "INSERT INTO node (id) VALUES (1)", "ALTER TABLE node RENAME TO item"] {
+        let mut database = create_tree("ON CONFLICT REPLACE", "", "CREATE INDEX node_parent ON node (parent)");
+        let result = database.execute(&format!("UPDATE node SET name = 'a' WHERE id = 2; {suffix}"));
+        expect_sql_error(result, "index node_parent");
+    }
+}
+
+#[test]
+fn trigger_that_lasts_one_step_leaves_no_orphan() {
+    for (kind, suffix) in [("TEMP", ""), ("", "DROP TRIGGER t"), ("", "ALTER TABLE node RENAME TO item")] {
+        let trigger = format!("CREATE {kind} TRIGGER t BEFORE DELETE ON node BEGIN {CLEAR_PARENT} END");
+        let result = create_tree("", "", "").execute(&format!("{trigger}; {HIDE_ORPHAN}; {suffix}"));
+        expect_sql_error(result, "line(account) = (9)");
+    }
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn step_that_replaces_the_trace_callback_leaves_no_orphan() {
+    let mut database = create_tree("", "", &format!("CREATE TRIGGER t BEFORE DELETE ON node BEGIN {CLEAR_PARENT} END"));
+    let result = database.run_step(|db| {
+        // SAFETY: the connection is open.
+        unsafe { ffi::sqlite3_trace_v2(db.handle(), 0, None, std::ptr::null_mut()) };
+        db.execute_batch(HIDE_ORPHAN)
+    });
+    expect_sql_error(result, "line(account) = (9)");
+}
+
+#[test]
+fn ordinary_triggers_and_replace_cause_no_scan() {
+    const TRIGGERS: &str = "CREATE TABLE audit (id PRIMARY KEY);
+        CREATE TRIGGER a BEFORE UPDATE ON node WHEN new.name = '' BEGIN SELECT RAISE(ABORT, 'empty name'); END;
+        CREATE TRIGGER b BEFORE DELETE ON node BEGIN REPLACE INTO audit VALUES (old.id); END;";
+    const SET_MEMO: &str =
+        "CREATE TRIGGER c BEFORE UPDATE OF name ON node BEGIN UPDATE node SET memo = 'm' WHERE id = old.id; END;";
+    const SET_PARENT: &str =
+        "CREATE TRIGGER d AFTER UPDATE OF name ON node BEGIN UPDATE node SET parent = 3 WHERE id = old.id; END;";
+    const MOVE_CHILDREN: &str =
+        "CREATE TRIGGER e BEFORE DELETE ON node BEGIN UPDATE node SET parent = old.parent WHERE parent = old.id; END";
+    for (table_options, trigger, update) in [
+        ("", MOVE_CHILDREN, "UPDATE OR REPLACE"),
+        ("", SET_MEMO, "UPDATE"),
+        ("WITHOUT ROWID", SET_MEMO, "UPDATE"),
+        ("WITHOUT ROWID", SET_PARENT, "UPDATE"),
+    ] {
+        let mut database = create_tree("", table_options, &format!("{TRIGGERS} {trigger}"));
+        database.execute("CREATE TABLE label (id PRIMARY KEY); CREATE TABLE tag (label REFERENCES label)").unwrap();
+        remove_root_page(&mut database, "tag");
+        for sql in [
+            "UPDATE node SET name = replace(name, 'b', 'x') WHERE id = 2",
+            "REPLACE INTO node (id, name) VALUES (8, 'a'); UPDATE node SET parent = 8; UPDATE node SET parent = NULL",
+            &format!("{update} node SET parent = 3 WHERE id = 4"),
+            "DELETE FROM node WHERE id = 3",
+        ] {
+            let script = format!("INSERT INTO label VALUES (NULL); {sql}");
+            database.execute(&script).unwrap_or_else(|error| panic!("{table_options} {sql}: {error}"));
+        }
+        assert!(database.execute("PRAGMA foreign_keys = OFF; INSERT INTO label VALUES (NULL)").is_err());
+    }
+}
