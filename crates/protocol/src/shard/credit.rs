@@ -34,7 +34,7 @@ pub fn get_record_charge(record: &CommitRecord) -> u64 {
 /// of `database_size_bytes` bounds the write amplification, since the merge rewrites a small database whole.
 pub fn get_reclaimable_bytes(tail_bytes: u64, rewrite_gain_bytes: u64, database_size_bytes: u64) -> u64 {
     let reclaimable_bytes = tail_bytes + rewrite_gain_bytes;
-    if reclaimable_bytes > (32 << 10) + database_size_bytes / 16 { reclaimable_bytes } else { 0 }
+    if reclaimable_bytes > (2 << 10) + database_size_bytes / 16 { reclaimable_bytes } else { 0 }
 }
 
 /// The most bytes of pages that a warm set should have under the current `promotion_threshold_bytes`.

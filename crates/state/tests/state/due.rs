@@ -129,3 +129,16 @@ fn request_to_keep_a_small_session_in_bulk_storage_survives_a_restart() {
     shard.restart();
     assert_eq!(count_listed(&shard), 0);
 }
+
+#[test]
+fn short_tails_are_due_when_they_fill_the_shard() {
+    let mut shard = Shard::with_settings(ClusterSettings { hot_budget_bytes: 1_000_000, ..SETTINGS });
+    let ids: Vec<_> = (0..110).map(|index| format!("s{index}")).collect();
+    let ids: Vec<_> = ids.iter().map(String::as_str).collect();
+    for id in &ids {
+        let mut owner = shard.open_session(id, 1);
+        shard.commit_record(&mut owner, 8_000).unwrap();
+        let expected_count = shard.get_hot_bytes().saturating_sub(660_000).div_ceil(8_000);
+        assert_eq!(list_due(&shard, &ids, 0, 200).len() as u64, expected_count, "after session {id}");
+    }
+}
