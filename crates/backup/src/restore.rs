@@ -9,7 +9,7 @@ use object_store::path::Path;
 use quirelog_format::{ClusterId, CommitRecord, ObjectKey, PackInfo, SessionUid, ShardId, Tier, get_generation};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
-use quirelog_protocol::shard::{ArchiveCommand, Cut, RestoreCommand, RestoreStage, SessionImage};
+use quirelog_protocol::shard::{ArchiveCommand, Cut, RestoreCommand, RestoreStage, SessionImage, ShardSequence};
 use tokio::sync::Semaphore;
 
 use crate::orphans::delete_orphan_packs;
@@ -199,13 +199,17 @@ impl Target<'_> {
         };
         let (mut batch, mut hash_count) = (Vec::new(), 0);
         while let Some(records) = reads.try_next().await? {
-            for (source_index, record) in records {
+            for (source_index, mut record) in records {
                 // A later base that is incomplete at the cut repeats the records.
                 if Some(source_index) <= last_source_index {
                     continue;
                 }
                 last_source_index = Some(source_index);
-                hash_count += record.keys.as_ref().map_or(0, |keys| keys.key_hashes.len());
+                if let Some(keys) = &mut record.keys {
+                    hash_count += keys.key_hashes.len();
+                    // A purge can add a later delete without its record, so `Query::FindDeleteTime` must not start here.
+                    keys.previous_delete = ShardSequence(u64::MAX);
+                }
                 batch.push(record);
                 if batch.len() >= MAX_DELETE_RECORD_COUNT || hash_count >= MAX_KEY_HASH_COUNT {
                     submit_batch(std::mem::take(&mut batch)).await?;

@@ -543,6 +543,31 @@ async fn key_of_a_purged_incarnation_is_refused_after_a_restore_to_before_its_de
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn refusal_has_no_age_of_an_earlier_delete_after_a_restore_to_before_a_purged_one() {
+    let backup = BackupCluster::start().await;
+    backup.api.transact("a", &[CREATE]).await.expect_ok();
+    backup.delete_session().await;
+    let sequence = backup.api.get("/v1/sessions/a/sequence").await.expect_ok()["sequence"].to_string();
+    let send_bound_request = async |api: &Api| {
+        let request = http::Request::post(format!("{}{SESSION_PATH}/transactions", api.url));
+        let request = request.header("Idempotency-Key", "key").header("Quirelog-Bound-Sequence", &sequence);
+        api.client.request(request.body(build_statements(&[CREATE, INSERT]).to_string().into()).unwrap()).await.unwrap()
+    };
+    assert_eq!(send_bound_request(&backup.api).await.status(), 200);
+    backup.wait_for_backup().await;
+    let time_ms = backup.take_time_ms().await;
+    backup.wait_for_backup().await;
+    backup.delete_session().await;
+    backup.api.send("POST", "/v1/sessions/a/purge", None, "").await.expect_ok();
+    wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
+    let target = restore_cluster(backup, time_ms).await;
+    target.api.transact("a", &[CREATE]).await.expect_ok();
+    let response = send_bound_request(&target.api).await;
+    assert_eq!(response.status(), 404);
+    assert_eq!(response.headers().get("Quirelog-Delete-Age-Ms"), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn key_of_a_deleted_incarnation_is_refused_unless_the_request_is_bound() {
     let cluster = start_cluster().await;
     let start = json!({"name": "sql_script", "input": {"steps": [{"signal": "approval"}]}}).to_string();
