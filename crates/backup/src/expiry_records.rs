@@ -31,4 +31,13 @@ impl ShardArchive {
         bases.retain(|base| base.position >= expired_position);
         Ok(bases)
     }
+
+    /// Returns the position of the newest record, which is that of the oldest retained base, if it has a segment but no catalog.
+    pub(crate) async fn find_retained_base_without_catalog(&self) -> Result<Option<u64>> {
+        let Some((_, position)) = self.list_expiry_records().await?.pop() else { return Ok(None) };
+        if self.list_bases().await?.iter().any(|base| base.position == position) {
+            return Ok(None);
+        }
+        Ok(self.list_segments(position..position.saturating_add(1)).await?.first().map(|(key, _)| key.start))
+    }
 }

@@ -178,8 +178,10 @@ impl ShardPlan {
         // Bases start and expire during the verification.
         let bases = self.archive.list_retained_bases().await?;
         let listed_positions: BTreeSet<_> = bases.iter().map(|base| base.position).collect();
-        for position in named_bases.difference(&listed_positions).filter(|base| Some(*base) > listed_positions.first())
-        {
+        let later_positions =
+            named_bases.difference(&listed_positions).filter(|base| Some(*base) > listed_positions.first());
+        let oldest_position = if options.include_history { self.find_lost_oldest_base().await? } else { None };
+        for position in oldest_position.iter().chain(later_positions) {
             let prefix = self.archive.layout.get_base_prefix();
             verification.problems.push(format!("the catalog {prefix}/{position:016x}-* is missing"));
         }
@@ -195,6 +197,19 @@ impl ShardPlan {
             verification.record_result(Some(&session), result)?;
         }
         Ok(())
+    }
+
+    /// An expiry whose record could not be written looks like a loss until it has deleted the base's first segment too.
+    async fn find_lost_oldest_base(&self) -> Result<Option<u64>> {
+        let Some(position) = self.archive.find_retained_base_without_catalog().await? else { return Ok(None) };
+        let deadline = Instant::now() + EXPIRY_TIMEOUT;
+        while Instant::now() < deadline {
+            sleep(EXPIRY_POLL_INTERVAL).await;
+            if self.archive.find_retained_base_without_catalog().await? != Some(position) {
+                return Ok(None);
+            }
+        }
+        Ok(Some(position))
     }
 
     /// `position` is that of the last segment that names the pack, which may have expired or been purged since it was read.

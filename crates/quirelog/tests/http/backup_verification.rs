@@ -245,3 +245,30 @@ async fn packs_of_an_expired_period_whose_record_is_delayed_too_are_not_missing(
     }
     assert!(!backup.list_problems().await.iter().any(|text| text.contains(".pack")), "an expired pack was reported");
 }
+
+async fn assert_loss_of_oldest_catalog_is_reported(backup: &BackupCluster) {
+    let path = backup.list_paths("bases").await.remove(0);
+    backup.cluster.bulk.delete(&path).await.unwrap();
+    let expected_text = format!("bases/{}-* is missing", &path.filename().unwrap()[..16]);
+    let problems = backup.list_problems().await;
+    assert!(problems.iter().any(|text| text.contains(&expected_text)), "the lost catalog was not reported");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loss_of_the_oldest_retained_catalog_is_reported() {
+    let backup = start_with_old_period().await;
+    backup.advance_to_next_base(5 * DAY_MS).await;
+    let expired_path = backup.list_paths("bases").await.remove(0);
+    let now_ms = backup.fetch_status().await.next_expiry_ms.unwrap();
+    submit_command(&*backup.cluster.store, backup.shard, ArchiveCommand::Expire { now_ms }).await.unwrap();
+    wait_until(async || !backup.list_paths("bases").await.contains(&expired_path)).await;
+    assert_eq!(backup.list_problems().await, [] as [String; 0]);
+    assert_loss_of_oldest_catalog_is_reported(&backup).await;
+}
+
+/// A known issue: without an expiry record, the bucket looks the same after an interrupted expiry.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the lost catalog was not reported")]
+async fn loss_of_the_oldest_catalog_is_reported_before_the_first_expiry() {
+    assert_loss_of_oldest_catalog_is_reported(&start_with_old_period().await).await;
+}
