@@ -19,7 +19,7 @@ rules out the request's key. The client binds again if the delete preceded its c
 The tests are `lost_reply_is_retried_right_after_the_session_was_created_again`, and `test_lost_reply_with_an_outdated_sequence_is_retried_only_if_the_delete_preceded_the_call` for Python.
 
 **Still open.** A write whose key the shard cannot rule out, such as a workflow's start, which has none, still fails this way. It has no effect, and reports `unknown`. The age alone would let a wrong clock run it twice.
-`lost_reply_to_a_start_is_retried_right_after_the_session_was_created_again` is the expected failure.
+`lost_reply_to_a_start_is_retried_right_after_the_session_was_created_again` is the expected failure. Through a process that was cut off, a model tester saw it 10 s after the delete.
 
 **Tests.** `lost_reply_is_retried_in_a_session_that_was_deleted_and_created_earlier`, for the Rust client and both Python clients.
 
