@@ -11,4 +11,4 @@ in 30 ledgers never did.
 
 **Test.** `short_tails_are_due_when_they_fill_the_shard` in `crates/state/tests/state/due.rs`.
 
-**Cost.** A shard that stays above 66% use rewrites its smallest sessions more often. During an upgrade, serving processes of the previous release ignore the additional requests.
+**Cost.** A shard that stays above 66% use rewrites its smallest sessions more often. During an upgrade, serving processes of the previous release [ignore the additional requests](bug-short-tails-block-promotions-during-upgrade.md).

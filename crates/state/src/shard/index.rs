@@ -14,12 +14,15 @@ use super::session::Session;
 
 /// Unpromoted bytes that a session may have on top of twice its size, or twice the threshold, without being due.
 pub const MERGE_SLACK_BYTES: u64 = 64 << 10;
+/// A serving process at version 3 may skip a merge that frees at most this plus a sixteenth of the database's size.
+const VERSION_3_RECLAIM_THRESHOLD_BYTES: u64 = 32 << 10;
 
 /// The default value contributes nothing.
 #[derive(Debug, Default)]
 pub struct IndexEntry {
     hot_bytes: u64,
     reclaimable_bytes: u64,
+    is_reclaimable_at_version_3: bool,
     pinned_bytes: PinnedBytes,
     warm_page_bytes: Option<u64>,
     bulk_size_class: Option<u32>,
@@ -48,6 +51,8 @@ impl Session {
         IndexEntry {
             hot_bytes: self.bytes.hot,
             reclaimable_bytes: self.get_reclaimable_bytes(),
+            is_reclaimable_at_version_3: self.get_reclaimable_bytes()
+                > VERSION_3_RECLAIM_THRESHOLD_BYTES + self.state.size_bytes() / 16,
             pinned_bytes: self.bytes.pinned,
             warm_page_bytes: Some(self.bytes.warm_pages).filter(|&size_bytes| size_bytes > 0),
             bulk_size_class: (self.bytes.bulk_page_count > 0).then(|| self.state.size_bytes().max(1).ilog2()),
@@ -71,6 +76,8 @@ pub struct SessionIndex {
     pub hot_bytes: u64,
     /// The part of `hot_bytes` that merges would free.
     pub reclaimable_bytes: u64,
+    /// The part of `reclaimable_bytes` that a serving process at version 3 would free too.
+    pub version_3_reclaimable_bytes: u64,
     pub pinned_bytes: PinnedBytes,
     pub bulk_bytes: u64,
     pub bulk_object_count: u64,
@@ -100,6 +107,9 @@ impl SessionIndex {
         self.session_count = self.session_count + u64::from(new.is_visible) - u64::from(old.is_visible);
         self.hot_bytes = self.hot_bytes + new.hot_bytes - old.hot_bytes;
         self.reclaimable_bytes = self.reclaimable_bytes + new.reclaimable_bytes - old.reclaimable_bytes;
+        let [old_bytes, new_bytes] =
+            [old, new].map(|entry| if entry.is_reclaimable_at_version_3 { entry.reclaimable_bytes } else { 0 });
+        self.version_3_reclaimable_bytes = self.version_3_reclaimable_bytes + new_bytes - old_bytes;
         self.pinned_bytes.replace_term(old.pinned_bytes, new.pinned_bytes);
         self.bulk_bytes = self.bulk_bytes + new.bulk_bytes - old.bulk_bytes;
         self.bulk_object_count = self.bulk_object_count + new.bulk_object_count - old.bulk_object_count;

@@ -62,10 +62,13 @@ impl ShardMachine {
                 (self.iterate_oversized_warm_sets(promotion_bytes).map(|session| session.bytes))
                     .map(|bytes| take_percent(bytes.warm_set, 100 - warm_limit_bytes * 100 / bytes.warm_pages))
                     .sum();
-            used_bytes -= self.index.reclaimable_bytes
-                + promotable_bytes
-                + warm_excess_bytes
-                + self.header.budget.get_excess_credit_bytes();
+            let reclaimable_bytes = if self.protocol_version >= 4 {
+                self.index.reclaimable_bytes
+            } else {
+                self.index.version_3_reclaimable_bytes
+            };
+            used_bytes -=
+                reclaimable_bytes + promotable_bytes + warm_excess_bytes + self.header.budget.get_excess_credit_bytes();
         }
         Thresholds { promotion_bytes, hot_database_bytes: interpolate(used_bytes, HOT_DATABASE_PERCENTS, floor_bytes) }
     }

@@ -1,6 +1,7 @@
 use quirelog_format::*;
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::*;
+use quirelog_state::ShardMachine;
 
 use crate::expect_reply;
 use crate::fixture::*;
@@ -140,5 +141,20 @@ fn short_tails_are_due_when_they_fill_the_shard() {
         shard.commit_record(&mut owner, 8_000).unwrap();
         let expected_count = shard.get_hot_bytes().saturating_sub(660_000).div_ceil(8_000);
         assert_eq!(list_due(&shard, &ids, 0, 200).len() as u64, expected_count, "after session {id}");
+    }
+}
+
+#[test]
+fn short_tails_delay_promotions_only_once_every_serving_process_rewrites_them() {
+    for (protocol_version, is_promotion_expected) in [(3, true), (4, false)] {
+        let settings = ClusterSettings { hot_budget_bytes: 10_000_000, ..SETTINGS };
+        let machine = ShardMachine::create_at_version(ShardId(0), settings, protocol_version);
+        let mut shard = Shard { machine, ..Shard::new() };
+        for index in 0..400 {
+            let mut owner = shard.open_session(&format!("s{index}"), 1);
+            shard.commit_record(&mut owner, 20_000).unwrap();
+        }
+        let limit_bytes = shard.machine.get_usage().max_hot_database_bytes;
+        assert_eq!(limit_bytes < 3 << 20, is_promotion_expected, "{limit_bytes} at version {protocol_version}");
     }
 }
