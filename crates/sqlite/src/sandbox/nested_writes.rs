@@ -13,8 +13,8 @@ use std::ffi::c_int;
 use rusqlite::{Connection, ffi};
 
 use super::foreign_keys::Schema;
-use super::get_lossy_text;
 use super::write_graph::WriteGraph;
+use super::{get_lossy_text, is_ddl_action};
 use crate::error::create_sql_error;
 
 /// Per statement and table. Beyond it, a row is assumed to have been written twice.
@@ -39,6 +39,10 @@ pub(super) struct Execution {
     pub has_update_keyword: bool,
     pub has_replace_keyword: bool,
     pub has_statement_with_both_keywords: bool,
+    /// Like `has_update_keyword`, without the statements of triggers.
+    pub has_top_level_update_keyword: bool,
+    /// The deletes of REPLACE, which the update hook does not report, may have fired triggers.
+    pub may_have_recursive_triggers: bool,
     /// The rowid tables that it wrote, and whether it updated or deleted a row that it had already written.
     pub has_repeated_row_by_table: BTreeMap<String, bool>,
     /// `fired_triggers` or the step's last schema may not show all that it ran.
@@ -91,6 +95,37 @@ impl NestedWrites {
     }
 }
 
+/// The DDL of a connection.
+#[derive(Default)]
+struct SchemaChanges {
+    /// The table of the last CREATE TABLE, which the authorizer reports even if it exists.
+    pending_table: Option<String>,
+    created_tables: BTreeSet<String>,
+    dropped_temporary_tables: BTreeSet<String>,
+    /// False if the last schema has every trigger, key and REPLACE clause, as after the DROP of a staging table.
+    may_have_removed_definition: bool,
+}
+
+impl SchemaChanges {
+    fn observe_action(&mut self, action: c_int, table: &str) {
+        if is_ddl_action(action) && action != ffi::SQLITE_CREATE_INDEX {
+            self.pending_table = (action == ffi::SQLITE_CREATE_TABLE).then(|| table.to_ascii_lowercase());
+        }
+        match action {
+            ffi::SQLITE_UPDATE if table == "sqlite_master" => self.created_tables.extend(self.pending_table.take()),
+            // SQLite reports the triggers of a dropped table separately.
+            ffi::SQLITE_DROP_TEMP_TABLE => drop(self.dropped_temporary_tables.insert(table.to_ascii_lowercase())),
+            ffi::SQLITE_DROP_TABLE if self.created_tables.contains(&table.to_ascii_lowercase()) => {}
+            ffi::SQLITE_DROP_TABLE
+            | ffi::SQLITE_DROP_INDEX
+            | ffi::SQLITE_DROP_TRIGGER
+            | ffi::SQLITE_DROP_TEMP_TRIGGER
+            | ffi::SQLITE_ALTER_TABLE => self.may_have_removed_definition = true,
+            _ => {}
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct WriteTracker {
     /// Kept for the life of the connection, because a cached statement does not pass the authorizer again.
@@ -98,6 +133,10 @@ pub(crate) struct WriteTracker {
     /// Executions without a nested write, given `compiled_writes` and the schema that the connection opened with.
     safe_executions: BTreeSet<Execution>,
     executions: BTreeSet<Execution>,
+    /// Moved out of `executions` at each statement that may drop or rename an object.
+    executions_before_removal: BTreeSet<Execution>,
+    schema_changes: SchemaChanges,
+    may_have_recursive_triggers: bool,
     current_execution: Execution,
     current_rows: BTreeMap<Vec<u8>, WrittenRows>,
     /// The address of the running statement, and its number of instructions in earlier runs.
@@ -121,6 +160,20 @@ pub(super) fn contains_keyword(sql: &[u8], keyword: &str) -> bool {
     })
 }
 
+/// Ignores the word `replace` outside the phrases of the clause, unless a comment could separate their keywords.
+fn may_have_replace_clause(sql: &[u8]) -> bool {
+    let mut words = sql.split(|byte| !byte.is_ascii_alphabetic()).filter(|word| !word.is_empty());
+    let mut last_words: [&[u8]; 3] = [b""; 3];
+    let ends_clause = |word| {
+        last_words = [last_words[1], last_words[2], word];
+        let has_word = |index: usize, keyword: &str| last_words[index].eq_ignore_ascii_case(keyword.as_bytes());
+        (has_word(1, "replace") && has_word(2, "into"))
+            || ((has_word(0, "insert") || has_word(0, "update")) && has_word(1, "or") && has_word(2, "replace"))
+    };
+    contains_keyword(sql, "replace")
+        && ([b"--", b"/*"].iter().any(|marker| memchr::memmem::find(sql, *marker).is_some()) || words.any(ends_clause))
+}
+
 fn normalize_name(name: &[u8]) -> String {
     String::from_utf8_lossy(name).to_ascii_lowercase()
 }
@@ -128,6 +181,9 @@ fn normalize_name(name: &[u8]) -> String {
 impl WriteTracker {
     /// Takes the authorizer's arguments for an allowed action.
     pub fn observe_action(&mut self, action: c_int, table: &str, column: Option<&str>, trigger: Option<&[u8]>) {
+        self.schema_changes.observe_action(action, table);
+        self.may_have_recursive_triggers |=
+            action == ffi::SQLITE_PRAGMA && column.is_some() && table.eq_ignore_ascii_case("recursive_triggers");
         let write = match action {
             ffi::SQLITE_INSERT => Write::Insert,
             ffi::SQLITE_UPDATE => Write::Update { column: column.unwrap_or_default().to_ascii_lowercase() },
@@ -143,18 +199,19 @@ impl WriteTracker {
     pub fn start_step(&mut self) {
         self.finish_statement();
         self.executions.clear();
+        self.executions_before_removal.clear();
     }
 
     pub fn start_statement(&mut self, statement: (usize, c_int), sql: &[u8], has_compiled_ddl: bool) {
         self.finish_statement();
         self.current_statement = Some(statement);
         self.observe_keywords(sql);
+        self.current_execution.has_top_level_update_keyword = self.current_execution.has_update_keyword;
+        self.schema_changes.may_have_removed_definition |= has_compiled_ddl
+            && contains_keyword(sql, "create")
+            && (contains_keyword(sql, "references") || contains_keyword(sql, "replace"));
         if has_compiled_ddl && (contains_keyword(sql, "drop") || contains_keyword(sql, "rename")) {
-            let mark_unknown = |mut execution: Execution| {
-                execution.has_unknown_writes |= self.may_nest_writes(&execution);
-                execution
-            };
-            self.executions = self.executions.iter().cloned().map(mark_unknown).collect();
+            self.executions_before_removal.extend(std::mem::take(&mut self.executions));
         }
     }
 
@@ -191,6 +248,11 @@ impl WriteTracker {
         removed_tables: &BTreeSet<&String>,
     ) -> rusqlite::Result<Option<NestedWrites>> {
         self.finish_statement();
+        for mut execution in std::mem::take(&mut self.executions_before_removal) {
+            execution.has_unknown_writes |=
+                self.schema_changes.may_have_removed_definition && self.may_nest_writes(&execution);
+            self.executions.insert(execution);
+        }
         if has_compiled_ddl || self.safe_executions.len() > MAX_SAFE_EXECUTION_COUNT {
             self.safe_executions.clear();
         }
@@ -198,7 +260,9 @@ impl WriteTracker {
             .filter(|execution| !self.safe_executions.contains(execution) && self.may_nest_writes(execution))
             .collect();
         if !candidates.is_empty() {
-            let graph = WriteGraph::read(connection, &self.compiled_writes, has_compiled_ddl, removed_tables)?;
+            let removed_tables =
+                removed_tables.iter().copied().chain(&self.schema_changes.dropped_temporary_tables).collect();
+            let graph = WriteGraph::read(connection, &self.compiled_writes, has_compiled_ddl, &removed_tables)?;
             let mut nested_writes = NestedWrites::default();
             for execution in candidates {
                 graph.collect_nested_writes(execution, &mut nested_writes)?;
@@ -219,7 +283,7 @@ impl WriteTracker {
     }
 
     fn observe_keywords(&mut self, sql: &[u8]) {
-        let [has_update, has_replace] = ["update", "replace"].map(|keyword| contains_keyword(sql, keyword));
+        let (has_update, has_replace) = (contains_keyword(sql, "update"), may_have_replace_clause(sql));
         self.current_execution.has_update_keyword |= has_update;
         self.current_execution.has_replace_keyword |= has_replace;
         self.current_execution.has_statement_with_both_keywords |= has_update && has_replace;
@@ -232,6 +296,7 @@ impl WriteTracker {
             *execution.has_repeated_row_by_table.entry(normalize_name(&table)).or_default() |= rows.has_repeated_row;
         }
         if execution != Execution::default() {
+            execution.may_have_recursive_triggers = self.may_have_recursive_triggers;
             self.executions.insert(execution);
         }
     }

@@ -111,26 +111,35 @@ impl<'a> WriteGraph<'a> {
         // Each table, with the writes that start between the read of one of its rows and the write of that row.
         let mut roots = BTreeMap::<_, Vec<_>>::new();
         for trigger in triggers.iter().filter(|trigger| trigger.timing == Timing::Before && trigger.event != "insert") {
-            roots.entry((&trigger.table, false)).or_default().extend(self.list_writes(trigger));
+            roots.entry((trigger.table.clone(), false)).or_default().extend(self.list_writes(trigger));
         }
         if execution.has_update_keyword || has_untraced_keyword("update") {
-            let updated_tables: BTreeSet<_> = self.list_updated_columns().map(|(table, _)| table).collect();
+            // The update of a foreign key action never replaces a row.
+            let top_level_writes = self.compiled_writes.get(&None).filter(|_| execution.has_top_level_update_keyword);
+            let mut writes = top_level_writes.cloned().unwrap_or_default();
+            writes.extend(triggers.iter().flat_map(|trigger| self.list_writes(trigger)));
             // The statements of a trigger inherit the REPLACE of the INSERT that fires it.
             let has_replacing_update = execution.has_statement_with_both_keywords
                 || (has_replace
                     && triggers.iter().any(|trigger| trigger.event != "update" || may_be_untraced(trigger)));
-            for table in updated_tables
-                .into_iter()
-                .filter(|table| has_replacing_update || self.tables_with_replace.contains(*table))
-            {
-                roots.insert((table, true), vec![(table.clone(), Write::Delete)]);
+            for (table, write) in writes {
+                if let Write::Update { column } = write
+                    && (has_replacing_update || self.tables_with_replace.contains(&table))
+                    && self.may_cause_conflict(&table, &column)?
+                {
+                    roots.insert((table.clone(), true), vec![(table, Write::Delete)]);
+                }
             }
         }
-        for ((table, is_replace), writes) in roots {
+        for ((table, is_replace), writes) in &roots {
             if self.may_have_repeated_row(execution, table)?
-                && self.may_change_key(table, &self.expand_writes(writes, &triggers, may_replace)?, is_replace)?
+                && self.may_change_key(
+                    table,
+                    &self.expand_writes(writes.clone(), &triggers, may_replace)?,
+                    *is_replace,
+                )?
             {
-                result.add_table(table, is_replace);
+                result.add_table(table, *is_replace);
             }
         }
         Ok(())
@@ -205,9 +214,38 @@ impl<'a> WriteGraph<'a> {
         }))
     }
 
+    /// False if neither the primary key of `table` nor one of its unique indexes depends on `column`.
+    fn may_cause_conflict(&self, table: &str, column: &str) -> rusqlite::Result<bool> {
+        let (mut may_conflict, mut independent_column_ids) = (true, BTreeSet::new());
+        self.connection.pragma(Some("main"), "table_xinfo", table, |row| {
+            if get_lossy_text(row, "name")?.eq_ignore_ascii_case(column) {
+                may_conflict = row.get::<_, i64>("pk")? != 0 || column == "rowid";
+            } else if row.get::<_, i64>("hidden")? == 0 {
+                independent_column_ids.insert(row.get::<_, i64>("cid")?);
+            }
+            Ok(())
+        })?;
+        self.connection.pragma(Some("main"), "index_list", table, |index| {
+            if !index.get::<_, bool>("unique")? {
+                return Ok(());
+            }
+            let name = get_lossy_text(index, "name")?;
+            may_conflict |= index.get::<_, bool>("partial")? || name.contains(char::REPLACEMENT_CHARACTER);
+            self.connection.pragma(Some("main"), "index_info", name, |row| {
+                may_conflict |= !independent_column_ids.contains(&row.get("cid")?);
+                Ok(())
+            })
+        })?;
+        Ok(may_conflict)
+    }
+
     fn may_have_repeated_row(&self, execution: &Execution, table: &String) -> rusqlite::Result<bool> {
+        // After DDL, the REPLACE may be in an untraced trigger or a removed table.
+        let may_replace =
+            execution.has_replace_keyword || self.has_compiled_ddl || self.tables_with_replace.contains(table);
         match execution.has_repeated_row_by_table.get(table) {
             Some(true) => return Ok(true),
+            Some(false) if execution.may_have_recursive_triggers && may_replace => return Ok(true),
             // The update hook reports only the new rowid of a row that moves.
             Some(false) => {
                 let columns = self.read_columns(table)?.non_primary_key;

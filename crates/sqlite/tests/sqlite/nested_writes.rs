@@ -136,3 +136,85 @@ fn ordinary_triggers_and_replace_cause_no_scan() {
         assert!(database.execute("PRAGMA foreign_keys = OFF; INSERT INTO label VALUES (NULL)").is_err());
     }
 }
+
+/// Each row of `entry` updates a node. A scan fails, because `tag` is unreadable.
+fn create_ledger(name_options: &str) -> TestDatabase {
+    let schema = "CREATE TABLE entry (id INTEGER PRIMARY KEY, node REFERENCES node, memo);
+        CREATE TABLE label (id PRIMARY KEY); CREATE TABLE tag (label REFERENCES label);
+        CREATE TRIGGER t AFTER INSERT ON entry BEGIN
+            UPDATE node SET memo = new.memo WHERE id = new.node; INSERT INTO label VALUES (NULL);
+        END";
+    let mut database = create_tree(name_options, "", schema);
+    remove_root_page(&mut database, "tag");
+    database
+}
+
+#[test]
+fn replace_causes_no_scan_if_its_triggers_update_no_unique_column() {
+    for (name_options, insert, memo) in
+        [("", "REPLACE", ""), ("", "INSERT", "replace the roof"), ("ON CONFLICT REPLACE", "INSERT", "")]
+    {
+        let mut database = create_ledger(name_options);
+        database.execute("UPDATE node SET name = 'x' WHERE id = 1").unwrap();
+        database.execute(&format!("{insert} INTO entry VALUES (1, 2, '{memo}'), (2, 2, '')")).unwrap();
+    }
+}
+
+#[test]
+fn replace_in_a_literal_causes_no_scan() {
+    let mut database = create_ledger("");
+    let trigger = "CREATE TRIGGER u AFTER UPDATE OF name ON node BEGIN INSERT INTO entry (node) VALUES (new.id); END";
+    database.execute(&format!("{trigger}; UPDATE node SET name = 'repair or replace' WHERE id = 2")).unwrap();
+    for update in ["update\nor\treplace", "UPDATE OR /* a */ REPLACE", "UPDATE -- a\n OR REPLACE"] {
+        let result = create_tree("", "", "").execute(&format!("{update} node SET name = 'a' WHERE id = 2"));
+        expect_sql_error(result, "node(parent) = (1)");
+    }
+}
+
+#[test]
+fn drop_of_a_staging_table_causes_no_scan() {
+    for kind in ["TEMP", ""] {
+        let script = format!(
+            "CREATE {kind} TABLE staging (id UNIQUE, node, memo); INSERT INTO staging (id) VALUES (1), (2);
+             UPDATE staging SET node = 2; INSERT INTO entry SELECT * FROM staging; DROP TABLE staging"
+        );
+        create_ledger("").execute(&script).unwrap();
+    }
+}
+
+#[test]
+fn replace_through_any_unique_index_leaves_no_orphan() {
+    for index in [
+        "CREATE UNIQUE INDEX i ON node (memo)",
+        "CREATE UNIQUE INDEX i ON node (abs(memo))",
+        "ALTER TABLE node ADD copy AS (memo); CREATE UNIQUE INDEX i ON node (copy)",
+        "ALTER TABLE node ADD kind DEFAULT 0; CREATE UNIQUE INDEX i ON node (kind) WHERE memo = 1",
+    ] {
+        for suffix in ["", "DROP INDEX i"] {
+            let mut database = create_tree("", "", &format!("UPDATE node SET memo = id; {index}"));
+            let result = database.execute(&format!("UPDATE OR REPLACE node SET memo = 1 WHERE id = 2; {suffix}"));
+            expect_sql_error(result, "node(parent) = (1)");
+        }
+    }
+}
+
+#[test]
+fn before_trigger_that_replace_fires_leaves_no_orphan() {
+    let trigger = format!("CREATE TRIGGER t BEFORE DELETE ON node WHEN old.parent NOTNULL BEGIN {CLEAR_PARENT} END");
+    for values in ["8, 'b'", "2, 'x'"] {
+        let script = format!(
+            "PRAGMA recursive_triggers = ON; INSERT INTO line VALUES (9); REPLACE INTO node (id, name) VALUES ({values})"
+        );
+        expect_sql_error(create_tree("", "", &trigger).execute(&script), "line(account) = (9)");
+    }
+}
+
+#[test]
+fn dropped_temporary_table_leaves_no_orphan() {
+    let script = format!(
+        "CREATE TEMP TABLE node (id PRIMARY KEY, parent REFERENCES node {DEFERRED}) WITHOUT ROWID;
+         INSERT INTO node VALUES (1, NULL), (2, 1); CREATE TRIGGER t BEFORE DELETE ON node BEGIN {CLEAR_PARENT} END;
+         {HIDE_ORPHAN}; DROP TABLE node"
+    );
+    expect_sql_error(create_tree("", "", "").execute(&script), "line(account) = (9)");
+}
