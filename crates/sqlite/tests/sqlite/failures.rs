@@ -296,8 +296,10 @@ fn deleted_temporary_directory_is_created_again() {
 /// Flips a bit in each of this process's open files in `directory`, and returns their number.
 fn damage_temporary_files(directory: &Path) -> usize {
     let paths = fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.path());
-    let paths = paths.filter(|path| fs::read_link(path).is_ok_and(|target| target.starts_with(directory)));
-    let files: Vec<_> = paths.map(|path| File::options().read(true).write(true).open(path).unwrap()).collect();
+    // Filtering ends before any open, which could reuse a listed descriptor that another thread has closed.
+    let paths: Vec<_> =
+        paths.filter(|path| fs::read_link(path).is_ok_and(|target| target.starts_with(directory))).collect();
+    let files: Vec<_> = paths.iter().map(|path| File::options().read(true).write(true).open(path).unwrap()).collect();
     for file in &files {
         let (offset, mut byte) = (file.metadata().unwrap().len() / 2, [0]);
         file.read_exact_at(&mut byte, offset).unwrap();
