@@ -10,6 +10,7 @@
 
 **What remains.** A shard has no record before its first expiry at cluster version 4. Reporting every segment before the first catalog was rejected: an interrupted expiry of the previous release leaves the same objects.
 The expected failure is `loss_of_the_oldest_catalog_is_reported_before_the_first_expiry`. A catalog that is lost together with its first segment still looks like an expiry in a full bucket, which refuses the record.
+Its expected failure is `loss_of_the_oldest_retained_catalog_and_its_first_segment_is_reported`.
 
 **Test.** `loss_of_the_oldest_retained_catalog_is_reported` in `crates/quirelog/tests/http/backup_verification.rs`.
 

@@ -146,6 +146,7 @@ impl ShardPlan {
         let read_segment = |(key, size_bytes)| async move { (key, self.archive.read_segment(key, size_bytes).await) };
         let mut results = stream::iter(segments).map(read_segment).buffered(READ_CONCURRENCY);
         let (mut named_bases, mut packs_by_id) = (BTreeSet::new(), BTreeMap::new());
+        let mut unconnected_bases = Vec::new();
         while let Some((key, result)) = results.next().await {
             let result = self.ignore_expired(key.start, result).await;
             let Some((bytes, entries)) = verification.record_result(None, result)?.flatten() else { continue };
@@ -161,8 +162,7 @@ impl ShardPlan {
                             && ends.insert(base.position)
                             && continues_recording(base, (key.start, index), mark)
                         {
-                            let path = self.archive.layout.get_base_path(*base);
-                            verification.problems.push(format!("the segment before {path} is missing"));
+                            unconnected_bases.push((*base, mark.base_position == Some(base.position)));
                         }
                     }
                     Entry::Image { session, uid, extent: Some(extent), .. } if options.include_history => {
@@ -173,6 +173,19 @@ impl ShardPlan {
                     }
                     _ => {}
                 }
+            }
+        }
+        let deadline = Instant::now() + EXPIRY_TIMEOUT;
+        // The first base after the backup is turned on looks like a continuation if it is complete before its first cut.
+        // What precedes it is then being deleted.
+        for (base, may_be_first) in unconnected_bases {
+            while !self.has_expired(base.position - 1).await? {
+                if !may_be_first || Instant::now() >= deadline {
+                    let path = self.archive.layout.get_base_path(base);
+                    verification.problems.push(format!("the segment before {path} is missing"));
+                    break;
+                }
+                sleep(EXPIRY_POLL_INTERVAL).await;
             }
         }
         // Bases start and expire during the verification.

@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::maybe_done;
 use futures::poll;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -254,16 +255,21 @@ async fn assert_loss_of_oldest_catalog_is_reported(backup: &BackupCluster) {
     assert!(problems.iter().any(|text| text.contains(&expected_text)), "the lost catalog was not reported");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn loss_of_the_oldest_retained_catalog_is_reported() {
+/// The first of three periods has expired, and its objects are deleted.
+async fn start_with_expired_period() -> BackupCluster {
     let backup = start_with_old_period().await;
     backup.advance_to_next_base(5 * DAY_MS).await;
-    let expired_path = backup.list_paths("bases").await.remove(0);
+    let expired_paths = list_first_period(&backup).await;
     let now_ms = backup.fetch_status().await.next_expiry_ms.unwrap();
     submit_command(&*backup.cluster.store, backup.shard, ArchiveCommand::Expire { now_ms }).await.unwrap();
-    wait_until(async || !backup.list_paths("bases").await.contains(&expired_path)).await;
+    wait_until(async || backup.list_all_paths().await.iter().all(|path| !expired_paths.contains(path))).await;
     assert_eq!(backup.list_problems().await, [] as [String; 0]);
-    assert_loss_of_oldest_catalog_is_reported(&backup).await;
+    backup
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loss_of_the_oldest_retained_catalog_is_reported() {
+    assert_loss_of_oldest_catalog_is_reported(&start_with_expired_period().await).await;
 }
 
 /// A known issue: without an expiry record, the bucket looks the same after an interrupted expiry.
@@ -271,4 +277,56 @@ async fn loss_of_the_oldest_retained_catalog_is_reported() {
 #[should_panic(expected = "the lost catalog was not reported")]
 async fn loss_of_the_oldest_catalog_is_reported_before_the_first_expiry() {
     assert_loss_of_oldest_catalog_is_reported(&start_with_old_period().await).await;
+}
+
+/// A known issue: the bucket looks the same after an interrupted expiry whose record a full bucket refused.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the lost catalog was not reported")]
+async fn loss_of_the_oldest_retained_catalog_and_its_first_segment_is_reported() {
+    let backup = start_with_expired_period().await;
+    backup.cluster.bulk.delete(&list_first_period(&backup).await[1]).await.unwrap();
+    assert_loss_of_oldest_catalog_is_reported(&backup).await;
+}
+
+/// Returns a snapshot that keeps the catalog of an empty shard, because version 3 cannot detach it.
+async fn start_with_attached_snapshot() -> (BackupCluster, serde_json::Value) {
+    let backup = BackupCluster::start_at_version(3, |_| {}).await;
+    let lsn = backup.insert_values(&["1"]).await;
+    backup.delete_session().await;
+    backup.wait_for_backup().await;
+    let snapshot = backup.create_snapshot(serde_json::json!({"lsn": lsn})).await.expect_ok();
+    (backup, snapshot)
+}
+
+async fn restart_backup(backup: &BackupCluster) {
+    backup.set_retention(0).await;
+    backup.set_retention(8 * DAY_MS).await;
+    backup.wait_for_backup().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_segment_is_missing_while_an_earlier_backup_is_being_deleted() {
+    let (backup, snapshot) = start_with_attached_snapshot().await;
+    let old_path = backup.list_paths("bases").await.pop().unwrap();
+    restart_backup(&backup).await;
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    let mut verification = pin!(maybe_done(unconstrained(plan.verify(HISTORY_OPTIONS, &|_| {}))));
+    let _ = poll!(&mut verification);
+    backup.release_snapshot(&snapshot).await;
+    wait_until(async || backup.list_paths("bases").await[0] > old_path).await;
+    verification.as_mut().await;
+    assert_eq!(verification.take_output().unwrap().unwrap().problems, [] as [String; 0]);
+}
+
+/// A known issue: a first base that is complete before its first cut looks like the continuation of the earlier backup.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a segment was reported")]
+async fn no_segment_is_missing_while_a_snapshot_keeps_an_earlier_backup() {
+    let (backup, _) = start_with_attached_snapshot().await;
+    // A first cut in the millisecond of its base identifies the new recording.
+    for _ in 0..10 {
+        restart_backup(&backup).await;
+        let problems = backup.list_problems().await;
+        assert!(!problems.iter().any(|text| text.contains("the segment before")), "a segment was reported");
+    }
 }
