@@ -43,8 +43,11 @@ impl Session {
         self.bytes.tail + self.bytes.hot_packs
     }
 
+    /// A merge frees none of the bytes that clients' pins share with the current state.
     pub fn get_reclaimable_bytes(&self) -> u64 {
-        get_reclaimable_bytes(self.bytes.tail, self.bytes.rewrite_gain, self.state.size_bytes())
+        let shared_bytes = self.bytes.pinned.by_clients - self.bytes.pinned.retained_by_clients;
+        let freed_bytes = (self.bytes.tail + self.bytes.rewrite_gain).saturating_sub(shared_bytes);
+        get_reclaimable_bytes(freed_bytes, 0, self.state.size_bytes())
     }
 
     pub fn get_index_entry(&self) -> IndexEntry {

@@ -158,3 +158,24 @@ fn short_tails_delay_promotions_only_once_every_serving_process_rewrites_them() 
         assert_eq!(limit_bytes < 3 << 20, is_promotion_expected, "{limit_bytes} at version {protocol_version}");
     }
 }
+
+#[test]
+fn tails_that_snapshots_pin_are_not_due_and_delay_no_promotion() {
+    let mut shard = Shard::with_settings(ClusterSettings { hot_budget_bytes: 10_000_000, ..SETTINGS });
+    let ids: Vec<_> = (0..20).map(|index| format!("s{index}")).collect();
+    let ids: Vec<_> = ids.iter().map(String::as_str).collect();
+    for id in &ids {
+        let mut owner = shard.open_session(id, 25);
+        shard.commit_record(&mut owner, 100_000).unwrap();
+        shard.apply(Command::Snapshot { session: parse_id(id), ttl_ms: 1_000 }).unwrap();
+    }
+    for index in 0..12 {
+        let mut owner = shard.create_session(&format!("dense{index}"), 1_000);
+        let mut edit = owner.create_checkpoint(500_000);
+        let [NewPack::Inline { info, .. }] = &mut edit.add[..] else { panic!("a checkpoint adds one pack") };
+        info.compression = Compression::Zstd;
+        shard.edit_manifest(&mut owner, edit).unwrap();
+    }
+    assert!(shard.machine.get_usage().max_hot_database_bytes < 3 << 20);
+    assert!(list_due(&shard, &ids, 0, 99).iter().all(|due| due.starts_with("dense")));
+}
