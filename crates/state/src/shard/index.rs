@@ -10,6 +10,7 @@ use quirelog_protocol::shard::get_reclaimable_bytes;
 use rustc_hash::FxHashMap;
 
 use super::pinned_bytes::PinnedBytes;
+use super::pressure::HOT_DATABASE_FLOOR_BYTES;
 use super::session::Session;
 
 /// Unpromoted bytes that a session may have on top of twice its size, or twice the threshold, without being due.
@@ -23,6 +24,9 @@ pub struct IndexEntry {
     hot_bytes: u64,
     reclaimable_bytes: u64,
     is_reclaimable_at_version_3: bool,
+    /// A rewrite copies the records that clients pin, so it can add bytes, and a full shard then refuses it. An owner
+    /// promotes a larger session instead.
+    may_stay_unmerged: bool,
     pinned_bytes: PinnedBytes,
     warm_page_bytes: Option<u64>,
     bulk_size_class: Option<u32>,
@@ -56,6 +60,8 @@ impl Session {
             reclaimable_bytes: self.get_reclaimable_bytes(),
             is_reclaimable_at_version_3: self.get_reclaimable_bytes()
                 > VERSION_3_RECLAIM_THRESHOLD_BYTES + self.state.size_bytes() / 16,
+            may_stay_unmerged: self.bytes.pinned.by_clients > self.bytes.pinned.retained_by_clients
+                && self.get_unpromoted_bytes().min(self.state.size_bytes()) <= HOT_DATABASE_FLOOR_BYTES / 4,
             pinned_bytes: self.bytes.pinned,
             warm_page_bytes: Some(self.bytes.warm_pages).filter(|&size_bytes| size_bytes > 0),
             bulk_size_class: (self.bytes.bulk_page_count > 0).then(|| self.state.size_bytes().max(1).ilog2()),
@@ -77,7 +83,7 @@ impl Session {
 pub struct SessionIndex {
     pub session_count: u64,
     pub hot_bytes: u64,
-    /// The part of `hot_bytes` that merges would free.
+    /// The part of `hot_bytes` that merges would free, without the sessions that may stay unmerged.
     pub reclaimable_bytes: u64,
     /// The part of `reclaimable_bytes` that a serving process at version 3 would free too.
     pub version_3_reclaimable_bytes: u64,
@@ -109,9 +115,10 @@ impl SessionIndex {
     pub fn replace_entry(&mut self, session: &Session, old: &IndexEntry, new: &IndexEntry) {
         self.session_count = self.session_count + u64::from(new.is_visible) - u64::from(old.is_visible);
         self.hot_bytes = self.hot_bytes + new.hot_bytes - old.hot_bytes;
-        self.reclaimable_bytes = self.reclaimable_bytes + new.reclaimable_bytes - old.reclaimable_bytes;
+        let get_expected_bytes = |entry: &IndexEntry| if entry.may_stay_unmerged { 0 } else { entry.reclaimable_bytes };
+        self.reclaimable_bytes = self.reclaimable_bytes + get_expected_bytes(new) - get_expected_bytes(old);
         let [old_bytes, new_bytes] =
-            [old, new].map(|entry| if entry.is_reclaimable_at_version_3 { entry.reclaimable_bytes } else { 0 });
+            [old, new].map(|entry| if entry.is_reclaimable_at_version_3 { get_expected_bytes(entry) } else { 0 });
         self.version_3_reclaimable_bytes = self.version_3_reclaimable_bytes + new_bytes - old_bytes;
         self.pinned_bytes.replace_term(old.pinned_bytes, new.pinned_bytes);
         self.bulk_bytes = self.bulk_bytes + new.bulk_bytes - old.bulk_bytes;

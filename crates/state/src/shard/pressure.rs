@@ -19,7 +19,7 @@ const RECLAIM_PERCENT: u64 = 66;
 /// resort, because their steps then depend on bulk storage. It ends before the steps of large sessions are refused.
 const HOT_DATABASE_PERCENTS: [u64; 2] = [73, 77];
 /// A database up to this size is never promoted. The floor of the promotion threshold is a quarter of it.
-const HOT_DATABASE_FLOOR_BYTES: u64 = 2 << 20;
+pub const HOT_DATABASE_FLOOR_BYTES: u64 = 2 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Thresholds {

@@ -179,3 +179,18 @@ fn tails_that_snapshots_pin_are_not_due_and_delay_no_promotion() {
     assert!(shard.machine.get_usage().max_hot_database_bytes < 3 << 20);
     assert!(list_due(&shard, &ids, 0, 99).iter().all(|due| due.starts_with("dense")));
 }
+
+#[test]
+fn steps_after_a_snapshot_are_due_but_delay_no_promotion() {
+    let mut shard = Shard::with_settings(ClusterSettings { hot_budget_bytes: 10_000_000, ..SETTINGS });
+    let ids: Vec<_> = (0..20).map(|index| format!("s{index}")).collect();
+    let ids: Vec<_> = ids.iter().map(String::as_str).collect();
+    for id in &ids {
+        let mut owner = shard.open_session(id, 100);
+        shard.commit_record(&mut owner, 30_000).unwrap();
+        shard.apply(Command::Snapshot { session: parse_id(id), ttl_ms: 1_000 }).unwrap();
+        shard.commit_record(&mut owner, 370_000).unwrap();
+    }
+    assert!(shard.machine.get_usage().max_hot_database_bytes < 3 << 20);
+    assert!(!list_due(&shard, &ids, 0, 99).is_empty());
+}
