@@ -330,3 +330,17 @@ async fn no_segment_is_missing_while_a_snapshot_keeps_an_earlier_backup() {
         assert!(!problems.iter().any(|text| text.contains("the segment before")), "a segment was reported");
     }
 }
+
+/// A known issue: a backup that is off leaves no catalog and no expiry record, like the loss of every object.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the expiry was not recognized")]
+async fn cut_of_a_backup_that_is_turned_off_during_its_verification_is_refused() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    backup.set_retention(0).await;
+    wait_until(async || backup.list_paths("segments").await.is_empty()).await;
+    let error = plan.verify(HISTORY_OPTIONS, &|_| {}).await.expect_err("the expiry was not recognized");
+    assert!(error.to_string().contains("expired during the verification"), "{error}");
+}
