@@ -104,6 +104,8 @@ struct SchemaChanges {
     dropped_temporary_tables: BTreeSet<String>,
     /// False if the last schema has every trigger, key and REPLACE clause, as after the DROP of a staging table.
     may_have_removed_definition: bool,
+    /// The REPLACE of such a trigger may be neither traced nor in the last schema.
+    may_have_removed_view_trigger: bool,
 }
 
 impl SchemaChanges {
@@ -212,6 +214,12 @@ impl WriteTracker {
             && (contains_keyword(sql, "references") || contains_keyword(sql, "replace"));
         if has_compiled_ddl && (contains_keyword(sql, "drop") || contains_keyword(sql, "rename")) {
             self.executions_before_removal.extend(std::mem::take(&mut self.executions));
+            self.schema_changes.may_have_removed_view_trigger |=
+                contains_keyword(sql, "view") || contains_keyword(sql, "trigger");
+        }
+        // An untraced trigger that writes a WITHOUT ROWID table leaves the execution empty.
+        if has_compiled_ddl && (contains_keyword(sql, "insert") || contains_keyword(sql, "delete")) {
+            self.executions.insert(Execution::default());
         }
     }
 
@@ -250,14 +258,18 @@ impl WriteTracker {
         self.finish_statement();
         for mut execution in std::mem::take(&mut self.executions_before_removal) {
             execution.has_unknown_writes |=
-                self.schema_changes.may_have_removed_definition && self.may_nest_writes(&execution);
+                self.schema_changes.may_have_removed_definition && self.may_nest_writes(&execution, has_compiled_ddl);
+            execution.has_replace_keyword |=
+                execution.has_unknown_writes && self.schema_changes.may_have_removed_view_trigger;
             self.executions.insert(execution);
         }
         if has_compiled_ddl || self.safe_executions.len() > MAX_SAFE_EXECUTION_COUNT {
             self.safe_executions.clear();
         }
         let candidates: Vec<_> = (self.executions.iter())
-            .filter(|execution| !self.safe_executions.contains(execution) && self.may_nest_writes(execution))
+            .filter(|execution| {
+                !self.safe_executions.contains(execution) && self.may_nest_writes(execution, has_compiled_ddl)
+            })
             .collect();
         if !candidates.is_empty() {
             let removed_tables =
@@ -276,9 +288,13 @@ impl WriteTracker {
         Ok(None)
     }
 
-    fn may_nest_writes(&self, execution: &Execution) -> bool {
+    fn may_nest_writes(&self, execution: &Execution, has_compiled_ddl: bool) -> bool {
+        let mut trigger_writes =
+            self.compiled_writes.iter().filter(|(trigger, _)| trigger.is_some()).flat_map(|(_, writes)| writes);
         execution.has_unknown_writes
             || execution.has_update_keyword
+            // After DDL, SQLite may trace neither an INSTEAD OF trigger nor its UPDATE.
+            || (has_compiled_ddl && trigger_writes.any(|(_, write)| matches!(write, Write::Update { .. })))
             || self.compiled_writes.keys().flatten().any(|trigger| execution.fired_triggers.contains(trigger))
     }
 

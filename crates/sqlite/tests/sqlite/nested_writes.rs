@@ -218,3 +218,21 @@ fn dropped_temporary_table_leaves_no_orphan() {
     );
     expect_sql_error(create_tree("", "", "").execute(&script), "line(account) = (9)");
 }
+
+#[test]
+fn cached_write_to_a_view_after_ddl_leaves_no_orphan() {
+    let schema = "CREATE VIEW v AS SELECT name FROM node; CREATE INDEX node_parent ON node (parent);
+        CREATE TRIGGER t INSTEAD OF INSERT ON v BEGIN UPDATE OR REPLACE node SET name = new.name WHERE id = 2; END";
+    for table_options in ["", "WITHOUT ROWID"] {
+        for suffix in ["", "DROP VIEW v", "DROP TRIGGER t"] {
+            let (mut database, insert) = (create_tree("", table_options, schema), "INSERT INTO v VALUES (?)");
+            database.run_step(|db| db.prepare_cached(insert)?.execute(["x"])).unwrap();
+            let result = database.run_step(|db| {
+                db.execute_batch("CREATE TABLE other (a)")?;
+                db.prepare_cached(insert)?.execute(["a"])?;
+                db.execute_batch(suffix)
+            });
+            expect_sql_error(result, "index node_parent");
+        }
+    }
+}
