@@ -33,19 +33,22 @@ process now sends heartbeats as a draining one, which is never registered.
 
 A comparison beside a running cluster would miss the objects that were added after the listing, so an object must be absent in two.
 
+**The fence.** A process that was cut off from the control group alone ran through a move, and published a pack in the old location. Its inputs are those of an outage of that group, in which it must go on,
+so only the shards can stop it. Each command that reports a written or deleted object now carries the map version and the move count at which the control group last confirmed the sender's location.
+Before it compares a shard with the copy, the mover stores a fence there: the current map version and the next move count. The move applies only at that map version, so any confirmation that passes the fence
+knows its outcome, and a move that fails or crashes needs no cleanup. A fence on epochs would have missed the archiver and the garbage collector.
+The tests are `process_without_the_control_group_publishes_no_pack_after_a_move_of_the_prefix` and `location_fence_outlasts_a_restart_and_rejects_only_earlier_confirmations`.
+
 **What remains.**
 
 - *A copy behind the same names whose marker is current.* In one run the bucket has lost a pack, and in the other it was replaced by a copy without that pack. Every object and every reply is the same.
   The first must serve all other sessions, so the second does. The expected failure is `stale_copy_behind_the_recorded_names_is_refused`.
   The marker trails a write by 2 s, so this includes a copy that lacks only the last 2 s. Contents that are replaced under running processes are not checked: no check can precede every request.
-- *A process that is cut off from the control group alone, or paused, runs through a move.* Until it gets the new map or loses its sessions, it can publish a pack in the old location. Its inputs are those of an outage of the
-  control group, in which it must go on, so only the shards could stop it. That needs a stored fence in each shard for its epochs and for the archiver, and was not built. The procedure says to stop all processes. The expected failure is
-  `process_without_the_control_group_publishes_no_pack_after_a_move_of_the_prefix`.
 - *At cluster version 3*, a copy is accepted if its marker is absent or was last written by the previous release, if only the endpoint differs, and if it is the location that the cluster has left.
   The expected failures are `stale_copy_with_a_marker_of_the_previous_release_is_refused_before_set_version` and `stale_copy_at_another_endpoint_is_refused_before_set_version`.
 - A missing segment directly before a base looks like a gap.
 
 **Tests.** `durability/location.rs`, and those that end in `before_set_version` in `durability/compatibility.rs`.
 
-**Cost.** A control command, a request and a query at cluster version 4. One round trip to the control group for each process and map version, which a failover waits for. One entry in the control group's log every 2 s while any shard changes.
+**Cost.** A control command, two commands and a stored value of the shards, a request and a query at cluster version 4. One round trip to the control group for each process and map version, which a failover waits for. One entry in the control group's log every 2 s while any shard changes.
 A process that starts while the marker is behind lists the objects of those shards first.

@@ -11,9 +11,7 @@ The manifest edit after the upload of a pack has the same form, but that race wa
 **Fix.** Each process asks the control group for the location twice a second. The result of a write to the bucket is used only if such a request began at most a second before the write finished, or later,
 and the gate is still open.
 
-**Rejected.** A fence in the shards: an acknowledgement carries no epoch, so it would need a new command and a change of every shard during the move.
-
-**What remains.** If the control group does not answer within 2 s, writes continue, because sessions must not depend on it. So a process that is cut off from that group is [not covered](bug-stale-copy-of-the-prefix.md).
+If the control group does not answer within 2 s, writes continue, because sessions must not depend on it. A [fence in the shards](bug-stale-copy-of-the-prefix.md) stops a process that is cut off from that group.
 
 **Test.** `segment_that_a_paused_process_uploads_after_a_move_leaves_no_hole_in_the_backup`.
 

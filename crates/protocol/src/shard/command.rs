@@ -7,7 +7,8 @@ use quirelog_format::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ArchiveCommand, CreditClass, EnsembleCommand, KnownHistory, Precondition, RestoreCommand, ShardSequence, WriterId,
+    ArchiveCommand, BulkCommand, CreditClass, EnsembleCommand, KnownHistory, LocationVersion, Precondition,
+    RestoreCommand, ShardSequence, WriterId,
 };
 use crate::control::ServerId;
 use crate::version::{BASE_VERSION, PROTOCOL_VERSION};
@@ -126,6 +127,14 @@ pub enum Command {
         pin: PinId,
         lsn: Lsn,
     },
+    /// Precedes a move of the cluster's objects. Raises the version that `AtLocation` requires. Replies `Done`.
+    FenceLocation(LocationVersion),
+    /// As `command`, from a process whose location the control group has confirmed at `version`. Rejected with
+    /// `Fenced` if that is below the fence. An earlier copy may have applied, so `last_lsn` is `None`.
+    AtLocation {
+        version: LocationVersion,
+        command: Box<BulkCommand>,
+    },
 }
 
 impl Command {
@@ -135,7 +144,7 @@ impl Command {
         match self {
             Self::NextRelease => PROTOCOL_VERSION + 1,
             Self::ConditionalArchive { .. } | Self::RecordDeletedKeys { .. } | Self::KeepInBulk(_) => 4,
-            Self::ClaimSnapshot { .. } => 4,
+            Self::ClaimSnapshot { .. } | Self::FenceLocation(_) | Self::AtLocation { .. } => 4,
             Self::Archive(ArchiveCommand::Restore(RestoreCommand::Prepare { .. })) => 4,
             Self::Archive(ArchiveCommand::Restore(RestoreCommand::AddDeletedKeys { .. })) => 4,
             Self::Leader(LeaderCommand::SetProtocolVersion(version)) => (*version).max(4),
@@ -180,9 +189,11 @@ impl Command {
             Self::Archive(command) | Self::ConditionalArchive { command, .. } => {
                 matches!(command, ArchiveCommand::MarkCut(_))
             }
+            Self::AtLocation { command, .. } => matches!(**command, BulkCommand::Edit(_)),
             Self::Open(_)
             | Self::Close(_)
             | Self::Delete(_)
+            | Self::FenceLocation(_)
             | Self::Reserve { .. }
             | Self::Stage { .. }
             | Self::Release { .. }

@@ -5,6 +5,7 @@ mod command;
 mod credit;
 mod ensemble;
 mod history;
+mod location;
 mod precondition;
 mod query;
 mod reply;
@@ -22,6 +23,7 @@ pub use credit::{
 };
 pub use ensemble::{BufferId, Ensemble, EnsembleCommand, MIN_MEMBER_COUNT, Members, Quorum, Votes};
 pub use history::{HistoryStatus, KnownHistory, Receipt, RecordId, WriterId};
+pub use location::{BulkCommand, LocationVersion};
 pub use precondition::{Precondition, RetentionChange};
 pub use query::{Query, SessionFilter};
 pub use reply::{

@@ -134,9 +134,7 @@ async fn wrongly_suspected_owner_serves_no_stale_state_and_rejoins() {
     assert_eq!(suspect.api.query_value("a", COUNT).await, 1);
 }
 
-/// A known issue: see journal/bug-stale-copy-of-the-prefix.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a pack was published in the former location")]
 async fn process_without_the_control_group_publishes_no_pack_after_a_move_of_the_prefix() {
     let set_path = |path: &'static str| {
         move |config: &mut EngineConfig| {

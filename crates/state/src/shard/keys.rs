@@ -6,6 +6,7 @@ use quirelog_protocol::shard::ShardSequence;
 pub const HEADER: &[u8] = b"h";
 pub const REMOVED_EPOCHS: &[u8] = b"e";
 pub const HISTORY: &[u8] = b"r";
+pub const LOCATION_FENCE: &[u8] = b"l";
 pub const DIRECT_COMMITS: &[u8] = b"q";
 pub const MISSING_VALUES: &[u8] = b"m";
 pub const SLOT_VERSION_PREFIX: &[u8] = b"v";
@@ -22,7 +23,7 @@ const BLOB_PREFIX: &[u8] = b"b";
 /// A blob is stored in chunks of this size, so that a range can be read and verified without the rest.
 pub const BLOB_CHUNK_BYTES: usize = 256 << 10;
 
-/// Any key but those that every flush writes: the header's and the archive's.
+/// Any key but those that every flush writes: the header's, the archive's and the location fence's.
 pub enum Key {
     RemovedEpochs,
     History,

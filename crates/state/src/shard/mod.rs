@@ -35,7 +35,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use quirelog_format::{PackId, PinId, SessionId, SessionUid, ShardId, SlotId};
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{
-    Command, DeleteRecord, IncarnationKeys, LeaderCommand, Rejection, Reply, RetentionChange, ShardSequence,
+    Command, DeleteRecord, IncarnationKeys, LeaderCommand, LocationVersion, Rejection, Reply, RetentionChange,
+    ShardSequence,
 };
 use quirelog_protocol::version::VersionRange;
 use rustc_hash::FxHashMap;
@@ -99,6 +100,8 @@ pub struct ShardMachine {
     uids_kept_in_bulk: BTreeSet<SessionUid>,
     /// Oldest first.
     snapshot_claims: VecDeque<SnapshotClaim>,
+    /// The lowest version that `Command::AtLocation` may have.
+    location_fence: LocationVersion,
     history: History,
     direct_commits: DirectCommits,
     /// Includes deleted sessions that still have pins.
@@ -146,6 +149,7 @@ impl ShardMachine {
             last_retention_change: RetentionChange::default(),
             uids_kept_in_bulk: BTreeSet::new(),
             snapshot_claims: VecDeque::new(),
+            location_fence: LocationVersion::default(),
             history: History::default(),
             direct_commits: DirectCommits::default(),
             sessions: FxHashMap::default(),
@@ -188,6 +192,11 @@ impl ShardMachine {
             Command::CommitBuffered(record) => self.commit_record(record, true)?,
             Command::Ensemble(command) => self.change_ensemble(command),
             Command::NextRelease => {}
+            Command::FenceLocation(version) => self.location_fence = self.location_fence.max(version),
+            Command::AtLocation { version, .. } if version < self.location_fence => {
+                return Err(Rejection::Fenced { last_lsn: None });
+            }
+            Command::AtLocation { command, .. } => return self.apply_command((*command).into()),
             Command::Open(_) | Command::Pin { .. } | Command::Snapshot { .. } if self.is_restoring() => {
                 return Err(Rejection::Restoring);
             }

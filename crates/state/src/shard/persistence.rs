@@ -80,6 +80,9 @@ impl ShardMachine {
         if unflushed.has_direct_commits {
             writes.push(encode_value(keys::DIRECT_COMMITS.to_vec(), &self.direct_commits));
         }
+        if self.location_fence != Default::default() {
+            writes.push(encode_value(keys::LOCATION_FENCE.to_vec(), &self.location_fence));
+        }
         if unflushed.has_history {
             writes.push(encode_value(keys::HISTORY.to_vec(), &self.history));
         }
@@ -164,6 +167,9 @@ impl ShardMachine {
         }
         if let Some(value) = storage.get(keys::DIRECT_COMMITS)? {
             machine.direct_commits = decode_value(keys::DIRECT_COMMITS, value)?;
+        }
+        if let Some(value) = storage.get(keys::LOCATION_FENCE)? {
+            machine.location_fence = decode_value(keys::LOCATION_FENCE, value)?;
         }
         if let Some(value) = storage.get(keys::HISTORY)? {
             machine.history = decode_value(keys::HISTORY, value)?;

@@ -17,6 +17,7 @@ impl ShardMachine {
             last_retention_change,
             uids_kept_in_bulk,
             snapshot_claims,
+            location_fence,
             history,
             direct_commits,
             sessions,
@@ -58,6 +59,7 @@ impl ShardMachine {
             &deleted_keys.records,
             uids_kept_in_bulk,
             snapshot_claims,
+            location_fence,
         )))
     }
 }

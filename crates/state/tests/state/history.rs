@@ -1,6 +1,6 @@
 //! A shard notices that it lacks a batch that it once acknowledged.
 
-use quirelog_format::ShardId;
+use quirelog_format::{SessionId, ShardId};
 use quirelog_protocol::shard::*;
 use quirelog_state::{MemoryStorage, ShardMachine};
 
@@ -64,4 +64,26 @@ fn evicted_writer_causes_no_false_report_and_a_recent_one_is_still_checked() {
     assert!(receipts.iter().all(|receipt| includes_receipt(&machine, *receipt)));
     let unknown_writer = WriterId::from_random(3000);
     assert!(!includes_receipt(&machine, Receipt { writer: unknown_writer, ..receipts[2999] }));
+}
+
+#[test]
+fn location_fence_outlasts_a_restart_and_rejects_only_earlier_confirmations() {
+    let create_version = |map_version, move_count| LocationVersion { map_version, move_count };
+    let mut original = ShardMachine::create(ShardId(0), SETTINGS);
+    for fence in [create_version(7, 1), create_version(5, 1)] {
+        original.apply(Command::FenceLocation(fence)).unwrap();
+    }
+    let mut machine = copy_machine(&mut original);
+    let purge = Purge { session: SessionId::new("acme").unwrap(), tombstone: ShardSequence(1), position: 0 };
+    for command in [
+        Command::ForgetGarbage(Vec::new()),
+        Command::Archive(ArchiveCommand::Acknowledge { start_position: 1, end_position: 2, marks: Vec::new() }),
+        Command::Archive(ArchiveCommand::FinishPurge { purge, uids: Vec::new() }),
+    ] {
+        for (map_version, move_count, is_fenced) in [(6, 0, true), (7, 0, true), (7, 1, false), (8, 0, false)] {
+            let command = command.clone().bind_to_location(|| Some(create_version(map_version, move_count)));
+            let rejection = machine.apply(command.clone()).err();
+            assert_eq!(rejection == Some(Rejection::Fenced { last_lsn: None }), is_fenced, "{command:?}");
+        }
+    }
 }

@@ -4,7 +4,7 @@
 use quirelog_format::{Compression, Tier};
 use quirelog_protocol::control::{ChangeSubject, ControlCommand};
 use quirelog_protocol::shard::{
-    ArchiveCommand, Command, CreditClass, EditKind, EnsembleCommand, LeaderCommand, NewPack, Precondition,
+    ArchiveCommand, BulkCommand, Command, CreditClass, EditKind, EnsembleCommand, LeaderCommand, NewPack, Precondition,
     RestoreCommand,
 };
 use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The protocol version, the directory version and the hash of the commands' schema, oldest first. Never edit a row that
 /// has been released.
 const SCHEMA_HISTORY: &[(u32, u32, u64)] =
-    &[(2, 4, 4497585855658510440), (3, 5, 6399220459056394128), (4, 5, 4561340980601824794)];
+    &[(2, 4, 4497585855658510440), (3, 5, 6399220459056394128), (4, 5, 17736581768948883496)];
 
 /// For each released row of `SCHEMA_HISTORY`, the number of variants of each logged enum that has grown since, or may.
 const RELEASED_VARIANT_COUNTS: [&[(&str, u32)]; 2] = [
@@ -35,6 +35,7 @@ fn trace_command_schema() -> serde_reflection::Result<Registry> {
     tracer.trace_simple_type::<EnsembleCommand>()?;
     tracer.trace_simple_type::<RestoreCommand>()?;
     tracer.trace_simple_type::<ArchiveCommand>()?;
+    tracer.trace_simple_type::<BulkCommand>()?;
     tracer.trace_simple_type::<Precondition>()?;
     tracer.trace_simple_type::<ChangeSubject>()?;
     tracer.trace_simple_type::<Command>()?;

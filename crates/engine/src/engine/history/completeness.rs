@@ -7,7 +7,7 @@ use object_store::path::Path;
 use quirelog_backup::{ShardArchive, fetch_status};
 use quirelog_format::{ObjectKey, ShardId};
 use quirelog_protocol::control::RecordedLocation;
-use quirelog_protocol::shard::{ArchiveStatus, BulkObject, PackStatus, Query, Reply};
+use quirelog_protocol::shard::{ArchiveStatus, BulkObject, Command, LocationVersion, PackStatus, Query, Reply};
 
 use super::identity::describe_store_failure;
 use super::marker::{BucketError, Marker};
@@ -16,18 +16,24 @@ use super::{History, MIN_CHECK_VERSION};
 const PAGE_OBJECT_COUNT: u32 = 65_536;
 
 impl History {
-    /// Returns what the copy with `marker` lacks to replace `recorded`. `generation` is that of the map.
+    /// Returns what the copy with `marker` lacks to replace `recorded`. `generation` is that of the map. Each shard
+    /// first gets `fence`, so that it names no further object of `recorded` after the comparison.
     pub(super) async fn list_objects_missing_for_move(
         &self,
         recorded: &RecordedLocation,
         marker: &Marker,
         generation: u64,
+        fence: Option<LocationVersion>,
     ) -> Result<Vec<String>, BucketError> {
         let check_shard = async |shard: ShardId| {
-            if recorded.generation < generation && self.is_copy_of_lost_history(shard, marker).await? {
-                return Ok(Vec::new());
+            let is_exempt = recorded.generation < generation && self.is_copy_of_lost_history(shard, marker).await?;
+            if let Some(fence) = fence {
+                let reply = self.store.submit(shard, Command::FenceLocation(fence)).await;
+                if reply.is_err() {
+                    return Err(describe_store_failure("FenceLocation", reply));
+                }
             }
-            self.list_missing_objects(shard).await
+            if is_exempt { Ok(Vec::new()) } else { self.list_missing_objects(shard).await }
         };
         Ok(try_join_all(self.list_shards().map(check_shard)).await?.concat())
     }

@@ -3,22 +3,26 @@
 //! A copy has the cluster's marker too, so the control group records which location is in use. A process with another one
 //! moves the cluster there only if the copy lacks no object, and every other member has written a move request to it. The
 //! location thus never moves while one of its users stays a member, and a process checks it again before it uses a newly
-//! assigned slot.
+//! assigned slot. A former member that cannot reach the control group is stopped by a fence in each shard.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use object_store::path::Path;
 use quirelog_format::get_generation;
 use quirelog_pages::bulk::BulkLocation;
+use quirelog_protocol::Store;
 use quirelog_protocol::control::{
     ClusterMap, ControlCommand, ControlReply, ControlRequest, RecordedLocation, ServerId, ServerInfo,
 };
+use quirelog_protocol::shard::LocationVersion;
 use quirelog_protocol::version::VersionRange;
 use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::fenced_store::FencedStore;
 use super::identity::describe_store_failure;
 use super::marker::{BucketError, Marker};
 use super::{History, MIN_CHECK_VERSION};
@@ -62,6 +66,11 @@ fn includes_location(recorded: &RecordedLocation, own: &BulkLocation) -> bool {
 }
 
 impl History {
+    /// The store for all commands that report a change of objects.
+    pub fn create_fenced_store(&self) -> Arc<dyn Store> {
+        Arc::new(FencedStore { store: self.store.clone(), confirmed_version: self.confirmed_version.clone() })
+    }
+
     pub async fn watch_location(&self, membership: &Membership) {
         futures::join!(self.read_location_after_changes(membership), self.confirm_writes(membership));
     }
@@ -169,7 +178,10 @@ impl History {
                     if !self.attempt_move(own, &map, recorded, can_move, &mut attempts).await? {
                         continue;
                     }
-                    let missing_objects = self.list_objects_missing_for_move(recorded, marker, generation).await?;
+                    // The move applies only at `map.version`, so any later reply of the control group has its outcome.
+                    let fence = LocationVersion { map_version: map.version, move_count: recorded.move_count + 1 };
+                    let missing_objects =
+                        self.list_objects_missing_for_move(recorded, marker, generation, Some(fence)).await?;
                     self.check_missing_objects(recorded, &missing_objects, &(recorded.move_count + 1).to_string())
                         .await?;
                     tracing::info!(from = recorded.path, to = own.path, "moving the cluster's location");
@@ -195,7 +207,7 @@ impl History {
                 continue;
             }
             let missing_objects =
-                self.list_objects_missing_for_move(&recorded, &marker, get_generation(map.version)).await?;
+                self.list_objects_missing_for_move(&recorded, &marker, get_generation(map.version), None).await?;
             // A process that has made the move meanwhile may have added objects.
             marker = self.load_marker().await?;
             if marker.path.as_ref() == Some(&recorded.path) {
@@ -320,10 +332,19 @@ impl History {
     async fn call_location(&self, request: ControlRequest) -> Result<(Option<RecordedLocation>, u64), BucketError> {
         match self.store.call_control(request).await {
             Ok(ControlReply::Location { location, map_version }) => {
+                self.record_confirmation(location.as_ref(), map_version);
                 self.publish_location(location.clone(), map_version);
                 Ok((location, map_version))
             }
             other => Err(describe_store_failure("a request for the location", other)),
+        }
+    }
+
+    fn record_confirmation(&self, recorded: Option<&RecordedLocation>, map_version: u64) {
+        if recorded.zip(self.location.as_ref()).is_none_or(|(recorded, own)| includes_location(recorded, own)) {
+            let move_count = recorded.map_or(0, |recorded| recorded.move_count);
+            let mut version = self.confirmed_version.lock();
+            *version = Some(LocationVersion { map_version, move_count }).max(*version);
         }
     }
 

@@ -7,6 +7,7 @@
 mod access;
 mod completeness;
 mod evidence;
+mod fenced_store;
 mod generation;
 mod hold;
 mod identity;
@@ -27,7 +28,7 @@ use quirelog_format::{ClusterIdentity, ShardId, get_generation};
 use quirelog_pages::bulk::{BulkGate, BulkLocation, BulkStore};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterMap, ClusterSettings, ControlReply, ControlRequest, ServerId};
-use quirelog_protocol::shard::{Receipt, Rejection};
+use quirelog_protocol::shard::{LocationVersion, Receipt, Rejection};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -58,6 +59,8 @@ pub struct History {
     has_started: AtomicBool,
     status: watch::Sender<Status>,
     location_status: watch::Sender<LocationStatus>,
+    /// The last reply of the control group that allowed `location`. `None` before `MIN_CHECK_VERSION`.
+    confirmed_version: Arc<Mutex<Option<LocationVersion>>>,
     /// The shards whose poll is overdue.
     silent_shards: watch::Sender<BTreeSet<ShardId>>,
     /// As of the last listing.
@@ -132,6 +135,7 @@ impl History {
             has_started: AtomicBool::new(false),
             status: watch::Sender::new(status),
             location_status: Default::default(),
+            confirmed_version: Default::default(),
             silent_shards: Default::default(),
             evidence: Default::default(),
             hold_evidence: Default::default(),
