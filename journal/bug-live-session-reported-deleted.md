@@ -18,8 +18,12 @@ Rejected:
 rules out the request's key. The client binds again if the delete preceded its call, and so does a serving process after a failover. The key decides that the step commits once. A wrong clock can only order an overlapping write after the delete.
 The tests are `lost_reply_is_retried_right_after_the_session_was_created_again`, and `test_lost_reply_with_an_outdated_sequence_is_retried_only_if_the_delete_preceded_the_call` for Python.
 
-**Still open.** A write whose key the shard cannot rule out, such as a workflow's start, which has none, still fails this way. It has no effect, and reports `unknown`. The age alone would let a wrong clock run it twice.
-`lost_reply_to_a_start_is_retried_right_after_the_session_was_created_again` is the expected failure. Through a process that was cut off, a model tester saw it 10 s after the delete.
+**Writes without a key.** A workflow's start had no key to rule out, and the age alone would let a wrong clock run it twice. The workflow's id cannot serve, since a new incarnation often uses it again.
+The three clients now send a key with each start, and its [journal entry stores it](bug-keyed-retry-after-delete.md). A bound request that has no key of its sender's gets no age, because its attempts have different keys.
+A migration, checkpoint, promotion, compaction, cleanup or verification is harmless in two incarnations, so it gets the age without a key. The tests are
+`lost_reply_to_a_start_is_retried_right_after_the_session_was_created_again`, `lost_reply_to_maintenance_is_retried_right_after_the_session_was_created_again` and, for Python, `test_attempts_of_a_start_share_one_key`.
+
+**Limit.** A write still fails this way if the shard [lacks the hashes](bug-recreated-session-refuses-new-keys.md) to rule out its key. It has no effect, and reports `unknown`.
 
 **Tests.** `lost_reply_is_retried_in_a_session_that_was_deleted_and_created_earlier`, for the Rust client and both Python clients.
 

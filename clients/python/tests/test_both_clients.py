@@ -480,6 +480,28 @@ def test_lost_reply_with_an_outdated_sequence_is_retried_only_if_the_delete_prec
         assert resolve(session.transact("SELECT 1")).lsn == 2
 
 
+def test_attempts_of_a_start_share_one_key(
+    connect: Callable[..., Any], resolve: Resolve, servers: Servers, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    url, record_response, lost_responses = servers[0]["url"], Router.record_response, []
+    session = connect(url).get_session(generate_key())
+    path, body = f"{url}/v1/sessions/{session.id}", {"statements": [{"sql": "SELECT 1"}]}
+    httpx.post(f"{path}/transactions", json=body, timeout=60).raise_for_status()
+    httpx.delete(path, timeout=60).raise_for_status()
+    httpx.post(f"{path}/transactions", json=body, timeout=60).raise_for_status()
+
+    def lose_first_response(router: Router, attempt: Any, response: Any) -> None:
+        if attempt.session_id is not None and not lost_responses:
+            lost_responses.append(response)
+            raise TransportError(url, ConnectionResetError(), was_connected=True)
+        record_response(router, attempt, response)
+
+    monkeypatch.setattr(Router, "record_response", lose_first_response)
+    monkeypatch.setattr("quirelog.sequences.ShardSequences.get_sequence", lambda *_: 0)
+    # Without the key, the server could not rule out that the first attempt ran before the delete.
+    assert resolve(session.start_workflow("w", "sql_script", {"steps": [body]})).id == "w"
+
+
 @pytest.mark.parametrize("is_deleted_during_call", [False, True])
 def test_delay_of_a_retry_does_not_change_whether_the_delete_preceded_the_call(
     connect: Callable[..., Any],

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use quirelog_format::{ClusterId, SessionId, SessionUid, ShardId};
-use quirelog_protocol::shard::{Catalog, Cut, CutMark, RestorePoint, ShardSequence};
+use quirelog_protocol::shard::{Catalog, Cut, CutMark, Purge, RestorePoint, ShardSequence};
 
 use crate::chain::{Chain, Period};
 use crate::layout::{BaseKey, SegmentKey};
@@ -28,6 +28,8 @@ pub(crate) struct ShardPlan {
     pub chains: Vec<Chain>,
     pub tombstones: BTreeMap<SessionId, ShardSequence>,
     pub deleted_key_extents: BTreeMap<SegmentKey, Vec<Extent>>,
+    /// The purges by which `tombstones` has a delete from after the cut, oldest first.
+    pub later_purges: Vec<Purge>,
     /// The sessions that were damaged on every store node when they were archived.
     pub omitted_sessions: Vec<SessionId>,
 }
@@ -91,16 +93,32 @@ impl MarkSearch {
         if let Some(uid) = fold.pending_uids.first() {
             return Err(Error::Corrupt(format!("the base of shard {} lacks session uid {uid}", uid.shard())));
         }
+        let mut later_purges = Vec::new();
         for record in self.archive.read_all_purge_records().await? {
             if record.expired_until_ms > Some(mark.cut.time_ms) {
                 let shard = self.archive.layout.shard;
                 return Err(Error::Refused(format!("the history of shard {shard} at that time has expired")));
             }
             fold.apply_purge(&record, self.bases[base_index].position);
+            later_purges.push(record.purge);
         }
+        later_purges.retain(|purge| {
+            fold.tombstones
+                .get(&purge.session)
+                .is_some_and(|&tombstone| tombstone.min(purge.tombstone) > mark.last_sequence)
+        });
+        later_purges.sort_by_key(|purge| (purge.position, purge.tombstone));
         let ShardFold { chains, tombstones, deleted_key_extents, omitted_sessions, .. } = fold;
         let (chains, omitted_sessions) = (chains.into_values().collect(), omitted_sessions.into_values().collect());
-        Ok(ShardPlan { archive: self.archive, mark, chains, tombstones, deleted_key_extents, omitted_sessions })
+        Ok(ShardPlan {
+            archive: self.archive,
+            mark,
+            chains,
+            tombstones,
+            deleted_key_extents,
+            later_purges,
+            omitted_sessions,
+        })
     }
 }
 

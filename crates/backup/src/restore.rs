@@ -1,6 +1,6 @@
 //! Fills an empty cluster from a plan. It only reads the source's objects: bulk packs are copied to the new cluster's keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::try_join_all;
@@ -9,11 +9,14 @@ use object_store::path::Path;
 use quirelog_format::{ClusterId, CommitRecord, ObjectKey, PackInfo, SessionUid, ShardId, Tier, get_generation};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
-use quirelog_protocol::shard::{ArchiveCommand, Cut, RestoreCommand, RestoreStage, SessionImage, ShardSequence};
+use quirelog_protocol::shard::{
+    ArchiveCommand, Cut, DeleteRecord, IncarnationKeys, RestoreCommand, RestoreStage, SessionImage, ShardSequence,
+};
 use tokio::sync::Semaphore;
 
 use crate::orphans::delete_orphan_packs;
 use crate::plan::ShardPlan;
+use crate::segment::Entry;
 use crate::{Bucket, Error, RestorePlan, Result, fetch_status, submit_command};
 
 const SHARD_CONCURRENCY: usize = 8;
@@ -152,6 +155,56 @@ impl ShardPlan {
     fn get_id(&self) -> ShardId {
         self.archive.layout.shard
     }
+
+    /// Returns one record for each of `later_purges`. The purge has erased the journal that tells which keys preceded the
+    /// cut, so the record has those up to the delete. If the backup lacks it, any key may have been used.
+    /// `last_source_index` is the index of the last record before the cut.
+    async fn read_purged_keys(&self, last_source_index: Option<u64>) -> Result<Vec<DeleteRecord>> {
+        let bases = if self.later_purges.is_empty() { Vec::new() } else { self.archive.list_bases().await? };
+        // The period of a purge has the record of its delete, as an event or in the copy with which the base starts.
+        let period_indexes: BTreeSet<_> = (self.later_purges.iter())
+            .filter_map(|purge| bases.iter().rposition(|base| base.position < purge.position))
+            .collect();
+        let mut records: BTreeMap<_, _> = self.later_purges.iter().map(|purge| (purge.session.clone(), None)).collect();
+        for index in period_indexes {
+            let read_records = async {
+                let select_entries =
+                    |entries: &mut Vec<Entry>| entries.retain(|entry| matches!(entry, Entry::DeletedKeys { .. }));
+                for (segment, entry) in self.archive.read_period(&bases, index, select_entries).await?.entries {
+                    for (source_index, record) in
+                        self.archive.read_deleted_keys(segment, Vec::from_iter(entry.get_extent())).await?
+                    {
+                        // The last such record is that of the incarnation at the cut.
+                        if record.keys.as_ref().is_some_and(|keys| keys.previous_delete <= self.mark.last_sequence)
+                            && Some(source_index) > last_source_index
+                            && let Some(last_record) = records.get_mut(&record.session)
+                        {
+                            *last_record = Some(record);
+                        }
+                    }
+                }
+                Ok(())
+            };
+            match read_records.await {
+                // Damage after the cut must not prevent the restore.
+                Ok(()) | Err(Error::Missing(_) | Error::Corrupt(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let records = self.later_purges.iter().map(|purge| {
+            let mut record = records[&purge.session].clone().unwrap_or_else(|| DeleteRecord {
+                session: purge.session.clone(),
+                time_ms: self.mark.cut.time_ms,
+                position_range: Some((i64::MIN, i64::MAX)),
+                keys: None,
+            });
+            let (key_hashes, is_complete) =
+                record.keys.map(|keys| (keys.key_hashes, keys.is_complete)).unwrap_or_default();
+            record.keys = Some(IncarnationKeys { key_hashes, is_complete, previous_delete: ShardSequence(u64::MAX) });
+            record
+        });
+        Ok(records.collect())
+    }
 }
 
 impl Target<'_> {
@@ -219,6 +272,9 @@ impl Target<'_> {
         }
         if !batch.is_empty() {
             submit_batch(batch).await?;
+        }
+        for record in plan.read_purged_keys(last_source_index).await? {
+            submit_batch(vec![record]).await?;
         }
         Ok(())
     }

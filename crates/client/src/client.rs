@@ -70,7 +70,7 @@ pub struct Request {
     pub path: String,
     /// The session whose owner should receive the request.
     pub session: Option<String>,
-    /// Without one, a transaction or a POST to a workflow gets a new key for each call.
+    /// Without one, a transaction or a write to a workflow gets a new key for each call.
     pub idempotency_key: Option<String>,
     pub body: Option<Value>,
     /// JSON text that is sent in place of `body`. Unlike a `Value`, it keeps every digit of a number.
@@ -114,7 +114,7 @@ impl Request {
     /// Whether the server needs an idempotency key to recognize a second attempt of this request.
     fn needs_key(&self) -> bool {
         let route = self.path.strip_prefix("/v1/sessions/").and_then(|path| path.split(['/', '?']).nth(1));
-        self.method == Method::POST && matches!(route, Some("transactions" | "workflows"))
+        matches!(self.method, Method::POST | Method::PUT) && matches!(route, Some("transactions" | "workflows"))
     }
 
     /// Whether the server recognizes the attempts of one call by their request id: a refused signal's key may be used

@@ -223,7 +223,7 @@ fn find_keyed_row(connection: &Connection, key: &str) -> Result<Option<(i64, i64
         }
     }
     let sql = "SELECT lsn, request_hash, reply FROM _quirelog_keys CROSS JOIN _quirelog_journal USING (lsn) \
-        WHERE position = ?1 AND name = ?2";
+        WHERE position = ?1 AND name = ?2 AND request_hash IS NOT NULL";
     Ok(find_row(sql, position)?)
 }
 
@@ -272,13 +272,34 @@ pub fn list_entries(connection: &Connection, after_lsn: i64, limit: u32) -> Resu
     Ok(entries.collect::<rusqlite::Result<_>>()?)
 }
 
+/// Stores `key` in the `reply` of the last entry, which must have no `IdempotencyRecord`. Only a delete reads it: it
+/// identifies no repeat, and stays free for other steps. Requires cluster version 4.
+pub fn attach_key(connection: &Connection, key: &str) -> Result<()> {
+    let key = canonicalize_key(key);
+    let lsn: i64 =
+        connection.prepare_cached("SELECT max(lsn) FROM _quirelog_journal")?.query_row([], |row| row.get(0))?;
+    connection
+        .prepare_cached("UPDATE _quirelog_journal SET reply = ?1 WHERE lsn = ?2")?
+        .execute(params![key.as_bytes(), lsn])?;
+    connection.prepare_cached("INSERT INTO _quirelog_keys VALUES (?1, ?2)")?.execute([compute_position(&key), lsn])?;
+    Ok(())
+}
+
+pub fn has_attached_key(connection: &Connection, key: &str) -> Result<bool> {
+    let key = canonicalize_key(key);
+    let sql =
+        "SELECT 1 FROM _quirelog_keys CROSS JOIN _quirelog_journal USING (lsn) WHERE position = ?1 AND reply = ?2";
+    Ok(has_schema(connection)?
+        && connection.prepare_cached(sql)?.exists(params![compute_position(&key), key.as_bytes()])?)
+}
+
 /// Returns the keys of the last `entry_count` entries, newest first.
 pub fn list_recent_keys(connection: &Connection, entry_count: u32) -> Result<Vec<String>> {
     if !has_schema(connection)? {
         return Ok(Vec::new());
     }
     let mut statement = connection.prepare_cached(
-        "SELECT iif(request_hash IS NULL, NULL, name) FROM _quirelog_journal ORDER BY lsn DESC LIMIT ?1",
+        "SELECT iif(request_hash IS NULL, CAST(reply AS TEXT), name) FROM _quirelog_journal ORDER BY lsn DESC LIMIT ?1",
     )?;
     let keys = statement.query_map([entry_count], |row| row.get::<_, Option<String>>(0))?;
     Ok(keys.filter_map(Result::transpose).collect::<rusqlite::Result<_>>()?)

@@ -96,7 +96,7 @@ impl Router {
         // No retry may create the session again.
         let needs_age = (may_have_run || request.bound_sequence.is_fixed)
             && tombstone.is_some_and(|tombstone| tombstone.is_recreated)
-            && records_key(request.route);
+            && (records_key(request) || is_repeatable(request.route));
         let elapsed_ms = arrived_at.elapsed().as_millis();
         let delete_age_ms = match needs_age {
             true => self.engine.find_delete_age_ms(request.get_target(), &request.idempotency_key).await,
@@ -113,8 +113,18 @@ impl Router {
     }
 }
 
-/// Whether every attempt that takes effect leaves its idempotency key in the journal.
-fn records_key(route: Route) -> bool {
+/// Whether every attempt that takes effect leaves the idempotency key of `request` in the journal.
+fn records_key(request: &SessionRequest) -> bool {
     use Route::*;
-    matches!(route, Transact | SignalWorkflow | CancelWorkflow | ResumeWorkflow | RetryWorkflow)
+    matches!(request.route, Transact | StartWorkflow | SignalWorkflow | CancelWorkflow | ResumeWorkflow | RetryWorkflow)
+        && !(request.is_key_generated && request.bound_sequence.is_fixed)
+}
+
+/// Whether the engine does the work of `route` without a request too, so that a run in two incarnations is harmless.
+fn is_repeatable(route: Route) -> bool {
+    use Route::*;
+    matches!(
+        route,
+        MigrateSession | CheckpointSession | PromoteSession | CompactSession | CleanUpSession | VerifySession
+    )
 }

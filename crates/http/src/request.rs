@@ -36,6 +36,8 @@ pub struct SessionRequest {
     pub(super) bound_sequence: BoundSequence,
     /// Whether the client chose the key but no sequence, so that only the key shows a retry from before a delete.
     pub(super) has_unbound_key: bool,
+    /// Whether this process generated the key, so that the sender's other attempts have other keys.
+    pub(super) is_key_generated: bool,
     pub(super) change_sequence: Option<u64>,
     pub(super) id: Option<Box<RequestId>>,
     pub(super) reply_memory: ReplyMemory,
@@ -59,6 +61,7 @@ impl SessionRequest {
             upload: Mutex::default(),
             bound_sequence: BoundSequence::default(),
             has_unbound_key: false,
+            is_key_generated: false,
             change_sequence: None,
             id: None,
         })
@@ -75,6 +78,7 @@ impl SessionRequest {
             upload: Mutex::default(),
             bound_sequence: BoundSequence::from_header(Some(self.bound_sequence.get().0)),
             has_unbound_key: self.has_unbound_key,
+            is_key_generated: self.is_key_generated,
             change_sequence: self.change_sequence,
             id: self.id.clone(),
             reply_memory: ReplyMemory::new((&self.session).into()),

@@ -196,6 +196,7 @@ impl Service {
             reply_memory: ReplyMemory::new(key),
             bound_sequence: BoundSequence::from_header(read_integer_header(&parts.headers, BOUND_SEQUENCE)?),
             has_unbound_key: has_unbound_key(&parts.headers),
+            is_key_generated: !parts.headers.contains_key(IDEMPOTENCY_KEY),
             change_sequence: read_integer_header(&parts.headers, CHANGE_SEQUENCE)?,
             id: RequestId::from_headers(&parts.headers),
         };

@@ -45,7 +45,11 @@ pub struct Parameters {
 /// Serves a workflow route on the session's owner.
 pub async fn handle_request(router: &Router, request: &SessionRequest) -> Result<Response> {
     let Parameters { wait_ms, force, status, name, cursor, limit } = request.parse_query()?;
-    let workflows = SessionWorkflows { runtime: &router.workflows, target: request.get_target() };
+    let workflows = SessionWorkflows {
+        runtime: &router.workflows,
+        target: request.get_target(),
+        has_unbound_key: request.has_unbound_key,
+    };
     let range = PageRange { cursor: cursor.as_deref().unwrap_or_default(), limit };
     let get_wait_timeout = |default_ms| Duration::from_millis(wait_ms.unwrap_or(default_ms));
     let (key, decode_id) = (&request.idempotency_key, || request.decode_parameter("{id}"));
@@ -58,7 +62,7 @@ pub async fn handle_request(router: &Router, request: &SessionRequest) -> Result
             let start: StartBody = request.parse_body()?;
             let (name, input) = (&start.name, start.get_input());
             let validation = router.peers.validate_start(name, input, &request.body).await;
-            workflows.start_workflow(&decode_id()?, name, input, validation, get_wait_timeout(0)).await?
+            workflows.start_workflow(&decode_id()?, name, input, key, validation, get_wait_timeout(0)).await?
         }
         Route::GetWorkflow => workflows.get_workflow(&decode_id()?, get_wait_timeout(0)).await?,
         Route::SignalWorkflow => {

@@ -121,8 +121,14 @@ fn find_last_lsn(db: &Connection) -> Result<Lsn> {
     for row in
         statement.query_map([], |row| <(i64, i64, String, String, Option<i64>, Option<Vec<u8>>)>::try_from(row))?
     {
-        let (lsn, committed_at_ms, _, _, request_hash, reply) = row?;
-        if !(1..=MAX_RESTORED_LSN).contains(&lsn) || committed_at_ms < 0 || request_hash.is_some() != reply.is_some() {
+        let (lsn, committed_at_ms, kind, _, request_hash, reply) = row?;
+        let is_reply_valid = match (request_hash, reply) {
+            (None, Some(key)) => {
+                matches!(kind.as_str(), "workflow_start" | "workflow_repeated_start") && str::from_utf8(&key).is_ok()
+            }
+            (request_hash, reply) => request_hash.is_some() == reply.is_some(),
+        };
+        if !(1..=MAX_RESTORED_LSN).contains(&lsn) || committed_at_ms < 0 || !is_reply_valid {
             return Err(Error::invalid_request(format!("_quirelog_journal has an invalid row at LSN {lsn}")));
         }
         last_lsn = lsn as u64;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use quirelog_engine::BoundSession;
 use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
+use quirelog_engine::journal::{attach_key, has_attached_key};
 use quirelog_engine::session::{Session, Step};
 use rusqlite::Connection;
 
@@ -92,6 +93,8 @@ impl<'a> KeyedRequest<'a> {
 pub struct SessionWorkflows<'a> {
     pub runtime: &'a Arc<Runtime>,
     pub target: BoundSession<'a>,
+    /// Whether the client chose the idempotency key but no sequence.
+    pub has_unbound_key: bool,
 }
 
 impl SessionWorkflows<'_> {
@@ -100,36 +103,49 @@ impl SessionWorkflows<'_> {
     }
 
     /// `input` must be valid JSON. A repeated request succeeds whatever `validation` says about `name` and `input`.
+    /// `id` identifies a repeat. `idempotency_key` only identifies a retry from before a delete of the session.
     pub async fn start_workflow(
         &self,
         id: &str,
         name: &str,
         input: &str,
-        validation: Result<()>,
+        idempotency_key: &str,
+        mut validation: Result<()>,
         wait_timeout: Duration,
     ) -> Result<WorkflowInfo> {
         check_name("workflow id", id)?;
         check_size("input", input, MAX_VALUE_BYTES)?;
         let start_hash = hash_request(&[name], input)? as i64;
         let session = self.open_session(true).await?;
+        if self.has_unbound_key && validation.is_ok() {
+            validation = Box::pin(self.runtime.engine.check_deleted_start_key(&session, idempotency_key)).await;
+        }
+        let records_key = self.runtime.engine.supports_deleted_keys();
         let is_started = AtomicBool::new(false);
         let write = self.write(&session, |step, tasks| {
             let db = step.engine();
             tables::ensure_tables(db, session.id())?;
             if let Some(row) = lifecycle::find_by_id(db, id)? {
-                let detail = format!("workflow {id:?} was started with a different name or input");
-                let is_repeat = row.start_hash == start_hash;
-                return if is_repeat {
-                    Ok(Ok(row.key))
-                } else {
-                    Err(Error::new(ErrorCode::IdempotencyConflict, detail))
-                };
+                if row.start_hash != start_hash {
+                    let detail = format!("workflow {id:?} was started with a different name or input");
+                    return Err(Error::new(ErrorCode::IdempotencyConflict, detail));
+                }
+                // After a delete, a late copy of this request would be no repeat.
+                if self.has_unbound_key && records_key && !has_attached_key(db, idempotency_key)? {
+                    step.remove_size_limit();
+                    step.append_journal("workflow_repeated_start", id)?;
+                    attach_key(step.engine(), idempotency_key)?;
+                }
+                return Ok(Ok(row.key));
             }
             validation.clone()?;
             let workflow = NewWorkflow { id, name, input, start_hash, sender: None, caller: None };
             tasks.extend(lifecycle::insert_workflow(db, &workflow, step.now_ms())?);
             let key = find_workflow(db, id)?.key;
             step.append_journal("workflow_start", id)?;
+            if records_key {
+                attach_key(step.engine(), idempotency_key)?;
+            }
             is_started.store(true, Ordering::Relaxed);
             Ok(Ok(key))
         });

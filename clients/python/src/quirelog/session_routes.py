@@ -155,7 +155,7 @@ class SessionRoutes:
     def start_workflow(self, workflow_id: str, name: str, workflow_input: Any = None) -> Operation[Workflow]:
         """Starts workflow `name` at most once per `workflow_id`."""
         body = encode_workflow_start(name, workflow_input)
-        return Operation("PUT", self._build_workflow_path(workflow_id), self._decode_workflow, body)
+        return Operation("PUT", self._build_workflow_path(workflow_id), self._decode_workflow, body, generate_key())
 
     @declare_operation
     def get_workflow(self, workflow_id: str, wait_s: float = 0) -> Operation[Workflow]:

@@ -16,7 +16,7 @@ use super::{BoundSession, Engine};
 use crate::error::{Error, ErrorCode, Result};
 use crate::idempotency_key::canonicalize_key;
 use crate::journal::{compute_position, find_position_range, has_more_entries, is_restored, list_recent_keys};
-use crate::session::Session;
+use crate::session::{Session, Step};
 
 const REQUIRED_CLUSTER_VERSION: u32 = 4;
 const RECORDED_ENTRY_COUNT: u32 = 4_096;
@@ -122,6 +122,20 @@ impl Engine {
     /// Fails if `key` may have committed in a deleted incarnation, unless an import has restored it. A restored journal
     /// has the key of every step that its database contains, so there only a recorded hash refuses a key.
     pub async fn check_deleted_key(&self, session: &Session, key: &str) -> Result<()> {
+        self.check_key(session, key, |step| Ok(step.find_keyed_step(key, 0)?.is_some())).await
+    }
+
+    /// As `check_deleted_key`, for the start of a workflow that does not exist. No journal entry would keep it from running.
+    pub async fn check_deleted_start_key(&self, session: &Session, key: &str) -> Result<()> {
+        self.check_key(session, key, |_| Ok(false)).await
+    }
+
+    async fn check_key(
+        &self,
+        session: &Session,
+        key: &str,
+        is_in_journal: impl Fn(&mut Step<'_>) -> Result<bool> + Sync,
+    ) -> Result<()> {
         if session.pages().last_delete().is_none() || !self.supports_deleted_keys() {
             return Ok(());
         }
@@ -130,9 +144,9 @@ impl Engine {
         if !self.may_have_deleted_key(session.id(), key, cutoff_ms).await? {
             return Ok(());
         }
-        let read = session.read(|step| match step.find_keyed_step(key, 0)? {
-            Some(_) => Ok(None),
-            None => is_restored(step.engine()).map(Some),
+        let read = session.read(|step| match is_in_journal(step)? {
+            true => Ok(None),
+            false => is_restored(step.engine()).map(Some),
         });
         match async { read.await?.wait().await? }.await {
             // The journal has the key, and the step itself compares the request.
@@ -157,7 +171,7 @@ impl Engine {
         }
     }
 
-    fn supports_deleted_keys(&self) -> bool {
+    pub fn supports_deleted_keys(&self) -> bool {
         self.membership.get_routes().map.cluster_version >= REQUIRED_CLUSTER_VERSION
     }
 }

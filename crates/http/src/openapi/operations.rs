@@ -134,7 +134,7 @@ pub fn get_operation(route: Route) -> Option<Operation> {
             .with_query::<ListQuery>(&["prefix", "cursor", "limit", "workflows"]),
         Route::ListWorkflows => define_operation("List the session's workflows", refer_to::<WorkflowPage>())
             .with_query::<RouteParameters>(&["status", "cursor", "limit", "name"]),
-        Route::StartWorkflow => define_operation("Start a workflow, once per id", WORKFLOW)
+        Route::StartWorkflow => define_operation("Start a workflow, once per id", WORKFLOW).with_key()
             .with_body::<StartBody>().with_query::<RouteParameters>(&["wait_ms"]),
         Route::GetWorkflow => define_operation("Get a workflow", WORKFLOW)
             .with_query::<RouteParameters>(&["wait_ms"]),

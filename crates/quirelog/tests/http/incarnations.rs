@@ -362,15 +362,60 @@ async fn refusal_has_the_delete_age_only_for_an_uncommitted_key_of_a_recreated_s
     }
 }
 
-/// A known issue: a start has no key by which the shard could show that it did not run.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a live session was reported as deleted")]
 async fn lost_reply_to_a_start_is_retried_right_after_the_session_was_created_again() {
     let input = json!({"steps": [build_statements(&[INSERT])]});
     lose_replies_after_recreations(async |session| {
         session.start_workflow("w", "sql_script", input.clone()).await.map(drop)
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_reply_to_maintenance_is_retried_right_after_the_session_was_created_again() {
+    lose_replies_after_recreations(async |session| {
+        session.run_maintenance("checkpoint").await?;
+        session.transact(&[Statement::new(INSERT)]).await.map(drop)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keyed_start_does_not_run_again_after_a_delete() {
+    const PATH: &str = "/v1/sessions/a/workflows/w?wait_ms=30000";
+    let cluster = start_cluster().await;
+    let api = cluster.api(0);
+    let body = json!({"name": "sql_script", "input": {"steps": [build_statements(&[CREATE, INSERT])]}}).to_string();
+    let start_workflow = async |key| api.send("PUT", PATH, Some(key), body.clone()).await;
+    let has_delete_age = async |key: Option<&str>| {
+        let request = http::Request::put(format!("{}{PATH}", api.url)).header("Quirelog-Bound-Sequence", 0);
+        let request = key.into_iter().fold(request, |request, key| request.header("Idempotency-Key", key));
+        let response = api.client.request(request.body(body.clone().into()).unwrap()).await.unwrap();
+        assert_eq!(response.status(), 404);
+        response.headers().contains_key("Quirelog-Delete-Age-Ms")
+    };
+    start_workflow("w").await.expect_ok();
+    start_workflow("repeat").await.expect_ok();
+    let lsn = api.get_status("a").await["lsn"].clone();
+    start_workflow("\"repeat\"").await.expect_ok();
+    assert_eq!(api.get_status("a").await["lsn"], lsn);
+    // The key of a start stays free, also if it is the workflow's id.
+    api.send("PUT", "/v1/sessions/a/workflows/other", Some("other"), body.clone()).await.expect_ok();
+    api.transact_with_key("a", "other", &[INSERT]).await.expect_ok();
+    delete_session(&api).await;
+    for key in ["w", "repeat"] {
+        start_workflow(key).await.expect_error(409, "idempotency_conflict");
+    }
+    api.get(SESSION_PATH).await.expect_error(404, "not_found");
+    start_workflow("new").await.expect_ok();
+    assert_eq!(
+        [has_delete_age(Some("w")).await, has_delete_age(None).await, has_delete_age(Some("unused")).await],
+        [false, false, true]
+    );
+
+    displace_recent_keys(&cluster.api(1)).await;
+    delete_session(&api).await;
+    start_workflow("new").await.expect_error(409, "idempotency_conflict");
 }
 
 /// `write` must insert one row.
@@ -527,9 +572,7 @@ async fn restore_has_the_keys_of_a_delete_in_a_gap_but_none_from_after_its_cut()
     target.api.transact_with_key("a", "lost", &[CREATE, INSERT]).await.expect_ok();
 }
 
-/// A known issue: see journal/bug-keyed-retry-after-delete.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the keyed retry ran again")]
 async fn key_of_a_purged_incarnation_is_refused_after_a_restore_to_before_its_delete() {
     let backup = BackupCluster::start().await;
     backup.api.transact_with_key("a", "key", &[CREATE, INSERT]).await.expect_ok();
@@ -539,7 +582,9 @@ async fn key_of_a_purged_incarnation_is_refused_after_a_restore_to_before_its_de
     backup.delete_session().await;
     backup.api.send("POST", "/v1/sessions/a/purge", None, "").await.expect_ok();
     wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
-    assert_keyed_retry_is_refused(&restore_cluster(backup, time_ms).await.api).await;
+    let target = restore_cluster(backup, time_ms).await;
+    assert_keyed_retry_is_refused(&target.api).await;
+    target.api.transact_with_key("a", "unused", &[CREATE, INSERT]).await.expect_ok();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -361,7 +361,7 @@ async fn copy_of_a_snapshot_request_creates_no_second_snapshot_after_many_others
     assert_eq!(write.replay(&cluster).await, (200, false), "the copy created a second snapshot");
 }
 
-/// A known issue: without a sequence, the retry of a start has the same bytes as a new start.
+/// A known issue: without a sequence or a key, the retry of a start has the same bytes as a new start.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the retried start recreated the session")]
 async fn unbound_retry_of_a_start_does_not_recreate_a_deleted_session() {
