@@ -53,10 +53,6 @@ pub async fn handle_request(router: &Router, request: &SessionRequest) -> Result
     let range = PageRange { cursor: cursor.as_deref().unwrap_or_default(), limit };
     let get_wait_timeout = |default_ms| Duration::from_millis(wait_ms.unwrap_or(default_ms));
     let (key, decode_id) = (&request.idempotency_key, || request.decode_parameter("{id}"));
-    if request.has_unbound_key && request.route.method() == Method::POST {
-        let session = router.engine.open_bound_session(request.get_target(), false).await?;
-        router.engine.check_deleted_key(&session, key).await?;
-    }
     let workflow = match request.route {
         Route::StartWorkflow => {
             let start: StartBody = request.parse_body()?;

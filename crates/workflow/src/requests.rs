@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use quirelog_engine::BoundSession;
 use quirelog_engine::error::{Error, ErrorCode, Outcome, Result};
+use quirelog_engine::idempotency_key::canonicalize_key;
 use quirelog_engine::journal::{attach_key, has_attached_key};
 use quirelog_engine::session::{Session, Step};
 use rusqlite::Connection;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::context::convert_to_ms;
 use super::entry::MAX_VALUE_BYTES;
@@ -62,6 +64,11 @@ impl<'a> KeyedRequest<'a> {
         !self.hash
     }
 
+    /// Identifies the request's copies among the refusals that its shard has recorded.
+    fn compute_identity_hash(&self) -> Option<u64> {
+        self.refusal_key.map(|key| xxh3_64_with_seed(canonicalize_key(key).as_bytes(), self.hash))
+    }
+
     /// Returns whether a copy of the request has succeeded, or the error with which one was refused.
     fn check_repeat(&self, step: &mut Step<'_>) -> Result<bool> {
         let refusal_key = self.refusal_key.filter(|&key| key != self.idempotency_key);
@@ -100,6 +107,37 @@ pub struct SessionWorkflows<'a> {
 impl SessionWorkflows<'_> {
     async fn open_session(&self, create: bool) -> Result<Arc<Session>> {
         self.runtime.engine.open_bound_session(self.target, create).await
+    }
+
+    /// Opens the session for `write_once`. If it does not exist, its shard records the refusal of `request`.
+    async fn open_for_request(&self, request: KeyedRequest<'_>) -> Result<Arc<Session>> {
+        let session = match (self.open_with_refusals().await, request.compute_identity_hash()) {
+            (Err(Error { code: ErrorCode::NotFound, .. }), Some(hash)) => {
+                let is_recorded = self.runtime.engine.record_refusal(self.target.id, hash).await?;
+                // A session that was created meanwhile may have read its refusals already, so its journal must decide.
+                self.open_with_refusals().await.map_err(|error| match error.code {
+                    ErrorCode::NotFound if !is_recorded => error.with_outcome(Outcome::Unknown),
+                    _ => error,
+                })?
+            }
+            (result, _) => result?,
+        };
+        if self.has_unbound_key {
+            self.runtime.engine.check_deleted_key(&session, request.idempotency_key).await?;
+        }
+        Ok(session)
+    }
+
+    async fn open_with_refusals(&self) -> Result<Arc<Session>> {
+        let session = self.open_session(false).await?;
+        if session.workflows().refusals.get().is_none() {
+            // The list is final once the session's creation is durable. The read fails if the session does not exist.
+            let read = async { session.read(|_| Ok::<_, Error>(())).await?.wait().await? };
+            read.await.map_err(Error::mark_not_committed)?;
+            let refusals = self.runtime.engine.list_refusals(self.target.id).await?;
+            _ = session.workflows().refusals.set(refusals);
+        }
+        Ok(session)
     }
 
     /// `input` must be valid JSON. A repeated request succeeds whatever `validation` says about `name` and `input`.
@@ -237,8 +275,9 @@ impl SessionWorkflows<'_> {
         let request = KeyedRequest::new(id, "workflow_signal", hash_request(&[id, name], payload)?, idempotency_key);
         // Only a UUID is unique for as long as the journal keeps it.
         let refusal_key = request_id.filter(|id| uuid::Uuid::try_parse(id).is_ok());
-        let session = self.open_session(false).await?;
-        let write = self.write_once(&session, KeyedRequest { refusal_key, ..request }, |step, row, tasks| {
+        let request = KeyedRequest { refusal_key, ..request };
+        let session = self.open_for_request(request).await?;
+        let write = self.write_once(&session, request, |step, row, tasks| {
             // The reply shows the status, from which the client can tell that the signal came too late.
             if row.status.is_finished() {
                 step.remove_size_limit();
@@ -268,7 +307,7 @@ impl SessionWorkflows<'_> {
         let request =
             KeyedRequest::new(id, "workflow_cancel", hash_request(&[id], &force.to_string())?, idempotency_key);
         let is_ended = AtomicBool::new(false);
-        let session = self.open_session(false).await?;
+        let session = self.open_for_request(request).await?;
         let write = self.write_once(&session, request, |step, row, tasks| {
             step.remove_size_limit();
             if row.status.is_finished() {
@@ -303,7 +342,7 @@ impl SessionWorkflows<'_> {
     /// Runs a paused workflow again, once for each `idempotency_key`.
     pub async fn resume_workflow(&self, id: &str, idempotency_key: &str) -> Result<WorkflowInfo> {
         let request = KeyedRequest::new(id, "workflow_resume", hash_request(&[id], r#""resume""#)?, idempotency_key);
-        let session = self.open_session(false).await?;
+        let session = self.open_for_request(request).await?;
         let write = self.write_once(&session, request, |step, row, tasks| {
             step.remove_size_limit();
             if row.status == Status::Failed {
@@ -329,7 +368,7 @@ impl SessionWorkflows<'_> {
         wait_timeout: Duration,
     ) -> Result<WorkflowInfo> {
         let request = KeyedRequest::new(id, "workflow_retry", hash_request(&[id], r#""retry""#)?, idempotency_key);
-        let session = self.open_session(false).await?;
+        let session = self.open_for_request(request).await?;
         let retry_guard = session.workflows().retry_lock.lock().await;
         let read = session.read(|step| match request.check_repeat(step)? {
             true => Err(Error::invalid_request(format!("idempotency key {idempotency_key:?} has been used"))),
@@ -361,12 +400,18 @@ impl SessionWorkflows<'_> {
         request: KeyedRequest<'_>,
         body: impl Fn(&mut Step<'_>, &WorkflowRow, &mut Vec<Task>) -> Result<()> + Sync,
     ) -> Result<(i64, WorkflowInfo)> {
+        let refusals = session.workflows().refusals.get().expect("open_for_request has read the refusals");
+        let is_refused = request.compute_identity_hash().is_some_and(|hash| refusals.contains(&hash));
         let write = self.write(session, |step, tasks| {
             let is_repeat = request.check_repeat(step)?;
             let row = find_workflow(step.engine(), request.workflow_id);
             if is_repeat {
                 return row.map(|row| Ok(row.key));
             }
+            let row = match is_refused {
+                true => Err(Error::not_found("the request was refused earlier, when its session did not exist")),
+                false => row,
+            };
             let error = match row.and_then(|row| body(step, &row, tasks).map(|()| row.key)) {
                 Ok(key) => {
                     step.append_keyed_journal(request.kind, request.idempotency_key, request.hash, &[])?;
@@ -374,8 +419,7 @@ impl SessionWorkflows<'_> {
                 }
                 Err(error) => error,
             };
-            // A commit would create a session that does not exist.
-            let is_recorded = matches!(error.code, ErrorCode::NotFound | ErrorCode::InvalidRequest) && session.exists();
+            let is_recorded = matches!(error.code, ErrorCode::NotFound | ErrorCode::InvalidRequest);
             let Some(refusal_key) = request.refusal_key.filter(|_| is_recorded) else { return Err(error) };
             let refusal = serde_json::json!([error.code, error.detail]).to_string();
             step.remove_size_limit();

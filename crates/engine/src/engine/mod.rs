@@ -9,6 +9,7 @@ mod history;
 mod incarnation;
 mod load_meter;
 mod membership;
+mod refusals;
 mod session_table;
 mod snapshot_claims;
 

@@ -135,6 +135,14 @@ pub enum Command {
         version: LocationVersion,
         command: Box<BulkCommand>,
     },
+    /// Records that a request found no session, and removes refusals from before `cutoff_ms`. Replies `Done`, or is
+    /// rejected with `Invalid` if the shard has no room for it.
+    RecordRefusal {
+        session_hash: u64,
+        request_hash: u64,
+        time_ms: u64,
+        cutoff_ms: u64,
+    },
 }
 
 impl Command {
@@ -144,7 +152,10 @@ impl Command {
         match self {
             Self::NextRelease => PROTOCOL_VERSION + 1,
             Self::ConditionalArchive { .. } | Self::RecordDeletedKeys { .. } | Self::KeepInBulk(_) => 4,
-            Self::ClaimSnapshot { .. } | Self::FenceLocation(_) | Self::AtLocation { .. } => 4,
+            Self::ClaimSnapshot { .. }
+            | Self::RecordRefusal { .. }
+            | Self::FenceLocation(_)
+            | Self::AtLocation { .. } => 4,
             Self::Archive(ArchiveCommand::Restore(RestoreCommand::Prepare { .. })) => 4,
             Self::Archive(ArchiveCommand::Restore(RestoreCommand::AddDeletedKeys { .. })) => 4,
             Self::Leader(LeaderCommand::SetProtocolVersion(version)) => (*version).max(4),
@@ -207,6 +218,7 @@ impl Command {
             | Self::RecordDeletedKeys { .. }
             | Self::KeepInBulk(_)
             | Self::ClaimSnapshot { .. }
+            | Self::RecordRefusal { .. }
             | Self::Ensemble(_) => false,
         }
     }

@@ -86,6 +86,10 @@ pub enum Query {
         session: SessionId,
         sequence: ShardSequence,
     },
+    /// Requires cluster version 4. Replies `Refusals`, with the `request_hash` of each `Command::RecordRefusal`.
+    ListRefusals {
+        session_hash: u64,
+    },
 }
 
 impl Query {
@@ -114,6 +118,7 @@ impl Query {
             | Self::GetTombstone(_)
             | Self::FindDeletedKey { .. }
             | Self::FindDeleteTime { .. }
+            | Self::ListRefusals { .. }
             | Self::Archive(_)
             | Self::GetHistoryStatus
             | Self::ReportBucketCheck { .. }

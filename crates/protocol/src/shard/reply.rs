@@ -38,6 +38,7 @@ pub enum Reply {
     HistoryStatus(HistoryStatus),
     BulkObjects(Vec<BulkObject>),
     DeleteTime { time_ms: u64 },
+    Refusals(Vec<u64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

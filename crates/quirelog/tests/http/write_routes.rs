@@ -402,9 +402,43 @@ async fn late_copy_of_a_request_for_a_missing_workflow_does_not_reach_it_later()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the copy reached the new session")]
 async fn late_copy_of_a_request_for_a_missing_session_does_not_reach_it_later() {
     assert_eq!(list_effective_copies_of_refused_actions("b").await, [""; 0], "the copy reached the new session");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusal_for_a_missing_session_reaches_its_next_owner() {
+    let cluster = Cluster::start(2).await;
+    cluster.create_ledger("a", 0).await;
+    let api = cluster.api(0);
+    let cancel_workflow = async |key| api.send("POST", &format!("{WORKFLOW_PATH}/cancel"), Some(key), "").await;
+    api.send("DELETE", SESSION_PATH, None, "").await.expect_ok();
+    assert_eq!(cancel_workflow("absent").await.expect_error(404, "not_found")["outcome"], "not_committed");
+    // The failed step leaves a placeholder open.
+    assert_ne!(api.transact("a", &["invalid"]).await.status, 200);
+    assert_eq!(cancel_workflow("placeholder").await.expect_error(404, "not_found")["outcome"], "not_committed");
+    api.get(SESSION_PATH).await.expect_error(404, "not_found");
+    put(&api, WORKFLOW_PATH, build_start(json!({"signal": "approval"}))).await;
+    cancel_workflow("placeholder").await.expect_error(404, "not_found");
+    cluster.move_session("a", 1).await;
+    cancel_workflow("\"absent\"").await.expect_error(404, "not_found");
+    cancel_workflow("new").await.expect_ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusal_that_the_shard_cannot_record_has_an_unknown_outcome() {
+    let fetch_outcome = async |api: &Api| {
+        api.send("POST", "/v1/sessions/b/workflows/w/cancel", None, "").await.expect_error(404, "not_found")["outcome"]
+            .take()
+    };
+    let cluster = Cluster::start_at_version(BASE_VERSION, 1, App::new, |_| {}).await;
+    assert_eq!(fetch_outcome(&cluster.api(0)).await, "unknown");
+    let cluster = Cluster::start(1).await;
+    let api = cluster.api(0);
+    for _ in 0..1_024 {
+        assert_eq!(fetch_outcome(&api).await, "not_committed");
+    }
+    assert_eq!(fetch_outcome(&api).await, "unknown");
 }
 
 #[tokio::test(flavor = "multi_thread")]

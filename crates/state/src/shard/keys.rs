@@ -3,6 +3,8 @@
 use quirelog_format::{Lsn, PackId, SessionUid, SlotId};
 use quirelog_protocol::shard::ShardSequence;
 
+use super::refusals::RefusalId;
+
 pub const HEADER: &[u8] = b"h";
 pub const REMOVED_EPOCHS: &[u8] = b"e";
 pub const HISTORY: &[u8] = b"r";
@@ -18,6 +20,7 @@ pub const ARCHIVE: &[u8] = b"a";
 pub const EVENT_PREFIX: &[u8] = b"j";
 pub const RETAINED_PACK_PREFIX: &[u8] = b"k";
 pub const DELETED_KEYS_PREFIX: &[u8] = b"y";
+pub const REFUSAL_PREFIX: &[u8] = b"f";
 const BLOB_PREFIX: &[u8] = b"b";
 
 /// A blob is stored in chunks of this size, so that a range can be read and verified without the rest.
@@ -38,6 +41,7 @@ pub enum Key {
     Events(u64),
     RetainedPack(PackId),
     DeletedKeys(u64),
+    Refusal(RefusalId),
 }
 
 impl Key {
@@ -59,6 +63,7 @@ impl Key {
             EVENT_PREFIX => Self::Events(parse_u64(0)?),
             RETAINED_PACK_PREFIX => Self::RetainedPack(PackId(parse_u64(0)?)),
             DELETED_KEYS_PREFIX => Self::DeletedKeys(parse_u64(0)?),
+            REFUSAL_PREFIX => Self::Refusal((parse_u64(0)?, parse_u64(8)?)),
             _ => return None,
         })
     }
@@ -98,6 +103,10 @@ pub fn get_event_key(position: u64) -> Vec<u8> {
 
 pub fn get_retained_pack_key(pack: PackId) -> Vec<u8> {
     [RETAINED_PACK_PREFIX, &pack.0.to_be_bytes()].concat()
+}
+
+pub fn get_refusal_key((session_hash, request_hash): RefusalId) -> Vec<u8> {
+    [REFUSAL_PREFIX, &session_hash.to_be_bytes(), &request_hash.to_be_bytes()].concat()
 }
 
 pub fn get_deleted_keys_key(index: u64) -> Vec<u8> {

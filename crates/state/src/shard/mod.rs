@@ -23,6 +23,7 @@ mod precondition;
 mod pressure;
 mod query;
 mod read;
+mod refusals;
 mod repair;
 mod session;
 mod snapshots;
@@ -53,6 +54,7 @@ use self::history::History;
 use self::index::SessionIndex;
 use self::persistence::Unflushed;
 pub use self::read::PendingRead;
+use self::refusals::Refusals;
 pub use self::repair::MissingValue;
 use self::session::Session;
 use self::snapshots::SnapshotClaim;
@@ -113,6 +115,7 @@ pub struct ShardMachine {
     /// The last delete of each id, also if the session exists again.
     tombstones: BTreeMap<SessionId, ShardSequence>,
     deleted_keys: DeletedKeys,
+    refusals: Refusals,
     garbage: BTreeMap<PackId, SessionUid>,
     archive: Archive,
     /// The chunks and segments that this replica lacks. Replicas differ in it, so no decision may depend on it.
@@ -157,6 +160,7 @@ impl ShardMachine {
             removed_epochs: EndedEpochs::default(),
             tombstones: BTreeMap::new(),
             deleted_keys: DeletedKeys::default(),
+            refusals: Refusals::default(),
             garbage: BTreeMap::new(),
             archive: Archive::default(),
             missing_keys: BTreeSet::new(),
@@ -236,6 +240,9 @@ impl ShardMachine {
             Command::RenewPin(pin) => return Ok(Answer::Ready(Reply::PinRenewed { ttl_ms: self.renew_pin(pin)? })),
             Command::ClaimSnapshot { request_hash, pin, lsn } => {
                 return Ok(self.claim_snapshot(request_hash, pin, lsn));
+            }
+            Command::RecordRefusal { session_hash, request_hash, time_ms, cutoff_ms } => {
+                self.refusals.insert((session_hash, request_hash), time_ms, cutoff_ms)?;
             }
             Command::Unpin(pin) => self.release_snapshot(pin),
             Command::ForgetGarbage(packs) => self.forget_garbage(&packs),

@@ -14,6 +14,7 @@ use quirelog_protocol::version::BASE_VERSION;
 use super::archive::Archive;
 use super::deleted_keys::DeletedKeys;
 use super::index::IndexEntry;
+use super::refusals::Refusals;
 use super::session::Session;
 use super::tail::{UnflushedSegments, decode_segment, decode_segment_headers};
 use super::{ShardMachine, keys};
@@ -57,6 +58,7 @@ impl ShardMachine {
     pub fn flush(&mut self) -> StateChanges {
         let mut writes = self.flush_repairs();
         writes.extend(self.deleted_keys.flush());
+        writes.extend(self.refusals.flush());
         let unflushed = std::mem::take(&mut self.unflushed);
         // In the header's value, so that the version cannot be lost unnoticed.
         writes.push(match self.protocol_version {
@@ -195,6 +197,7 @@ impl ShardMachine {
             machine.load_segment(key, decode_records(key, value)?)
         })?;
         machine.deleted_keys = DeletedKeys::load(storage)?;
+        machine.refusals = Refusals::load(storage)?;
         machine.archive = Archive::load(storage)?;
         machine.archive.erasure = erasure;
         machine.load_missing_values(storage)?;
@@ -206,11 +209,11 @@ impl ShardMachine {
     }
 
     fn get_totals(&self) -> Totals {
-        // Tombstones and deleted keys share a count, so that a header from before they existed has the same encoding and value.
+        // Tombstones, deleted keys and refusals share counts, so that a header from before they existed has the same encoding and value.
         let counts = [
             self.sessions.len() + self.tombstones.len(),
             self.slot_versions.len() + self.deleted_keys.records.len(),
-            self.garbage.len(),
+            self.garbage.len() + self.refusals.times_ms.len(),
         ];
         (self.index.hot_bytes, counts)
     }

@@ -62,6 +62,9 @@ impl ShardMachine {
             Query::FindDeleteTime { session, sequence } => Reply::DeleteTime {
                 time_ms: self.deleted_keys.find_delete_time_ms(session, *sequence).ok_or(Rejection::NotFound)?,
             },
+            Query::ListRefusals { session_hash } => {
+                Reply::Refusals(self.refusals.list_request_hashes(*session_hash).collect())
+            }
             Query::GetTombstone(id) => {
                 let is_recreated = self.find_visible_session(id).is_ok();
                 Reply::Tombstone(self.tombstones.get(id).map(|&sequence| Tombstone { sequence, is_recreated }))

@@ -64,6 +64,7 @@ impl ShardMachine {
             Some(Key::Events(position)) => self.archive.queue.discard_chunk(position),
             Some(Key::RetainedPack(pack)) => drop(self.archive.changed_packs.insert(pack)),
             Some(Key::DeletedKeys(index)) => drop(self.deleted_keys.changed_indexes.insert(index)),
+            Some(Key::Refusal(id)) => drop(self.refusals.changed_ids.insert(id)),
             Some(Key::Tombstone(sequence)) => {
                 let id = self.tombstones.iter().find(|(_, stored)| **stored == sequence).map(|(id, _)| id.clone());
                 self.unflushed.changed_tombstones.insert(sequence, id);

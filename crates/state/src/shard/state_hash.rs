@@ -25,6 +25,7 @@ impl ShardMachine {
             removed_epochs,
             tombstones,
             deleted_keys,
+            refusals,
             garbage,
             archive,
             missing_keys: _,
@@ -51,7 +52,7 @@ impl ShardMachine {
         if *protocol_version == BASE_VERSION {
             return base_hash;
         }
-        xxh3_64(&serialize_value(&(
+        let hash = xxh3_64(&serialize_value(&(
             base_hash,
             &archive.erasure,
             protocol_version,
@@ -60,6 +61,8 @@ impl ShardMachine {
             uids_kept_in_bulk,
             snapshot_claims,
             location_fence,
-        )))
+        )));
+        // A hash from before refusals existed must still match.
+        if refusals.times_ms.is_empty() { hash } else { xxh3_64(&serialize_value(&(hash, &refusals.times_ms))) }
     }
 }

@@ -124,6 +124,25 @@ fn shard_stores_the_keys_of_deleted_sessions_and_keeps_the_range_of_the_oldest()
 }
 
 #[test]
+fn shard_stores_a_limited_number_of_refusals_and_removes_only_expired_ones() {
+    let mut shard = Shard::new();
+    let build_command =
+        |session_hash, time_ms, cutoff_ms| Command::RecordRefusal { session_hash, request_hash: 7, time_ms, cutoff_ms };
+    for session_hash in 0..65_536 {
+        shard.apply(build_command(session_hash, 10, 0)).unwrap();
+    }
+    shard.restart();
+    assert!(matches!(shard.apply(build_command(65_536, 20, 10)), Err(Rejection::Invalid(_))));
+    // A copy renews its refusal.
+    shard.apply(build_command(0, 20, 10)).unwrap();
+    shard.apply(build_command(65_537, 20, 11)).unwrap();
+    shard.restart();
+    for (session_hash, expected_hashes) in [(0, vec![7]), (1, vec![]), (65_536, vec![]), (65_537, vec![7])] {
+        assert_eq!(shard.query(Query::ListRefusals { session_hash }), Ok(Reply::Refusals(expected_hashes)));
+    }
+}
+
+#[test]
 fn base_without_room_for_all_hashes_restores_their_ranges_once() {
     let hot_budget_bytes = u64::from(SETTINGS.shard_count) << 20;
     let mut source = Shard::with_settings(ClusterSettings { hot_budget_bytes, ..SETTINGS });

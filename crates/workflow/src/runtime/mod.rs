@@ -124,6 +124,8 @@ pub struct SessionState {
     tasks: Mutex<[FxHashMap<Task, Arc<Notify>>; 3]>,
     /// Held from the planning of a retry to its commit.
     pub(crate) retry_lock: tokio::sync::Mutex<()>,
+    /// The hashes of the requests that were refused before the session existed, once they have been read from the shard.
+    pub(crate) refusals: std::sync::OnceLock<Vec<u64>>,
     /// Whether a task was refused for lack of room.
     has_backlog: AtomicBool,
     /// By workflow key, with the number of watchers. Unlike a `watch` channel, `Notify` wakes them in a fixed order.
@@ -155,6 +157,7 @@ impl Default for SessionState {
             transaction_permits: Semaphore::new(MAX_QUEUED_TRANSACTION_COUNT),
             tasks: Mutex::default(),
             retry_lock: Default::default(),
+            refusals: Default::default(),
             has_backlog: AtomicBool::new(false),
             watchers: Mutex::default(),
         }
