@@ -3,17 +3,35 @@
 **Found by** an independent model tester of the [refusal of such a retry](bug-retry-reorders-shared-branches.md).
 
 **Symptom.** A step failed while two other branches awaited one `Shared` future. After a retry, each branch had the other's result, and the workflow completed.
-It took either a `FuturesUnordered` or a `join_all` of over 30 steps inside the `Shared`, or one consumer that took a step of one name for each branch in turn. So did 3 of 12,000 random programs.
+It took either a `FuturesUnordered` or a `join_all` of over 30 steps inside the `Shared`, or a consumer that took a step for one branch at a time.
 
-**Cause.** A step counted as shared only if one poll of the function polled it twice, which a `FuturesUnordered` prevents. Steps of one name counted only while they were pending at once.
+**Cause.** A step counted as shared only if it was polled twice or woke the function twice. A `FuturesUnordered` inside the `Shared` merges the polls, and one around it merges the wake-ups.
 
-**Fix.** A step is also shared if its result wakes the function more than once. A retry removes no failure that precedes a shared step after which two unshared steps of one kind and name have completed.
-None of the 12,000 programs then exchanged a result.
+## Fix
 
-**Still open.** With one `FuturesUnordered` inside the `Shared` and another around all its branches, neither the polls nor the wake-ups repeat, so the engine cannot tell it from a single branch.
-Refusing whenever a step's successors get other wakers would cover it, but also refuses the retry of any `buffer_unordered` whose items each join steps of one name.
+A waiting branch continues only after a wake-up. A `Shared` that completes wakes all its branches, including the one that is polling it, and that reaches the function's waker through any nesting.
+So an entry counts as shared if the code causes a wake-up while it takes the result (`sharing.rs`). Three cases are not counted:
 
-**Tests.** `replay_order::retry_exchanges_no_results_after_a_shared_stream` and `retry_exchanges_no_results_of_sequential_steps_after_a_shared_step`.
-`retry_exchanges_no_results_after_a_shared_stream_within_another` is the expected failure.
+| Case | Why |
+| --- | --- |
+| The step had the function's own waker | No `Shared` is around it |
+| A step that is still pending was polled with the same waker | The result has not left the innermost `Shared` or stream item |
+| The wake-up is a yield: it uses `wake_by_ref`, or follows the poll of a step that is still pending | `FuturesUnordered` yields once all its items wait. The entry counts nevertheless if a new step is polled twice |
 
-**Cost.** Of the 8,941 random programs that had a `Shared`, 29% are refused instead of 20%. Of the 3,059 others, 11 are refused instead of none, because a loop of `select_all` within a `FuturesUnordered` polls a step twice too.
+The third case is not exact. `flatten_unordered`, or a `Shared` that polls another `Shared` as it ends, makes the wake-up resemble a yield. The repeated poll or a repeated wake-up at the delivery then shows it,
+unless further `FuturesUnordered`s merge both.
+
+A retry removes no failure that precedes a shared entry, if a step that started after that entry has a result. The exception is an entry that started several steps, after which no kind and name repeats:
+the dry run compares their order. If one consumer took all of those, it is the case of [a captured variable](bug-retry-changes-captured-variable.md).
+
+**Failed attempts.** Counting the wake-ups of the delivery missed a `FuturesUnordered` around the branches. Accepting a yield only after the start of a new step refused a fifth of the retries of wide programs without `Shared`.
+
+## Tests
+
+In `replay_order.rs`, the tests whose names begin with `retry_exchanges_no_result`, and `retry_is_accepted_for_buffered_streams_whose_items_join_steps_of_one_name`.
+`random_programs.rs` has the shape as `FanOut`: seed 2,000,563 exchanged results before the fix, and none of 7,500 seeds did after it.
+
+## Cost
+
+For 1,200 random programs without `Shared`, 424 retries were accepted, against 423 before; the count varies by a few between runs. For 1,800 from the generators that use it, 415 were, against 452.
+A `Shared` that only one branch awaits counts too, and so can streams that are nested in each other.

@@ -14,6 +14,7 @@ earlier failure. It is refused if it cannot progress otherwise. Steps with diffe
 **Failed attempt.** Accepting the retry if the failure's delivery caused as many polls as its replacement. `select_all` reorders its list with the same polls as `tokio::join!`, which does not.
 
 **Test.** `replay_order::retry_is_refused_if_branches_of_a_shared_step_may_resume_in_another_order`, and `retry_is_accepted_if_a_branch_starts_steps_of_one_name_after_an_unshared_step`.
-`retry_keeps_the_order_of_a_rotating_join` now gives its two steps different names.
+`retry_keeps_the_order_of_a_rotating_join` now gives its two steps different names, and `retry_exchanges_no_results_of_one_name_in_a_rotating_join` has the program with one name.
+The detection of shared steps [has since been replaced](bug-retry-misses-shared-step.md).
 
 **Cost.** Such a retry is refused under every combinator, also where the order would have been the same. Without `Shared`, two sets of 700 and 600 random programs had no more refusals than before.

@@ -8,6 +8,7 @@ use std::task::{Poll, Waker};
 use futures::FutureExt;
 use parking_lot::MutexGuard;
 use rusqlite::Connection;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::task::unconstrained;
 
 use super::Context;
@@ -21,6 +22,8 @@ use super::wake::WakeFlag;
 
 /// Bounds the polls without progress, since a future that is not a step may wake itself forever.
 const MAX_POLL_COUNT: usize = 1_024;
+/// A full rotation of `tokio::join!` with this many branches.
+const PROBE_POLL_COUNT: usize = 64;
 const MAX_LISTED_STEP_COUNT: usize = 8;
 
 /// One run of a workflow's code. The runtime sees only the operations that it registers, so the code could be in
@@ -90,7 +93,6 @@ impl FutureInstance {
             if !self.wake_flag.take_wake_up() {
                 return true;
             }
-            self.context.shared.operations.lock().poll_count += 1;
             let mut context = std::task::Context::from_waker(&self.waker);
             // `tokio::select!` polls no branch while the task's cooperative budget is exhausted.
             let poll = AssertUnwindSafe(|| unconstrained(future).poll_unpin(&mut context));
@@ -228,10 +230,12 @@ impl dyn Instance {
             Some(Exit::Returned(Err(error))) => format!("returned the error {:?}", error.message()),
             Some(Exit::ContinuedAsNew { .. }) => "called continue_as_new".to_string(),
             None => {
+                self.lock_operations().finish_delivery();
                 entry.trial_polls.iter().for_each(|poll| self.repeat_trial_poll(poll));
                 let mut operations = self.lock_operations();
                 let origin = operations.find_origin(&step).unwrap_or_default();
                 operations.next_origin = Origin { entry_index: Some(index), operation_count: 0 };
+                operations.start_delivery(index, &step);
                 drop(operations);
                 if self.deliver(entry) {
                     return Ok(origin);
@@ -249,6 +253,50 @@ impl dyn Instance {
         for _ in 0..=poll.repeat_count {
             self.check_polled(id);
         }
+    }
+
+    /// Replays the `entry` of a shared step, and returns whether the number of earlier polls may decide which branch has which
+    /// of the following steps. It adds polls, so this instance must not run the workflow afterwards.
+    pub fn probe_branch_order(&mut self, index: u32, entry: Entry) -> Result<bool, Defect> {
+        self.advance_replay(Some(&entry.step));
+        let id = self.lock_operations().find(&entry.step);
+        let has_several_branches = self.trace_polls(id.as_slice()).len() > 1;
+        let first_id = self.lock_operations().get_next_id();
+        self.replay(index, entry)?;
+        self.advance();
+        let operations = self.lock_operations();
+        let successors: FxHashMap<_, _> = (first_id..operations.get_next_id())
+            .filter_map(|id| Some((id, operations.get(id)?.step.clone())))
+            .collect();
+        drop(operations);
+        let ids = Vec::from_iter(successors.keys().copied());
+        if ids.len() <= 1 {
+            // The consumer of a stream takes its step while the branches are not polled, so their order does not show.
+            return Ok(has_several_branches && self.trace_polls(&ids).len() == 1);
+        }
+        let mut trace_order = |has_extra_poll: bool| {
+            // A yield doubles each poll, which would hide the rotation of two branches.
+            if has_extra_poll {
+                Waker::from(self.get_wake_flag()).wake();
+                self.advance();
+            }
+            let (mut ids_by_name, mut polled_ids) = (FxHashMap::<_, Vec<_>>::default(), FxHashSet::default());
+            for id in self.trace_polls(&ids).into_iter().filter(|&id| polled_ids.insert(id)) {
+                ids_by_name.entry((successors[&id].kind, &successors[&id].name)).or_default().push(id);
+            }
+            ids_by_name
+        };
+        let first_order = trace_order(false);
+        Ok((1..2 * PROBE_POLL_COUNT).any(|poll_index| trace_order(poll_index >= PROBE_POLL_COUNT) != first_order))
+    }
+
+    /// Wakes the operations `ids`, and returns one id for each poll of them, in order.
+    fn trace_polls(&mut self, ids: &[OperationId]) -> Vec<OperationId> {
+        self.lock_operations().poll_log = Some(Vec::new());
+        ids.iter().for_each(|&id| self.lock_operations().wake(id));
+        self.advance();
+        let (poll_log, ids) = (self.lock_operations().poll_log.take(), FxHashSet::from_iter(ids));
+        poll_log.into_iter().flatten().filter(|id| ids.contains(id)).collect()
     }
 
     fn describe_pending_steps(&self) -> String {

@@ -20,10 +20,12 @@ mod requests;
 mod run;
 mod runtime;
 mod schedule;
+mod sharing;
 mod sql_script;
 mod status;
 mod step;
 mod tables;
+mod timer_delay;
 mod wake;
 
 pub use concurrency::{Winner, join, join_all, race};

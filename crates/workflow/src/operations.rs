@@ -16,7 +16,9 @@ use super::concurrency::RacePath;
 use super::entry::{Defect, Entry, EntryKind, Outcome, StepId, TrialPoll};
 use super::markers::{MarkerMode, Markers, UNRECORDED_VERSION};
 use super::message::OutgoingMessage;
+use super::sharing::{Delivery, SharingTracker};
 use super::status::{Wait, WaitKind};
+use super::timer_delay::TimerDelay;
 use super::wake::WakeFlag;
 
 /// For each queue, so that a wide fan-out does not enlarge the workflow's row.
@@ -80,13 +82,6 @@ pub struct Operation {
     pub origin: Origin,
     pub race_path: RacePath,
     is_suspended: bool,
-    /// The value of `Operations::poll_count` at the last poll of the step's future.
-    last_poll_number: u64,
-    /// Whether one poll of the function has polled the step's future twice with another waker than its own, or its result
-    /// has woken the function twice. `Shared` causes both.
-    is_shared: bool,
-    /// The value of `Operations::last_shared_index` when the step was registered.
-    previous_shared_index: Option<u32>,
 }
 
 /// How the workflow function stopped.
@@ -136,17 +131,10 @@ pub struct Operations {
     pub uses_placeholders: bool,
     /// Whether two steps of one kind and name have been pending at once.
     pub has_name_collision: bool,
-    /// The number of polls of the function.
-    pub poll_count: u64,
-    /// The first id after the last completion, if that was of a shared step.
-    first_id_after_shared_step: Option<OperationId>,
-    /// The index of the last replayed entry that was a shared step's.
-    last_shared_index: Option<u32>,
-    /// By kind and name, the highest `previous_shared_index` of a completed step that was not shared.
-    previous_shared_indexes: FxHashMap<(EntryKind, Arc<str>), u32>,
-    /// The index of the last replayed entry that was a shared step's and preceded several steps of one kind and name.
-    /// Which branch has which of them depends on the state of the combinators, and no origin shows it.
-    pub shared_collision_index: Option<u32>,
+    pub sharing: SharingTracker,
+    pub timer_delay: TimerDelay,
+    /// While it is set, it receives the id of each pending operation that is polled.
+    pub poll_log: Option<Vec<OperationId>>,
 }
 
 impl Operation {
@@ -187,14 +175,13 @@ impl Operations {
         self.next_origin.operation_count = origin.operation_count.wrapping_add(1);
         self.has_new_receiver |= matches!(request, Request::Receive { .. });
         self.markers.add_successor(&step);
-        if let Some(occurrence) = step.occurrence.checked_sub(1)
-            && let Some(previous_id) = self.find(&StepId { occurrence, ..step.clone() })
-        {
-            self.has_name_collision = true;
-            if self.first_id_after_shared_step.is_some_and(|first_id| first_id <= previous_id) {
-                self.shared_collision_index = origin.entry_index;
-            }
+        if let Some(occurrence) = step.occurrence.checked_sub(1) {
+            self.has_name_collision |= self.find(&StepId { occurrence, ..step.clone() }).is_some();
         }
+        if kind != EntryKind::Version || !self.markers.is_unrecorded(&step) {
+            self.sharing.record_registration(id, &step, origin);
+        }
+        self.timer_delay.record_registration(&step);
         let operation = Operation {
             step: step.clone(),
             request,
@@ -202,9 +189,6 @@ impl Operations {
             origin,
             race_path: RacePath::get_current(),
             is_suspended: false,
-            last_poll_number: 0,
-            is_shared: false,
-            previous_shared_index: self.last_shared_index,
         };
         self.queues.insert(operation.get_queue_key(id));
         self.ids_by_step.insert(step.clone(), id);
@@ -218,11 +202,21 @@ impl Operations {
 
     /// Returns the operation's outcome if it has one, and otherwise arranges for `waker` to be woken.
     pub fn poll_outcome(&mut self, id: OperationId, waker: &Waker) -> Option<Outcome> {
-        let Some(operation) = self.pending.get_mut(&id) else { return self.completed.remove(&id) };
+        let Some(operation) = self.pending.get_mut(&id) else {
+            if let Some(delivery) = &mut self.sharing.delivery {
+                delivery.is_result_taken = true;
+            }
+            return self.completed.remove(&id);
+        };
         operation.waker = Some(waker.clone());
-        operation.is_shared |=
-            operation.last_poll_number == self.poll_count && waker.data() != Arc::as_ptr(&self.wake_flag).cast();
-        operation.last_poll_number = self.poll_count;
+        if let Some(delivery) = &mut self.sharing.delivery
+            && !self.wake_flag.is_target_of(waker)
+        {
+            delivery.record_poll(id, waker, self.wake_flag.get_wake_up_count());
+        }
+        if let Some(poll_log) = &mut self.poll_log {
+            poll_log.push(id);
+        }
         if std::mem::take(&mut operation.is_suspended) {
             self.queues.insert(operation.get_queue_key(id));
             match operation.request {
@@ -268,6 +262,14 @@ impl Operations {
     /// The first operation of `queue` that is due at `now_ms`.
     pub fn find_due(&self, queue: Queue, now_ms: u64) -> Option<OperationId> {
         self.list_queue(queue).next().filter(|&(due_ms, _)| due_ms <= now_ms).map(|(_, id)| id)
+    }
+
+    /// The timer with the earliest deadline, and the time at which it expires.
+    pub fn find_next_timer(&self) -> Option<(u64, OperationId)> {
+        let (deadline_ms, id) = self.list_queue(Queue::Sleep).next()?;
+        let mut retried_operations = self.timer_delay.steps.iter().filter_map(|step| self.get(self.find(step)?));
+        let is_delayed = retried_operations.any(|operation| !operation.is_suspended);
+        Some((if is_delayed { deadline_ms.max(self.timer_delay.until_ms) } else { deadline_ms }, id))
     }
 
     /// What the function waits for, and the last error of the `run` step that is retried next.
@@ -397,28 +399,31 @@ impl Operations {
             {
                 self.markers.set_version(&operation.step, current_version, version);
             }
+            self.timer_delay.record_completion(&operation.step, &outcome);
             self.completed.insert(id, outcome);
             let wake_up_count = self.wake_flag.get_wake_up_count();
             operation.wake();
-            // A `FuturesUnordered` within `Shared` polls the step only once, but `Shared` wakes each of its branches.
-            operation.is_shared |= self.wake_flag.get_wake_up_count() > wake_up_count + 1;
-            if !is_unrecorded {
-                self.track_shared_steps(&operation);
+            if let Some(delivery) = &mut self.sharing.delivery {
+                let added_count = self.wake_flag.get_wake_up_count() - wake_up_count;
+                delivery.expected_wake_up_count += added_count;
+                delivery.has_several_receivers |= added_count > 1;
             }
         }
     }
 
-    /// Also finds the steps of one kind and name that are never pending at once, as those of a stream's consumer.
-    fn track_shared_steps(&mut self, completed: &Operation) {
-        self.first_id_after_shared_step = completed.is_shared.then_some(self.next_id);
-        if completed.is_shared {
-            self.last_shared_index = self.next_origin.entry_index;
-        } else if let Some(index) = completed.previous_shared_index {
-            let key = (completed.step.kind, completed.step.name.clone());
-            let other_index = self.previous_shared_indexes.get(&key).copied();
-            self.shared_collision_index = self.shared_collision_index.max(other_index.min(Some(index)));
-            self.previous_shared_indexes.insert(key, index.max(other_index.unwrap_or(0)));
+    /// Call it right before a replay delivers the entry of `step` at `index`.
+    pub fn start_delivery(&mut self, index: u32, step: &StepId) {
+        let Some(operation) = self.find(step).and_then(|id| self.pending.get(&id)) else { return };
+        self.sharing.record_entry(operation.origin);
+        if !operation.waker.as_ref().is_some_and(|waker| self.wake_flag.is_target_of(waker)) {
+            self.sharing.delivery =
+                Some(Delivery::new(index, operation.waker.clone(), self.wake_flag.get_wake_up_count()));
         }
+    }
+
+    /// Call it once the code waits again, and before any trial poll.
+    pub fn finish_delivery(&mut self) {
+        self.sharing.finish_delivery(self.wake_flag.get_wake_up_count(), |id| self.pending.contains_key(id));
     }
 
     pub fn cancel_pending(&mut self) {

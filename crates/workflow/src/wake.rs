@@ -30,6 +30,10 @@ struct AttemptWaker {
 impl Wake for WakeFlag {
     fn wake(self: Arc<Self>) {
         self.wake_up_count.fetch_add(1, Ordering::Relaxed);
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
         self.is_set.store(true, Ordering::Release);
         self.notify.notify_one();
     }
@@ -47,8 +51,14 @@ impl WakeFlag {
         self.is_set.swap(false, Ordering::AcqRel)
     }
 
+    /// Counts the wake-ups through a stored waker. A future that only yields calls `wake_by_ref` instead.
     pub fn get_wake_up_count(&self) -> u64 {
         self.wake_up_count.load(Ordering::Relaxed)
+    }
+
+    /// Whether `waker` is that of the workflow's function, and not a combinator's.
+    pub fn is_target_of(self: &Arc<Self>, waker: &Waker) -> bool {
+        waker.data() == Arc::as_ptr(self).cast()
     }
 
     pub fn wake_attempt(&self, id: OperationId) {

@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream};
 use quirelog::{App, Context};
 use rusqlite::Connection;
 use serde_json::{Value, json};
@@ -515,25 +516,38 @@ async fn retry_of_a_copy_does_not_continue_the_callee_of_its_source() {
     assert_eq!(api.query_value("payee", "SELECT count(*) FROM credits").await, 1);
 }
 
-/// Returns the results of two concurrent steps of one name, whose order depends on the number of polls.
-async fn post_after_shared_step(context: Context, (): ()) -> quirelog::Result<[u32; 2]> {
+/// Returns the results of two steps of one name, whose order depends on the number of polls if `combinator` rotates.
+async fn post_after_shared_step(context: Context, combinator: String) -> quirelog::Result<Vec<u32>> {
     let context = &context;
     context.now().await;
     context.wait_for_signal::<()>("start").await?;
     let opening = context.transact("open", |_| Ok(())).boxed().shared();
-    let [first, second] =
-        [1, 2].map(|index| opening.clone().then(move |_| context.transact("post", move |_| Ok(index))).boxed());
-    let (first, second) = tokio::join!(first, second);
+    let post = |index: u32| context.transact("post", move |_| Ok(index)).map(move |result| (index, result)).boxed();
+    let [first, second] = [1, 2].map(|index| opening.clone().then(move |_| post(index)).boxed());
+    let mut results: Vec<_> = match combinator.as_str() {
+        "tokio_join" => <[_; 2]>::from(tokio::join!(first, second)).into(),
+        "select" => stream::select(stream::once(first), stream::once(second)).collect().await,
+        "select_with_consumer" | "select_with_joining_consumer" => {
+            let [first, second] = [1, 2].map(|index| stream::once(opening.clone().map(move |_| index)).boxed());
+            let step_count = if combinator == "select_with_consumer" { 1 } else { 2 };
+            let consume_item =
+                |index| join_all((0..step_count).map(|_| post(index))).map(|mut results| results.remove(0)).boxed();
+            stream::select(first, second).then(consume_item).collect().boxed().await
+        }
+        "join_all" => join_all([first, second]).await,
+        _ => stream::FuturesUnordered::from_iter([first, second]).collect().await,
+    };
     context.wait_for_signal::<()>("finish").await?;
-    Ok([first?, second?])
+    results.sort_by_key(|&(index, _)| index);
+    results.into_iter().map(|(_, result)| result).collect()
 }
 
 /// Replays `post_after_shared_step` before each of its signals. Before `stripped_signal`, its journal loses the rows that
 /// only cluster version 4 writes.
-async fn check_replay_without_poll_counts(stripped_signal: &str) {
+async fn check_replay_without_poll_counts(combinator: &str, stripped_signal: &str, expected_status: &str) {
     let cluster = Cluster::start_app(1, || App::new().workflow("main", post_after_shared_step), |_| {}).await;
     let (api, mut source) = (cluster.api(0), "a");
-    run_workflow(&api, source, "w", "main", Value::Null, "waiting").await;
+    run_workflow(&api, source, "w", "main", combinator.into(), "waiting").await;
     for signal in ["start", "finish"] {
         let path = format!("/v1/sessions/{source}/workflows/w");
         wait_until(async || api.get(&path).await.expect_ok()["waiting_for"][0]["name"] == signal).await;
@@ -546,20 +560,43 @@ async fn check_replay_without_poll_counts(stripped_signal: &str) {
         api.post(&format!("/v1/sessions/{source}/workflows/w/signals/{signal}"), Value::Null).await.expect_ok();
     }
     let workflow = api.get(&format!("/v1/sessions/{source}/workflows/w?wait_ms=30000")).await.expect_ok();
-    assert_eq!(workflow["status"], "completed");
-    assert_eq!(workflow["output"], json!([1, 2]), "the steps exchanged their results");
+    if workflow["status"] == "completed" {
+        assert_eq!(workflow["output"], json!([1, 2]), "{combinator}: the steps exchanged their results");
+    } else {
+        assert!(workflow["error"].as_str().unwrap().contains("before cluster version 4"), "{workflow}");
+        assert_eq!(continue_workflow(&api, source, "w", "resume").await, "completed");
+    }
+    assert_eq!(workflow["status"], expected_status, "{combinator}: {workflow}");
 }
+
+const ROTATING_COMBINATORS: [&str; 3] = ["tokio_join", "select", "select_with_consumer"];
 
 #[tokio::test(flavor = "multi_thread")]
 async fn journal_that_began_before_version_4_records_the_order_of_a_later_rotating_join() {
-    check_replay_without_poll_counts("start").await;
+    for combinator in ROTATING_COMBINATORS {
+        check_replay_without_poll_counts(combinator, "start", "completed").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotating_join_that_ran_before_version_4_pauses_until_resumed() {
+    for combinator in ROTATING_COMBINATORS {
+        check_replay_without_poll_counts(combinator, "finish", "paused").await;
+    }
 }
 
 /// A known issue: see journal/bug-poll-count-swaps-steps.md.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the steps exchanged their results")]
-async fn rotating_join_that_ran_before_version_4_replays_in_its_first_order() {
-    check_replay_without_poll_counts("finish").await;
+async fn rotating_stream_with_a_joining_consumer_that_ran_before_version_4_pauses() {
+    check_replay_without_poll_counts("select_with_joining_consumer", "finish", "paused").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_joins_of_a_shared_step_that_ran_before_version_4_replay_without_a_pause() {
+    for combinator in ["join_all", "futures_unordered"] {
+        check_replay_without_poll_counts(combinator, "finish", "completed").await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

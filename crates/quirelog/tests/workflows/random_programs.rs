@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use futures::future::{BoxFuture, OptionFuture, try_join_all};
+use futures::future::{BoxFuture, Either, OptionFuture, select, select_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
@@ -23,6 +23,9 @@ use crate::fixtures::*;
 const STEP_NAME: &str = "step";
 const LAST_RELEASE: u32 = 2;
 const FIRST_PIPELINE_SEED: u64 = 1_000_000;
+const FIRST_FAN_OUT_SEED: u64 = 2_000_000;
+/// Longer than any step takes, so only the time before a retry can use it up.
+const DEADLINE_DAY_COUNT: u32 = 20;
 const MAX_DAY_COUNT: u32 = 2_000;
 
 /// Identifies one `transact` or `run` step of a program. Labels ascend in the order of the program's text.
@@ -68,6 +71,16 @@ enum Program {
         producers: Vec<Program>,
         consumers: Vec<Program>,
     },
+    /// All `branches` but the first await `shared`, under `tokio::join!` or a loop of `select_all`. `stream_depths` are the
+    /// numbers of `FuturesUnordered` around `shared` and around all branches.
+    FanOut {
+        shared: Box<Program>,
+        branches: Box<[Program; 3]>,
+        stream_depths: [u32; 2],
+        is_rotating: bool,
+    },
+    /// Abandons a step after `DEADLINE_DAY_COUNT` days, if the result of a transaction says so.
+    ConditionalDeadline(Box<Program>),
 }
 
 struct Generator {
@@ -75,6 +88,7 @@ struct Generator {
     next_label: Label,
     max_label: Label,
     has_pipelines: bool,
+    has_fan_outs: bool,
     /// For each `Compensate`, the first label of its body, the first of its compensation, and the first after both.
     compensations: Vec<[Label; 3]>,
 }
@@ -105,6 +119,14 @@ impl Generator {
             return self.generate_step();
         }
         let (count, depth) = (self.random.random_range(2..5), depth - 1);
+        if self.has_fan_outs && self.random.random_ratio(1, 2) {
+            return Program::FanOut {
+                shared: Box::new(self.generate_step()),
+                branches: Box::new([(); 3].map(|()| self.generate_program(depth / 2))),
+                stream_depths: [(); 2].map(|()| self.random.random_range(0..3)),
+                is_rotating: self.random.random(),
+            };
+        }
         if self.has_pipelines && self.random.random_ratio(1, 3) {
             let (shared, producers) = (self.generate_pair(0), self.generate_list(2 * count, depth.min(1)));
             return Program::Pipeline { shared, producers, consumers: self.generate_list(2 * count, 0) };
@@ -142,6 +164,7 @@ impl Generator {
 struct Environment {
     is_repaired: AtomicBool,
     are_attempts_blocked: AtomicBool,
+    has_missed_deadline: AtomicBool,
     blocked_attempt: Notify,
     attempts: Mutex<Vec<(Label, String)>>,
     /// The labels of the `transact` closures and attempts that ran after the repair.
@@ -281,8 +304,49 @@ impl<'a> Interpreter<'a> {
                 }
                 result
             }
+            Program::FanOut { shared, branches, stream_depths, is_rotating } => {
+                let shared = nest_in_streams(self.evaluate_boxed(shared), stream_depths[0]).shared();
+                let first = self.evaluate_boxed(&branches[0]);
+                let [second, third] =
+                    [1, 2].map(|index| shared.clone().then(move |_| self.evaluate_boxed(&branches[index])).boxed());
+                let join_branches = async move {
+                    if *is_rotating {
+                        let (first, second, third) = tokio::join!(first, second, third);
+                        return first.and(second).and(third);
+                    }
+                    let (mut pending_branches, mut result) = (vec![first, second, third], Ok(()));
+                    while !pending_branches.is_empty() {
+                        let (branch_result, _, rest) = select_all(pending_branches).await;
+                        (pending_branches, result) = (rest, result.and(branch_result));
+                    }
+                    result
+                };
+                nest_in_streams(join_branches.boxed(), stream_depths[1]).await
+            }
+            Program::ConditionalDeadline(step) => {
+                match select(self.evaluate_boxed(step), context.sleep(STEP_NAME, DEADLINE_DAY_COUNT * DAY).boxed())
+                    .await
+                {
+                    Either::Left((result, _)) => result,
+                    Either::Right((expiry, step)) => {
+                        expiry?;
+                        let is_overdue = context.transact(STEP_NAME, |_| {
+                            environment.has_missed_deadline.store(true, Ordering::Relaxed);
+                            Ok(true)
+                        });
+                        if is_overdue.await? { Ok(()) } else { step.await }
+                    }
+                }
+            }
         }
     }
+}
+
+fn nest_in_streams<'a, T: Send + 'a>(future: BoxFuture<'a, T>, depth: u32) -> BoxFuture<'a, T> {
+    (0..depth).fold(future, |future, _| {
+        let first_item = StreamExt::into_future(FuturesUnordered::from_iter([future]));
+        first_item.map(|(item, _)| item.expect("the stream has one item")).boxed()
+    })
 }
 
 fn create_app(program: &Arc<Program>, environment: &Arc<Environment>, release: u32) -> App {
@@ -338,11 +402,16 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
         random: StdRng::seed_from_u64(seed),
         next_label: 0,
         max_label,
-        has_pipelines: seed >= FIRST_PIPELINE_SEED,
+        has_pipelines: (FIRST_PIPELINE_SEED..FIRST_FAN_OUT_SEED).contains(&seed),
+        has_fan_outs: seed >= FIRST_FAN_OUT_SEED,
         compensations: Vec::new(),
     };
-    let program = Arc::new(Program::JoinAll(generator.generate_list(3, 3)));
-    let Generator { mut random, compensations, .. } = generator;
+    let branches = match generator.has_fan_outs {
+        true => vec![generator.generate_program(2), Program::ConditionalDeadline(Box::new(generator.generate_step()))],
+        false => generator.generate_list(3, 3),
+    };
+    let program = Arc::new(Program::JoinAll(branches));
+    let Generator { mut random, compensations, has_fan_outs, .. } = generator;
     let environment = Arc::new(Environment::default());
     let mut engine = TestEngine::start(create_app(&program, &environment, 0)).await?;
     engine.set_crash_plan(crash_plan);
@@ -361,6 +430,9 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
     let mut effect_labels = read_labels(&mut engine).await?;
     effect_labels.extend(environment.attempts.lock().iter().map(|(label, _)| label));
     environment.is_repaired.store(true, Ordering::Relaxed);
+    if has_fan_outs {
+        engine.advance_clock(random.random_range(0..2) * DEADLINE_DAY_COUNT * DAY).await?;
+    }
     while status == Status::Failed {
         match engine.retry_workflow(SESSION, ID).await {
             Ok(_) => status = advance_until_inactive(&mut engine).await?,
@@ -373,6 +445,7 @@ async fn check_seed(seed: u64, max_label: Label, crash_plan: CrashPlan) -> Resul
         }
     }
 
+    ensure!(!environment.has_missed_deadline.load(Ordering::Relaxed), "a retried step lost against a past deadline");
     let (mut keys_by_label, mut labels_by_key) = (BTreeMap::new(), BTreeMap::new());
     for (label, key) in environment.attempts.lock().clone() {
         ensure!(*keys_by_label.entry(label).or_insert(key.clone()) == key, "step {label} had two keys");
@@ -413,4 +486,9 @@ async fn steps_keep_their_results_and_keys_if_every_commit_is_followed_by_a_repl
 #[tokio::test]
 async fn steps_of_nested_streams_and_shared_futures_keep_their_results_and_keys() -> Result<()> {
     check_seeds(FIRST_PIPELINE_SEED..FIRST_PIPELINE_SEED + 150, 60, CrashPlan::Never).await
+}
+
+#[tokio::test]
+async fn steps_of_shared_fan_outs_and_conditional_deadlines_keep_their_results_and_keys() -> Result<()> {
+    check_seeds(FIRST_FAN_OUT_SEED..FIRST_FAN_OUT_SEED + 600, 20, CrashPlan::Never).await
 }

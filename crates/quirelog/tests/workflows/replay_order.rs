@@ -127,7 +127,10 @@ async fn rotating_combinators_over_a_shared_step_replay_in_their_first_order() -
     .await
 }
 
-async fn post_beside_check(context: Context, padding_count: u32) -> quirelog::Result<[(u32, Option<u32>); 2]> {
+async fn post_beside_check(
+    context: Context,
+    (padding_count, has_one_name): (u32, bool),
+) -> quirelog::Result<[(u32, Option<u32>); 2]> {
     let context = &context;
     // Each step advances the rotation.
     let padding = async move {
@@ -137,7 +140,8 @@ async fn post_beside_check(context: Context, padding_count: u32) -> quirelog::Re
     };
     let padding = padding.boxed().shared();
     let [first, second] = [1, 2].map(|index| {
-        let post = async move { (index, context.transact(&format!("post_{index}"), |_| Ok(index)).await.ok()) };
+        let name = if has_one_name { "post".into() } else { format!("post_{index}") };
+        let post = async move { (index, context.transact(&name, |_| Ok(index)).await.ok()) };
         padding.clone().then(|()| post).boxed()
     });
     let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems")?));
@@ -149,11 +153,20 @@ async fn post_beside_check(context: Context, padding_count: u32) -> quirelog::Re
 async fn retry_keeps_the_order_of_a_rotating_join() -> Result<()> {
     for padding_count in 1..=3 {
         let mut engine = TestEngine::start(App::new().workflow("main", post_beside_check)).await?;
-        engine.start_workflow(SESSION, ID, "main", &padding_count).await?;
+        engine.start_workflow(SESSION, ID, "main", &(padding_count, false)).await?;
         assert_eq!(get_status(&mut engine).await?, Status::Failed);
         engine.execute(SESSION, &["CREATE TABLE problems(text)"]).await?;
         call_route(&mut engine, "POST", &["workflows", ID, "retry"], "").await?;
         assert_eq!(engine.get_output::<[(u32, u32); 2]>(SESSION, ID).await?, [(1, 1), (2, 2)]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_exchanges_no_results_of_one_name_in_a_rotating_join() -> Result<()> {
+    for padding_count in 1..=3 {
+        let app = App::new().workflow("main", post_beside_check);
+        assert_retry_keeps_results(app, serde_json::json!([padding_count, true])).await?;
     }
     Ok(())
 }
@@ -210,16 +223,26 @@ async fn retry_is_refused_if_branches_of_a_shared_step_may_resume_in_another_ord
 }
 
 /// As `post_beside_reordering_check`, but the `FuturesUnordered` in `opening` polls its step once for both branches.
-async fn post_after_shared_stream(context: Context, is_enclosed: bool) -> quirelog::Result<Vec<(u32, u32)>> {
+async fn post_after_shared_stream(
+    context: Context,
+    (enclosure, polls_other_step): (String, bool),
+) -> quirelog::Result<Vec<(u32, u32)>> {
     let context = &context;
-    let opening = FuturesUnordered::from_iter([context.transact("open", |_| Ok(())).boxed()]).count().shared();
+    let opening = FuturesUnordered::from_iter([context.transact("open", |_| Ok(())).boxed()]).count();
+    let stop = context.wait_for_signal::<()>("stop").boxed().shared();
+    // The poll of a step that stays pending makes the end of `opening` resemble the yield of a nested stream.
+    let opening = opening.map(|_| polls_other_step && stop.clone().now_or_never().is_some()).boxed().shared();
     let [first, second] = [1, 2].map(|index| {
         let post = context.transact("post", move |_| Ok(index)).map(move |result| Ok((index, result?)));
         opening.clone().then(|_| post).boxed()
     });
     let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems").map(|()| (0, 0))?)).boxed();
     let results = stream_results(vec![check, first, second]).collect::<Vec<_>>().boxed();
-    let results = if is_enclosed { FuturesUnordered::from_iter([results]).concat().await } else { results.await };
+    let results = match enclosure.as_str() {
+        "futures_unordered" => FuturesUnordered::from_iter([results]).concat().await,
+        "flatten_unordered" => stream::iter([stream::once(results)]).flatten_unordered(None).concat().boxed().await,
+        _ => results.await,
+    };
     results.into_iter().collect()
 }
 
@@ -241,32 +264,111 @@ fn stream_results<'a, T: Send + 'a>(branches: Vec<BoxFuture<'a, T>>) -> BoxStrea
     stream::unfold(branches, select_next).boxed()
 }
 
-/// The retry must be refused, or leave each step its own result.
+/// The retry must be refused without any change, or leave each step its own result.
 async fn assert_retry_keeps_results(app: App, input: serde_json::Value) -> Result<()> {
     let mut engine = TestEngine::start(app).await?;
     engine.start_workflow(SESSION, ID, "main", &input).await?;
     assert_eq!(get_status(&mut engine).await?, Status::Failed);
     engine.execute(SESSION, &["CREATE TABLE problems(text)"]).await?;
+    let journal = call_route(&mut engine, "GET", &["workflows", ID, "journal"], "").await?;
+    let workflow = call_route(&mut engine, "GET", &["workflows", ID], "").await?;
     let reply = call_route(&mut engine, "POST", &["workflows", ID, "retry"], "").await;
     if reply.is_ok() {
         let results: Vec<(u32, u32)> = engine.get_output(SESSION, ID).await?;
         assert!(results.iter().all(|(index, result)| index == result), "the retry exchanged results: {results:?}");
     } else {
         assert_eq!(get_error_code(reply), ErrorCode::InvalidRequest);
+        engine.run_until_idle().await?;
+        assert_eq!(call_route(&mut engine, "GET", &["workflows", ID, "journal"], "").await?, journal);
+        assert_eq!(call_route(&mut engine, "GET", &["workflows", ID], "").await?, workflow);
     }
     Ok(())
 }
 
 #[tokio::test]
 async fn retry_exchanges_no_results_after_a_shared_stream() -> Result<()> {
-    assert_retry_keeps_results(App::new().workflow("main", post_after_shared_stream), false.into()).await
+    assert_retry_keeps_results(
+        App::new().workflow("main", post_after_shared_stream),
+        serde_json::json!(["none", false]),
+    )
+    .await
 }
 
-/// A known issue: see journal/bug-retry-misses-shared-step.md.
+#[tokio::test]
+async fn retry_exchanges_no_results_after_a_shared_stream_within_another() -> Result<()> {
+    for enclosure in ["futures_unordered", "flatten_unordered", "none"] {
+        for polls_other_step in [false, true] {
+            let app = App::new().workflow("main", post_after_shared_stream);
+            assert_retry_keeps_results(app, serde_json::json!([enclosure, polls_other_step])).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_exchanges_no_result_of_a_single_step_after_a_shared_step() -> Result<()> {
+    async fn post_first_result(context: Context, (): ()) -> quirelog::Result<[(u32, u32); 1]> {
+        let opening = context.transact("open", |_| Ok(())).boxed().shared();
+        let [first, second] = [1, 2].map(|index| opening.clone().map(move |_| Ok(index)).boxed());
+        let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems").map(|()| 0)?)).boxed();
+        let (mut items, mut results) = (stream_results(vec![check, first, second]), Vec::new());
+        while results.iter().flatten().all(|&index| index == 0) {
+            results.extend(items.next().await);
+        }
+        let index = results.last().cloned().unwrap()?;
+        let result = context.transact("post", |_| Ok(index)).await?;
+        results.extend(items.collect::<Vec<_>>().await);
+        results.into_iter().try_for_each(|result| result.map(drop)).map(|()| [(index, result)])
+    }
+    assert_retry_keeps_results(App::new().workflow("main", post_first_result), ().into()).await
+}
+
+/// A known issue: see journal/bug-retry-changes-captured-variable.md.
 #[tokio::test]
 #[should_panic(expected = "the retry exchanged results")]
-async fn retry_exchanges_no_results_after_a_shared_stream_within_another() {
-    assert_retry_keeps_results(App::new().workflow("main", post_after_shared_stream), true.into()).await.unwrap();
+async fn retry_exchanges_no_results_of_steps_that_capture_the_order_of_completion() {
+    async fn post_item_indexes(context: Context, (): ()) -> quirelog::Result<Vec<(usize, usize)>> {
+        let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems")?)).boxed();
+        let mut items = FuturesUnordered::from_iter([check, context.transact("open", |_| Ok(())).boxed()]);
+        let mut results = Vec::new();
+        while let Some(item) = items.next().await {
+            let index = results.len();
+            results.push(match item {
+                Ok(()) => context.transact("post", |_| Ok(index)).await.map(|result| (index, result)),
+                Err(error) => Err(error),
+            });
+        }
+        results.into_iter().collect()
+    }
+    assert_retry_keeps_results(App::new().workflow("main", post_item_indexes), ().into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn retry_is_accepted_for_buffered_streams_whose_items_join_steps_of_one_name() -> Result<()> {
+    async fn post_batches(context: Context, (limit, width, is_ordered): (usize, u32, bool)) -> quirelog::Result<()> {
+        let context = &context;
+        let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems")?));
+        let post_batch = |batch_index: u32| async move {
+            let post_pair = |index| join(post_index(context, 2 * index), post_index(context, 2 * index + 1));
+            join_all((batch_index * width..(batch_index + 1) * width).map(post_pair)).await;
+            send_index(context, batch_index, batch_index).await;
+        };
+        let batches = stream::iter(Vec::from_iter((0..4).map(|index| post_batch(index).boxed())));
+        let batches =
+            if is_ordered { batches.buffered(limit).boxed() } else { batches.buffer_unordered(limit).boxed() };
+        join(check, batches.for_each(|()| post_index(context, u32::MAX)).boxed()).await.0
+    }
+    for (limit, width) in [(1, 1), (2, 2), (3, 1), (1, 32), (2, 32)] {
+        for is_ordered in [false, true] {
+            let mut engine = TestEngine::start(App::new().workflow("main", post_batches)).await?;
+            engine.start_workflow(SESSION, ID, "main", &(limit, width, is_ordered)).await?;
+            assert_eq!(get_status(&mut engine).await?, Status::Failed);
+            engine.execute(SESSION, &["CREATE TABLE problems(text)"]).await?;
+            engine.retry_workflow(SESSION, ID).await?;
+            engine.get_output::<()>(SESSION, ID).await?;
+        }
+    }
+    Ok(())
 }
 
 #[tokio::test]

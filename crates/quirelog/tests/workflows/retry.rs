@@ -1,5 +1,7 @@
 //! Continuing a failed workflow, and the text of its error.
 
+use std::sync::atomic::{AtomicU32, Ordering};
+
 use anyhow::{Context as _, Result};
 use quirelog::testing::{TestEngine, TestRequest};
 use quirelog::workflow::{RetryPolicy, Status, Winner, WorkflowInfo, join, race};
@@ -322,33 +324,98 @@ async fn retry_tells_select_from_try_join_whatever_steps_follow_the_past_deadlin
     Ok(())
 }
 
-/// A known issue: the dry run follows only the path that its placeholders select.
-#[tokio::test]
-#[should_panic(expected = "the retried call and its timeout both took effect")]
-async fn retry_does_not_abandon_a_call_whose_past_deadline_applies_under_a_condition() {
-    async fn call_until_overdue(context: Context, (): ()) -> quirelog::Result<i64> {
-        use futures::future::{Either, select};
-        let call = Box::pin(context.call("other", "credit", &()));
-        match select(call, Box::pin(context.sleep("timer", DAY))).await {
-            Either::Left((result, _)) => result,
-            Either::Right((_, call)) => match context.transact("is_overdue", |_| Ok(true)).await? {
-                true => post_event(&context, "event").await,
-                false => call.await,
-            },
-        }
+/// Posts `event` instead of waiting for `step` for more than a day. A placeholder for `is_overdue` keeps waiting.
+async fn wait_until_overdue(
+    context: &Context,
+    step: impl Future<Output = quirelog::Result<i64>>,
+) -> quirelog::Result<i64> {
+    use futures::future::{Either, select};
+    match select(Box::pin(step), Box::pin(context.sleep("timer", DAY))).await {
+        Either::Left((result, _)) => result,
+        Either::Right((_, step)) => match context.transact("is_overdue", |_| Ok(true)).await? {
+            true => post_event(context, "event").await,
+            false => step.await,
+        },
     }
-    let credit = async |context: Context, (): ()| post_if_repaired(&context, "credit", "credit").await;
-    let app = App::new().workflow("main", call_until_overdue).workflow("credit", credit);
-    let mut engine = TestEngine::start(app).await.unwrap();
-    start_main(&mut engine).await.unwrap();
-    engine.advance_clock(DAY).await.unwrap();
-    engine.execute("other", &["CREATE TABLE repaired(n)"]).await.unwrap();
-    drop(engine.retry_workflow(SESSION, ID).await);
-    let (events, credits) = (read_events(&mut engine, SESSION).await, read_events(&mut engine, "other").await);
-    assert!(
-        events.unwrap().is_empty() || credits.unwrap().is_empty(),
-        "the retried call and its timeout both took effect"
-    );
+}
+
+/// The input is the number of hours for which the callee sleeps after its credit.
+fn create_conditional_deadline_app() -> App {
+    let main = async |context: Context, hour_count: u32| {
+        wait_until_overdue(&context, context.call("other", "credit", &hour_count)).await
+    };
+    let credit = async |context: Context, hour_count: u32| {
+        let row_id = post_if_repaired(&context, "credit", "credit").await?;
+        context.sleep("delay", hour_count * DAY / 24).await.map(|()| row_id)
+    };
+    App::new().workflow("main", main).workflow("credit", credit)
+}
+
+#[tokio::test]
+async fn retry_does_not_abandon_a_call_whose_past_deadline_applies_under_a_condition() {
+    for hour_count in [0, 23] {
+        let scenario = async |engine: &mut TestEngine| {
+            engine.start_workflow(SESSION, ID, "main", &hour_count).await?;
+            engine.advance_clock(DAY).await?;
+            engine.retry_workflow(SESSION, ID).await?;
+            engine.advance_clock(2 * DAY).await?;
+            engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+            engine.retry_workflow(SESSION, ID).await?;
+            engine.advance_clock(hour_count * DAY / 24).await?;
+            assert!(read_events(engine, SESSION).await?.is_empty(), "the timeout of the retried call took effect");
+            assert_eq!(read_events(engine, "other").await?, ["credit"]);
+            assert_eq!(get_status(engine).await?, Status::Completed);
+            Ok(())
+        };
+        check_with_crashes(create_conditional_deadline_app, scenario).await;
+    }
+}
+
+#[tokio::test]
+async fn past_deadline_expires_once_the_retried_call_has_had_its_original_time() -> Result<()> {
+    let mut engine = TestEngine::start(create_conditional_deadline_app()).await?;
+    engine.start_workflow(SESSION, ID, "main", &100).await?;
+    engine.advance_clock(3 * DAY).await?;
+    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+    engine.retry_workflow(SESSION, ID).await?;
+    engine.advance_clock(DAY / 2).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Waiting);
+    engine.advance_clock(DAY).await?;
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["event"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn past_deadline_waits_for_a_retried_transaction_and_for_further_attempts() -> Result<()> {
+    async fn pay_until_overdue(context: Context, is_transaction: bool) -> quirelog::Result<i64> {
+        static ATTEMPT_COUNT: AtomicU32 = AtomicU32::new(0);
+        let send_request = async |_| match ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed) {
+            0 => Err(quirelog::Error::terminal("the account is locked")),
+            1 | 2 => Err(quirelog::Error::new("the bank is down")),
+            _ => Ok(0),
+        };
+        let step = async {
+            match is_transaction {
+                true => post_if_repaired(&context, "pay", "pay").await,
+                false => context.run("pay", send_request).await,
+            }
+        };
+        let steps = futures::future::try_join(wait_until_overdue(&context, step), context.wait_for_signal("approval"));
+        steps.await.map(|(row_id, ())| row_id)
+    }
+    for is_transaction in [true, false] {
+        let mut engine = TestEngine::start(App::new().workflow("main", pay_until_overdue)).await?;
+        engine.start_workflow(SESSION, ID, "main", &is_transaction).await?;
+        engine.advance_clock(2 * DAY).await?;
+        repair_session(&mut engine).await?;
+        engine.retry_workflow(SESSION, ID).await?;
+        // It arrives after the deadline, so it is taken only once the timer has been dropped.
+        engine.send_signal(SESSION, ID, "approval", &()).await?;
+        engine.advance_clock(DAY / 24).await?;
+        assert_eq!(read_events(&mut engine, SESSION).await?, Vec::from_iter(is_transaction.then_some("pay")));
+        assert_eq!(get_status(&mut engine).await?, Status::Completed);
+    }
+    Ok(())
 }
 
 #[tokio::test]

@@ -147,15 +147,15 @@ impl DryRun {
     /// Kind, name and occurrence cannot show that, because a branch that no longer reaches a step leaves that step's
     /// occurrence to another branch. So each step must have the same origin too, and the withheld entries, delivered
     /// last, must end the workflow: a branch whose entry was taken would wait for it. The branches that await a shared
-    /// step may resume in another order once an earlier failure is withheld, which nothing shows if their steps share a name.
+    /// step may resume in another order once an earlier failure is withheld, which only steps of different names show.
     pub fn is_equivalent_to(&self, mut dry_run: Self, steps: &[IndexedStep]) -> bool {
         // Code that was deployed after the failure need not have the failed steps, but it must have all the others.
         let matched_count = self.origins.len();
         let (matched_steps, unmatched_steps) =
             steps.split_at(steps.partition_point(|&(index, _)| (index as usize) < matched_count));
-        let collision_index = self.instance.lock_operations().shared_collision_index;
+        let ambiguous_index = self.instance.lock_operations().sharing.find_last_ambiguous_index();
         !dry_run.is_mismatch
-            && steps.iter().all(|&(index, _)| Some(index) >= collision_index)
+            && steps.iter().all(|&(index, _)| Some(index) >= ambiguous_index)
             && dry_run.origins.starts_with(&self.origins)
             && dry_run.origins.len() <= matched_count + unmatched_steps.len()
             && matched_steps.iter().all(|(_, step)| dry_run.instance.lock_operations().find(step).is_some())
@@ -169,6 +169,18 @@ impl DryRun {
             self.instance.deliver(entry);
             self.instance.advance_replay(None).is_some()
         })
+    }
+
+    /// The latest deadline of the timers that are due at `now_ms`.
+    pub fn find_last_past_deadline(&self, now_ms: u64) -> Option<u64> {
+        let operations = self.instance.lock_operations();
+        let deadlines_ms = operations.list_queue(Queue::Sleep).map(|(deadline_ms, _)| deadline_ms);
+        deadlines_ms.take_while(|&deadline_ms| deadline_ms <= now_ms).last()
+    }
+
+    /// The index of the entry after which the code registered the pending `step`, or 0 if no entry precedes that.
+    pub fn find_origin_index(&self, step: &StepId) -> Option<u32> {
+        Some(self.instance.lock_operations().find_origin(step)?.entry_index.unwrap_or(0))
     }
 
     /// Returns a timer that is due at `now_ms`, and one of `steps` that may lose against it. Expires the due timers.

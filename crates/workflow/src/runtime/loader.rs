@@ -13,6 +13,7 @@ use crate::instance::Instance;
 use crate::markers::{AMBIGUOUS_ORDER_REASON, MarkerMode};
 use crate::operations::Exit;
 use crate::registry::Definition;
+use crate::sharing::UNKNOWN_POLL_COUNT_REASON;
 use crate::tables::journal::{self, StoredEntry};
 use crate::tables::lifecycle::{self, Cancellation, Source};
 use crate::tables::{self, ordering, progress};
@@ -30,6 +31,11 @@ pub struct LoadedWorkflow {
     pub is_copy: bool,
     is_mismatch: bool,
     is_marker_order_confirmed: bool,
+    marker_mode: MarkerMode,
+    /// The shared entries that lack their poll counts and precede steps of one name, by ascending index.
+    inexact_shared_indexes: Vec<u32>,
+    /// The results of `probe_branch_order`, up to the first mismatch.
+    probe_results: Vec<bool>,
 }
 
 impl LoadedWorkflow {
@@ -71,12 +77,39 @@ pub async fn load_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, key: 
     let mut permit = pool.create_permit(session.get_key());
     // The replay under `MarkerMode::Skip`, if it needs a second one.
     let mut first_replay: Option<LoadedWorkflow> = None;
+    // The chosen replay, if a further one must probe its `inexact_shared_indexes`.
+    let mut unverified_replay: Option<LoadedWorkflow> = None;
     loop {
-        let marker_mode = if first_replay.is_some() { MarkerMode::Suspend } else { MarkerMode::Skip };
-        match replay_workflow(runtime, session, key, marker_mode, &mut permit).await? {
+        let (marker_mode, probed_indexes) = match &unverified_replay {
+            Some(loaded) => (loaded.marker_mode, loaded.inexact_shared_indexes.clone()),
+            None => (if first_replay.is_some() { MarkerMode::Suspend } else { MarkerMode::Skip }, Vec::new()),
+        };
+        match replay_workflow(runtime, session, key, marker_mode, &probed_indexes, &mut permit).await? {
+            Ok(None) => return Ok(None),
+            Ok(Some(LoadedWorkflow { probe_results, .. })) if let Some(mut loaded) = unverified_replay.take() => {
+                if probe_results.is_empty() || probe_results.contains(&true) {
+                    loaded.instance.lock_operations().exit =
+                        Some(Exit::Paused(Defect(UNKNOWN_POLL_COUNT_REASON.into())));
+                    return Ok(Some(loaded));
+                }
+                // The polls of a probe can cause a mismatch, which leaves the later entries to another replay.
+                loaded.inexact_shared_indexes.drain(..probe_results.len());
+                if loaded.inexact_shared_indexes.is_empty() {
+                    return Ok(Some(loaded));
+                }
+                unverified_replay = Some(loaded);
+            }
             Ok(Some(loaded)) if loaded.needs_second_replay() => first_replay = Some(loaded),
-            Ok(Some(loaded)) if let Some(first) = first_replay.take() => return Ok(Some(first.choose_replay(loaded))),
-            Ok(loaded) => return Ok(loaded),
+            Ok(Some(mut loaded)) => {
+                if let Some(first) = first_replay.take() {
+                    loaded = first.choose_replay(loaded);
+                }
+                let is_paused = matches!(loaded.instance.lock_operations().exit, Some(Exit::Paused(_)));
+                if is_paused || loaded.inexact_shared_indexes.is_empty() {
+                    return Ok(Some(loaded));
+                }
+                unverified_replay = Some(loaded);
+            }
             Err(NeededMemory { size_bytes }) => {
                 drop(permit);
                 permit = pool.acquire(session.get_key(), size_bytes).await;
@@ -92,6 +125,7 @@ async fn replay_workflow(
     session: &Arc<Session>,
     key: i64,
     marker_mode: MarkerMode,
+    probed_indexes: &[u32],
     permit: &mut Permit,
 ) -> Result<Result<Option<LoadedWorkflow>, NeededMemory>> {
     let read = session.read_ungated(|step| {
@@ -104,9 +138,13 @@ async fn replay_workflow(
         let first_page = journal::read_replay_page(db, row.journal_key, 0, PAGE_ENTRY_COUNT)?;
         let has_passed_end = progress::has_passed_end(db, &row)?;
         let is_confirmed = ordering::is_marker_order_confirmed(db, row.journal_key)?;
-        Ok(Some((row, lifecycle::read_source(db, key)?, entry_count, first_page, has_passed_end, is_confirmed)))
+        let order = match entry_count {
+            0 => Default::default(),
+            _ => (ordering::is_exact(db, row.journal_key)?, ordering::read_overrides(db, row.journal_key)?),
+        };
+        Ok(Some((row, lifecycle::read_source(db, key)?, entry_count, first_page, has_passed_end, is_confirmed, order)))
     });
-    let Some((row, source, entry_count, mut page, has_passed_end, is_marker_order_confirmed)) =
+    let Some((row, source, entry_count, mut page, has_passed_end, is_marker_order_confirmed, (is_exact, overrides))) =
         session.run_workflow_transaction(read).await?
     else {
         return Ok(Ok(None));
@@ -124,7 +162,9 @@ async fn replay_workflow(
 
     let (input_bytes, mut entry_bytes, is_copy) = (source.input.len(), 0, source.is_copy);
     let mut instance = start_instance(runtime, session, key, definition, source, marker_mode);
-    let (mut next_index, mut is_mismatch) = (0, false);
+    instance.lock_operations().timer_delay = overrides.timer_delay;
+    let (mut next_index, mut is_mismatch, mut probe_results) = (0, false, Vec::new());
+    let mut first_exact_index = if is_exact { 0 } else { entry_count };
     'replay: while next_index < entry_count {
         if next_index > 0 {
             let read = session.read_ungated(|step| {
@@ -147,7 +187,17 @@ async fn replay_workflow(
         }
         announce_markers(&*instance, &page);
         for stored in page.drain(..) {
-            if let Err(defect) = instance.replay(stored.index, stored.entry) {
+            // `record_trial_polls` omits this poll before cluster version 4.
+            if stored.entry.trial_polls.last().is_some_and(|poll| poll.step == stored.entry.step) {
+                first_exact_index = first_exact_index.min(stored.index);
+            }
+            let result = match probed_indexes.binary_search(&stored.index) {
+                Ok(_) => instance
+                    .probe_branch_order(stored.index, stored.entry)
+                    .map(|is_ambiguous| probe_results.push(is_ambiguous)),
+                Err(_) => instance.replay(stored.index, stored.entry).map(drop),
+            };
+            if let Err(defect) = result {
                 instance.lock_operations().exit = Some(Exit::Paused(defect));
                 is_mismatch = true;
                 break 'replay;
@@ -158,6 +208,8 @@ async fn replay_workflow(
     if entry_count > 0 {
         metrics::counter!("quirelog_workflow_replayed_entries_total").increment(next_index.into());
     }
+    let mut inexact_shared_indexes = Vec::from_iter(instance.lock_operations().sharing.list_collision_indexes());
+    inexact_shared_indexes.retain(|index| (overrides.confirmed_entry_count..first_exact_index).contains(index));
     Ok(Ok(Some(LoadedWorkflow {
         instance,
         entry_count,
@@ -165,6 +217,9 @@ async fn replay_workflow(
         is_copy,
         is_mismatch,
         is_marker_order_confirmed,
+        marker_mode,
+        inexact_shared_indexes,
+        probe_results,
     })))
 }
 

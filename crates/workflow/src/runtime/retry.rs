@@ -9,17 +9,21 @@ use std::sync::Arc;
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::session::{Session, Step};
 use quirelog_format::SessionId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::binding::fetch_binding;
 use super::dry_run::replay_journal;
-use super::{Runtime, Task};
+use super::{Runtime, Task, WorkflowSession};
 use crate::Status;
-use crate::entry::Defect;
+use crate::entry::{Defect, EntryKind, StepId};
 use crate::message::{Binding, Caller, Message, OutgoingMessage};
 use crate::operations::Exit;
 use crate::tables::lifecycle::{self, WorkflowRow};
-use crate::tables::{self, journal, outbox, progress};
+use crate::tables::{self, journal, ordering, outbox, progress};
+use crate::timer_delay::TimerDelay;
+
+/// Covers the replays and messages of the retry itself, if the retried steps had little time left.
+const MIN_TIMER_DELAY_MS: u64 = 60_000;
 
 /// Valid only for the failure that it was made for, so `SessionState::retry_lock` is held until it is applied.
 pub struct RetryPlan {
@@ -27,6 +31,10 @@ pub struct RetryPlan {
     /// In ascending order.
     removed_indexes: Vec<u32>,
     callee_retries: Vec<OutgoingMessage>,
+    /// The retried steps, without the waits for signals, which start nothing and so may end with their timeouts.
+    continued_steps: FxHashSet<StepId>,
+    /// If any deadline has passed, the time from the start of the first of `continued_steps` to the last such deadline.
+    timer_delay_ms: Option<u64>,
 }
 
 /// By workflow id, the plan or the reason why there is none.
@@ -68,7 +76,17 @@ impl Runtime {
             }
             _ => {}
         }
-        if let Some((timer, step)) = dry_run.find_timed_out_step(removed_steps, self.engine.clock.now_ms()) {
+        let now_ms = self.engine.clock.now_ms();
+        let continued_steps: FxHashSet<_> =
+            removed_steps.iter().map(|(_, step)| step.clone()).filter(|step| step.kind != EntryKind::Signal).collect();
+        let start_index = continued_steps.iter().filter_map(|step| dry_run.find_origin_index(step)).min();
+        let mut timer_delay_ms = None;
+        if let Some((index, deadline_ms)) = start_index.zip(dry_run.find_last_past_deadline(now_ms)) {
+            let read = session.read_ungated(|step| journal::read_entries(step.engine(), row.journal_key, index, 1));
+            let start = session.run_workflow_transaction(read).await?.pop();
+            timer_delay_ms = start.map(|start| deadline_ms.saturating_sub(start.committed_at_ms));
+        }
+        if let Some((timer, step)) = dry_run.find_timed_out_step(removed_steps, now_ms) {
             return Err(Error::invalid_request(format!(
                 "{step} cannot be retried, because it may race with {timer}, whose deadline has passed; start a new workflow"
             )));
@@ -78,7 +96,7 @@ impl Runtime {
             callee_retries.push(self.build_callee_retry(session, row, target, callee_id).await?);
         }
         let removed_indexes = removed_steps.iter().map(|&(index, _)| index).collect();
-        Ok(RetryPlan { key: row.key, removed_indexes, callee_retries })
+        Ok(RetryPlan { key: row.key, removed_indexes, callee_retries, continued_steps, timer_delay_ms })
     }
 
     async fn build_callee_retry(
@@ -131,6 +149,10 @@ impl RetryPlan {
         journal::remove_entries(step.engine(), row.journal_key, &self.removed_indexes)?;
         if !self.removed_indexes.is_empty() {
             progress::mark_end_passed(step.engine(), row)?;
+        }
+        if let Some(delay_ms) = self.timer_delay_ms {
+            let delay = TimerDelay::new(step.now_ms() + delay_ms.max(MIN_TIMER_DELAY_MS), self.continued_steps.clone());
+            ordering::update_overrides(step.engine(), row.journal_key, |overrides| overrides.timer_delay = delay)?;
         }
         row.mark_running(step.engine(), step.now_ms())?;
         let mut tasks = vec![Task::Execute(row.key)];

@@ -33,6 +33,8 @@ pub struct Writer<'a> {
     pub min_time_ms: u64,
     /// A copy of `Operations::has_name_collision`. Only then does the order after a marker matter.
     pub has_name_collision: bool,
+    /// As of the load. Exact poll counts would not describe an instance whose earlier polls were not recorded.
+    is_rollback_possible: bool,
 }
 
 /// One run of a transaction on an active workflow, with the buffered entries already written.
@@ -50,6 +52,7 @@ pub struct Transaction<'a, 'step> {
 
 impl<'a> Writer<'a> {
     pub fn new(runtime: &'a Arc<Runtime>, session: &'a Arc<Session>, key: i64, stored_entry_count: u32) -> Self {
+        let cluster_version = runtime.engine.membership.get_routes().map.cluster_version;
         Self {
             runtime,
             session,
@@ -59,6 +62,7 @@ impl<'a> Writer<'a> {
             buffered_bytes: 0,
             min_time_ms: 0,
             has_name_collision: false,
+            is_rollback_possible: cluster_version < MIN_EXACT_JOURNAL_VERSION,
         }
     }
 
@@ -142,8 +146,7 @@ impl<'a> Writer<'a> {
         let Some(row) = row.filter(|row| row.status.is_active()) else { return Ok(None) };
         let (entry_count, time_ms) = (self.stored_entry_count, step.now_ms().max(self.min_time_ms));
         step.set_sql_time(time_ms);
-        let cluster_version = self.runtime.engine.membership.get_routes().map.cluster_version;
-        let is_rollback_possible = cluster_version < MIN_EXACT_JOURNAL_VERSION;
+        let is_rollback_possible = self.is_rollback_possible;
         if entry_count == 0 && !is_rollback_possible {
             ordering::mark_exact(step.engine(), row.journal_key)?;
         }

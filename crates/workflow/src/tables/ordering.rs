@@ -7,16 +7,29 @@
 //!
 //! If that row is `EXACT_JOURNAL`, all trial polls of the journal are known. An entry without a row then had the one poll
 //! that the executor needs to complete its step.
+//!
+//! The row for the position before the last is a JSON object with the `Overrides`. Only a cancellation can replace it.
 
 use quirelog_engine::error::Result;
 use rusqlite::{Connection, OptionalExtension};
+use serde::{Deserialize, Serialize};
 
 use super::journal::{MAX_ENTRY_COUNT, compute_position};
 use super::{Json, execute};
 use crate::entry::{Entry, EntryKind, StepId, TrialPoll};
+use crate::timer_delay::TimerDelay;
 
 const FIRST_KEY: i64 = -(1 << 48);
 const EXACT_JOURNAL: &str = r#""exact""#;
+
+/// What a retry or a pause has decided for the later runs of a journal.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Overrides {
+    pub timer_delay: TimerDelay,
+    /// The number of entries at the last pause with `UNKNOWN_POLL_COUNT_REASON`. A `resume` accepts their replay order.
+    pub confirmed_entry_count: u32,
+}
 
 fn compute_key(journal_key: i64, index: u32) -> i64 {
     FIRST_KEY - compute_position(journal_key, index)
@@ -106,4 +119,18 @@ pub fn confirm_marker_order(db: &Connection, journal_key: i64) -> Result<()> {
 pub fn is_marker_order_confirmed(db: &Connection, journal_key: i64) -> Result<bool> {
     let sql = "SELECT 1 FROM _quirelog_workflow_inputs WHERE key = ?1";
     Ok(db.prepare_cached(sql)?.exists([compute_key(journal_key, MAX_ENTRY_COUNT)])?)
+}
+
+pub fn read_overrides(db: &Connection, journal_key: i64) -> Result<Overrides> {
+    let sql = "SELECT input FROM _quirelog_workflow_inputs WHERE key = ?1 AND json_type(input) = 'object'";
+    let key = compute_key(journal_key, MAX_ENTRY_COUNT - 1);
+    let overrides = db.prepare_cached(sql)?.query_row([key], |row| row.get(0)).optional()?;
+    Ok(overrides.map_or_else(Overrides::default, |Json(overrides)| overrides))
+}
+
+pub fn update_overrides(db: &Connection, journal_key: i64, update: impl FnOnce(&mut Overrides)) -> Result<()> {
+    let mut overrides = read_overrides(db, journal_key)?;
+    update(&mut overrides);
+    let sql = "INSERT OR REPLACE INTO _quirelog_workflow_inputs VALUES (?1, ?2)";
+    execute(db, sql, (compute_key(journal_key, MAX_ENTRY_COUNT - 1), Json(&overrides))).map(drop)
 }
