@@ -34,8 +34,14 @@ Rejected:
 
 **Snapshots.** The copy of a request for a snapshot created a second one, which nobody knew and which counted against the limits until it expired. The clients now send one `Quirelog-Request-Id` with all attempts.
 A copy first creates its own pin, and then claims it under that id. If another copy came first, the shard releases the pin and returns the first. Sharing a pin from the start would let a copy that fails to load
-a past state release the other's. The shard keeps its last 256 claims, at the cost of one more round trip for each snapshot. A copy that is later than those, or than the first snapshot's expiry, still creates one that expires unused,
-as does a command that the serving process repeats. The test is `late_copy_of_a_snapshot_request_creates_no_second_snapshot`, and `copy_of_a_snapshot_request_creates_no_second_snapshot_after_many_others` is the expected failure.
+a past state release the other's. That costs one more round trip for each snapshot.
+
+The shard first kept 256 claims, and a later copy still created a snapshot. It now keeps the 16,384 with the highest pins, each as a value of its own, in about 2 MB of memory. Every pin of a request is above the sequence that its copies are bound to.
+So if the lowest pin is not, the shard has their claim if there is one. Otherwise it refuses the request with a new sequence, with which the clients repeat it if no attempt can have run. `GET /sequence` now returns a recent value, so that this is rare.
+The tests are `late_copy_of_a_snapshot_request_creates_no_second_snapshot`, `copy_of_a_snapshot_request_creates_no_second_snapshot_after_many_others` and `copy_of_a_snapshot_request_is_refused_after_its_claim_was_removed`.
+
+Still open: if the store client repeats the command that creates a pin, the first pin has no claim, and expires unused. No answer is wrong. A fix would put an id into each command that creates a pin or a hold, and was not built.
+The expected failure is `repeated_snapshot_command_creates_no_second_snapshot`.
 
 **Tests.** The two `late_copy_of_a_write` tests in `crates/quirelog/tests/http/write_routes.rs` replay both the Rust client's request and the process's commands for every write route of the OpenAPI
 document. `test_late_copy_of_any_write_is_refused_by_a_later_incarnation` covers every write method of both Python clients.

@@ -54,7 +54,9 @@ impl SessionRequest {
 
 pub async fn get_sequence(engine: &Engine, request: &SessionRequest) -> Result<Response> {
     let sequence = engine.fetch_tombstone(&request.session).await?.map(|tombstone| tombstone.sequence);
-    Ok(build_json_response(&json!({"sequence": sequence.unwrap_or_default()})))
+    // A request for a snapshot needs a recent one.
+    let sequence = sequence.unwrap_or_default().max(engine.membership.get_known_sequence(&request.session));
+    Ok(build_json_response(&json!({"sequence": sequence})))
 }
 
 /// For a write that no owner serves. Returns the sequence of the last delete, unless that came after the sender's sequence.

@@ -9,7 +9,7 @@ use quirelog_engine::session::Executor;
 use quirelog_engine::{Engine, PastPoint};
 use quirelog_format::{Epoch, Lsn, PageSource, PinId, SessionId, WorkflowSummary};
 use quirelog_pages::View;
-use quirelog_protocol::shard::{PinList, PinStatus, Query, Reply};
+use quirelog_protocol::shard::{PinList, PinStatus, Query, Reply, ShardSequence};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -62,8 +62,12 @@ pub async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Resul
             .map_err(|error| convert_creation_error(error, &request.session))?,
     };
     let request_id = request.id.as_ref().and_then(|id| id.get_text()).unwrap_or_default();
-    let claim = engine.claim_snapshot(&request.session, request_id, &request.body, snapshot).await;
-    let (pin, lsn) = claim.map_err(|error| error.with_outcome(Outcome::Unknown))?;
+    let sequence = request.bound_sequence.get_fixed().map(ShardSequence);
+    let claim = engine.claim_snapshot(&request.session, request_id, &request.body, sequence, snapshot).await;
+    let (pin, lsn) = claim.map_err(|error| match error.code {
+        ErrorCode::Superseded => error,
+        _ => error.with_outcome(Outcome::Unknown),
+    })?;
     Ok(build_json_response(&json!({"snapshot_id": format_snapshot_id(pin, point.is_some()), "lsn": lsn})))
 }
 

@@ -143,6 +143,14 @@ pub enum Command {
         time_ms: u64,
         cutoff_ms: u64,
     },
+    /// As `ClaimSnapshot`, which is no longer sent. `sequence` precedes all copies of the request. If the shard has removed
+    /// a claim that may be theirs, it releases `pin` and replies `Done`.
+    ClaimBoundSnapshot {
+        request_hash: u64,
+        pin: PinId,
+        lsn: Lsn,
+        sequence: Option<ShardSequence>,
+    },
 }
 
 impl Command {
@@ -153,6 +161,7 @@ impl Command {
             Self::NextRelease => PROTOCOL_VERSION + 1,
             Self::ConditionalArchive { .. } | Self::RecordDeletedKeys { .. } | Self::KeepInBulk(_) => 4,
             Self::ClaimSnapshot { .. }
+            | Self::ClaimBoundSnapshot { .. }
             | Self::RecordRefusal { .. }
             | Self::FenceLocation(_)
             | Self::AtLocation { .. } => 4,
@@ -218,6 +227,7 @@ impl Command {
             | Self::RecordDeletedKeys { .. }
             | Self::KeepInBulk(_)
             | Self::ClaimSnapshot { .. }
+            | Self::ClaimBoundSnapshot { .. }
             | Self::RecordRefusal { .. }
             | Self::Ensemble(_) => false,
         }

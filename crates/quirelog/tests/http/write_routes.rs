@@ -8,7 +8,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quirelog::{App, Migration};
 use quirelog_client::{Client, ClientOptions, EngineState, Request};
+use quirelog_format::SessionId;
 use quirelog_protocol::Store;
+use quirelog_protocol::shard::{Command, Reply};
 use quirelog_protocol::version::BASE_VERSION;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -347,9 +349,7 @@ async fn late_copy_of_a_snapshot_request_creates_no_second_snapshot() {
     assert_eq!(write.replay(&cluster).await, (200, false), "the copy replaced the released snapshot");
 }
 
-/// A known issue: a shard keeps only its last 256 claims.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the copy created a second snapshot")]
 async fn copy_of_a_snapshot_request_creates_no_second_snapshot_after_many_others() {
     let route = list_write_routes().await.into_iter().find(|route| route.operation_id == "create_snapshot").unwrap();
     let cluster = start_cluster().await;
@@ -359,6 +359,24 @@ async fn copy_of_a_snapshot_request_creates_no_second_snapshot_after_many_others
         session.create_snapshot(Duration::from_secs(600)).await.unwrap();
     }
     assert_eq!(write.replay(&cluster).await, (200, false), "the copy created a second snapshot");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_of_a_snapshot_request_is_refused_after_its_claim_was_removed() {
+    let route = list_write_routes().await.into_iter().find(|route| route.operation_id == "create_snapshot").unwrap();
+    let cluster = start_cluster().await;
+    let write = RecordedWrite::send(&cluster, &route).await;
+    let session = SessionId::new("a").unwrap();
+    let shard = session.slot().shard(cluster.store.get_settings().shard_count);
+    for request_hash in 0..16_384 {
+        let reply = cluster.store.submit(shard, Command::Snapshot { session: session.clone(), ttl_ms: 600_000 }).await;
+        let Ok(Reply::SnapshotCreated { pin, lsn }) = reply else { panic!("unexpected reply {reply:?}") };
+        for command in [Command::ClaimBoundSnapshot { request_hash, pin, lsn, sequence: None }, Command::Unpin(pin)] {
+            cluster.store.submit(shard, command).await.unwrap();
+        }
+    }
+    assert_eq!(write.replay(&cluster).await, (409, false), "the copy created a second snapshot");
+    Client::new([&cluster.api(0).url]).unwrap().session("a").create_snapshot(Duration::from_secs(600)).await.unwrap();
 }
 
 /// A known issue: without a sequence or a key, the retry of a start has the same bytes as a new start.

@@ -1,6 +1,6 @@
 //! The storage keys of a shard. Numbers are big-endian, so key order is numeric order.
 
-use quirelog_format::{Lsn, PackId, SessionUid, SlotId};
+use quirelog_format::{Lsn, PackId, PinId, SessionUid, SlotId};
 use quirelog_protocol::shard::ShardSequence;
 
 use super::refusals::RefusalId;
@@ -21,6 +21,7 @@ pub const EVENT_PREFIX: &[u8] = b"j";
 pub const RETAINED_PACK_PREFIX: &[u8] = b"k";
 pub const DELETED_KEYS_PREFIX: &[u8] = b"y";
 pub const REFUSAL_PREFIX: &[u8] = b"f";
+pub const CLAIM_PREFIX: &[u8] = b"c";
 const BLOB_PREFIX: &[u8] = b"b";
 
 /// A blob is stored in chunks of this size, so that a range can be read and verified without the rest.
@@ -42,6 +43,7 @@ pub enum Key {
     RetainedPack(PackId),
     DeletedKeys(u64),
     Refusal(RefusalId),
+    Claim(PinId),
 }
 
 impl Key {
@@ -64,6 +66,7 @@ impl Key {
             RETAINED_PACK_PREFIX => Self::RetainedPack(PackId(parse_u64(0)?)),
             DELETED_KEYS_PREFIX => Self::DeletedKeys(parse_u64(0)?),
             REFUSAL_PREFIX => Self::Refusal((parse_u64(0)?, parse_u64(8)?)),
+            CLAIM_PREFIX => Self::Claim(PinId(parse_u64(0)?)),
             _ => return None,
         })
     }
@@ -107,6 +110,10 @@ pub fn get_retained_pack_key(pack: PackId) -> Vec<u8> {
 
 pub fn get_refusal_key((session_hash, request_hash): RefusalId) -> Vec<u8> {
     [REFUSAL_PREFIX, &session_hash.to_be_bytes(), &request_hash.to_be_bytes()].concat()
+}
+
+pub fn get_claim_key(pin: PinId) -> Vec<u8> {
+    [CLAIM_PREFIX, &pin.0.to_be_bytes()].concat()
 }
 
 pub fn get_deleted_keys_key(index: u64) -> Vec<u8> {

@@ -5,6 +5,7 @@
 
 mod archive;
 mod budget;
+mod claim_table;
 mod commit;
 mod deleted_keys;
 mod demotion;
@@ -45,6 +46,7 @@ use serde::{Deserialize, Serialize};
 
 use self::archive::Archive;
 use self::budget::Budget;
+use self::claim_table::ClaimTable;
 pub use self::commit::validate_record;
 use self::deleted_keys::DeletedKeys;
 use self::ensemble::Ending;
@@ -100,8 +102,9 @@ pub struct ShardMachine {
     last_retention_change: RetentionChange,
     /// Small sessions whose promotion an operator requested.
     uids_kept_in_bulk: BTreeSet<SessionUid>,
-    /// Oldest first.
+    /// Those of `Command::ClaimSnapshot`, oldest first.
     snapshot_claims: VecDeque<SnapshotClaim>,
+    claim_table: ClaimTable,
     /// The lowest version that `Command::AtLocation` may have.
     location_fence: LocationVersion,
     history: History,
@@ -152,6 +155,7 @@ impl ShardMachine {
             last_retention_change: RetentionChange::default(),
             uids_kept_in_bulk: BTreeSet::new(),
             snapshot_claims: VecDeque::new(),
+            claim_table: ClaimTable::default(),
             location_fence: LocationVersion::default(),
             history: History::default(),
             direct_commits: DirectCommits::default(),
@@ -240,6 +244,11 @@ impl ShardMachine {
             Command::RenewPin(pin) => return Ok(Answer::Ready(Reply::PinRenewed { ttl_ms: self.renew_pin(pin)? })),
             Command::ClaimSnapshot { request_hash, pin, lsn } => {
                 return Ok(self.claim_snapshot(request_hash, pin, lsn));
+            }
+            Command::ClaimBoundSnapshot { request_hash, pin, lsn, sequence } => {
+                return Ok(
+                    self.claim_bound_snapshot(SnapshotClaim { request_hash, pin, lsn, is_released: false }, sequence)
+                );
             }
             Command::RecordRefusal { session_hash, request_hash, time_ms, cutoff_ms } => {
                 self.refusals.insert((session_hash, request_hash), time_ms, cutoff_ms)?;

@@ -12,6 +12,7 @@ use quirelog_protocol::shard::ShardSequence;
 use quirelog_protocol::version::BASE_VERSION;
 
 use super::archive::Archive;
+use super::claim_table::ClaimTable;
 use super::deleted_keys::DeletedKeys;
 use super::index::IndexEntry;
 use super::refusals::Refusals;
@@ -59,6 +60,7 @@ impl ShardMachine {
         let mut writes = self.flush_repairs();
         writes.extend(self.deleted_keys.flush());
         writes.extend(self.refusals.flush());
+        writes.extend(self.claim_table.flush());
         let unflushed = std::mem::take(&mut self.unflushed);
         // In the header's value, so that the version cannot be lost unnoticed.
         writes.push(match self.protocol_version {
@@ -198,6 +200,7 @@ impl ShardMachine {
         })?;
         machine.deleted_keys = DeletedKeys::load(storage)?;
         machine.refusals = Refusals::load(storage)?;
+        machine.claim_table = ClaimTable::load(storage)?;
         machine.archive = Archive::load(storage)?;
         machine.archive.erasure = erasure;
         machine.load_missing_values(storage)?;
@@ -209,11 +212,11 @@ impl ShardMachine {
     }
 
     fn get_totals(&self) -> Totals {
-        // Tombstones, deleted keys and refusals share counts, so that a header from before they existed has the same encoding and value.
+        // Tombstones, deleted keys, refusals and claims share counts, so that a header from before they existed has the same encoding and value.
         let counts = [
             self.sessions.len() + self.tombstones.len(),
             self.slot_versions.len() + self.deleted_keys.records.len(),
-            self.garbage.len() + self.refusals.times_ms.len(),
+            self.garbage.len() + self.refusals.times_ms.len() + self.claim_table.claims.len(),
         ];
         (self.index.hot_bytes, counts)
     }

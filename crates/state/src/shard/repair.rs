@@ -65,6 +65,7 @@ impl ShardMachine {
             Some(Key::RetainedPack(pack)) => drop(self.archive.changed_packs.insert(pack)),
             Some(Key::DeletedKeys(index)) => drop(self.deleted_keys.changed_indexes.insert(index)),
             Some(Key::Refusal(id)) => drop(self.refusals.changed_ids.insert(id)),
+            Some(Key::Claim(pin)) => drop(self.claim_table.changed_pins.insert(pin)),
             Some(Key::Tombstone(sequence)) => {
                 let id = self.tombstones.iter().find(|(_, stored)| **stored == sequence).map(|(id, _)| id.clone());
                 self.unflushed.changed_tombstones.insert(sequence, id);

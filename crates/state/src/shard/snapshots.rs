@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use quirelog_format::{Lsn, PinId, SessionId, Tier};
-use quirelog_protocol::shard::{PinList, PinStatus, Rejection, Reply};
+use quirelog_protocol::shard::{PinList, PinStatus, Rejection, Reply, ShardSequence};
 use serde::{Deserialize, Serialize};
 
 use super::budget::take_percent;
@@ -26,12 +26,12 @@ const MAX_PINNED_PERCENT: u64 = 33;
 const MAX_CLAIM_COUNT: usize = 256;
 
 /// The snapshot that all copies of one request get.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotClaim {
-    request_hash: u64,
-    pin: PinId,
-    lsn: Lsn,
-    is_released: bool,
+    pub request_hash: u64,
+    pub pin: PinId,
+    pub lsn: Lsn,
+    pub is_released: bool,
 }
 
 impl ShardMachine {
@@ -53,7 +53,25 @@ impl ShardMachine {
         Answer::Ready(Reply::SnapshotCreated { pin, lsn })
     }
 
+    pub(super) fn claim_bound_snapshot(&mut self, claim: SnapshotClaim, sequence: Option<ShardSequence>) -> Answer {
+        let earlier_claims: Vec<_> = self.claim_table.list_claims(claim.request_hash).collect();
+        // After an expiry, unlike a release, the client may still wait for its first reply.
+        let mut shared_claim =
+            earlier_claims.into_iter().find(|claim| claim.is_released || self.renew_pin(claim.pin).is_ok());
+        if shared_claim.is_none() && sequence.is_none_or(|sequence| self.claim_table.is_complete_after(sequence)) {
+            self.claim_table.insert(claim);
+            shared_claim = Some(claim);
+        }
+        if shared_claim.is_none_or(|shared_claim| shared_claim.pin != claim.pin) {
+            self.release_pin(claim.pin);
+        }
+        Answer::Ready(
+            shared_claim.map_or(Reply::Done, |claim| Reply::SnapshotCreated { pin: claim.pin, lsn: claim.lsn }),
+        )
+    }
+
     pub(super) fn release_snapshot(&mut self, pin: PinId) {
+        self.claim_table.mark_released(pin);
         self.snapshot_claims.iter_mut().filter(|claim| claim.pin == pin).for_each(|claim| claim.is_released = true);
         self.release_pin(pin);
     }

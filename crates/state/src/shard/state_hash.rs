@@ -26,6 +26,7 @@ impl ShardMachine {
             tombstones,
             deleted_keys,
             refusals,
+            claim_table,
             garbage,
             archive,
             missing_keys: _,
@@ -62,7 +63,11 @@ impl ShardMachine {
             snapshot_claims,
             location_fence,
         )));
-        // A hash from before refusals existed must still match.
-        if refusals.times_ms.is_empty() { hash } else { xxh3_64(&serialize_value(&(hash, &refusals.times_ms))) }
+        // A hash from before these existed must still match.
+        if refusals.times_ms.is_empty() && claim_table.claims.is_empty() {
+            hash
+        } else {
+            xxh3_64(&serialize_value(&(hash, &refusals.times_ms, &claim_table.claims)))
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! An operator's commands that arrive again after later ones, and after a restart.
 
-use quirelog_format::{ClusterId, SlotId};
+use quirelog_format::{ClusterId, Lsn, PinId, SlotId};
 use quirelog_protocol::control::{ChangeSubject, ClusterSettings, ControlCommand, ServerId, ServerInfo};
 use quirelog_protocol::shard::{
     ArchiveCommand, ArchiveEvent, ArchiveQuery, Command, Cut, LeaderCommand, PackStatus, Precondition, Query,
@@ -222,12 +222,33 @@ fn backup_retains_the_packs_of_a_restored_session_whose_uid_the_shard_has_used()
 
 #[test]
 fn copies_of_a_snapshot_request_share_one_snapshot_unless_it_has_expired() {
+    check_snapshot_claims(|request_hash, pin, lsn| Command::ClaimSnapshot { request_hash, pin, lsn });
+    check_snapshot_claims(|request_hash, pin, lsn| Command::ClaimBoundSnapshot {
+        request_hash,
+        pin,
+        lsn,
+        sequence: Some(ShardSequence(1)),
+    });
+}
+
+/// A known issue: see journal/bug-late-copy-of-a-write.md.
+#[test]
+#[should_panic(expected = "the repeated command created a second snapshot")]
+fn repeated_snapshot_command_creates_no_second_snapshot() {
+    let mut shard = Shard::new();
+    shard.create_session("a", SMALL_PAGE_COUNT);
+    let [first, copy] =
+        [(); 2].map(|()| shard.apply(Command::Snapshot { session: parse_id("a"), ttl_ms: 2_000 }).unwrap());
+    assert_eq!(first, copy, "the repeated command created a second snapshot");
+}
+
+fn check_snapshot_claims(build_claim: fn(u64, PinId, Lsn) -> Command) {
     let mut shard = Shard::new();
     shard.create_session("a", SMALL_PAGE_COUNT);
     let create_snapshot = |shard: &mut Shard, request_hash| {
         let reply = shard.apply(Command::Snapshot { session: parse_id("a"), ttl_ms: 2_000 });
         let (pin, lsn) = expect_reply!(reply, Reply::SnapshotCreated { pin, lsn } => (pin, lsn));
-        let claim = Command::ClaimSnapshot { request_hash, pin, lsn };
+        let claim = build_claim(request_hash, pin, lsn);
         let reply = shard.apply(claim.clone());
         shard.restart();
         assert_eq!(shard.apply(claim), reply);
