@@ -17,6 +17,8 @@ original then starts.
 2. The operator meant a rehearsal. The copy should refuse, or the original should serve.
 
 The commands, the disks, the bucket and every message are the same, so the second run ends like the first. An option that declares a rehearsal would separate them only for an operator who remembers it, as the other prefix already does.
+A rehearsal that only reads is no exception. In the first run the copy may acknowledge its step during an outage of the bucket and then crash, which leaves the bucket as that rehearsal does.
+The original has no other source, since a recovery erases all addresses.
 The same holds beside an idle original of the previous release, which writes no count, and beside one that cannot write the marker. The expected failure is
 `rehearsal_on_the_prefix_of_a_stopped_cluster_leaves_it_usable`.
 

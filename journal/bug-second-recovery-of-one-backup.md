@@ -19,4 +19,8 @@ Only something unique to each run of the command could separate them:
 - The time of the command, compared with the marker's. A wrong clock would then turn the refusal into a loss.
 - A record in the runtime directory. It does not outlast a reboot, so it would cover only some runs.
 
+No value that the command draws or stores is enough, because of a third run: the operator runs `recover-store` on two copies, starts one, and starts the other by mistake after the first has acknowledged steps.
+That must be refused. It differs from the first run only in whether the second command preceded those steps, and the command exchanges no message with anything that saw them.
+A fix therefore needs another input, such as the bucket's options for `recover-store`. The repetition is that input: the command then reads the receipt that the shard has logged.
+
 **Test.** `second_recovery_of_one_backup_resumes_at_once` is expected to fail at its last assertion. It also shows that the repetition resumes.

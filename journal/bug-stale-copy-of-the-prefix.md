@@ -39,16 +39,27 @@ Before it compares a shard with the copy, the mover stores a fence there: the cu
 knows its outcome, and a move that fails or crashes needs no cleanup. A fence on epochs would have missed the archiver and the garbage collector.
 The tests are `process_without_the_control_group_publishes_no_pack_after_a_move_of_the_prefix` and `location_fence_outlasts_a_restart_and_rejects_only_earlier_confirmations`.
 
+**Copies that no name reveals.** A starting process makes two more checks. If a shard or the bucket delays them for 10 s, it serves and finishes them in the background.
+
+| Case | Fix |
+| --- | --- |
+| An incomplete copy behind the same names, with the current marker | The claim is written once, and an upload of a copy gives it another modification time. An object in `meta/` holds the time that was last checked. If they differ, every shard is compared with the listing |
+| At cluster version 3: the previous release's marker, another endpoint, or the location that the cluster has left | A stale copy lacks the newest objects, which a lost object rarely is. So every start requires each shard's last backup segment, and each pack in a manifest that is newer than all listed ones |
+
 **What remains.**
 
-- *A copy behind the same names whose marker is current.* In one run the bucket has lost a pack, and in the other it was replaced by a copy without that pack. Every object and every reply is the same.
+- *A copy behind the same names that keeps modification times and has the current marker*, as replication can produce. In one run the bucket has lost a pack, and in the other it was replaced by such a copy without that pack. Every object and every reply is the same.
   The first must serve all other sessions, so the second does. The expected failure is `stale_copy_behind_the_recorded_names_is_refused`.
-  The marker trails a write by 2 s, so this includes a copy that lacks only the last 2 s. Contents that are replaced under running processes are not checked: no check can precede every request.
-- *At cluster version 3*, a copy is accepted if its marker is absent or was last written by the previous release, if only the endpoint differs, and if it is the location that the cluster has left.
-  The expected failures are `stale_copy_with_a_marker_of_the_previous_release_is_refused_before_set_version` and `stale_copy_at_another_endpoint_is_refused_before_set_version`.
+  A comparison at every start was tried. It refuses that copy, and after the loss of one pack no serving process starts.
+  Contents that are replaced under running processes are checked only at the next start: no check can precede every request.
+- *At cluster version 3* the store can hold neither a location nor a fence, because the previous release must apply every command. So a complete copy at another endpoint, or with the previous release's marker, is accepted beside users of the original,
+  and a process that is cut off during a move is not stopped. The expected failure is `second_copy_at_another_endpoint_is_refused_before_set_version`.
+  A copy that has a shard's newest objects and lacks older ones is refused only if its marker or its claim shows that it is a copy.
 - A missing segment directly before a base looks like a gap.
 
 **Tests.** `durability/location.rs`, and those that end in `before_set_version` in `durability/compatibility.rs`.
 
 **Cost.** A control command, two commands and a stored value of the shards, a request and a query at cluster version 4. One round trip to the control group for each process and map version, which a failover waits for. One entry in the control group's log every 2 s while any shard changes.
 A process that starts while the marker is behind lists the objects of those shards first.
+Every start takes two more requests to the bucket. At cluster version 3 it lists all objects, and often all sessions, waits up to 10 s for a shard that is down,
+and needs the operator's `accept-missing-objects` if the bucket has really lost a shard's newest object.

@@ -2,22 +2,40 @@
 
 use std::collections::BTreeSet;
 
-use quirelog_protocol::shard::ArchiveStatus;
+use quirelog_protocol::shard::{ArchiveEvent, ArchiveQuery, ArchiveStatus, Query, Rejection, Reply};
+use quirelog_protocol::{Store, StoreError};
 
-use crate::{Result, ShardArchive};
+use crate::segment::take_event;
+use crate::{Error, Result, ShardArchive};
 
 impl ShardArchive {
-    /// Returns a position at which an absent segment ends, if there is one. It reads only listings.
-    pub async fn find_missing_segment_end(&self, status: &ArchiveStatus) -> Result<Option<u64>> {
+    /// Returns the positions at which an absent segment ends. It reads no object.
+    pub async fn list_missing_segment_ends(&self, store: &dyn Store, status: &ArchiveStatus) -> Result<BTreeSet<u64>> {
         if status.ranges_ms.is_empty() {
-            return Ok(None);
+            return Ok(BTreeSet::new());
         }
         let segments = self.list_segments(status.expired_position..status.start_position).await?;
         let base_positions = self.list_bases().await?.into_iter().map(|base| base.position);
         let reached_positions: BTreeSet<_> = segments.iter().map(|(key, _)| key.end).chain(base_positions).collect();
         // A gap discards the queue, so its start then follows no segment.
         let queue_start = Some(status.start_position).filter(|_| !status.lacks_base);
-        let mut starts = segments.iter().map(|(key, _)| key.start).chain(queue_start);
-        Ok(starts.find(|start| *start > status.expired_position && !reached_positions.contains(start)))
+        let starts = segments.iter().map(|(key, _)| key.start).chain(queue_start);
+        let mut ends: BTreeSet<_> =
+            starts.filter(|start| *start > status.expired_position && !reached_positions.contains(start)).collect();
+        // The base after a gap can be complete before its first segment is uploaded.
+        if ends.contains(&status.start_position) && self.may_follow_gap(store, status.start_position).await? {
+            ends.remove(&status.start_position);
+        }
+        Ok(ends)
+    }
+
+    /// False if the queue is empty at `position`, or has another event than a base there.
+    async fn may_follow_gap(&self, store: &dyn Store, position: u64) -> Result<bool> {
+        match store.query(self.layout.shard, Query::Archive(ArchiveQuery::ReadEvents { position })).await {
+            Ok(Reply::Blob(mut bytes)) => Ok(matches!(take_event(&mut bytes), Ok((ArchiveEvent::Base(_), _)))),
+            Ok(_) => Err(Error::from_unexpected_reply("ReadEvents")),
+            Err(StoreError::Rejected(Rejection::NotFound)) => Ok(true),
+            Err(error) => Err(error.into()),
+        }
     }
 }

@@ -9,7 +9,7 @@ use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_testkit::{Node, Role, Signal, TestCluster, wait_until};
 use serde_json::{Value, json};
 
-use crate::bucket::{assert_bucket_is_exact, list_all_keys};
+use crate::bucket::{assert_bucket_is_exact, delete_objects, list_all_keys};
 use crate::files::{find_text, replace_directory};
 use crate::forced_recovery::recover_store;
 use crate::history::{back_up_stores, replace_server, restore_stores, wait_for_marker_updates, wait_for_refusal};
@@ -131,9 +131,7 @@ async fn stale_copy_is_refused_before_set_version() {
     assert_stored_history_is_readable(&cluster).await;
 }
 
-/// A known issue: see journal/bug-stale-copy-of-the-prefix.md.
 #[tokio::test]
-#[should_panic(expected = "the stale copy was accepted")]
 async fn stale_copy_with_a_marker_of_the_previous_release_is_refused_before_set_version() {
     let mut cluster = load_fixture("v5", &STORED_NODES).await;
     // No serving process has run yet, so the copy gets the fixture's marker.
@@ -146,9 +144,7 @@ async fn stale_copy_with_a_marker_of_the_previous_release_is_refused_before_set_
     assert_stale_copy_is_refused(&mut cluster).await;
 }
 
-/// A known issue: see journal/bug-stale-copy-of-the-prefix.md.
 #[tokio::test]
-#[should_panic(expected = "the stale copy was accepted")]
 async fn stale_copy_at_another_endpoint_is_refused_before_set_version() {
     let mut cluster = load_fixture("v5", &STORED_NODES).await;
     resume_cluster(&mut cluster).await;
@@ -164,6 +160,64 @@ async fn stale_copy_at_another_endpoint_is_refused_before_set_version() {
     stop_node(&mut cluster, "server-0").await;
     set_option(&mut cluster, "server-0", "bulk-endpoint", Some(&copy.find_node("s3").unwrap().url));
     assert_stale_copy_is_refused(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn former_location_is_refused_before_set_version() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    resume_cluster(&mut cluster).await;
+    wait_for_marker_updates(&cluster).await;
+    stop_node(&mut cluster, "server-0").await;
+    copy_objects(&cluster, PREFIX).await;
+    set_option(&mut cluster, "server-0", "bulk-prefix", Some(PREFIX));
+    resume_cluster(&mut cluster).await;
+    // The former location lacks only backup segments.
+    Ledger::create(&cluster.client, "late", 2).await;
+    cluster.wait_for_backup().await;
+    stop_node(&mut cluster, "server-0").await;
+    set_option(&mut cluster, "server-0", "bulk-prefix", None);
+    assert_stale_copy_is_refused(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn lost_older_pack_prevents_no_start_before_set_version() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    resume_cluster(&mut cluster).await;
+    let older_keys = list_all_keys(&cluster).await;
+    let ledger = Ledger::create(&cluster.client, "late", 20).await;
+    ledger.promote_packs().await;
+    stop_node(&mut cluster, "server-0").await;
+    for key in older_keys.iter().filter(|key| key.ends_with(".pack")) {
+        delete_objects(&cluster, key).await;
+    }
+    resume_cluster(&mut cluster).await;
+    ledger.assert_intact().await;
+}
+
+/// A known issue: see journal/bug-stale-copy-of-the-prefix.md.
+#[tokio::test]
+#[should_panic(expected = "both copies are in use")]
+async fn second_copy_at_another_endpoint_is_refused_before_set_version() {
+    let mut cluster = start_small_cluster_with_servers(2).await;
+    cluster.kill_all_nodes().unwrap();
+    replace_stored_nodes(&cluster, "v4");
+    resume_cluster(&mut cluster).await;
+    let mut copy = start_small_cluster().await;
+    copy.kill_all_nodes().unwrap();
+    cluster.kill_all_nodes().unwrap();
+    replace_directory(&get_data_directory(&cluster, "s3"), &get_data_directory(&copy, "s3"));
+    copy.start_node("s3").unwrap();
+    wait_until("the copy answers", async || copy.get_bulk_probe().unwrap().get_stats().await.ok()).await;
+    set_option(&mut cluster, "server-1", "bulk-endpoint", Some(&copy.find_node("s3").unwrap().url));
+    cluster.start_stopped_nodes().unwrap();
+    let clients =
+        ["server-0", "server-1"].map(|name| create_single_attempt_client(&cluster, name, Duration::from_secs(60)));
+    wait_until("a serving process has exited", async || {
+        let requests = clients.iter().map(|client| client.send(Request::new(Method::GET, "/readyz")));
+        assert!(futures::future::try_join_all(requests).await.is_err(), "both copies are in use");
+        cluster.take_exited_nodes().pop()
+    })
+    .await;
 }
 
 #[tokio::test]

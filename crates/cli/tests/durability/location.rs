@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use quirelog_backup::{fetch_status, submit_command};
 use quirelog_client::{Method, Request};
+use quirelog_format::ShardId;
+use quirelog_protocol::shard::{ArchiveCommand, Cut};
 use quirelog_testkit::{FaultSettings, Signal, TcpProxy, TestCluster, wait_until};
 use serde_json::json;
 
@@ -13,6 +16,7 @@ use crate::history::{back_up_stores, restore_stores, wait_for_marker_updates};
 use crate::identity::assert_start_is_refused;
 use crate::ledger::Ledger;
 use crate::nodes::*;
+use crate::restore::connect_store;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 pub const PREFIX: &str = "copy";
@@ -391,6 +395,68 @@ async fn earlier_copy_behind_the_recorded_names_is_refused_only_if_it_lacks_an_o
     delete_objects(&cluster, "/meta/marker").await;
     resume_cluster(&mut cluster).await;
     ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn uploaded_copy_behind_the_recorded_names_is_refused_only_if_it_lacks_an_object() {
+    let mut cluster = start_cluster(1, |_| {}).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    ledger.promote_packs().await;
+    stop_node(&mut cluster, "server-0").await;
+    let client = create_single_attempt_client(&cluster, "s3", REQUEST_TIMEOUT);
+    let mut objects = Vec::new();
+    for key in list_all_keys(&cluster).await {
+        let response = client.send(Request::new(Method::GET, format!("/quirelog/{key}"))).await.unwrap();
+        let url = format!("{}/quirelog/{key}", cluster.find_node("s3").unwrap().url);
+        objects.push((url, response.bytes().await.unwrap().to_vec()));
+    }
+    delete_objects(&cluster, "v1/").await;
+    // Modification times have a resolution of one second.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let (packs, metadata): (Vec<_>, Vec<_>) = objects.into_iter().partition(|(url, _)| url.ends_with(".pack"));
+    for (url, contents) in metadata {
+        put_object(&url, contents).await;
+    }
+    for _ in 0..2 {
+        assert_stale_copy_is_refused(&mut cluster).await;
+    }
+
+    for (url, contents) in packs {
+        put_object(&url, contents).await;
+    }
+    resume_cluster(&mut cluster).await;
+    ledger.assert_intact().await;
+
+    // A later loss concerns only its session.
+    stop_node(&mut cluster, "server-0").await;
+    delete_objects(&cluster, ".pack").await;
+    resume_cluster(&mut cluster).await;
+    Ledger::create(&cluster.client, "other", 2).await.assert_intact().await;
+}
+
+#[tokio::test]
+async fn complete_copy_is_accepted_while_the_base_after_a_gap_awaits_its_upload() {
+    let mut cluster = start_cluster(1, |options| {
+        options.shard_count = Some(1);
+        TestCluster::enable_backup(options);
+    })
+    .await;
+    // The base of a shard without sessions is complete at once.
+    cluster.wait_for_backup().await;
+    stop_node(&mut cluster, "server-0").await;
+    let store = connect_store(&cluster).await;
+    let status = fetch_status(&store, ShardId(0)).await.unwrap();
+    let cuts =
+        (1..=3).map(|index| Cut { number: status.announced.number + index, time_ms: status.announced.time_ms + index });
+    let commands = cuts.flat_map(|cut| [ArchiveCommand::AnnounceCut(cut), ArchiveCommand::MarkCut(cut)]);
+    for command in [ArchiveCommand::Abandon { start_position: status.start_position }].into_iter().chain(commands) {
+        submit_command(&store, ShardId(0), command).await.unwrap();
+    }
+    assert!(!fetch_status(&store, ShardId(0)).await.unwrap().lacks_base);
+    copy_objects(&cluster, PREFIX).await;
+    set_option(&mut cluster, "server-0", "bulk-prefix", Some(PREFIX));
+    resume_cluster(&mut cluster).await;
+    Ledger::create(&cluster.client, "acme", 2).await.assert_intact().await;
 }
 
 /// A known issue: see journal/bug-stale-copy-of-the-prefix.md.

@@ -99,10 +99,14 @@ impl Store for InterruptedStore {
     }
 }
 
-async fn interrupt_restore(source: &TestCluster, target: &TestCluster, is_dropped: CommandFilter) {
+pub async fn connect_store(target: &TestCluster) -> StoreClient {
     let stores = target.get_stores_option().unwrap().replace("--stores=", "").split(',').map(String::from).collect();
     let transport = Arc::new(TcpTransport::new(&TlsOptions::default()).unwrap());
-    let store = StoreClient::connect(transport, StoreClientConfig::new(stores)).await.unwrap();
+    StoreClient::connect(transport, StoreClientConfig::new(stores)).await.unwrap()
+}
+
+async fn interrupt_restore(source: &TestCluster, target: &TestCluster, is_dropped: CommandFilter) {
+    let store = connect_store(target).await;
     let settings = store.watch_map().borrow().settings;
     let arguments = ["restore", "--bulk-anonymous", "--bulk-endpoint", &source.find_node("s3").unwrap().url];
     let matches = BulkOptions::augment_args(clap::Command::new("restore")).get_matches_from(arguments);
@@ -139,6 +143,20 @@ async fn cluster_that_awaits_a_restore_takes_no_write_until_it_has_finished() {
     assert_refuses_writes(&target, &ledgers).await;
     let output = run_restore(&source, &get_cluster_id(&source).await, &target, &[]).await;
     assert!(output.status.success(), "{output:?}");
+    assert_restored(&target, &ledgers).await;
+}
+
+/// A known issue: see journal/bug-write-before-restore.md.
+#[tokio::test]
+#[should_panic(expected = "an early write has blocked the restore")]
+async fn write_to_a_cluster_without_await_restore_does_not_block_the_restore() {
+    let (source, ledgers) = start_source().await;
+    let target = source.start_neighbor(configure_cluster).await.unwrap();
+    let _ =
+        target.client.session(ledgers[0].session.id()).transact(&[Statement::new("CREATE TABLE early(cents)")]).await;
+    let output = run_restore(&source, &get_cluster_id(&source).await, &target, &[]).await;
+    let is_blocked = String::from_utf8_lossy(&output.stderr).contains("created with --await-restore");
+    assert!(!is_blocked, "an early write has blocked the restore");
     assert_restored(&target, &ledgers).await;
 }
 

@@ -5,15 +5,28 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::try_join_all;
 use object_store::path::Path;
 use quirelog_backup::{ShardArchive, fetch_status};
-use quirelog_format::{ObjectKey, ShardId};
+use quirelog_format::{ObjectKey, PackId, ShardId, Tier, get_generation};
 use quirelog_protocol::control::RecordedLocation;
-use quirelog_protocol::shard::{ArchiveStatus, BulkObject, Command, LocationVersion, PackStatus, Query, Reply};
+use quirelog_protocol::shard::{
+    ArchiveStatus, BulkObject, Command, LocationVersion, PackStatus, Query, Reply, SessionFilter,
+};
 
 use super::identity::describe_store_failure;
 use super::marker::{BucketError, Marker};
 use super::{History, MIN_CHECK_VERSION};
 
 const PAGE_OBJECT_COUNT: u32 = 65_536;
+const PAGE_SESSION_COUNT: u32 = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ComparisonScope {
+    /// Before `MIN_CHECK_VERSION` it compares total sizes, so no other process may add objects.
+    All,
+    /// Before `MIN_CHECK_VERSION` it omits the packs that no current manifest names.
+    Named,
+    /// The last backup segment, and the named packs of the shard's generation that are newer than every listed one.
+    Newest,
+}
 
 impl History {
     /// Returns what the copy with `marker` lacks to replace `recorded`. `generation` is that of the map. Each shard
@@ -33,14 +46,14 @@ impl History {
                     return Err(describe_store_failure("FenceLocation", reply));
                 }
             }
-            if is_exempt { Ok(Vec::new()) } else { self.list_missing_objects(shard).await }
+            if is_exempt { Ok(Vec::new()) } else { self.list_missing_objects(shard, ComparisonScope::All).await }
         };
         Ok(try_join_all(self.list_shards().map(check_shard)).await?.concat())
     }
 
     /// Whether `marker` names batches that a forced recovery of `shard` has lost. Those may have deleted objects that the
     /// recovered state names, as in a rehearsal on an older backup of the disks.
-    async fn is_copy_of_lost_history(&self, shard: ShardId, marker: &Marker) -> Result<bool, BucketError> {
+    pub(super) async fn is_copy_of_lost_history(&self, shard: ShardId, marker: &Marker) -> Result<bool, BucketError> {
         let copied = marker.shards[usize::from(shard.0)].receipt;
         match self.store.query(shard, Query::CheckHistory(Default::default())).await {
             Ok(Reply::Receipt(last)) => Ok(copied.sequence > last.sequence),
@@ -64,7 +77,9 @@ impl History {
         }
         // `marker` may have been read before `recorded`.
         let shards = list_stale_shards(&self.load_marker().await?);
-        let missing_objects = try_join_all(shards.into_iter().map(|shard| self.list_missing_objects(shard))).await?;
+        let missing_objects =
+            try_join_all(shards.into_iter().map(|shard| self.list_missing_objects(shard, ComparisonScope::All)))
+                .await?;
         let batch_count: u64 = recorded.marker_receipts.iter().map(|receipt| receipt.sequence).sum();
         let decision_id = format!("{}-{batch_count}", recorded.move_count);
         self.check_missing_objects(recorded, &missing_objects.concat(), &decision_id).await
@@ -93,17 +108,21 @@ impl History {
     }
 
     /// Another process may add and delete objects during a comparison, so an object must be missing in two.
-    async fn list_missing_objects(&self, shard: ShardId) -> Result<Vec<String>, BucketError> {
-        let mut missing_objects = self.compare_listing(shard).await?;
+    pub(super) async fn list_missing_objects(
+        &self,
+        shard: ShardId,
+        scope: ComparisonScope,
+    ) -> Result<Vec<String>, BucketError> {
+        let mut missing_objects = self.compare_listing(shard, scope).await?;
         if !missing_objects.is_empty() {
-            let confirmed_objects: BTreeSet<_> = self.compare_listing(shard).await?.into_iter().collect();
+            let confirmed_objects: BTreeSet<_> = self.compare_listing(shard, scope).await?.into_iter().collect();
             missing_objects.retain(|object| confirmed_objects.contains(object));
         }
         Ok(missing_objects)
     }
 
     /// Describes each object that `shard` needs and a listing lacks.
-    async fn compare_listing(&self, shard: ShardId) -> Result<Vec<String>, BucketError> {
+    async fn compare_listing(&self, shard: ShardId, scope: ComparisonScope) -> Result<Vec<String>, BucketError> {
         let describe_error = |error: quirelog_backup::Error| BucketError::Unavailable(error.to_string());
         // Unlike `self.bucket`, it repeats a request that fails.
         let (cluster, bucket) = (self.bucket.cluster, quirelog_backup::Bucket::new(self.bucket.store.clone()));
@@ -111,17 +130,63 @@ impl History {
         let listing = bucket.list_objects(&prefix, prefix.clone(), |_| true).await.map_err(describe_error)?;
         let sizes: BTreeMap<_, _> = listing.into_iter().map(|object| (object.location, object.size)).collect();
         let status = fetch_status(&*self.store, shard).await.map_err(describe_error)?;
-        let mut missing_objects = if self.fetch_map().await?.cluster_version < MIN_CHECK_VERSION {
-            let is_complete = self.has_all_pack_bytes(shard, &sizes, &status).await?;
-            Vec::from_iter((!is_complete).then(|| format!("a pack of shard {shard}")))
-        } else {
+        let mut missing_objects = if self.fetch_map().await?.cluster_version >= MIN_CHECK_VERSION
+            && scope != ComparisonScope::Newest
+        {
             self.list_missing_packs(shard, &sizes).await?
+        } else if self.has_all_pack_bytes(shard, &sizes, &status).await? {
+            Vec::new()
+        } else if scope == ComparisonScope::All {
+            vec![format!("a pack of shard {shard}")]
+        } else {
+            let last_pack = sizes.keys().filter_map(|path| Some(path.as_ref().parse::<ObjectKey>().ok()?.pack)).max();
+            let is_included = |pack: PackId| {
+                scope == ComparisonScope::Named
+                    || (Some(pack) > last_pack && get_generation(pack.sequence()) == status.generation)
+            };
+            self.list_missing_manifest_packs(shard, &sizes, is_included).await?
         };
         let archive = ShardArchive::new(bucket, cluster, shard);
-        let position = archive.find_missing_segment_end(&status).await.map_err(describe_error)?;
+        let positions = archive.list_missing_segment_ends(&*self.store, &status).await.map_err(describe_error)?;
+        if scope == ComparisonScope::Newest {
+            // Its position changes between two comparisons if the original is in use.
+            let is_missing = positions.contains(&status.start_position);
+            missing_objects.extend(is_missing.then(|| format!("the last backup segment of shard {shard}")));
+            return Ok(missing_objects);
+        }
         missing_objects
-            .extend(position.map(|end| format!("the backup segment of shard {shard} that ends at {end:016x}")));
+            .extend(positions.iter().map(|end| format!("the backup segment of shard {shard} that ends at {end:016x}")));
         Ok(missing_objects)
+    }
+
+    async fn list_missing_manifest_packs(
+        &self,
+        shard: ShardId,
+        sizes: &BTreeMap<Path, u64>,
+        is_included: impl Fn(PackId) -> bool,
+    ) -> Result<Vec<String>, BucketError> {
+        let (mut missing_keys, mut after) = (Vec::new(), None);
+        loop {
+            let query = Query::ListSessions {
+                prefix: String::new(),
+                after,
+                filter: SessionFilter::All,
+                limit: PAGE_SESSION_COUNT,
+            };
+            let sessions = match self.store.query(shard, query).await {
+                Ok(Reply::Sessions(sessions)) => sessions,
+                other => return Err(describe_store_failure("ListSessions", other)),
+            };
+            let Some(last) = sessions.last() else { return Ok(missing_keys) };
+            after = Some(last.session.clone());
+            for session in &sessions {
+                for info in session.manifest.packs.iter().filter(|info| info.tier == Tier::Bulk && is_included(info.id))
+                {
+                    let key = ObjectKey { cluster: self.bucket.cluster, uid: session.uid, pack: info.id }.to_string();
+                    missing_keys.extend((sizes.get(&Path::from(&*key)) != Some(&info.size_bytes)).then_some(key));
+                }
+            }
+        }
     }
 
     async fn list_missing_packs(

@@ -72,7 +72,11 @@ impl History {
     }
 
     pub async fn watch_location(&self, membership: &Membership) {
-        futures::join!(self.read_location_after_changes(membership), self.confirm_writes(membership));
+        futures::join!(
+            self.read_location_after_changes(membership),
+            self.confirm_writes(membership),
+            self.finish_replacement_check()
+        );
     }
 
     /// A process that was paused through a move may finish an upload before it gets the new map. The gate withholds that
@@ -242,7 +246,7 @@ impl History {
         }
     }
 
-    fn find_own_location(&self) -> Option<RecordedLocation> {
+    pub(super) fn find_own_location(&self) -> Option<RecordedLocation> {
         let status = self.location_status.borrow();
         status.recorded.clone().filter(|_| !self.is_other_location(&status))
     }

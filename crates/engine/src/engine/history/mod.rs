@@ -15,6 +15,7 @@ mod location;
 mod marker;
 mod monitor;
 mod quiet_period;
+mod replacement;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -61,6 +62,8 @@ pub struct History {
     location_status: watch::Sender<LocationStatus>,
     /// The last reply of the control group that allowed `location`. `None` before `MIN_CHECK_VERSION`.
     confirmed_version: Arc<Mutex<Option<LocationVersion>>>,
+    /// The shards that `check_replacement` has yet to compare. `None` once it has passed.
+    unchecked_shards: Mutex<Option<BTreeSet<ShardId>>>,
     /// The shards whose poll is overdue.
     silent_shards: watch::Sender<BTreeSet<ShardId>>,
     /// As of the last listing.
@@ -136,6 +139,7 @@ impl History {
             status: watch::Sender::new(status),
             location_status: Default::default(),
             confirmed_version: Default::default(),
+            unchecked_shards: Mutex::new(Some((0..shard_count).map(ShardId).collect())),
             silent_shards: Default::default(),
             evidence: Default::default(),
             hold_evidence: Default::default(),
@@ -170,6 +174,7 @@ impl History {
             }
         }
         self.publish_marker(marker);
+        self.check_replacement_at_start().await?;
         self.has_started.store(true, Ordering::Relaxed);
         Ok(())
     }

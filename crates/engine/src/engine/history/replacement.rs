@@ -1,0 +1,102 @@
+//! Looks for a copy that `check_location` cannot tell from the original by its names.
+//!
+//! The claim is written once, so another modification time means that the objects were copied. Before `MIN_CHECK_VERSION`
+//! nothing records the endpoint or the end of a location's use, so a shard's newest objects must be present too. Any other
+//! absent object concerns only its session.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use quirelog_format::ShardId;
+use quirelog_protocol::control::RecordedLocation;
+use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::completeness::ComparisonScope;
+use super::marker::BucketError;
+use super::{History, MIN_CHECK_VERSION, START_TIMEOUT};
+
+/// After this time the process starts, and repeats the check in the background.
+const START_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+impl History {
+    /// Fails only for an incomplete copy. A shard or a bucket that is down must not prevent the start.
+    pub(super) async fn check_replacement_at_start(&self) -> Result<(), BucketError> {
+        // A shard that holds its requests after a reboot needs the published receipts meanwhile.
+        let watch_shards = join_all(self.list_shards().map(|shard| self.watch_shard(shard)));
+        let result = tokio::select! {
+            biased;
+            result = timeout(START_CHECK_TIMEOUT, self.check_replacement()) => result,
+            _ = async { futures::join!(watch_shards, self.exchange_evidence(), self.watch_holds()) } => Ok(Ok(())),
+        };
+        self.silent_shards.send_modify(|shards| shards.clear());
+        if let Ok(Err(error @ BucketError::Mismatch(_))) = result { Err(error) } else { Ok(()) }
+    }
+
+    pub(super) async fn finish_replacement_check(&self) {
+        while let Err(error @ BucketError::Unavailable(_)) = self.check_replacement().await {
+            tracing::debug!(%error, "cannot check whether a copy has replaced the objects");
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn check_replacement(&self) -> Result<(), BucketError> {
+        let shards = self.unchecked_shards.lock().clone();
+        let (Some(own), Some(shards)) = (&self.location, shards) else { return Ok(()) };
+        let marker = self.status.borrow().marker.clone()?;
+        let recorded = self.find_own_location();
+        let recorded = recorded.unwrap_or_else(|| RecordedLocation { path: own.path.clone(), ..Default::default() });
+        // A move has checked its copy, so it starts a new record.
+        let name = format!("copy-time-{}-{:016x}", recorded.move_count, xxh3_64(own.path.as_bytes()));
+        let record_path = self.bucket.get_metadata_path(&name);
+        let claim_path = self.bucket.get_claim_path(marker.identity);
+        let (claim, record) = futures::try_join!(
+            send_request(&claim_path, self.bucket.store.head(&claim_path)),
+            send_request(&record_path, async { self.bucket.store.get(&record_path).await?.bytes().await }),
+        )?;
+        let claim_time = claim.map(|claim| claim.last_modified.timestamp().to_string());
+        let new_time = claim_time.filter(|time| record.as_deref() != Some(time.as_bytes()));
+        let copy_time = new_time.as_ref().filter(|_| record.is_some());
+
+        if copy_time.is_some() || self.fetch_map().await?.cluster_version < MIN_CHECK_VERSION {
+            let scope = if copy_time.is_some() { ComparisonScope::Named } else { ComparisonScope::Newest };
+            let check_shard = async |shard: ShardId| {
+                if self.check_shard(shard).is_ok() && !self.is_copy_of_lost_history(shard, &marker).await? {
+                    let missing_objects = self.list_missing_objects(shard, scope).await?;
+                    if !missing_objects.is_empty() {
+                        return Ok(missing_objects);
+                    }
+                }
+                self.unchecked_shards.lock().iter_mut().for_each(|shards| _ = shards.remove(&shard));
+                Ok(Vec::new())
+            };
+            let results: Vec<Result<_, BucketError>> = join_all(shards.into_iter().map(check_shard)).await;
+            let missing_objects: Vec<_> = results.iter().flatten().flatten().cloned().collect();
+            // The key of a pack sorts after the description of a segment, which the next upload makes obsolete.
+            let object_hash = missing_objects.iter().max().map_or(0, |object| xxh3_64(object.as_bytes()));
+            let decision_id = copy_time.cloned().unwrap_or_else(|| format!("{object_hash:016x}"));
+            self.check_missing_objects(&recorded, &missing_objects, &decision_id).await?;
+            results.into_iter().try_for_each(|result| result.map(drop))?;
+        }
+        if let Some(time) = new_time {
+            send_request(&record_path, self.bucket.store.put(&record_path, time.into())).await?;
+        }
+        *self.unchecked_shards.lock() = None;
+        Ok(())
+    }
+}
+
+/// Returns `None` if the object at `path` is absent.
+async fn send_request<T>(
+    path: &Path,
+    request: impl Future<Output = object_store::Result<T>>,
+) -> Result<Option<T>, BucketError> {
+    match timeout(START_TIMEOUT, request).await {
+        Ok(Err(object_store::Error::NotFound { .. })) => Ok(None),
+        Ok(result) => result.map(Some).map_err(|error| BucketError::Unavailable(error.to_string())),
+        Err(_) => Err(BucketError::Unavailable(format!("no response for {path} within {START_TIMEOUT:?}"))),
+    }
+}
