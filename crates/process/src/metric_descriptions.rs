@@ -148,6 +148,7 @@ pub const METRIC_DESCRIPTIONS: &[(&str, &str)] = &[
     ("quirelog_transaction_page_misses_total", "Rollbacks of transactions to fetch a page"),
     ("quirelog_transactions_with_bulk_miss_total", "Transactions that waited for a page from bulk storage"),
     ("quirelog_transactions_with_page_miss_total", "Transactions that needed a page that was not in memory"),
+    ("quirelog_unsynced_receipts_total", "Batches acknowledged while the cache directory and the bucket both failed"),
     ("quirelog_warm_up_runs_total", "Queued steps that first ran without the session's lock, to decompress their pages"),
     ("quirelog_workflow_automatic_resumes_total", "Paused workflows resumed because the code matches their journal again"),
     ("quirelog_workflow_cancellations_total", "Workflows that ended as cancelled"),

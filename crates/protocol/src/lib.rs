@@ -11,4 +11,4 @@ mod store;
 pub mod version;
 
 pub use client::{StoreClient, StoreClientConfig};
-pub use store::{Store, StoreError, StoreFuture};
+pub use store::{ReceiptPublisher, Store, StoreError, StoreFuture};

@@ -10,6 +10,8 @@ use crate::control::{ControlReply, ControlRequest, NodeId};
 use crate::shard::{Command, KnownHistory, Query, Receipt, Rejection, Reply};
 
 pub type StoreFuture<T> = BoxFuture<'static, Result<T, StoreError>>;
+/// Writes histories, by `ShardId`, to the bucket, and resolves to whether they are durable. Each call implies the earlier ones.
+pub type ReceiptPublisher = Box<dyn Fn(&[KnownHistory]) -> BoxFuture<'static, bool> + Send + Sync>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -44,15 +46,20 @@ pub trait Store: Send + Sync + 'static {
         KnownHistory::default()
     }
 
-    /// Requires the receipts that an earlier process left in the file at `path`, and from now on writes each new one
-    /// there before its call completes. Returns the last receipt from a marker that the file holds for each shard. The
-    /// default is for a store that cannot be rolled back.
-    fn attach_receipt_file(&self, _path: &Path) -> io::Result<Vec<Receipt>> {
+    /// Requires the receipts that an earlier process left in the file at `path`, and from now on syncs each new one there
+    /// before its call completes. While that fails or is slow, `publish` gets them too. Returns the last receipt from a
+    /// marker that the file holds for each shard. Call it once. The default is for a store that cannot be rolled back.
+    fn attach_receipt_file(&self, _path: &Path, _publish: ReceiptPublisher) -> io::Result<Vec<Receipt>> {
         Ok(Vec::new())
     }
 
     /// Asks store node `node` at `address` for its release. The default is for a store without nodes.
     fn fetch_node_version(&self, _node: NodeId, address: String) -> StoreFuture<String> {
+        Box::pin(std::future::ready(Err(StoreError::Unavailable(format!("no store node is at {address}")))))
+    }
+
+    /// Asks store node `node` at `address` for the version of its map. The default is for a store without nodes.
+    fn fetch_map_version(&self, _node: NodeId, address: String) -> StoreFuture<u64> {
         Box::pin(std::future::ready(Err(StoreError::Unavailable(format!("no store node is at {address}")))))
     }
 

@@ -158,6 +158,75 @@ async fn crashed_process_leaves_evidence_of_the_lost_steps_in_its_cache_director
     wait_for_refusal(&cluster, "server-0", &ledger, "rolled back").await;
 }
 
+/// Blocks every later write of the receipt file, as a frozen file system does.
+async fn freeze_receipt_file(cluster: &TestCluster) {
+    let request = Request::new(Method::PUT, "/_fault_points").with_body(json!({"receipt_file.writing": "hang"}));
+    cluster.client.send(request).await.unwrap();
+}
+
+/// Puts a regular file in the place of the cache directory, so the receipt file is deleted and cannot be created.
+async fn break_cache_directory(cluster: &TestCluster) {
+    let directory = cluster.find_node("server-0").unwrap().cache_dir.as_ref().unwrap();
+    wait_until("the cache directory is replaced", async || {
+        std::fs::remove_dir_all(directory).and_then(|()| std::fs::write(directory, "")).ok()
+    })
+    .await;
+}
+
+async fn assert_bucket_gets_evidence_before_reply(inject_fault: impl AsyncFn(&TestCluster)) {
+    let mut cluster = start_cluster(3, |options| options.shard_count = Some(1)).await;
+    let ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    // The process must not find the shard silent, which would make it publish its receipts anyway.
+    cluster.kill_node("server-0").unwrap();
+    back_up_stores(&mut cluster);
+    resume_cluster(&mut cluster).await;
+    wait_for_marker_updates(&cluster).await;
+    inject_fault(&cluster).await;
+    let (url, mut lost_ledger) = (cluster.find_node("server-0").unwrap().url.clone(), ledger.clone());
+    let count_unsynced_receipts = async || read_metric(&url, "quirelog_unsynced_receipts_total").await.unwrap();
+    wait_until("the bucket has answered in time during a step", async || {
+        let initial_count = count_unsynced_receipts().await;
+        lost_ledger.append_rows(1).await;
+        (count_unsynced_receipts().await == initial_count).then_some(())
+    })
+    .await;
+    cluster.kill_node("server-0").unwrap();
+    let directory = cluster.find_node("server-0").unwrap().cache_dir.as_ref().unwrap();
+    if directory.is_file() {
+        std::fs::remove_file(directory).and_then(|()| std::fs::create_dir(directory)).unwrap();
+    }
+    assert_new_process_never_serves_backups(&mut cluster, &ledger).await;
+}
+
+#[tokio::test]
+async fn process_that_cannot_write_its_receipt_file_leaves_evidence_in_the_bucket() {
+    assert_bucket_gets_evidence_before_reply(break_cache_directory).await;
+}
+
+#[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "needs fault points")]
+async fn process_with_a_frozen_receipt_file_leaves_evidence_in_the_bucket() {
+    assert_bucket_gets_evidence_before_reply(freeze_receipt_file).await;
+}
+
+#[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "needs fault points")]
+async fn process_with_a_frozen_receipt_file_commits_during_an_outage_and_stops() {
+    let mut cluster = start_cluster(1, |options| options.shard_count = Some(1)).await;
+    let mut ledger = Ledger::create(&cluster.client, "acme", 20).await;
+    wait_for_marker_updates(&cluster).await;
+    freeze_receipt_file(&cluster).await;
+    set_outage(&cluster, true).await;
+    ledger.append_rows(1).await;
+    ledger.check_rows().await.unwrap();
+    let url = &cluster.find_node("server-0").unwrap().url;
+    wait_until("the missing evidence is counted", async || {
+        (read_metric(url, "quirelog_unsynced_receipts_total").await.unwrap() > 0.0).then_some(())
+    })
+    .await;
+    stop_node(&mut cluster, "server-0").await;
+}
+
 /// A known issue: see journal/bug-steps-behind-the-marker.md.
 #[tokio::test]
 #[should_panic(expected = "the stale state was served")]

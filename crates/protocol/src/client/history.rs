@@ -3,11 +3,16 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::thread;
 
 use quirelog_format::ShardId;
+use tokio::task::JoinSet;
 
 use super::receipt_file::ReceiptFile;
+use super::receipt_sync::{CallResult, ReceiptSync};
+use crate::ReceiptPublisher;
 use crate::control::ServerId;
 use crate::shard::{Command, KnownHistory, Query, Receipt, RecordId, WriterId};
 
@@ -17,20 +22,28 @@ pub(super) struct Histories {
     writer: WriterId,
     /// The serving process that the first open named.
     server: Arc<OnceLock<ServerId>>,
-    /// By `ShardId`.
-    known: Arc<Mutex<Vec<KnownHistory>>>,
-    file: Arc<OnceLock<ReceiptFile>>,
+    sync: Arc<ReceiptSync>,
+    workers: Arc<OnceLock<SyncWorkers>>,
+}
+
+/// Dropping it ends the thread that syncs the receipt file, and the task that publishes receipts.
+struct SyncWorkers {
+    sync_requests: SyncSender<()>,
+    _task: JoinSet<()>,
+}
+
+impl SyncWorkers {
+    fn request_sync(&self) {
+        // If the channel is full, a sync has yet to start.
+        let _ = self.sync_requests.try_send(());
+    }
 }
 
 impl Histories {
     pub fn new(shard_count: u16) -> Self {
-        let writer = WriterId::from_random(quirelog_random::draw_value());
-        Self {
-            writer,
-            server: Arc::default(),
-            known: Arc::new(Mutex::new(vec![KnownHistory::default(); shard_count.into()])),
-            file: Arc::default(),
-        }
+        let (writer, sync) = (WriterId::from_random(quirelog_random::draw_value()), ReceiptSync::default());
+        sync.lock().histories = vec![KnownHistory::default(); shard_count.into()];
+        Self { writer, server: Arc::default(), sync: Arc::new(sync), workers: Arc::default() }
     }
 
     pub fn create_command(&self, shard: ShardId) -> Command {
@@ -42,7 +55,7 @@ impl Histories {
     }
 
     pub fn get_known(&self, shard: ShardId) -> KnownHistory {
-        self.lock()[usize::from(shard.0)]
+        self.sync.lock().histories[usize::from(shard.0)]
     }
 
     pub fn get_server(&self) -> Option<ServerId> {
@@ -53,43 +66,56 @@ impl Histories {
         self.server.get_or_init(|| server);
     }
 
-    pub fn record_quorum(&self, shard: ShardId, record: RecordId) {
-        self.update_known(shard, |known| known.buffered = Some(record));
+    /// Delivers `results` once `record` is durable.
+    pub fn record_quorum(&self, shard: ShardId, record: RecordId, results: impl Iterator<Item = CallResult>) {
+        self.complete_batch(shard, |known| known.buffered = Some(record), results);
     }
 
-    pub fn record_acknowledgement(&self, shard: ShardId, receipt: Receipt) {
-        self.update_known(shard, |known| known.acknowledged = known.acknowledged.max(receipt));
+    /// Delivers `results` once `receipt` is durable.
+    pub fn record_acknowledgement(&self, shard: ShardId, receipt: Receipt, results: impl Iterator<Item = CallResult>) {
+        self.complete_batch(shard, |known| known.acknowledged = known.acknowledged.max(receipt), results);
     }
 
     pub fn require_receipt(&self, shard: ShardId, receipt: Receipt) {
-        self.update_known(shard, |known| known.recorded = known.recorded.max(receipt));
-    }
-
-    /// A marker's receipt from the file does not become `recorded`, which tells a shard that this run has read the marker.
-    pub fn attach_file(&self, path: &Path) -> io::Result<Vec<Receipt>> {
-        let shard_count = self.lock().len();
-        let (file, stored_histories) = ReceiptFile::open(path, shard_count)?;
-        let mut histories = self.lock();
-        for ((shard, known), stored) in (0..).map(ShardId).zip(histories.iter_mut()).zip(&stored_histories) {
-            known.acknowledged = known.acknowledged.max(stored.acknowledged).max(stored.recorded);
-            known.buffered = known.buffered.or(stored.buffered);
-            file.write_history(shard, *known);
-        }
-        self.file.set(file).map_err(|_| io::Error::other("a receipt file is already attached"))?;
-        Ok(stored_histories.iter().map(|stored| stored.recorded).collect())
-    }
-
-    fn update_known(&self, shard: ShardId, update: impl FnOnce(&mut KnownHistory)) {
-        let mut histories = self.lock();
-        let Some(known) = histories.get_mut(usize::from(shard.0)) else { return };
-        let previous = *known;
-        update(known);
-        if let Some(file) = self.file.get().filter(|_| *known != previous) {
-            file.write_history(shard, *known);
+        let mut state = self.sync.lock();
+        let known = state.histories.get_mut(usize::from(shard.0));
+        let Some(known) = known.filter(|known| known.recorded < receipt) else { return };
+        known.recorded = receipt;
+        if let Some(workers) = self.workers.get() {
+            state.record_change();
+            workers.request_sync();
         }
     }
 
-    fn lock(&self) -> MutexGuard<'_, Vec<KnownHistory>> {
-        self.known.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn attach_file(&self, path: &Path, publish: ReceiptPublisher) -> io::Result<Vec<Receipt>> {
+        let mut file = ReceiptFile::new(path.to_owned());
+        // The thread repeats and reports a failed read.
+        let _ = self.sync.load_file(&mut file);
+        let recorded_receipts = file.get_recorded_receipts().to_vec();
+        let (sync_requests, receiver) = mpsc::sync_channel(1);
+        let (sync, file) = (self.sync.clone(), Arc::new(Mutex::new(file)));
+        let (thread_sync, thread_file) = (sync.clone(), file.clone());
+        let run_syncs = move || thread_sync.run_syncs(&thread_file, &receiver);
+        thread::Builder::new().name("receipt-sync".to_owned()).spawn(run_syncs)?;
+        let task = JoinSet::from_iter([async move { sync.run_publications(&file, &publish).await }]);
+        self.workers.get_or_init(|| SyncWorkers { sync_requests, _task: task }).request_sync();
+        Ok(recorded_receipts)
+    }
+
+    fn complete_batch(
+        &self,
+        shard: ShardId,
+        update: impl FnOnce(&mut KnownHistory),
+        results: impl Iterator<Item = CallResult>,
+    ) {
+        let mut state = self.sync.lock();
+        update(&mut state.histories[usize::from(shard.0)]);
+        let Some(workers) = self.workers.get() else {
+            drop(state);
+            return results.for_each(|(call, result)| call.complete_shard_call(result));
+        };
+        self.sync.withhold_results(&mut state, results.collect());
+        drop(state);
+        workers.request_sync();
     }
 }

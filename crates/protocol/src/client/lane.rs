@@ -209,17 +209,18 @@ impl Lane {
         match response {
             ResponseBody::Replies(results) if results.len() == check_count + calls.len() => {
                 let GroupId::Shard(shard) = self.key.group else { return };
-                match results.first().filter(|_| check_count > 0) {
-                    Some(Ok(Reply::Receipt(receipt))) if self.key.kind.has_commands() => {
-                        self.histories.record_acknowledgement(shard, *receipt);
-                    }
+                let receipt = match results.first().filter(|_| check_count > 0) {
+                    Some(Ok(Reply::Receipt(receipt))) if self.key.kind.has_commands() => Some(*receipt),
                     Some(Err(rejection)) => return calls.for_each(|call| refuse_call(call, shard, rejection)),
-                    _ => {}
-                }
-                let results = results.into_iter().skip(check_count);
-                for (mut call, result) in calls.zip(results) {
+                    _ => None,
+                };
+                let results = calls.zip(results.into_iter().skip(check_count)).map(|(mut call, result)| {
                     call.end_stage(Stage::LeaderFallback);
-                    call.complete_shard_call(result);
+                    (call, result)
+                });
+                match receipt {
+                    Some(receipt) => self.histories.record_acknowledgement(shard, receipt, results),
+                    None => results.for_each(|(call, result)| call.complete_shard_call(result)),
                 }
             }
             ResponseBody::Control(result) => calls.for_each(|call| call.complete_control_call(result.clone())),

@@ -11,6 +11,7 @@ mod link;
 mod map_watcher;
 mod quorum_lane;
 mod receipt_file;
+mod receipt_sync;
 
 use std::io;
 use std::path::Path;
@@ -30,7 +31,7 @@ use crate::envelope::{RequestBody, ResponseBody};
 use crate::net::Transport;
 use crate::shard::{Command, KnownHistory, Query, Receipt, Rejection, Reply};
 use crate::version::{BASE_VERSION, submit_next_release_commands};
-use crate::{Store, StoreError, StoreFuture};
+use crate::{ReceiptPublisher, Store, StoreError, StoreFuture};
 
 #[derive(Clone, Debug)]
 pub struct StoreClientConfig {
@@ -189,13 +190,18 @@ impl Store for StoreClient {
         self.histories.get_known(shard)
     }
 
-    fn attach_receipt_file(&self, path: &Path) -> io::Result<Vec<Receipt>> {
-        self.histories.attach_file(path)
+    fn attach_receipt_file(&self, path: &Path, publish: ReceiptPublisher) -> io::Result<Vec<Receipt>> {
+        self.histories.attach_file(path, publish)
     }
 
     fn fetch_node_version(&self, node: NodeId, address: String) -> StoreFuture<String> {
         let convert = |body| if let ResponseBody::Version(version) = body { Some(version) } else { None };
         self.call_node(node, address, RequestBody::GetVersion, convert)
+    }
+
+    fn fetch_map_version(&self, node: NodeId, address: String) -> StoreFuture<u64> {
+        let convert = |body| if let ResponseBody::Map(map) = body { Some(map.version) } else { None };
+        self.call_node(node, address, RequestBody::GetMap, convert)
     }
 
     fn count_replicas(&self, node: NodeId, address: String) -> StoreFuture<u32> {

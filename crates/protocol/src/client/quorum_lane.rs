@@ -175,11 +175,16 @@ impl QuorumLane {
                 decision.leader_calls.push(call);
             }
         }
-        if let Some(Call::Command { record: Some(record), .. }) = acknowledged_calls.last() {
-            self.histories.record_quorum(self.shard, *record);
-        }
         decision.acknowledged_count = acknowledged_calls.len();
-        acknowledged_calls.into_iter().for_each(|call| call.complete_shard_call(Ok(Reply::Done)));
+        let last_record = match acknowledged_calls.last() {
+            Some(Call::Command { record, .. }) => *record,
+            _ => None,
+        };
+        let results = acknowledged_calls.into_iter().map(|call| (call, Ok(Reply::Done)));
+        match last_record {
+            Some(record) => self.histories.record_quorum(self.shard, record, results),
+            None => results.for_each(|(call, result)| call.complete_shard_call(result)),
+        }
         Some(decision)
     }
 }

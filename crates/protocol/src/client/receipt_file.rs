@@ -1,17 +1,11 @@
 //! Keeps a process's receipts in a file, so that they outlast its crash. See docs/formats.md.
-//!
-//! A receipt is written before the call that it covers completes. The sync follows on another thread, so a slow disk
-//! delays no step, and only a crash of the machine can lose the newest receipts.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, Read};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
-use std::sync::mpsc::{self, SyncSender};
-use std::thread;
-use std::time::Duration;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::PathBuf;
+use std::sync::Arc;
 
-use quirelog_format::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{decode_message, encode_message};
@@ -21,53 +15,77 @@ const FORMAT_VERSION: u8 = 1;
 /// Divides a sector, so that a power loss tears no entry.
 const ENTRY_BYTES: usize = 128;
 const HASH_OFFSET: usize = ENTRY_BYTES - size_of::<u64>();
-const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct ReceiptFile {
-    file: File,
-    /// By `ShardId`: the marker's receipt as of `open`, which stays until this run has read a later one.
-    recorded_receipts: Vec<Receipt>,
-    sync_requests: SyncSender<()>,
+    path: PathBuf,
+    /// `None` before the first write and after a failed one.
+    file: Option<Arc<File>>,
+    /// By `ShardId`: the marker's receipt as of `read_histories`, which stays until this run has read a later one.
+    recorded_receipts: Option<Vec<Receipt>>,
 }
 
 impl ReceiptFile {
-    /// Also returns the stored history of each shard. That of an absent or damaged entry is the default.
-    pub fn open(path: &Path, shard_count: usize) -> io::Result<(Self, Vec<KnownHistory>)> {
-        let mut file = OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
-        bytes.resize(shard_count * ENTRY_BYTES, 0);
-        let histories: Vec<_> =
-            bytes.as_chunks().0.iter().map(|entry| decode_entry(entry).unwrap_or_default()).collect();
-
-        let (sync_requests, receiver) = mpsc::sync_channel(1);
-        let (synced_file, directory) = (file.try_clone()?, path.parent().map(File::open).transpose()?);
-        thread::Builder::new().name("receipt-sync".to_owned()).spawn(move || {
-            directory.inspect(|directory| count_failure(directory.sync_all()));
-            for () in receiver {
-                count_failure(synced_file.sync_data());
-                thread::sleep(MIN_SYNC_INTERVAL);
-            }
-        })?;
-        let recorded_receipts = histories.iter().map(|known| known.recorded).collect();
-        Ok((Self { file, recorded_receipts, sync_requests }, histories))
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, file: None, recorded_receipts: None }
     }
 
-    /// A failure does not stop the process: the marker still gets the receipt, later.
-    pub fn write_history(&self, shard: ShardId, mut known: KnownHistory) {
-        let index = usize::from(shard.0);
-        known.recorded = known.recorded.max(self.recorded_receipts[index]);
-        count_failure(self.file.write_all_at(&encode_entry(known), (index * ENTRY_BYTES) as u64));
-        // If the channel is full, a sync has yet to start.
-        let _ = self.sync_requests.try_send(());
+    pub fn is_loaded(&self) -> bool {
+        self.recorded_receipts.is_some()
+    }
+
+    pub fn get_recorded_receipts(&self) -> &[Receipt] {
+        self.recorded_receipts.as_deref().unwrap_or_default()
+    }
+
+    /// Returns the stored histories by `ShardId`. That of a damaged entry is the default.
+    pub fn read_histories(&mut self) -> io::Result<Vec<KnownHistory>> {
+        let bytes = match std::fs::read(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            result => result?,
+        };
+        let histories: Vec<_> =
+            bytes.as_chunks().0.iter().map(|entry| decode_entry(entry).unwrap_or_default()).collect();
+        self.recorded_receipts = Some(histories.iter().map(|known| known.recorded).collect());
+        Ok(histories)
+    }
+
+    /// Returns the file for `sync_file`. Every entry is written, because a failed sync may have dropped any page.
+    pub fn write_histories(&mut self, histories: &[KnownHistory]) -> io::Result<Arc<File>> {
+        let mut histories = histories.to_vec();
+        for (known, receipt) in histories.iter_mut().zip(self.get_recorded_receipts()) {
+            known.recorded = known.recorded.max(*receipt);
+        }
+        let entries: Vec<_> = histories.into_iter().map(encode_entry).collect();
+        let file = self.file.take().map_or_else(|| self.open_file().map(Arc::new), Ok)?;
+        quirelog_faults::reach("receipt_file.writing");
+        file.write_all_at(&entries.concat(), 0)?;
+        Ok(self.file.insert(file).clone())
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.file.is_some()
+    }
+
+    /// The next write opens or creates the file again.
+    pub fn close_file(&mut self) {
+        self.file = None;
+    }
+
+    /// The cache directory may be new too, so its own entry is synced, unless its parent is unreadable.
+    fn open_file(&self) -> io::Result<File> {
+        let directory = self.path.parent().ok_or(io::ErrorKind::InvalidInput)?;
+        std::fs::create_dir_all(directory)?;
+        let file = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(&self.path)?;
+        File::open(directory)?.sync_all()?;
+        let _ = File::open(directory.join("..")).and_then(|parent| parent.sync_all());
+        Ok(file)
     }
 }
 
-fn count_failure(result: io::Result<()>) {
-    if let Err(error) = result {
-        tracing::debug!(%error, "cannot write the receipt file");
-        metrics::counter!("quirelog_receipt_file_failures_total").increment(1);
-    }
+pub(super) fn sync_file(file: &File) -> io::Result<()> {
+    quirelog_faults::reach("receipt_file.syncing");
+    file.sync_data()?;
+    if file.metadata()?.nlink() == 0 { Err(io::Error::other("the file was deleted")) } else { Ok(()) }
 }
 
 fn encode_entry(known: KnownHistory) -> Vec<u8> {

@@ -5,17 +5,21 @@
 //! to it what the others have published. A process that stops publishes what it knows of every shard.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use object_store::path::Path;
+use parking_lot::Mutex;
 use quirelog_format::{ClusterIdentity, ShardId};
+use quirelog_protocol::ReceiptPublisher;
 use quirelog_protocol::shard::{KnownHistory, Query, Receipt};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::History;
-use super::marker::BucketError;
+use super::marker::{Bucket, BucketError};
+use super::{History, Status};
 
 pub(super) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
 /// A stop must not wait long for a bucket that is down.
@@ -65,6 +69,36 @@ impl History {
         }
     }
 
+    /// For the receipts that the receipt file cannot take in time. There can be hundreds of objects a second, so each one
+    /// replaces its predecessor. A reader that misses both lists again; the last object of a process stays.
+    pub(super) fn create_publisher(&self, identity: ClusterIdentity) -> ReceiptPublisher {
+        let bucket = Arc::new(Bucket { store: self.bucket.store.clone(), cluster: self.bucket.cluster });
+        let (gate, status) = (self.gate.clone(), self.status.subscribe());
+        let (next_index, newest_object) = (AtomicU64::new(0), Arc::new(Mutex::new(None)));
+        Box::new(move |histories| {
+            let shards = select_evidence((0..).map(ShardId).zip(histories.iter().copied()), &status.borrow());
+            let (bucket, is_verified) = (bucket.clone(), gate.check().is_ok());
+            let (index, newest_object) = (next_index.fetch_add(1, Ordering::Relaxed), newest_object.clone());
+            Box::pin(async move {
+                if !is_verified {
+                    return false;
+                }
+                let Ok(path) = bucket.write_indexed_evidence(&Evidence { identity, shards }, index).await else {
+                    return false;
+                };
+                let (mut newest, mut implied) = (newest_object.lock(), Some((index, path)));
+                if implied > *newest {
+                    std::mem::swap(&mut implied, &mut *newest);
+                }
+                if let Some((_, path)) = implied {
+                    // After a failure, the owner of slot 0 deletes the object.
+                    tokio::spawn(async move { bucket.delete_objects(vec![path]).await });
+                }
+                true
+            })
+        })
+    }
+
     /// Sends each published receipt of `shard` to it once. It never returns.
     pub(super) async fn present_evidence(&self, shard: ShardId) {
         let (mut receiver, mut presented_histories) = (self.evidence.subscribe(), Vec::new());
@@ -97,15 +131,9 @@ impl History {
         shards.iter().copied().collect()
     }
 
-    /// Leaves out the receipts from the marker, and those of a generation that it lacks, which may be a rehearsal's.
     fn collect_evidence(&self, shards: impl IntoIterator<Item = ShardId>) -> Vec<(ShardId, KnownHistory)> {
-        let get_own_history =
-            |shard| KnownHistory { recorded: Receipt::default(), ..self.store.get_known_history(shard) };
-        let histories = shards.into_iter().map(|shard| (shard, get_own_history(shard)));
-        let is_recorded = |shard: ShardId, known: &KnownHistory| {
-            known.acknowledged.generation <= self.status.borrow().shards[usize::from(shard.0)].recorded_generation
-        };
-        histories.filter(|(shard, known)| *known != KnownHistory::default() && is_recorded(*shard, known)).collect()
+        let histories = shards.into_iter().map(|shard| (shard, self.store.get_known_history(shard)));
+        select_evidence(histories, &self.status.borrow())
     }
 
     async fn publish_evidence(&self, shards: Vec<(ShardId, KnownHistory)>) -> Result<(), BucketError> {
@@ -138,4 +166,16 @@ impl History {
         let identity = self.identity.get().copied().filter(|_| self.gate.check().is_ok());
         identity.ok_or_else(|| BucketError::Unavailable("the marker has not been verified".to_owned()))
     }
+}
+
+/// Leaves out the receipts from the marker, and those of a generation that it lacks, which may be a rehearsal's.
+fn select_evidence(
+    histories: impl Iterator<Item = (ShardId, KnownHistory)>,
+    status: &Status,
+) -> Vec<(ShardId, KnownHistory)> {
+    let histories = histories.map(|(shard, known)| (shard, KnownHistory { recorded: Receipt::default(), ..known }));
+    let is_recorded = |shard: ShardId, known: &KnownHistory| {
+        known.acknowledged.generation <= status.shards[usize::from(shard.0)].recorded_generation
+    };
+    histories.filter(|(shard, known)| *known != KnownHistory::default() && is_recorded(*shard, known)).collect()
 }

@@ -67,10 +67,10 @@ impl History {
         if let Some(directory) = &self.receipt_directory {
             let location_hash = self.location.as_ref().map_or(0, BulkLocation::compute_hash);
             let path = directory.join(format!("receipts-{:016x}-{location_hash:016x}", identity.0));
-            match self.store.attach_receipt_file(&path) {
+            match self.store.attach_receipt_file(&path, self.create_publisher(identity)) {
                 Ok(receipts) => self.record_generations(receipts),
                 Err(error) => {
-                    tracing::warn!(path = %path.display(), %error, "cannot open the receipt file");
+                    tracing::warn!(path = %path.display(), %error, "cannot start the thread of the receipt file");
                     metrics::counter!("quirelog_receipt_file_failures_total").increment(1);
                 }
             }

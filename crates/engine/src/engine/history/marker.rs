@@ -145,6 +145,13 @@ impl Bucket {
         send_request(&path, self.store.put(&path, text.into())).await.map(drop)
     }
 
+    /// The name has `index`, so that deleting this object removes no other write of the same contents.
+    pub async fn write_indexed_evidence(&self, evidence: &Evidence, index: u64) -> Result<Path, BucketError> {
+        let text = encode_object(evidence);
+        let path = self.get_metadata_path(&format!("{EVIDENCE_DIRECTORY}/{:016x}-{index}", xxh3_64(text.as_bytes())));
+        send_request(&path, self.store.put(&path, text.into())).await.map(|_| path)
+    }
+
     pub async fn list_evidence(&self) -> Result<BTreeSet<Path>, BucketError> {
         let prefix = self.get_metadata_path(EVIDENCE_DIRECTORY);
         let list = || self.store.list(Some(&prefix)).map_ok(|object| object.location).try_collect();
