@@ -24,6 +24,8 @@ The expected failure is `nodes_that_a_forced_recovery_declared_lost_serve_no_pro
 At cluster version 3 the first case remains too. The store nodes may be of the previous release, whose replies say neither that a voter is absent nor that a peer has read the marker. A process that starts in an outage thus gets the same replies from lost nodes
 as from a healthy shard, which it must serve. The expected failure is `lost_node_serves_no_process_that_starts_during_an_outage_before_set_version`.
 
+A process that waits for the marker stays ready. It cannot tell lost nodes from one dead store node, and a 503 of every such process would also take the other shards out of service.
+
 **Tests.** `nodes_that_a_forced_recovery_declared_lost_serve_no_process_that_starts_during_an_outage`, and for availability
 `process_that_starts_during_an_outage_serves_beside_a_dead_store_if_a_peer_has_read_the_marker`.
 

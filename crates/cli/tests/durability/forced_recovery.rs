@@ -246,6 +246,15 @@ async fn rehearsal_with_a_lost_node_does_not_contact_that_node_of_the_original()
 
 #[tokio::test]
 async fn rehearsal_on_the_live_prefix_is_refused_although_its_lost_node_has_no_replica() {
+    assert_rehearsal_with_a_lost_node_is_refused(false).await;
+}
+
+#[tokio::test]
+async fn rehearsal_on_the_live_prefix_is_refused_although_its_disks_have_gained_a_witness() {
+    assert_rehearsal_with_a_lost_node_is_refused(true).await;
+}
+
+async fn assert_rehearsal_with_a_lost_node_is_refused(should_start_copies_first: bool) {
     let mut original = start_cluster(3, |options| options.shard_count = Some(1)).await;
     let mut ledger = Ledger::create(&original.client, "acme", 2).await;
     let configure_cluster = |options: &mut DevOptions| (options.servers, options.stores) = (1, Some(3));
@@ -256,6 +265,16 @@ async fn rehearsal_on_the_live_prefix_is_refused_although_its_lost_node_has_no_r
         replace_directory(&get_data_directory(&original, name), &get_data_directory(&rehearsal, name));
         remove_witness(&rehearsal, name);
     }
+    if should_start_copies_first {
+        let names = ["store-0", "store-1", "store-2"];
+        names.iter().for_each(|name| rehearsal.start_node(name).unwrap());
+        for name in names {
+            let path = rehearsal.directory().join("run").join(name).join("witness");
+            let read_witness = async || std::fs::read(&path).ok().filter(|bytes| !bytes.is_empty());
+            wait_until("the copy has a witness", read_witness).await;
+        }
+        kill_stores(&mut rehearsal);
+    }
     resume_cluster(&mut original).await;
 
     let survivors = recover_survivors(&mut rehearsal, &[3]);
@@ -265,6 +284,59 @@ async fn rehearsal_on_the_live_prefix_is_refused_although_its_lost_node_has_no_r
     wait_until_unready(&rehearsal, "server-0", "the cluster from before the forced recovery still runs").await;
     ledger.append_rows(1).await;
     ledger.assert_intact().await;
+}
+
+#[tokio::test]
+async fn lost_majority_of_only_the_control_group_acknowledges_no_change() {
+    let mut cluster = start_cluster(7, |options| options.shard_count = Some(2)).await;
+    Ledger::create(&cluster.client, "acme", 2).await;
+    cluster.client.send(Request::new(Method::POST, "/v1/cluster/stores/store-0/drain")).await.unwrap();
+    let holder_indexes = wait_until("the replicas have left store-0", async || {
+        let mut holder_indexes = [Vec::new(), Vec::new(), Vec::new()];
+        for index in 1..7 {
+            for replica in list_replicas(&cluster, &format!("store-{index}")).await? {
+                let voters = replica["membership"]["voters"].as_array()?;
+                (voters.len() == 3 && !voters.contains(&1.into()) && replica["is_caught_up"] == true).then_some(())?;
+                holder_indexes[replica["group"].as_u64()? as usize].push(index);
+            }
+        }
+        holder_indexes.iter().all(|indexes| indexes.len() == 3).then_some(holder_indexes)
+    })
+    .await;
+    let has_no_shard_majority =
+        |pair: &[u64; 2]| !holder_indexes[1..].iter().any(|holders| pair.iter().all(|index| holders.contains(index)));
+    let control_pairs = [[0, 1], [0, 2], [1, 2]].map(|pair| pair.map(|index| holder_indexes[0][index]));
+    let lost_indexes = control_pairs.into_iter().find(has_no_shard_majority).expect("the drain separates the groups");
+    cluster.kill_node("server-0").unwrap();
+    let survivors = recover_survivors(&mut cluster, &lost_indexes);
+    let addresses = set_peers(&mut cluster, &survivors);
+    set_option(&mut cluster, "server-0", "stores", Some(&addresses.join(",")));
+    survivors.iter().for_each(|name| cluster.start_node(name).unwrap());
+    cluster.start_node("server-0").unwrap();
+    let client = create_single_attempt_client(&cluster, "server-0", Duration::from_secs(60));
+    let set_budget = async || {
+        let body = serde_json::json!({"hot_budget_bytes": 1 << 30});
+        client.send(Request::new(Method::PUT, "/v1/cluster/hot_budget").with_body(body)).await
+    };
+    wait_until("the survivors have acknowledged a change", async || set_budget().await.ok()).await;
+
+    cluster.kill_node("server-0").unwrap();
+    kill_stores(&mut cluster);
+    let lost_nodes: Vec<_> = lost_indexes.iter().map(|index| format!("store-{index}")).collect();
+    let addresses = set_peers(&mut cluster, &lost_nodes);
+    set_option(&mut cluster, "server-0", "stores", Some(&addresses.join(",")));
+    lost_nodes.iter().for_each(|name| cluster.start_node(name).unwrap());
+    cluster.start_node("server-0").unwrap();
+    let wait_for_refusal = async |detail: &str| {
+        wait_until(&format!("a change is refused with {detail:?}"), async || {
+            let error = set_budget().await.expect_err("the lost nodes acknowledged a change");
+            error.to_string().contains(detail).then_some(())
+        })
+        .await
+    };
+    wait_for_refusal("no shard answers").await;
+    survivors.iter().for_each(|name| cluster.start_node(name).unwrap());
+    wait_for_refusal("a forced recovery has replaced the control group").await;
 }
 
 #[tokio::test]

@@ -120,7 +120,8 @@ fn replay_log(disks: &Disks, group: GroupId, record: &LogRecord) -> DiskResult<O
         matches!(&machine, Machine::Shard(machine) if machine.check_history(KnownHistory::default()).is_err());
     let replica = SurvivingReplica {
         last_position,
-        has_loss: record.loss.is_some() || damage.is_some(),
+        // Copied disks that have started together have witnesses, but their history stays unconfirmed until a hold ends.
+        has_loss: record.loss.is_some() || damage.is_some() || record.is_history_unconfirmed,
         is_verified: record.vote_floor.is_some(),
         partner: record.restrictions.get_own().map(|restriction| restriction.partner),
         damage,

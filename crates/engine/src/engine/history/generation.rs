@@ -3,16 +3,21 @@
 //! The new generation enters the marker only after the old one has stopped updating its record there, because a recovery
 //! of copied disks must not stop their running original. Its sessions open once the marker has named it for a while.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, ready, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use quirelog_format::{Epoch, ShardId, get_generation};
+use quirelog_protocol::control::{ClusterMap, NodeId};
 use quirelog_protocol::shard::Receipt;
 use tokio::time::{sleep, timeout};
 
-use super::History;
 use super::marker::{BucketError, Marker, ShardRecord};
+use super::monitor::SHARD_TIMEOUT;
 use super::quiet_period::QuietPeriod;
+use super::{History, ShardStatus};
 use crate::error::{Error, Result};
 
 const GENERATION_TIMEOUT: Duration = Duration::from_secs(15);
@@ -39,16 +44,52 @@ impl History {
         self.wait_until_open(shard, 0).await
     }
 
-    /// For an operator's change. The control group has no receipt, so only the shards show that its nodes were replaced.
+    /// For an operator's change. The control group has no receipt, so only the shards and the survivors show that its nodes
+    /// were replaced.
     pub async fn wait_for_current_cluster(&self) -> Result<()> {
         try_join_all(self.list_shards().map(|shard| self.wait_for_current_history(shard))).await?;
-        let status = self.status.borrow();
-        match status.shards.iter().position(|shard| shard.is_rolled_back && shard.recorded_generation > 0) {
-            Some(index) => Err(Error::unavailable(format!(
+        let map = self.fetch_map().await.map_err(|error| Error::unavailable(error.to_string()))?;
+        // A replaced shard may have no leader to report the rollback.
+        let is_replaced = |shard: &ShardStatus| {
+            shard.recorded_generation
+                > if shard.is_rolled_back { 0 } else { shard.generation.max(get_generation(map.version)) }
+        };
+        if let Some(index) = self.status.borrow().shards.iter().position(is_replaced) {
+            return Err(Error::unavailable(format!(
                 "shard {index} lacks the history of a forced recovery, so the control group may have been replaced too"
-            ))),
-            None => Ok(()),
+            )));
         }
+        self.check_control_group(&map).await
+    }
+
+    /// Lost nodes with a majority of no shard leave no trace in the marker. Each shard then needs a survivor, whose map has
+    /// a later generation.
+    async fn check_control_group(&self, map: &ClusterMap) -> Result<()> {
+        let has_control_replicas = |nodes: &Vec<NodeId>| map.control_replicas.iter().all(|node| nodes.contains(node));
+        if map.shard_replicas.iter().any(has_control_replicas) {
+            return Ok(());
+        }
+        // The shards are asked first, so a survivor that has started in time to serve one answers the later request too.
+        let mut polls: FuturesUnordered<_> = self.list_shards().map(|shard| self.poll_shard(shard)).collect();
+        let has_shard_answered = timeout(SHARD_TIMEOUT, polls.by_ref().any(ready)).await == Ok(true);
+        let requests = map.stores.iter().map(|(&node, info)| {
+            let request = timeout(SHARD_TIMEOUT, self.store.fetch_map_version(node, info.address.clone()));
+            request.map(move |result| Some((node, get_generation(result.ok()?.ok()?))))
+        });
+        let generations: BTreeMap<_, _> = join_all(requests).await.into_iter().flatten().collect();
+        if let Some((node, _)) = generations.iter().find(|(_, generation)| **generation > get_generation(map.version)) {
+            return Err(Error::unavailable(format!(
+                "a forced recovery has replaced the control group that this process uses, according to store node {}; stop \
+                 the lost nodes",
+                node.0
+            )));
+        }
+        if has_shard_answered || has_control_replicas(&generations.into_keys().collect()) {
+            return Ok(());
+        }
+        Err(Error::unavailable(
+            "no shard answers and a node of the control group is absent, which may be the survivor of a forced recovery",
+        ))
     }
 
     async fn wait_until_open(&self, shard: ShardId, generation: u64) -> Result<()> {

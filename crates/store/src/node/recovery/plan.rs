@@ -32,6 +32,7 @@ pub struct SurvivingReplica {
     pub(super) membership: Membership,
     /// Whether the log holds a membership change that `membership` does not reflect, or that a start would not apply.
     pub(super) has_unapplied_change: bool,
+    /// Whether the replica may lack entries that it has acknowledged.
     pub(super) has_loss: bool,
     /// An unverified replica votes only after every other voter has answered.
     pub(super) is_verified: bool,
