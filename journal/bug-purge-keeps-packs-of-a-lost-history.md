@@ -11,8 +11,12 @@ shard, which now remembers every deleted session of an earlier generation, so th
 
 Without a purge, a sweep deletes them once the session has a tombstone, its history has expired, and the shard has no snapshot or pack of it left. By then the garbage collector has deleted its other objects too.
 
-**What remains.** The objects of a session that lives on stay until it is deleted, and so do those of a session that existed only in the lost history, which cannot be purged. Sweeping them was rejected: they can be the only copy of the lost steps,
-and a second recovery from another disk needs them. The expected failure is `packs_of_a_session_that_only_a_lost_history_knew_expire`.
+**What remains.** The objects of a session that lives on stay until it is deleted, and so do those of a session that existed only in the lost history, which cannot be purged.
+The expected failure is `packs_of_a_session_that_only_a_lost_history_knew_expire`.
+
+**Failed attempt.** Sweeping every unknown pack of an earlier generation once all history from before the recovery had expired and no snapshot was left. That test then passed, but a second recovery from a newer disk
+got a session that could take no step: `second_recovery_from_a_newer_disk_finds_the_packs_that_the_first_had_lost`. Up to the second recovery, nothing in the shard or the bucket tells whether such a disk exists. So
+no automatic rule is safe, and a fix needs an operator's statement that the lost history is given up.
 
 **Tests.** `purge_deletes_the_packs_that_only_a_lost_history_knew`, `packs_that_only_a_lost_history_knew_expire_without_a_purge` and
 `snapshot_of_a_lost_state_keeps_its_packs_beyond_the_retention` in `crates/quirelog/tests/http/erasure.rs`.

@@ -15,7 +15,13 @@ records, so removing them would take a new image of every session at the cutoff.
 
 **Rejected.** Expiring the long span at once: that loses history within the retention. Purging whenever a span is long: after an outage it would rewrite segments that are about to expire.
 
-A new image at the cutoff was examined and not implemented, because neither place for it is safe in this format:
+**Failed attempt.** Replacing the old period's segments before the cutoff with one segment under a new key, with an image of each session, so that a late PUT is harmless. It failed in two ways:
+
+- A restore of a retained cut that was already planned failed on a deleted segment. `shorter_retention_does_not_interrupt_the_restore_of_a_retained_cut` shows that. Any fix has to remove bytes that such a restore
+  reads, and a restore only reads the source, so the archiver cannot know of it.
+- The row stayed. An image that is built from the archive has the same records as its tail. Folding them needs a new pack, whose id only the shard can allocate.
+
+Two other places for the image were examined and not implemented, because neither is safe in this format:
 
 - In the old segments. A purge only zeroes bytes, so a late PUT of the original or of another archiver's rewrite is harmless. Here it would remove the only image on which the retained records build,
   after their predecessors were erased. Running restores and lookups also hold the offsets of those predecessors, for sessions that they must not skip.

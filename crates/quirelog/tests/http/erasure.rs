@@ -7,7 +7,10 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use quirelog::App;
 use quirelog_engine::clock::format_time;
+use quirelog_format::ClusterId;
+use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{Query, Rejection};
+use quirelog_state::MemoryStore;
 use serde_json::{Value, json};
 
 use crate::backup_fixture::{BackupCluster, DAY_MS, LIST_SQL};
@@ -341,4 +344,38 @@ async fn packs_of_a_session_that_only_a_lost_history_knew_expire() {
     backup.expire_history().await;
     backup.wait_for_backup().await;
     assert_eq!(backup.count_bulk_packs().await, 0, "the lost history's pack has outlived the retention");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_recovery_from_a_newer_disk_finds_the_packs_that_the_first_had_lost() {
+    let mut backup = BackupCluster::start_with(|config| config.sweep_interval = Duration::from_millis(25)).await;
+    let older_disk = backup.cluster.store.copy_shard(backup.shard);
+    backup.create_large_session().await;
+    let newer_disk = backup.cluster.store.copy_shard(backup.shard);
+    backup.cluster.store.recover_shard(backup.shard, older_disk);
+    backup.expire_history().await;
+    backup.wait_for_backup().await;
+    backup.cluster.store.recover_shard(backup.shard, newer_disk);
+    // The first recovery has used generation 1.
+    backup.cluster.store.recover_shard(backup.shard, backup.cluster.store.copy_shard(backup.shard));
+    wait_until(async || backup.api.transact("a", &["INSERT INTO items VALUES ('')"]).await.status == 200).await;
+    let snapshot = backup.create_snapshot(json!({"ttl_ms": DAY_MS})).await.expect_ok();
+    assert_eq!(backup.query_on_new_node(&snapshot, SUM_SQL).await, 20_000_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shorter_retention_does_not_interrupt_the_restore_of_a_retained_cut() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&[SECRET]).await;
+    backup.delete_session().await;
+    backup.insert_values(&["1", "2"]).await;
+    backup.wait_for_backup().await;
+    backup.cluster.clock.offset_ms.store(DAY_MS, std::sync::atomic::Ordering::Relaxed);
+    backup.wait_for_backup().await;
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    backup.set_retention(DAY_MS / 24).await;
+    wait_until(async || backup.find_secret_objects().await.is_empty()).await;
+    let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
+    let result = plan.restore_cluster(&MemoryStore::new(settings), settings.cluster_id, 4, &|_| {}).await;
+    assert_eq!(result, Ok(Vec::new()));
 }
