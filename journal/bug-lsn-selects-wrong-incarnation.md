@@ -16,11 +16,12 @@ the request waited for the archiver, and the search stopped at an incarnation ne
 
 **A session that lived only in a gap.** A catalog has only an id's last tombstone, so the bucket cannot tell whether a successor came and went in the gap in which a session was deleted. From cluster
 version 4 the shard remembers, for each id with an earlier tombstone, the last uid and the highest LSN of the deletes that it has not archived (`unarchived_deletes.rs`), until the history before them expires.
-An LSN that such a successor reached is `not_found`. Refusing every LSN of a session that was deleted in a gap was rejected: it loses history that is promised.
+An LSN that such a successor reached is `not_found`. At that version, refusing every LSN of a session that was deleted in a gap was rejected: it loses history that is promised.
 
-**What remains.** A delete at cluster version 3 is not remembered. The expected failure is `lsn_of_a_session_that_lived_only_in_a_gap_selects_no_older_one_before_set_version`.
+**A delete in a gap at cluster version 3** is not remembered, so there the LSNs of that session and of its predecessors are refused, and the error says to select the state by its time. That lasts beyond `set-version 4`:
+the search asks the shard whether it has a [record of that delete's keys](bug-keyed-retry-after-delete.md), which only version 4 writes. A record of the id whose hashes have been displaced counts as one.
 Several unarchived deletes of one id share an entry, so an LSN of one that the bucket has in part can be refused; its time selects it.
 
-**Tests.** `lsn_in_a_gap_selects_no_older_incarnation`, `lsn_of_a_session_that_lived_only_in_a_gap_selects_no_older_one`, `session_that_is_replaced_during_a_search_is_still_found` and `restored_export_hides_no_earlier_lsn_and_has_no_earlier_time` in `crates/quirelog/tests/http/past_states.rs`.
+**Tests.** `lsn_in_a_gap_selects_no_older_incarnation`, `lsn_of_a_session_that_lived_only_in_a_gap_selects_no_older_one` and its variant `_before_set_version`, `session_that_is_replaced_during_a_search_is_still_found` and `restored_export_hides_no_earlier_lsn_and_has_no_earlier_time` in `crates/quirelog/tests/http/past_states.rs`.
 
-**Cost.** Up to two more queries of the shard for each lookup, and an entry in the shard's header for each id that is deleted again in a gap.
+**Cost.** Up to three more queries of the shard for each lookup, and an entry in the shard's header for each id that is deleted again in a gap.

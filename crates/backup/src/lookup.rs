@@ -13,6 +13,12 @@ use crate::{Listing, PastState, Result, SessionHistory, ShardArchive};
 #[derive(Clone, Debug)]
 pub enum Lookup {
     Found(Box<PastState>),
+    /// The incarnation `deleted_uid`, which is that of `state` or a later one, was deleted in a gap. The bucket has no trace
+    /// of a successor that lived only in that gap.
+    FoundBeforeGap {
+        state: Box<PastState>,
+        deleted_uid: SessionUid,
+    },
     /// With the lowest and highest LSN of the session that the search has met, if it met any.
     Absent(Option<RangeInclusive<Lsn>>),
 }
@@ -51,7 +57,7 @@ impl SessionHistory<'_> {
     /// that ended before `cutoff_ms` is absent.
     pub async fn find_lsn(&mut self, lsn: Lsn, live: Listing, cutoff_ms: u64) -> Result<Lookup> {
         let (mut next, mut seen_lsns) = (live, BTreeSet::new());
-        let mut required_uid = None;
+        let (mut required_uid, mut deleted_uid) = (None, None);
         for index in (0..self.bases.len()).rev() {
             let listing = self.read_listing(index).await?;
             let next = std::mem::replace(&mut next, listing);
@@ -70,16 +76,23 @@ impl SessionHistory<'_> {
                 if is_hidden || required_uid.is_some_and(|required_uid| required_uid != uid) {
                     continue;
                 }
-                if let Some(state) = incarnation.state.filter(|_| !incarnation.is_past_lsn) {
-                    return Ok(Lookup::Found(Box::new(state)));
+                let ends_in_gap =
+                    !incarnation.is_deleted && next.tombstone.is_some_and(|tombstone| uid.sequence() < tombstone.0);
+                if ends_in_gap && next.uid != Some(uid) {
+                    deleted_uid = Some(uid);
+                }
+                if let Some(state) = incarnation.state.filter(|_| !incarnation.is_past_lsn).map(Box::new) {
+                    return Ok(match deleted_uid {
+                        Some(deleted_uid) => Lookup::FoundBeforeGap { state, deleted_uid },
+                        None => Lookup::Found(state),
+                    });
                 }
                 if incarnation.first_lsn.is_some_and(|first_lsn| lsn < first_lsn) {
                     required_uid = None;
                 } else if lsn <= incarnation.last_lsn || (next.uid == Some(uid) && lsn <= next.lsn) {
                     required_uid = Some(uid);
                 } else {
-                    let ends_in_gap = next.tombstone.is_some_and(|tombstone| uid.sequence() < tombstone.0);
-                    is_hidden = ends_in_gap && !incarnation.is_deleted;
+                    is_hidden = ends_in_gap;
                 }
             }
             if is_hidden {

@@ -245,6 +245,9 @@ pub enum ArchiveQuery {
     GetHold(PinId),
     /// Replies `ArchiveRetention`. Send it only from cluster version 4.
     GetRetention,
+    /// Replies `Done` if the incarnation `uid` was deleted at version 4, so that `RetentionStatus::unarchived_deletes` covers
+    /// its successors, and otherwise `NotFound`. Send it only from cluster version 4.
+    CheckDeleteRecord { session: SessionId, uid: SessionUid },
 }
 
 /// What keeps history beyond the retention.

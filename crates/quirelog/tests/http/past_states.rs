@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use quirelog::App;
-use quirelog_backup::{Bucket, Listing, Lookup, ShardArchive, fetch_retention};
+use quirelog_backup::{Bucket, Listing, Lookup, ShardArchive, fetch_retention, submit_command};
 use quirelog_engine::clock::parse_time;
 use quirelog_format::{Lsn, SessionId};
 use quirelog_protocol::Store;
-use quirelog_protocol::shard::{Query, Rejection, Reply};
-use quirelog_protocol::version::BASE_VERSION;
+use quirelog_protocol::shard::{ArchiveCommand, Query, Rejection, Reply, RestoreCommand, RestorePoint, ShardSequence};
+use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
 use serde_json::json;
 
 use crate::backup_fixture::{BackupCluster, DAY_MS, LIST_SQL};
@@ -291,12 +291,11 @@ async fn last_cut_of_all_shards_outlives_the_retention_while_one_shard_is_down()
     wait_until(async || backup.fetch_status().await.expired_position > expired_position).await;
 }
 
-/// A known issue: see journal/bug-lsn-selects-wrong-incarnation.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the LSN selected an older session")]
 async fn lsn_of_a_session_that_lived_only_in_a_gap_selects_no_older_one_before_set_version() {
-    let backup = BackupCluster::start_at_version(BASE_VERSION, |_| {}).await;
+    let mut backup = BackupCluster::start_at_version(BASE_VERSION, |_| {}).await;
     backup.insert_values(&["old"; 3]).await;
+    let time_ms = backup.take_time_ms().await;
     let replace_session = async {
         backup.delete_session().await;
         backup.insert_values(&["new"; 2]).await;
@@ -306,6 +305,50 @@ async fn lsn_of_a_session_that_lived_only_in_a_gap_selects_no_older_one_before_s
     let values = backup.list_values_at_lsn(2).await;
     assert_ne!(values, "old,old", "the LSN selected an older session");
     assert_eq!(values, "not_found");
+    assert_eq!(backup.list_values_at_time(time_ms).await, "old,old,old");
+    // The bucket has this delete, so it hides no successor.
+    backup.insert_values(&["newest"]).await;
+    backup.delete_session().await;
+    assert_eq!(backup.list_values_at_lsn(1).await, "newest");
+
+    backup.cluster.cluster_version = PROTOCOL_VERSION;
+    backup.cluster.add_node("upgraded", App::new(), |config| config.backup_interval = Duration::from_millis(25)).await;
+    backup.insert_values(&["live"]).await;
+    backup.cluster.move_session("a", 1).await;
+    backup.api = backup.cluster.api(1);
+    assert_eq!(backup.list_values_at_lsn(2).await, "not_found");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purge_covers_no_live_or_later_incarnation_below_a_restored_tombstone() {
+    for (cluster_version, is_live) in [(BASE_VERSION, true), (BASE_VERSION, false), (PROTOCOL_VERSION, false)] {
+        let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
+        let point = RestorePoint { source: quirelog_format::ClusterId(7), cut: Default::default() };
+        let tombstone =
+            ShardSequence(quirelog_format::skip_to_next_generation(0) + if is_live { 5 } else { 1_000_000 });
+        for command in [
+            RestoreCommand::Begin { point, generation: 1 },
+            RestoreCommand::AddTombstones(vec![(SessionId::new("a").unwrap(), tombstone)]),
+            RestoreCommand::Finish,
+        ] {
+            submit_command(&*backup.cluster.store, backup.shard, ArchiveCommand::Restore(command)).await.unwrap();
+        }
+        if is_live {
+            backup.insert_values(&["1"]).await;
+            // Each snapshot advances the shard's sequence, which passes the tombstone.
+            for _ in 0..5 {
+                backup.create_snapshot(json!({})).await.expect_ok();
+            }
+        }
+        backup.wait_for_backup().await;
+        backup.api.post("/v1/sessions/a/purge", json!({})).await.expect_ok();
+        wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
+        backup.insert_values(&["1"]).await;
+        backup.wait_for_backup().await;
+        let session_count = backup.plan_restore(u64::MAX).await.unwrap().count_sessions();
+        assert_eq!(session_count, 1, "cluster_version is {cluster_version}, is_live is {is_live}");
+        assert_eq!(backup.list_values_at_lsn(1).await, "1");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

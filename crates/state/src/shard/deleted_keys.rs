@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quirelog_format::SessionId;
+use quirelog_format::{SessionId, SessionUid};
 use quirelog_protocol::shard::{DeleteRecord, ShardSequence};
 
 use super::keys;
@@ -108,6 +108,12 @@ impl DeletedKeys {
         let is_bound =
             |record: &DeleteRecord| record.keys.as_ref().is_some_and(|keys| keys.previous_delete <= sequence);
         self.list_records(session).skip_while(|record| !is_bound(record)).map(|record| record.time_ms).max()
+    }
+
+    /// Whether the delete of `uid` or of a predecessor is recorded. A record without `keys` stands for all earlier ones.
+    pub fn covers_incarnation(&self, session: &SessionId, uid: SessionUid) -> bool {
+        self.list_records(session)
+            .any(|record| record.keys.as_ref().is_none_or(|keys| keys.previous_delete.0 <= uid.sequence()))
     }
 
     pub fn flush(&mut self) -> Vec<StateWrite> {

@@ -1,6 +1,6 @@
 use quirelog_format::ShardId;
 use quirelog_protocol::shard::*;
-use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
+use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_state::ShardMachine;
 
 use crate::expect_reply;
@@ -96,18 +96,7 @@ fn shard_reports_no_absence_until_its_restore_has_finished() {
 
 #[test]
 fn purge_covers_no_live_incarnation_below_a_restored_tombstone() {
-    assert_purge_excludes_live_incarnation(PROTOCOL_VERSION);
-}
-
-/// A known issue: see journal/bug-restore-starts-below-a-tombstone.md.
-#[test]
-#[should_panic(expected = "the purge covers the live incarnation")]
-fn purge_covers_no_live_incarnation_below_a_restored_tombstone_before_set_version() {
-    assert_purge_excludes_live_incarnation(BASE_VERSION);
-}
-
-fn assert_purge_excludes_live_incarnation(protocol_version: u32) {
-    let machine = ShardMachine::create_at_version(ShardId(0), SETTINGS, protocol_version);
+    let machine = ShardMachine::create_at_version(ShardId(0), SETTINGS, PROTOCOL_VERSION);
     let (mut shard, id) = (Shard { machine, ..Shard::new() }, parse_id("a"));
     let point = RestorePoint { source: quirelog_format::ClusterId(7), cut: Cut::default() };
     let tombstone = ShardSequence(quirelog_format::skip_to_next_generation(0) + 1000);

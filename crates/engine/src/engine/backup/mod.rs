@@ -16,7 +16,7 @@ use quirelog_backup::{
 };
 use quirelog_format::{SessionId, ShardId, get_generation};
 use quirelog_protocol::shard::{
-    ArchiveCommand, ArchiveStatus, Command, Precondition, Rejection, RestoreCommand, RestoreStage,
+    ArchiveCommand, ArchiveStatus, Command, Precondition, Query, Rejection, Reply, RestoreCommand, RestoreStage,
 };
 use quirelog_protocol::{Store, StoreError};
 pub use status::BackupStatus;
@@ -133,6 +133,9 @@ impl Engine {
 
     /// Starts to erase the deleted incarnations of `session` from the backup.
     pub async fn request_purge(&self, session: &SessionId, precondition: Option<Precondition>) -> Result<()> {
+        if self.has_foreign_tombstone(session).await? {
+            return Ok(());
+        }
         match self
             .submit_conditionally(self.find_shard(session), ArchiveCommand::RequestPurge(session.clone()), precondition)
             .await
@@ -145,6 +148,26 @@ impl Engine {
                 Err(Error::new(ErrorCode::Overloaded, detail).with_outcome(Outcome::Unknown))
             }
             result => Ok(result?),
+        }
+    }
+
+    /// Whether a restore by release 0.2.0 has left a tombstone above the uid of the live or the next incarnation, which a
+    /// purge would erase. A delete replaces the tombstone, so this cluster has no deleted incarnation to purge.
+    async fn has_foreign_tombstone(&self, session: &SessionId) -> Result<bool> {
+        let Some(tombstone) = self.fetch_tombstone(session).await? else { return Ok(false) };
+        let query = |query| self.store.query(self.find_shard(session), query);
+        let Reply::Due { sequence, .. } = query(Query::ListDue { slots: Vec::new(), until_ms: 0, limit: 1 }).await?
+        else {
+            return Err(Error::from_unexpected_reply("ListDue"));
+        };
+        if sequence < tombstone.sequence {
+            return Ok(true);
+        }
+        match query(Query::GetSession(session.clone())).await {
+            Ok(Reply::Status(status)) => Ok(status.uid.sequence() < tombstone.sequence.0),
+            Ok(_) => Err(Error::from_unexpected_reply("GetSession")),
+            Err(StoreError::Rejected(Rejection::NotFound)) => Ok(false),
+            Err(error) => Err(error.into()),
         }
     }
 

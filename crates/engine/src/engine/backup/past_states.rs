@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quirelog_backup::{Listing, Lookup, PastState, ShardArchive, fetch_retention, fetch_status, get_cutoff_ms};
-use quirelog_format::{Lsn, PinId, SessionId, ShardId};
+use quirelog_format::{Lsn, PinId, SessionId, SessionUid, ShardId};
 use quirelog_pages::View;
 use quirelog_protocol::StoreError;
 use quirelog_protocol::shard::{
@@ -148,11 +148,18 @@ impl Search<'_> {
         self.wait_for_events(&status).await?;
         let mut history = open_history().await?;
         match history.find_lsn(lsn, live, self.cutoff_ms).await? {
-            Lookup::Found(state) if self.has_successor_in_gap(&state).await? => {
+            Lookup::FoundBeforeGap { deleted_uid, .. } if !self.is_delete_recorded(deleted_uid).await? => {
+                let cause = "The session was deleted during a gap, in which a later session of that id may have reached \
+                             the LSN; select the state by its time. ";
+                Err(self.describe_absence(&format!("LSN {lsn}"), cause).await)
+            }
+            Lookup::Found(state) | Lookup::FoundBeforeGap { state, .. }
+                if self.has_successor_in_gap(&state).await? =>
+            {
                 let cause = "A later session of that id reached it during a gap; select an earlier one by its time. ";
                 Err(self.describe_absence(&format!("LSN {lsn}"), cause).await)
             }
-            Lookup::Found(state) => self.hold_state(&state).await,
+            Lookup::Found(state) | Lookup::FoundBeforeGap { state, .. } => self.hold_state(&state).await,
             Lookup::Absent(_) if history.read_end_position().await? < status.end_position => {
                 Err(Error::new(ErrorCode::BulkUnavailable, "the bucket does not list the latest changes of the shard"))
             }
@@ -161,6 +168,19 @@ impl Search<'_> {
                     lsns.map(|lsns| format!("It has LSNs from {} to {} of the session. ", lsns.start(), lsns.end()));
                 Err(self.describe_absence(&format!("LSN {lsn}"), &range.unwrap_or_default()).await)
             }
+        }
+    }
+
+    /// Whether the shard knows of every successor of `uid` that the bucket lacks.
+    async fn is_delete_recorded(&self, uid: SessionUid) -> Result<bool> {
+        if self.engine.membership.get_routes().map.cluster_version < 4 {
+            return Ok(false);
+        }
+        let query = ArchiveQuery::CheckDeleteRecord { session: self.session.clone(), uid };
+        match self.engine.store.query(self.shard, Query::Archive(query)).await {
+            Ok(_) => Ok(true),
+            Err(StoreError::Rejected(Rejection::NotFound)) => Ok(false),
+            Err(error) => Err(error.into()),
         }
     }
 

@@ -178,6 +178,9 @@ impl ShardMachine {
             ArchiveQuery::GetRetention => {
                 Reply::ArchiveRetention(self.archive.get_retention_status(self.list_expired_uids()))
             }
+            ArchiveQuery::CheckDeleteRecord { ref session, uid } => {
+                self.deleted_keys.covers_incarnation(session, uid).then_some(Reply::Done).ok_or(Rejection::NotFound)?
+            }
             ArchiveQuery::GetHold(pin) => {
                 Reply::ArchiveHold(state.holds.get(&pin).ok_or(Rejection::PinExpired)?.0.clone())
             }
