@@ -11,11 +11,14 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use quirelog_format::{PinId, SessionUid, ShardId};
-use quirelog_protocol::shard::{ArchiveCommand, ArchiveEvent, ArchiveQuery, Query, Rejection, Reply, RetentionStatus};
+use quirelog_protocol::shard::{
+    ArchiveCommand, ArchiveEvent, ArchiveQuery, ArchiveStatus, Query, Rejection, Reply, RetentionStatus,
+};
 use quirelog_protocol::{Store, StoreError};
 use tokio::time::Instant;
 
 use crate::cutoff::OldestDeletes;
+use crate::latest_uploads::{CATALOG_RECORD_NAME, SEGMENT_RECORD_NAME};
 use crate::layout::{BaseKey, SegmentKey};
 use crate::orphans::delete_orphan_packs;
 use crate::purge::Targets;
@@ -57,12 +60,15 @@ pub struct CleanupState {
     /// The last `RetentionStatus::expired_uids` whose packs were deleted.
     swept_uids: Vec<SessionUid>,
     are_lost_packs_swept: bool,
+    /// The bases that have a retention record.
+    recorded_positions: Vec<u64>,
 }
 
 impl CleanupState {
     /// Makes the next cleanup list the bucket for objects that a late PUT has brought back.
     pub fn request_sweep(&mut self) {
         (self.deleted_position, self.is_erased, self.are_lost_packs_swept) = (0, false, false);
+        self.recorded_positions.clear();
     }
 }
 
@@ -80,7 +86,7 @@ impl Archiver {
         if start == status.end_position {
             return Ok(self.interval);
         }
-        let (builder, end) = match self.build_segment(start, status.end_position).await {
+        let (builder, end) = match self.build_segment(&status).await {
             // The shard ignores this if it has moved on.
             Err(Error::Store(StoreError::Rejected(Rejection::NotFound | Rejection::PinExpired))) => {
                 self.submit(ArchiveCommand::Abandon { start_position: start }).await?;
@@ -92,7 +98,9 @@ impl Archiver {
         let size_bytes = payload.content_length() as u64;
         quirelog_faults::reach("archive.built");
         let ShardArchive { bucket, layout, .. } = &self.archive;
-        let upload_time = bucket.put_object(&layout.get_segment_path(SegmentKey { start, end }), payload).await?;
+        let path = layout.get_segment_path(SegmentKey { start, end });
+        let upload_time = bucket.put_object(&path, payload).await?;
+        self.archive.write_upload_record(SEGMENT_RECORD_NAME, &path).await?;
         quirelog_faults::reach("archive.uploaded");
         metrics::counter!("quirelog_backup_bytes_total").increment(size_bytes);
         self.submit(ArchiveCommand::Acknowledge { start_position: start, end_position: end, marks }).await?;
@@ -119,8 +127,9 @@ impl Archiver {
         self.interval
     }
 
-    /// Reads events from `start` up to about `limit`, and returns the position after the last one. A base starts a segment.
-    async fn build_segment(&self, start: u64, limit: u64) -> Result<(SegmentBuilder, u64)> {
+    /// Reads about the events that `status` lists, and returns the position after the last one. A base starts a segment.
+    async fn build_segment(&self, status: &ArchiveStatus) -> Result<(SegmentBuilder, u64)> {
+        let (start, limit) = (status.start_position, status.end_position);
         let (mut builder, mut position) = (SegmentBuilder::default(), start);
         while position < limit {
             let Reply::Blob(mut bytes) = self.query(Query::Archive(ArchiveQuery::ReadEvents { position })).await?
@@ -140,6 +149,13 @@ impl Archiver {
                     ArchiveEvent::Base(catalog) => {
                         let path = self.archive.layout.get_base_path(BaseKey { position, time_ms: catalog.time_ms });
                         self.archive.bucket.put_object(&path, encode_checked(&catalog, position).into()).await?;
+                        self.archive.write_upload_record(CATALOG_RECORD_NAME, &path).await?;
+                        // The backup starts here, so earlier objects belong to one that was turned off.
+                        if status.ranges_ms.is_empty() {
+                            self.archive.write_expiry_record(position).await?;
+                        } else {
+                            self.archive.write_gap_record(position).await?;
+                        }
                     }
                     ArchiveEvent::Record(record) => builder.add_record(&record, encoded),
                     ArchiveEvent::Create { session, uid } => builder.add_entry(Entry::Create { session, uid }),
@@ -213,6 +229,10 @@ impl Archiver {
         let mut status = fetch_status(&*self.store, self.shard).await?;
         let now_ms = now_ms.min(common_cut_ms.saturating_add(status.retention_ms).saturating_sub(1));
         if status.next_expiry_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms) {
+            if cluster_version >= 4 {
+                state.recorded_positions.clear();
+                self.prepare_expiry(now_ms, status.expired_position).await?;
+            }
             self.submit(ArchiveCommand::Expire { now_ms }).await?;
             status = fetch_status(&*self.store, self.shard).await?;
         }
@@ -228,10 +248,17 @@ impl Archiver {
         }
         if status.expired_position > state.deleted_position {
             quirelog_faults::reach("archive.expired");
-            let needs_record = cluster_version >= 4 && status.retention_ms > 0;
-            match self.delete_expired_objects(status.expired_position, needs_record).await {
+            match self.delete_expired_objects(status.expired_position, status.retention_ms > 0).await {
                 Ok(()) => state.deleted_position = status.expired_position,
                 Err(error) => tracing::warn!(shard = %self.shard, %error, "cannot delete an expired object"),
+            }
+        }
+        let positions = retention.retained_bases.iter().map(|(position, _)| *position);
+        let positions: Vec<_> = positions.filter(|position| *position >= status.expired_position).collect();
+        if positions != state.recorded_positions {
+            match self.archive.write_retention_records(&positions).await {
+                Ok(()) => state.recorded_positions = positions,
+                Err(error) => tracing::warn!(shard = %self.shard, %error, "cannot record a retained base"),
             }
         }
         let purges = status.purges.iter().filter(|purge| purge.position <= status.start_position);
@@ -272,29 +299,50 @@ impl Archiver {
         Ok(())
     }
 
-    /// Catalogs go first, so that no reader starts from a base whose segments are partly gone. Purge records and older
-    /// expiry records go last.
+    /// Deletes the retention records of the bases that expire at `now_ms`, before the shard releases their packs. It fails
+    /// only if the bucket takes neither a DELETE nor a PUT.
+    async fn prepare_expiry(&self, now_ms: u64, expired_position: u64) -> Result<()> {
+        let bases = self.fetch_retention().await?.retained_bases;
+        let Some(&(position, _)) = bases.iter().find(|(_, expiry_ms)| *expiry_ms > now_ms) else { return Ok(()) };
+        if let Err(error) = self.delete_retention_records(position).await {
+            tracing::warn!(shard = %self.shard, %error, "cannot delete a retention record");
+            // An undeletable record must not stop the expiry, provided that an expiry record can override it.
+            self.archive.write_expiry_record(expired_position).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete_retention_records(&self, end_position: u64) -> Result<()> {
+        let mut records = self.archive.list_retention_records().await?;
+        records.retain(|(_, position)| *position < end_position);
+        self.delete_objects(records.into_iter().map(|(path, _)| path).collect()).await
+    }
+
+    /// Catalogs go before segments, so that no reader starts from a base whose segments are partly gone. Purge records and
+    /// expiry records go last. With `needs_record`, the expiry record for `position` stays.
     async fn delete_expired_objects(&self, position: u64, needs_record: bool) -> Result<()> {
         let layout = self.archive.layout;
         let bases = self.archive.list_bases().await?.into_iter().filter(|base| base.position < position);
         let base_paths: Vec<_> = bases.map(|base| layout.get_base_path(base)).collect();
         // A bucket that is full refuses the record, and needs the deletions.
-        if needs_record
-            && !base_paths.is_empty()
+        if !base_paths.is_empty()
             && let Err(error) = self.archive.write_expiry_record(position).await
         {
             tracing::warn!(shard = %self.shard, %error, "cannot record the expired position");
         }
         let segments = self.archive.list_segments(0..position).await?.into_iter();
         let records = self.archive.list_purge_records(layout.get_purge_prefix()).await?.into_iter();
-        let record_paths = records.filter(|(_, end)| *end <= position).map(|(path, _)| path).collect();
+        let mut record_paths: Vec<_> = records.filter(|(_, end)| *end <= position).map(|(path, _)| path).collect();
+        let gaps = self.archive.list_gap_records().await?.into_iter().filter(|key| key.start < position);
+        record_paths.extend(gaps.map(|key| layout.get_gap_path(key)));
+        let record_result = self.delete_retention_records(position).await;
         let base_result = self.delete_objects(base_paths).await;
         self.delete_objects(segments.map(|(key, _)| layout.get_segment_path(key)).collect()).await.and(base_result)?;
         self.delete_objects(record_paths).await?;
         let mut records = self.archive.list_expiry_records().await?;
         // The newest one covers a catalog that a late PUT brings back.
         records.retain(|(_, end)| *end < position || (*end == position && !needs_record));
-        self.delete_objects(records.into_iter().map(|(path, _)| path).collect()).await
+        self.delete_objects(records.into_iter().map(|(path, _)| path).collect()).await.and(record_result)
     }
 
     /// An object that cannot be deleted does not keep the others, unless so many fail that the bucket seems to be down.

@@ -71,6 +71,28 @@ impl Layout {
         self.get_prefix(&format!("expired/{position:016x}"))
     }
 
+    pub fn get_gap_prefix(self) -> Path {
+        self.get_prefix("gaps")
+    }
+
+    pub fn get_gap_path(self, key: SegmentKey) -> Path {
+        self.get_prefix(&format!("gaps/{:016x}-{:016x}", key.start, key.end))
+    }
+
+    pub fn get_retention_prefix(self) -> Path {
+        self.get_prefix("retained")
+    }
+
+    pub fn get_retention_path(self, position: u64) -> Path {
+        self.get_prefix(&format!("retained/{position:016x}"))
+    }
+
+    /// The key is under `meta/`, because its object is overwritten and outlives the backup.
+    pub fn get_upload_record_path(self, record_name: &str) -> Path {
+        let prefix = ObjectKey::format_cluster_prefix(self.cluster);
+        Path::from(format!("{prefix}/meta/{record_name}-{:04x}", self.shard.0))
+    }
+
     pub fn get_copy_prefix(self) -> Path {
         self.get_prefix("snapshots")
     }

@@ -15,6 +15,7 @@ mod expiry_records;
 mod history;
 mod holds;
 mod latest_cut;
+mod latest_uploads;
 mod layout;
 mod lookup;
 mod orphans;

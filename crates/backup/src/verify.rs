@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{PackInfo, SessionId, SessionUid, Tier};
 use quirelog_pages::ImageVerifier;
@@ -62,6 +63,11 @@ impl RestorePlan {
         }
         Ok(total)
     }
+
+    /// Fails if the plan's cut has expired, or the backup was turned off.
+    pub async fn check_retention(&self) -> Result<()> {
+        try_join_all(self.shards.iter().map(|shard| shard.check_retention(Duration::ZERO))).await.map(drop)
+    }
 }
 
 impl ShardPlan {
@@ -83,31 +89,45 @@ impl ShardPlan {
                 (session, result)
             };
             let mut results = stream::iter(images).map(verify_image).buffered(READ_CONCURRENCY);
+            let mut has_missing_pack = false;
+            let is_intact = verification.problems.is_empty();
             while let Some((session, result)) = results.next().await {
+                has_missing_pack |= matches!(result, Err(Error::Missing(_)));
                 verification.record_result(Some(&session), result)?;
+            }
+            // Turning the backup off releases its packs before the archiver can record that.
+            if is_intact && has_missing_pack {
+                self.check_retention(EXPIRY_TIMEOUT).await?;
             }
             report_progress(chains.iter().map(|chain| chain.get_size_bytes()).sum());
         }
-        if !verification.problems.is_empty() && self.has_expired(self.get_base_position()).await? {
-            let shard = self.archive.layout.shard;
-            return Err(Error::Refused(format!("that state of shard {shard} has expired during the verification")));
+        if !verification.problems.is_empty() {
+            self.check_retention(Duration::ZERO).await?;
         }
         Ok(verification)
+    }
+
+    /// Fails if the plan's base has expired, or does so within `timeout`.
+    async fn check_retention(&self, timeout: Duration) -> Result<()> {
+        let deadline = Instant::now() + timeout;
+        while !self.archive.has_expired(self.get_base_position()).await? {
+            if Instant::now() >= deadline {
+                return Ok(());
+            }
+            sleep(EXPIRY_POLL_INTERVAL).await;
+        }
+        let shard = self.archive.layout.shard;
+        Err(Error::Refused(format!("that state of shard {shard} has expired during the verification")))
     }
 
     fn get_base_position(&self) -> u64 {
         self.mark.base_position.unwrap_or_default()
     }
 
-    /// Whether the period with `position` has expired. That is recorded, or its catalog deleted, before its segments are.
-    async fn has_expired(&self, position: u64) -> Result<bool> {
-        Ok(self.archive.list_retained_bases().await?.first().is_some_and(|base| base.position > position))
-    }
-
     /// Returns `None` instead of the error of an object at `position` that has expired since it was listed.
     async fn ignore_expired<T>(&self, position: u64, result: Result<T>) -> Result<Option<T>> {
         match result {
-            Err(Error::Missing(_)) if self.has_expired(position).await? => Ok(None),
+            Err(Error::Missing(_)) if self.archive.has_expired(position).await? => Ok(None),
             result => result.map(Some),
         }
     }
@@ -179,7 +199,7 @@ impl ShardPlan {
         // The first base after the backup is turned on looks like a continuation if it is complete before its first cut.
         // What precedes it is then being deleted.
         for (base, may_be_first) in unconnected_bases {
-            while !self.has_expired(base.position - 1).await? {
+            while !self.archive.has_expired(base.position - 1).await? {
                 if !may_be_first || Instant::now() >= deadline {
                     let path = self.archive.layout.get_base_path(base);
                     verification.problems.push(format!("the segment before {path} is missing"));
@@ -188,13 +208,28 @@ impl ShardPlan {
                 sleep(EXPIRY_POLL_INTERVAL).await;
             }
         }
+        verification.problems.extend(self.archive.check_latest_segment().await?);
+        for key in self.archive.list_gap_records().await?.into_iter().filter(|key| key.start >= first_position) {
+            verification.problems.extend(self.archive.check_recorded_segment(key).await?);
+        }
+        named_bases.extend(self.archive.read_latest_base_position().await?);
+        let (_, recorded_positions) = self.archive.read_retained_positions().await?;
         // Bases start and expire during the verification.
         let bases = self.archive.list_retained_bases().await?;
         let listed_positions: BTreeSet<_> = bases.iter().map(|base| base.position).collect();
         let later_positions =
             named_bases.difference(&listed_positions).filter(|base| Some(*base) > listed_positions.first());
-        let oldest_position = if options.include_history { self.find_lost_oldest_base().await? } else { None };
-        for position in oldest_position.iter().chain(later_positions) {
+        let mut lost_positions: BTreeSet<_> = later_positions.copied().collect();
+        if options.include_history {
+            // These bases were retained both before and after the listing.
+            let (_, mut positions) = self.archive.read_retained_positions().await?;
+            positions.retain(|position| recorded_positions.binary_search(position).is_ok());
+            if positions.is_empty() {
+                lost_positions.extend(self.find_lost_oldest_base().await?);
+            }
+            lost_positions.extend(positions.into_iter().filter(|position| !listed_positions.contains(position)));
+        }
+        for position in lost_positions {
             let prefix = self.archive.layout.get_base_prefix();
             verification.problems.push(format!("the catalog {prefix}/{position:016x}-* is missing"));
         }
@@ -238,8 +273,8 @@ impl ShardPlan {
             if result.is_ok() || self.archive.is_purged(&session, uid, position).await? {
                 return Ok(());
             }
-            let may_expire = matches!(result, Err(Error::Missing(_))) && position < self.get_base_position();
-            while !self.has_expired(position).await? {
+            let may_expire = matches!(result, Err(Error::Missing(_)));
+            while !self.archive.has_expired(position).await? {
                 if !may_expire || Instant::now() >= *deadline.get_or_init(|| Instant::now() + EXPIRY_TIMEOUT) {
                     return result;
                 }
@@ -252,22 +287,32 @@ impl ShardPlan {
     }
 
     async fn verify_image(&self, verifier: &ImageVerifier, image: SessionImage, options: VerifyOptions) -> Result<()> {
-        for info in list_bulk_packs(&image) {
-            let path = get_pack_path(self.archive.layout.cluster, image.uid, info);
-            check_pack_size(&self.archive.bucket, &path, info).await?;
+        let (uid, packs) = (image.uid, list_bulk_packs(&image).cloned().collect::<Vec<_>>());
+        let check_sizes = || async {
+            for info in &packs {
+                let path = get_pack_path(self.archive.layout.cluster, uid, info);
+                check_pack_size(&self.archive.bucket, &path, info).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        check_sizes().await?;
+        if options.skip_pages {
+            return Ok(());
         }
-        match options.skip_pages {
-            true => Ok(()),
-            false => verifier.verify_pages(image).await.map_err(|error| match error {
-                quirelog_pages::Error::BulkUnavailable(detail) => Error::BulkUnavailable(detail),
-                error => Error::Corrupt(error.to_string()),
-            }),
+        match verifier.verify_pages(image).await {
+            Ok(()) => Ok(()),
+            Err(quirelog_pages::Error::BulkUnavailable(detail)) => Err(Error::BulkUnavailable(detail)),
+            // A pack may have been deleted since the first check.
+            Err(error) => check_sizes().await.and(Err(Error::Corrupt(error.to_string()))),
         }
     }
 }
 
 /// Whether `base` follows earlier events, judged by the first `mark` after it, which is at `location`: a segment's start
-/// and an entry's index. A new recording has no complete base, or starts with the cut whose time its base has.
+/// and an entry's index. A new recording has no complete base, or starts with the cut whose time its base has. A
+/// continuing base has the time of the previous cut, and no cut's number is below its time.
 fn continues_recording(base: &BaseKey, location: (u64, usize), mark: &CutMark) -> bool {
-    mark.base_position.is_some() && (location, mark.cut.time_ms) != ((base.position, 0), base.time_ms)
+    mark.base_position.is_some()
+        && base.time_ms <= mark.previous_number
+        && (location, mark.cut.time_ms) != ((base.position, 0), base.time_ms)
 }

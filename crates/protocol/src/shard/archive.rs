@@ -265,6 +265,9 @@ pub struct RetentionStatus {
     /// The deleted incarnations of earlier generations whose history has expired, and of which the shard has no snapshot
     /// or pack left. Any bulk object that they still have is from a lost history.
     pub expired_uids: Vec<SessionUid>,
+    /// The position of each base from which a retained cut is restored, oldest first, with the time in milliseconds at which
+    /// it expires once its predecessors have. That is `u64::MAX` for the newest.
+    pub retained_bases: Vec<(u64, u64)>,
 }
 
 /// The incarnations of an id that had a predecessor and were deleted in a gap.

@@ -3,16 +3,19 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::maybe_done;
+use futures::future::{join_all, maybe_done};
 use futures::poll;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use quirelog_backup::{Bucket, RestorePlan, VerifyOptions, fetch_status, submit_command};
+use quirelog_backup::{
+    Archiver, Bucket, RestorePlan, ShardArchive, VerifyOptions, fetch_retention, fetch_status, submit_command,
+};
 use quirelog_engine::clock::format_time;
 use quirelog_format::{ClusterId, ObjectKey, SessionId, get_generation};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
-use quirelog_protocol::shard::{ArchiveCommand, Query, Reply, RestoreCommand};
+use quirelog_protocol::shard::{ArchiveCommand, Cut, Query, Reply, RestoreCommand};
+use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
 use quirelog_state::MemoryStore;
 use tokio::task::unconstrained;
 
@@ -22,8 +25,8 @@ use crate::harness::{build_bulk_insert, wait_until};
 const HISTORY_OPTIONS: VerifyOptions = VerifyOptions { skip_pages: true, include_history: true };
 
 /// The first of two periods holds a deleted session with bulk packs.
-async fn start_with_old_period() -> BackupCluster {
-    let backup = BackupCluster::start().await;
+async fn start_with_old_period(cluster_version: u32) -> BackupCluster {
+    let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
     backup.api.transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(20_000)]).await.expect_ok();
     backup.wait_for_backup().await;
     backup.delete_session().await;
@@ -39,7 +42,21 @@ async fn list_first_period(backup: &BackupCluster) -> Vec<Path> {
     [&bases[..1], &segments].concat()
 }
 
+/// Returns once the archiver has recorded each retained base, and no other.
+async fn wait_for_retention_records(backup: &BackupCluster) {
+    wait_until(async || {
+        let bases = fetch_retention(&*backup.cluster.store, backup.shard).await.unwrap().retained_bases;
+        let paths = backup.list_paths("retained").await;
+        let expected_names = bases.iter().map(|(position, _)| format!("{position:016x}"));
+        expected_names.eq(paths.iter().map(|path| path.filename().unwrap()))
+    })
+    .await;
+}
+
+/// Deletes what an expiry does in a full bucket, which refuses the expiry record.
 async fn delete_first_period(backup: &BackupCluster) {
+    wait_for_retention_records(backup).await;
+    backup.cluster.bulk.delete(&backup.list_paths("retained").await[0]).await.unwrap();
     for path in list_first_period(backup).await {
         backup.cluster.bulk.delete(&path).await.unwrap();
     }
@@ -59,7 +76,7 @@ async fn purge_during_a_verification_is_no_damage() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn segments_that_expire_after_the_listing_are_not_missing() {
-    let backup = start_with_old_period().await;
+    let backup = start_with_old_period(PROTOCOL_VERSION).await;
     let plan = backup.plan_restore(u64::MAX).await.unwrap();
     // The first poll lists the objects, and stops before it reads one.
     backup.cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_millis(50));
@@ -72,7 +89,7 @@ async fn segments_that_expire_after_the_listing_are_not_missing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn packs_that_expire_before_their_catalog_are_not_missing() {
-    let backup = start_with_old_period().await;
+    let backup = start_with_old_period(PROTOCOL_VERSION).await;
     for path in backup.list_all_paths().await {
         if path.as_ref().parse::<ObjectKey>().is_ok() {
             backup.cluster.bulk.delete(&path).await.unwrap();
@@ -205,8 +222,8 @@ async fn restored_shard_allocates_above_the_tombstone_of_a_purge_from_a_later_ge
 }
 
 /// The first period has expired and lost its packs, but its catalog and segments are in the bucket.
-async fn start_with_undeleted_period() -> BackupCluster {
-    let backup = start_with_old_period().await;
+async fn start_with_undeleted_period(cluster_version: u32) -> BackupCluster {
+    let backup = start_with_old_period(cluster_version).await;
     let (paths, mut objects) = (list_first_period(&backup).await, Vec::new());
     for path in paths.clone() {
         objects.push((backup.cluster.bulk.get(&path).await.unwrap().bytes().await.unwrap(), path));
@@ -222,7 +239,7 @@ async fn start_with_undeleted_period() -> BackupCluster {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn packs_of_an_expired_period_whose_deletion_is_delayed_are_not_missing() {
-    let backup = start_with_undeleted_period().await;
+    let backup = start_with_undeleted_period(PROTOCOL_VERSION).await;
     assert_eq!(backup.list_problems().await, [] as [String; 0]);
 
     // The record hides no loss in the oldest retained period.
@@ -236,11 +253,9 @@ async fn packs_of_an_expired_period_whose_deletion_is_delayed_are_not_missing() 
     wait_until(async || backup.list_paths("expired").await.is_empty()).await;
 }
 
-/// A known issue: the bucket does not show that a period has expired until the archiver can write or delete.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "an expired pack was reported")]
 async fn packs_of_an_expired_period_whose_record_is_delayed_too_are_not_missing() {
-    let backup = start_with_undeleted_period().await;
+    let backup = start_with_undeleted_period(PROTOCOL_VERSION).await;
     for path in backup.list_paths("expired").await {
         backup.cluster.bulk.delete(&path).await.unwrap();
     }
@@ -248,6 +263,9 @@ async fn packs_of_an_expired_period_whose_record_is_delayed_too_are_not_missing(
 }
 
 async fn assert_loss_of_oldest_catalog_is_reported(backup: &BackupCluster) {
+    if backup.cluster.cluster_version >= 4 {
+        wait_for_retention_records(backup).await;
+    }
     let path = backup.list_paths("bases").await.remove(0);
     backup.cluster.bulk.delete(&path).await.unwrap();
     let expected_text = format!("bases/{}-* is missing", &path.filename().unwrap()[..16]);
@@ -256,8 +274,8 @@ async fn assert_loss_of_oldest_catalog_is_reported(backup: &BackupCluster) {
 }
 
 /// The first of three periods has expired, and its objects are deleted.
-async fn start_with_expired_period() -> BackupCluster {
-    let backup = start_with_old_period().await;
+async fn start_with_expired_period(cluster_version: u32) -> BackupCluster {
+    let backup = start_with_old_period(cluster_version).await;
     backup.advance_to_next_base(5 * DAY_MS).await;
     let expired_paths = list_first_period(&backup).await;
     let now_ms = backup.fetch_status().await.next_expiry_ms.unwrap();
@@ -269,23 +287,45 @@ async fn start_with_expired_period() -> BackupCluster {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn loss_of_the_oldest_retained_catalog_is_reported() {
-    assert_loss_of_oldest_catalog_is_reported(&start_with_expired_period().await).await;
+    assert_loss_of_oldest_catalog_is_reported(&start_with_expired_period(PROTOCOL_VERSION).await).await;
 }
 
-/// A known issue: without an expiry record, the bucket looks the same after an interrupted expiry.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the lost catalog was not reported")]
 async fn loss_of_the_oldest_catalog_is_reported_before_the_first_expiry() {
-    assert_loss_of_oldest_catalog_is_reported(&start_with_old_period().await).await;
+    assert_loss_of_oldest_catalog_is_reported(&start_with_old_period(PROTOCOL_VERSION).await).await;
 }
 
-/// A known issue: the bucket looks the same after an interrupted expiry whose record a full bucket refused.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the lost catalog was not reported")]
 async fn loss_of_the_oldest_retained_catalog_and_its_first_segment_is_reported() {
-    let backup = start_with_expired_period().await;
+    let backup = start_with_expired_period(PROTOCOL_VERSION).await;
     backup.cluster.bulk.delete(&list_first_period(&backup).await[1]).await.unwrap();
     assert_loss_of_oldest_catalog_is_reported(&backup).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loss_of_the_oldest_catalog_is_reported_before_set_version() {
+    let backups = tokio::join!(start_with_old_period(BASE_VERSION), start_with_expired_period(BASE_VERSION));
+    join_all([&backups.0, &backups.1].map(assert_loss_of_oldest_catalog_is_reported)).await;
+}
+
+/// A known issue: the bucket looks the same after an interrupted expiry by the previous release.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the lost catalog was not reported")]
+async fn loss_of_the_oldest_catalog_and_its_first_segment_is_reported_before_set_version() {
+    let backup = start_with_expired_period(BASE_VERSION).await;
+    backup.cluster.bulk.delete(&list_first_period(&backup).await[1]).await.unwrap();
+    assert_loss_of_oldest_catalog_is_reported(&backup).await;
+}
+
+/// A known issue: the previous release lets history expire without changing the bucket first.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "an expired pack was reported")]
+async fn packs_of_an_unrecorded_expiry_are_not_missing_before_set_version() {
+    let backup = start_with_undeleted_period(BASE_VERSION).await;
+    for path in backup.list_paths("expired").await {
+        backup.cluster.bulk.delete(&path).await.unwrap();
+    }
+    assert!(!backup.list_problems().await.iter().any(|text| text.contains(".pack")), "an expired pack was reported");
 }
 
 /// Returns a snapshot that keeps the catalog of an empty shard, because version 3 cannot detach it.
@@ -318,9 +358,7 @@ async fn no_segment_is_missing_while_an_earlier_backup_is_being_deleted() {
     assert_eq!(verification.take_output().unwrap().unwrap().problems, [] as [String; 0]);
 }
 
-/// A known issue: a first base that is complete before its first cut looks like the continuation of the earlier backup.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a segment was reported")]
 async fn no_segment_is_missing_while_a_snapshot_keeps_an_earlier_backup() {
     let (backup, _) = start_with_attached_snapshot().await;
     // A first cut in the millisecond of its base identifies the new recording.
@@ -331,9 +369,7 @@ async fn no_segment_is_missing_while_a_snapshot_keeps_an_earlier_backup() {
     }
 }
 
-/// A known issue: a backup that is off leaves no catalog and no expiry record, like the loss of every object.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the expiry was not recognized")]
 async fn cut_of_a_backup_that_is_turned_off_during_its_verification_is_refused() {
     let backup = BackupCluster::start().await;
     backup.insert_values(&["1"]).await;
@@ -343,4 +379,95 @@ async fn cut_of_a_backup_that_is_turned_off_during_its_verification_is_refused()
     wait_until(async || backup.list_paths("segments").await.is_empty()).await;
     let error = plan.verify(HISTORY_OPTIONS, &|_| {}).await.expect_err("the expiry was not recognized");
     assert!(error.to_string().contains("expired during the verification"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn packs_that_are_deleted_before_the_rest_of_a_disabled_backup_are_not_missing() {
+    for include_history in [false, true] {
+        let backup = BackupCluster::start().await;
+        backup.api.transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(20_000)]).await.expect_ok();
+        backup.wait_for_backup().await;
+        let plan = backup.plan_restore(u64::MAX).await.unwrap();
+        backup.delete_session().await;
+        for path in backup.list_all_paths().await.iter().filter(|path| path.as_ref().parse::<ObjectKey>().is_ok()) {
+            backup.cluster.bulk.delete(path).await.unwrap();
+        }
+        let options = VerifyOptions { skip_pages: true, include_history };
+        let mut verification = pin!(maybe_done(unconstrained(plan.verify(options, &|_| {}))));
+        let _ = poll!(&mut verification);
+        backup.set_retention(0).await;
+        wait_until(async || backup.list_paths("segments").await.is_empty()).await;
+        verification.as_mut().await;
+        let error = verification.take_output().unwrap().unwrap_err();
+        assert!(error.to_string().contains("expired during the verification"), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retention_record_is_deleted_before_its_base_expires() {
+    let backup = start_with_old_period(PROTOCOL_VERSION).await;
+    wait_for_retention_records(&backup).await;
+    let path = backup.list_paths("retained").await.remove(0);
+    backup.cluster.bulk.config_mut(|config| config.wait_delete_per_call = Duration::from_millis(500));
+    backup.cluster.clock.offset_ms.fetch_add(9 * DAY_MS, std::sync::atomic::Ordering::Relaxed);
+    wait_until(async || backup.fetch_status().await.expired_position > 1).await;
+    assert!(!backup.list_paths("retained").await.contains(&path));
+}
+
+/// The shard's last segment starts a base that is not complete, and the serving process is gone.
+async fn start_with_killed_archiver() -> BackupCluster {
+    let mut backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let link = std::sync::Arc::downgrade(&backup.cluster.nodes[0].link);
+    backup.cluster.crash_node(0);
+    wait_until(async || link.strong_count() == 0).await;
+    let (store, bucket) = (backup.cluster.store.clone(), Bucket::new(backup.cluster.bulk.clone()));
+    let archive = ShardArchive::new(bucket, store.get_settings().cluster_id, backup.shard);
+    let archiver = Archiver::new(store.clone(), archive, Duration::from_secs(1));
+    while backup.list_paths("bases").await.len() < 2 {
+        let Cut { number, time_ms } = backup.fetch_status().await.announced;
+        let cut = Cut { number: number + 3 * DAY_MS, time_ms: time_ms + 3 * DAY_MS };
+        for command in [ArchiveCommand::AnnounceCut(cut), ArchiveCommand::MarkCut(cut)] {
+            submit_command(&*store, backup.shard, command).await.unwrap();
+        }
+        archiver.archive_events().await.unwrap();
+    }
+    assert_eq!(backup.list_problems().await, [] as [String; 0]);
+    backup
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loss_of_the_newest_catalog_is_reported_after_a_kill() {
+    let backup = start_with_killed_archiver().await;
+    let path = backup.list_paths("bases").await.pop().unwrap();
+    backup.cluster.bulk.delete(&path).await.unwrap();
+    let (path_start, _) = path.as_ref().rsplit_once('-').unwrap();
+    assert_eq!(backup.list_problems().await, [format!("the catalog {path_start}-* is missing")]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loss_of_the_newest_segment_is_reported_and_refuses_a_restore_after_a_kill() {
+    let backup = start_with_killed_archiver().await;
+    let path = backup.list_paths("segments").await.pop().unwrap();
+    backup.cluster.bulk.delete(&path).await.unwrap();
+    assert_eq!(backup.list_problems().await, [format!("the segment {path} is missing")]);
+
+    let source = backup.cluster.store.get_settings().cluster_id;
+    let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
+    let (bucket, target) = (Bucket::new(backup.cluster.bulk.clone()), MemoryStore::new(settings));
+    let result = RestorePlan::create_for_cluster(&bucket, source, None, &target, settings).await;
+    assert!(result.is_err_and(|error| error.to_string().contains(path.as_ref())));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loss_of_the_last_segment_before_a_gap_is_reported() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.run_in_gap(async {}).await;
+    let path = list_first_period(&backup).await.pop().unwrap();
+    backup.cluster.bulk.delete(&path).await.unwrap();
+    assert_eq!(backup.list_problems().await, [format!("the segment {path} is missing")]);
+    backup.set_retention(0).await;
+    wait_until(async || backup.list_paths("gaps").await.is_empty()).await;
 }

@@ -113,12 +113,19 @@ impl VerifyCommand {
         let (bucket, source) = self.source.open_backup(None).await?;
         let limit = Cut { number: u64::MAX, time_ms: self.source.at.unwrap_or(u64::MAX) };
         let latest_cut_ms = if self.source.at.is_none() { bucket.read_latest_cut(source).await? } else { None };
-        let plan = RestorePlan::create(&bucket, source, limit).await?;
+        let plan = match RestorePlan::create(&bucket, source, limit).await {
+            // The object was listed, so the backup may have been turned off since.
+            Err(quirelog_backup::Error::Missing(_)) => RestorePlan::create(&bucket, source, limit).await?,
+            result => result?,
+        };
         self.source.check_time(&plan)?;
         let options = VerifyOptions { skip_pages: self.skip_pages, include_history: self.all_history };
         let progress = start_progress("verifying", Some(plan.get_size_bytes()));
         let mut problems = plan.verify(options, &|size_bytes| progress.inc(size_bytes)).await?.problems;
-        problems.extend(plan.describe_lag(latest_cut_ms));
+        if let Some(problem) = plan.describe_lag(latest_cut_ms) {
+            plan.check_retention().await?;
+            problems.push(problem);
+        }
         drop(progress);
         let verb = if problems.is_empty() { "verified" } else { "checked" };
         self.source.print_result(verb, &plan, plan.count_sessions(), &problems)?;

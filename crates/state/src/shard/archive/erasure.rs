@@ -85,6 +85,7 @@ impl Archive {
             purged_uids: self.state.purges.values().flat_map(|purge| self.erasure.list_deleted_uids(purge)).collect(),
             unarchived_deletes: self.erasure.unarchived_deletes.list_dropped(),
             expired_uids,
+            retained_bases: self.state.list_retained_bases(),
         }
     }
 }

@@ -42,10 +42,20 @@ impl ArchiveState {
         self.spans.front().map(|span| span.base_position).or((self.retention_ms == 0).then_some(self.end_position))
     }
 
-    /// The newest span never expires, however wrong a clock is. Another is needed until its successor starts.
     pub(super) fn get_next_expiry_ms(&self) -> Option<u64> {
-        let (oldest, next) = (self.spans.front()?, self.spans.get(1)?);
-        Some(if next.follows_gap { oldest.last.time_ms } else { next.first_ms }.saturating_add(self.retention_ms))
+        self.get_expiry_ms(0)
+    }
+
+    /// See `RetentionStatus::retained_bases`.
+    pub(super) fn list_retained_bases(&self) -> Vec<(u64, u64)> {
+        let spans = self.spans.iter().enumerate();
+        spans.map(|(index, span)| (span.base_position, self.get_expiry_ms(index).unwrap_or(u64::MAX))).collect()
+    }
+
+    /// The newest span never expires, however wrong a clock is. Another is needed until its successor starts.
+    fn get_expiry_ms(&self, span_index: usize) -> Option<u64> {
+        let (span, next) = (self.spans.get(span_index)?, self.spans.get(span_index + 1)?);
+        Some(if next.follows_gap { span.last.time_ms } else { next.first_ms }.saturating_add(self.retention_ms))
     }
 }
 

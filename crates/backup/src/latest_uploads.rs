@@ -1,0 +1,65 @@
+//! The records of a shard's newest segment and catalog, and of the last segment before each gap, whose loss no later object shows.
+//!
+//! A record is written after its object and before the shard learns of the upload. A late PUT can set it back, but it
+//! never names an object that was not stored.
+
+use bytes::Bytes;
+use object_store::path::Path;
+
+use crate::layout::{SegmentKey, parse_base_key, parse_segment_key};
+use crate::{Error, Result, ShardArchive};
+
+pub(crate) const SEGMENT_RECORD_NAME: &str = "latest-segment";
+pub(crate) const CATALOG_RECORD_NAME: &str = "latest-catalog";
+
+impl ShardArchive {
+    pub(crate) async fn write_upload_record(&self, record_name: &str, uploaded_path: &Path) -> Result<()> {
+        let text = format!("{}\n", uploaded_path.filename().unwrap_or_default());
+        self.bucket.put_object(&self.layout.get_upload_record_path(record_name), text.into()).await.map(drop)
+    }
+
+    /// Returns the last part of the recorded key, or `None` for a backup of a release that wrote no record.
+    async fn read_upload_record(&self, record_name: &str) -> Result<Option<Path>> {
+        let parse_name = |bytes: Bytes| Ok(str::from_utf8(&bytes).ok().map(|text| Path::from(text.trim())));
+        match self.bucket.read_object(&self.layout.get_upload_record_path(record_name), None, 0, parse_name).await {
+            Err(Error::Missing(_)) => Ok(None),
+            result => result,
+        }
+    }
+
+    /// Returns a problem if the recorded segment is neither listed nor expired.
+    pub(crate) async fn check_latest_segment(&self) -> Result<Option<String>> {
+        let Some(key) = self.read_latest_segment_key().await? else { return Ok(None) };
+        self.check_recorded_segment(key).await
+    }
+
+    async fn read_latest_segment_key(&self) -> Result<Option<SegmentKey>> {
+        Ok(self.read_upload_record(SEGMENT_RECORD_NAME).await?.as_ref().and_then(parse_segment_key))
+    }
+
+    /// Keeps the name of the latest segment if a gap lies between it and the base at `base_position`.
+    pub(crate) async fn write_gap_record(&self, base_position: u64) -> Result<()> {
+        let Some(key) = self.read_latest_segment_key().await?.filter(|key| key.end < base_position) else {
+            return Ok(());
+        };
+        self.bucket.put_object(&self.layout.get_gap_path(key), format!("{:016x}\n", key.end).into()).await.map(drop)
+    }
+
+    /// Returns the last segment before each gap.
+    pub(crate) async fn list_gap_records(&self) -> Result<Vec<SegmentKey>> {
+        let prefix = self.layout.get_gap_prefix();
+        let objects = self.bucket.list_objects(&prefix, prefix.clone(), |_| true).await?;
+        Ok(objects.iter().filter_map(|object| parse_segment_key(&object.location)).collect())
+    }
+
+    pub(crate) async fn check_recorded_segment(&self, key: SegmentKey) -> Result<Option<String>> {
+        let is_listed = self.list_segments(key.start..key.start + 1).await?.iter().any(|(other, _)| *other >= key);
+        let is_lost = !is_listed && !self.has_expired(key.start).await?;
+        Ok(is_lost.then(|| format!("the segment {} is missing", self.layout.get_segment_path(key))))
+    }
+
+    pub(crate) async fn read_latest_base_position(&self) -> Result<Option<u64>> {
+        let name = self.read_upload_record(CATALOG_RECORD_NAME).await?;
+        Ok(name.as_ref().and_then(parse_base_key).map(|base| base.position))
+    }
+}
