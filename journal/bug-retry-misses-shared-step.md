@@ -18,8 +18,9 @@ So an entry counts as shared if the code causes a wake-up while it takes the res
 | A step that is still pending was polled with the same waker | The result has not left the innermost `Shared` or stream item |
 | The wake-up is a yield: it uses `wake_by_ref`, or follows the poll of a step that is still pending | `FuturesUnordered` yields once all its items wait. The entry counts nevertheless if a new step is polled twice |
 
-The third case is not exact. `flatten_unordered`, or a `Shared` that polls another `Shared` as it ends, makes the wake-up resemble a yield. The repeated poll or a repeated wake-up at the delivery then shows it,
-unless further `FuturesUnordered`s merge both.
+**Still open.** The third case is not exact. `flatten_unordered`, or a `Shared` that polls another `Shared` as it ends, makes the wake-up resemble a yield. The repeated poll or a repeated wake-up at the delivery then shows it,
+unless further `FuturesUnordered`s merge both. Counting every yield would close that, but would refuse the retries of ordinary buffered streams.
+`replay_order::retry_exchanges_no_results_of_streams_after_a_shared_stream_within_flatten_unordered` is expected to fail.
 
 A retry removes no failure that precedes a shared entry, if a step that started after that entry has a result. The exception is an entry that started several steps, after which no kind and name repeats:
 the dry run compares their order. If one consumer took all of those, it is the case of [a captured variable](bug-retry-changes-captured-variable.md).

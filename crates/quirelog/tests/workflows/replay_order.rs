@@ -305,6 +305,26 @@ async fn retry_exchanges_no_results_after_a_shared_stream_within_another() -> Re
     Ok(())
 }
 
+/// A known issue: see journal/bug-retry-misses-shared-step.md.
+#[tokio::test]
+#[should_panic(expected = "the retry exchanged results")]
+async fn retry_exchanges_no_results_of_streams_after_a_shared_stream_within_flatten_unordered() {
+    async fn post_in_streams(context: Context, (): ()) -> quirelog::Result<Vec<(u32, u32)>> {
+        let context = &context;
+        let opening = FuturesUnordered::from_iter([context.transact("open", |_| Ok(())).boxed()]).count().shared();
+        let [first, second] = [1, 2].map(|index| {
+            let post = FuturesUnordered::from_iter([context.transact("post", move |_| Ok(index)).boxed()]);
+            let post = post.try_collect::<Vec<_>>().map(move |results| Ok((index, results?[0])));
+            opening.clone().then(|_| post).boxed()
+        });
+        let check =
+            context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems").map(|()| (0, 0))?)).boxed();
+        let results = stream::iter([stream_results(vec![check, first, second])]).flatten_unordered(None);
+        results.collect::<Vec<_>>().boxed().await.into_iter().collect()
+    }
+    assert_retry_keeps_results(App::new().workflow("main", post_in_streams), ().into()).await.unwrap();
+}
+
 #[tokio::test]
 async fn retry_exchanges_no_result_of_a_single_step_after_a_shared_step() -> Result<()> {
     async fn post_first_result(context: Context, (): ()) -> quirelog::Result<[(u32, u32); 1]> {
