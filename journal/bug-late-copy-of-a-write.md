@@ -47,5 +47,10 @@ The expected failure is `repeated_snapshot_command_creates_no_second_snapshot`.
 document. `test_late_copy_of_any_write_is_refused_by_a_later_incarnation` covers every write method of both Python clients.
 
 **Cost.** Three new commands and two stored values at protocol version 4. These calls take one more round trip, and a change of the retention now needs the control group.
-Of two different concurrent changes of one subject, one can fail with `superseded`. At cluster version 3 the clients send such a call only once, and the serving process's own late copy is still possible.
+Of two different concurrent changes of one subject, one can fail with `superseded`.
+
+**At cluster version 3** there are no sequences, so the clients send such a call only once. The store client now does too, unless a node has answered that it did not take the command. A call that succeeds or is refused thus leaves no copy behind.
+The cost is that a failover during the call fails it with the outcome `unknown`. The test is `a_change_without_a_sequence_follows_a_redirect_but_leaves_no_copy_behind`.
+
+The one command of such a failed call can still arrive after a later change, as `unknown` allows. That has no fix: it has the same bytes as a new change to that value, and replicas of the previous release must decide alike.
 The expected failure is `late_copy_of_a_command_reverts_no_setting_before_set_version`.

@@ -10,4 +10,6 @@ A ledger of one step was deleted and created again, and accepted keys until 8,30
 **Still open.** No fix was built. Without its hash, an old key cannot be told from a new one, and the hashes of all keys have no bound that the shard could keep.
 The [exception for a restored journal](bug-restored-session-refuses-new-keys.md) does not carry over: a clone has the rows of the old steps but not their keys, so a retry would apply a step twice. The refusal changes nothing, and names the header.
 
+Hashes in the bucket would have room. They were not tried: each delete would read the whole index, and the objects would need their own expiry, purge, backup and restore.
+
 **Test.** `incarnations::recreated_session_accepts_new_keys_although_its_delete_recorded_only_the_last` is the expected failure.

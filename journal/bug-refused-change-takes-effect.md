@@ -14,7 +14,8 @@ Rejected:
 - Recording a refusal as the subject's last change. An invalid request would then supersede a valid concurrent one.
 - Checking the nodes' protocol versions with a read before `set-version`. The previous release has no such read.
 
-**Limit.** At cluster version 3 there are no sequences, and the previous release may lead the control group. So the late copy of a refused `set-version` can still apply once every node is upgraded. The reply no longer denies that.
+**Limit.** At cluster version 3 there are no sequences, and the previous release may lead the control group. So the store client [no longer repeats](bug-late-copy-of-a-write.md) a `set-version` that may still arrive, and a refused one leaves no copy behind
+(`a_change_without_a_sequence_follows_a_redirect_but_leaves_no_copy_behind`). An attempt that got no answer, and so reported `unknown`, can still apply once every node is upgraded.
 The command has no field but the version, and that release's encoding is fixed. So the late copy has the same bytes as the operator's repetition after the last upgrade, which must apply. The expected failure is `late_copy_of_a_refused_raise_is_refused_after_the_last_upgrade`.
 
 **Tests.** `copy_of_a_refused_change_is_refused_after_the_reason_has_ended`, `refused_purge_sends_no_command_that_could_arrive_after_a_delete` and `cluster_names_itself_and_remembers_refusals_only_from_version_4`.

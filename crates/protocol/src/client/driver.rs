@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
 use super::StoreClientConfig;
-use super::call::Call;
+use super::call::{Call, is_request_repeatable};
 use super::congestion::Congestion;
 use super::flush_pacer::FlushPacer;
 use super::history::Histories;
@@ -62,6 +62,8 @@ pub(super) struct Driver {
     ready_lanes: BTreeSet<LaneKey>,
     /// Groups that had calls and no responsive leader at the last tick.
     probed_groups: BTreeSet<GroupId>,
+    /// The request ids of unanswered batches that fail instead of being resent. See `is_request_repeatable`.
+    unrepeatable_batches: BTreeMap<u64, LaneKey>,
     last_request_id: u64,
     sent_batches: Counter,
     sent_calls: Counter,
@@ -137,6 +139,7 @@ impl Driver {
             map,
             ready_lanes: BTreeSet::new(),
             probed_groups: BTreeSet::new(),
+            unrepeatable_batches: BTreeMap::new(),
             last_request_id: 0,
             sent_batches: counter!("quirelog_store_client_batches_total"),
             sent_calls: counter!("quirelog_store_client_calls_total"),
@@ -213,6 +216,7 @@ impl Driver {
     fn handle_response(&mut self, link: LinkKey, Response { id, body }: Response, now: Instant) {
         match self.links.open.get_mut(&link).and_then(|link| link.record_response(id)) {
             Some(Purpose::Batch(key)) => {
+                self.unrepeatable_batches.remove(&id);
                 let Some(lane) = self.lanes.get_mut(&key) else { return };
                 let Some(sent_at) = lane.find_send_time(id) else { return };
                 let route = self.routes.entry(key.group).or_default();
@@ -266,6 +270,12 @@ impl Driver {
 
     fn requeue_lanes(&mut self, keys: Vec<LaneKey>) {
         for key in keys {
+            for (request_id, _) in self.unrepeatable_batches.extract_if(.., |_, batch_key| *batch_key == key) {
+                let Some(lane) = self.lanes.get_mut(&key) else { continue };
+                let message =
+                    format!("{} did not answer a change that has no sequence, and may still apply it", key.group);
+                lane.complete_batch(request_id, ResponseBody::Failed(message));
+            }
             self.resent_calls.increment(self.lanes.get_mut(&key).map_or(0, Lane::requeue_batches) as u64);
             self.ready_lanes.insert(key);
         }
@@ -321,6 +331,9 @@ impl Driver {
             let Some(link) = self.links.get_or_open(link_key) else { return };
             self.last_request_id += 1;
             let (body, call_count) = lane.start_batch(self.last_request_id, now, &self.config);
+            if call_count == 1 && !is_request_repeatable(&body) {
+                self.unrepeatable_batches.insert(self.last_request_id, key);
+            }
             link.send_request(self.last_request_id, body, Purpose::Batch(key));
             self.sent_batches.increment(1);
             self.sent_calls.increment(call_count as u64);

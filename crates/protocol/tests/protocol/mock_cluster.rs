@@ -46,6 +46,8 @@ pub struct ClusterState {
     /// Commands are accepted only in sequence, like commit records.
     pub accepted_count: u64,
     pub batch_sizes: Vec<usize>,
+    /// The `ControlRequest::Change` requests that the leader has received.
+    pub change_count: usize,
     /// If set, the nodes vote for every epoch check, and node 1 appends the size of each batch.
     pub vote_batch_sizes: Option<Vec<usize>>,
     pub response_delay: Duration,
@@ -202,6 +204,10 @@ impl ClusterState {
                     return (ResponseBody::Control(Ok(ControlReply::Done)), Duration::from_secs(1));
                 }
                 ResponseBody::Control(Ok(ControlReply::Map(create_map(self.map_version))))
+            }
+            RequestBody::Control(ControlRequest::Change(_)) => {
+                self.change_count += 1;
+                ResponseBody::Control(Ok(ControlReply::Done))
             }
             RequestBody::Control(_) => ResponseBody::Control(Ok(ControlReply::Done)),
             RequestBody::ProbeLeader(_) | RequestBody::Ping | RequestBody::Relay(_) => ResponseBody::Done,
