@@ -84,7 +84,7 @@ impl Client {
             "session_deleted" => self.scenario.suite == crate::Suite::Deletes && failure.outcome.is_some(),
             // These clients bind no sequence, so a retry after a delete is recognized by its key.
             "idempotency_conflict" => {
-                self.scenario.suite == crate::Suite::Deletes && failure.detail.contains("was used before session")
+                self.scenario.suite == crate::Suite::Deletes && failure.detail.contains("been used before session")
             }
             // `move_session` checks that another move was concurrent.
             "superseded" => path.ends_with("/move"),
