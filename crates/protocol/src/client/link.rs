@@ -146,6 +146,9 @@ pub(super) struct Link {
     silence: Duration,
     /// Tells the task that `silence` has reached the probe delay.
     is_silent: watch::Sender<bool>,
+    /// The probes before this request id are forgotten when `probe_age` reaches the request timeout.
+    probe_expiry_id: u64,
+    probe_age: Duration,
     _task: JoinSet<()>,
 }
 
@@ -159,7 +162,15 @@ impl Link {
             }
             let _ = events.send(Event::Closed(key));
         });
-        Self { sender: None, pending: BTreeMap::new(), silence: Duration::ZERO, is_silent, _task: task }
+        Self {
+            sender: None,
+            pending: BTreeMap::new(),
+            silence: Duration::ZERO,
+            is_silent,
+            probe_expiry_id: 0,
+            probe_age: Duration::ZERO,
+            _task: task,
+        }
     }
 
     /// Returns whether this replaces a connection, whose pending requests then get no response.
@@ -211,8 +222,18 @@ impl Link {
         self.pending.remove(&id)
     }
 
+    /// Lets the driver repeat a probe that got no response, because answered pings keep the link open.
+    fn expire_probes(&mut self, next_request_id: u64, config: &StoreClientConfig) {
+        self.probe_age += config.tick_interval;
+        if self.probe_age >= config.request_timeout {
+            self.pending.retain(|id, purpose| *id >= self.probe_expiry_id || !matches!(purpose, Purpose::Probe(_)));
+            (self.probe_expiry_id, self.probe_age) = (next_request_id, Duration::ZERO);
+        }
+    }
+
     /// Pings a node that has been silent with requests pending, and closes the link if the silence lasts.
     pub fn check_liveness(&mut self, ping_id: u64, config: &StoreClientConfig) {
+        self.expire_probes(ping_id, config);
         let Some(sender) = self.sender.as_ref().filter(|_| !self.pending.is_empty()) else { return };
         self.silence += config.tick_interval;
         if self.silence >= config.probe_delay {

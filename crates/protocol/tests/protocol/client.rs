@@ -237,6 +237,18 @@ async fn a_change_without_a_sequence_follows_a_redirect_but_leaves_no_copy_behin
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_probe_is_repeated() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    cluster.lock().leader = None;
+    cluster.lock().is_dropping_probes = true;
+    client.submit(SHARD, create_command(1)).await.unwrap_err();
+    cluster.lock().leader = Some(NodeId(2));
+    cluster.lock().is_dropping_probes = false;
+    sleep(2 * create_config().request_timeout).await;
+    expect_success(submit_commands(&client, 1..2)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_busy_connection_does_not_move_to_a_relay() {
     let (cluster, client) = start_cluster(create_config()).await;
     cluster.lock().paused_nodes.insert(NodeId(1));

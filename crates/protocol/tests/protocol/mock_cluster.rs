@@ -41,6 +41,8 @@ pub struct ClusterState {
     pub busy_response_count: Option<usize>,
     /// The leader answers this many batches with `NotLeader`, after the batches that follow them.
     pub dropped_batch_count: usize,
+    /// A `ProbeLeader` request that arrives while this is set gets no response.
+    pub is_dropping_probes: bool,
     /// The leader rejects this many batches of queries with `ValueMissing`.
     pub missing_value_count: usize,
     /// Commands are accepted only in sequence, like commit records.
@@ -224,6 +226,9 @@ impl ConnectionHandler for MockNode {
     }
 
     async fn handle_request(&self, request: RequestBody, responder: Responder) {
+        if matches!(request, RequestBody::ProbeLeader(_)) && self.1.lock().is_dropping_probes {
+            return std::mem::forget(responder);
+        }
         // Staging never completes, and blocks its connection.
         if let RequestBody::Commands { batch, .. } = &request
             && matches!(batch.decode().unwrap()[1], Command::Stage { .. })
