@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use quirelog_format::ShardId;
@@ -44,6 +45,11 @@ pub trait Store: Send + Sync + 'static {
     /// What `shard` has acknowledged to this store, or must include because of `require_receipt`.
     fn get_known_history(&self, _shard: ShardId) -> KnownHistory {
         KnownHistory::default()
+    }
+
+    /// The longest time that one of the last completed commands waited for the sync of its receipt.
+    fn get_receipt_delay(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// Requires the receipts that an earlier process left in the file at `path`, and from now on syncs each new one there

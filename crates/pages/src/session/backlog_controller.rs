@@ -3,6 +3,8 @@
 //! Acknowledgements arrive in batches, so latency and throughput are averaged over *windows*. The shard is congested
 //! after a series of slow windows whose latency still rises. After an election or a burst it falls, which sets no
 //! limit. Under congestion, the backlog is limited to what the shard acknowledges within the target latency.
+//!
+//! The wait for the sync of a receipt does not grow with the backlog, so it counts as no latency of the shard.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,9 +34,10 @@ pub(super) struct BacklogController {
     period: Interval,
     /// Of the present window's commits.
     total_latency: Duration,
+    total_receipt_delay: Duration,
     previous_latency: Duration,
     slow_window_count: u32,
-    /// A moving average of what the shard acknowledges within `TARGET_LATENCY`.
+    /// A moving average of what the shard acknowledges within `TARGET_LATENCY` and the receipt delay.
     sustainable_count: usize,
     max_queue_length: usize,
     /// The limit stays while steps wait or are refused, and for a period after that.
@@ -65,6 +68,7 @@ impl BacklogController {
             window: Interval::new(now),
             period: Interval::new(now),
             total_latency: Duration::ZERO,
+            total_receipt_delay: Duration::ZERO,
             previous_latency: Duration::ZERO,
             slow_window_count: 0,
             sustainable_count: 0,
@@ -73,11 +77,12 @@ impl BacklogController {
         }
     }
 
-    pub fn record_acknowledgement(&mut self, sent_at: Instant) {
+    pub fn record_acknowledgement(&mut self, sent_at: Instant, receipt_delay: Duration) {
         let now = Instant::now();
         self.window.acknowledged_count += 1;
         self.period.acknowledged_count += 1;
-        self.total_latency += now - sent_at;
+        self.total_latency += (now - sent_at).saturating_sub(receipt_delay);
+        self.total_receipt_delay += receipt_delay;
         if now >= self.window.started_at + WINDOW_DURATION {
             self.finish_window(now);
         }
@@ -89,7 +94,9 @@ impl BacklogController {
     fn finish_window(&mut self, now: Instant) {
         let latency = std::mem::take(&mut self.total_latency) / self.window.acknowledged_count;
         self.slow_window_count = if latency > SLOW_LATENCY { self.slow_window_count.saturating_add(1) } else { 0 };
-        self.sustainable_count = self.sustainable_count.midpoint(self.window.scale_count(TARGET_LATENCY, now));
+        let receipt_delay = std::mem::take(&mut self.total_receipt_delay) / self.window.acknowledged_count;
+        let window_count = self.window.scale_count(TARGET_LATENCY + receipt_delay, now);
+        self.sustainable_count = self.sustainable_count.midpoint(window_count);
         let is_congested = self.slow_window_count >= MIN_SLOW_WINDOW_COUNT && latency > self.previous_latency;
         if is_congested {
             self.congested_at = now;

@@ -116,7 +116,7 @@ async fn handle_replies(mut receiver: mpsc::UnboundedReceiver<PendingReply>, bac
             biased;
             Some((SentRecord { session, lsn, generation, sent_at }, reply)) = replies.next() => {
                 if Result::is_ok(&reply) {
-                    controller.record_acknowledgement(sent_at);
+                    controller.record_acknowledgement(sent_at, session.services.store.get_receipt_delay());
                     session.services.job_limits.get_pacer(session.shard()).record_commit(sent_at);
                 }
                 backlog.remove_pending();

@@ -124,6 +124,23 @@ async fn burst_election_and_short_stall_are_queued_without_a_refusal() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_sync_of_receipts_causes_no_refusal_and_hides_no_overload() {
+    const SYNC_TICK_COUNT: usize = 40;
+    for (step_rate, is_overloaded) in [(CAPACITY / 2, false), (2 * CAPACITY, true)] {
+        let (mut load, mut refusal_count) = (Load::start().await, 0);
+        for sync_index in 0..20 {
+            // A sync releases what the shard had acknowledged at its start. Its duration varies.
+            let tick_count = SYNC_TICK_COUNT + sync_index % 3;
+            let synced_count = load.server.store.count_delayed().min(tick_count * CAPACITY);
+            refusal_count += load.run_ticks(tick_count, step_rate, 0).await.0;
+            *load.server.store.receipt_delay.lock() = 2 * tick_count as u32 * TICK;
+            load.server.store.deliver_delayed(synced_count);
+        }
+        assert_eq!(refusal_count > 0, is_overloaded, "refusal_count {refusal_count} at step_rate {step_rate}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_the_session_that_saturates_the_shard_is_refused() {
     let mut load = Load::start().await;
     for tick in 0..600 {

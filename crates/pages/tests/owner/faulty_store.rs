@@ -1,6 +1,7 @@
 //! One process's connection to the store, which a test can pause or make lose requests.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -29,13 +30,14 @@ type Rule = Box<dyn FnMut(&Command) -> Delivery + Send>;
 
 pub struct FaultyStore {
     inner: Arc<MemoryStore>,
+    pub receipt_delay: Mutex<Duration>,
     rule: Mutex<Option<Rule>>,
     delayed: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
 }
 
 impl FaultyStore {
     pub fn new(inner: Arc<MemoryStore>) -> Self {
-        Self { inner, rule: Mutex::default(), delayed: Mutex::default() }
+        Self { inner, receipt_delay: Mutex::default(), rule: Mutex::default(), delayed: Mutex::default() }
     }
 
     pub fn set_rule(&self, rule: impl FnMut(&Command) -> Delivery + Send + 'static) {
@@ -92,6 +94,10 @@ impl Store for FaultyStore {
 
     fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
         self.inner.query(shard, query)
+    }
+
+    fn get_receipt_delay(&self) -> Duration {
+        *self.receipt_delay.lock()
     }
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {

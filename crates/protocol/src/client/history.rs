@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread;
+use std::time::Duration;
 
 use quirelog_format::ShardId;
 use tokio::task::JoinSet;
@@ -56,6 +57,10 @@ impl Histories {
 
     pub fn get_known(&self, shard: ShardId) -> KnownHistory {
         self.sync.lock().histories[usize::from(shard.0)]
+    }
+
+    pub fn get_receipt_delay(&self) -> Duration {
+        self.sync.get_last_delay()
     }
 
     pub fn get_server(&self) -> Option<ServerId> {

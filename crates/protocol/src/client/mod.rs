@@ -190,6 +190,10 @@ impl Store for StoreClient {
         self.histories.get_known(shard)
     }
 
+    fn get_receipt_delay(&self) -> Duration {
+        self.histories.get_receipt_delay()
+    }
+
     fn attach_receipt_file(&self, path: &Path, publish: ReceiptPublisher) -> io::Result<Vec<Receipt>> {
         self.histories.attach_file(path, publish)
     }

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::future::pending;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -38,8 +39,8 @@ pub(super) struct SyncState {
     pub histories: Vec<KnownHistory>,
     /// Counts the changes of `histories`.
     version: u64,
-    /// Each batch with the `version` that must be durable first, in ascending order.
-    withheld_batches: VecDeque<(u64, Vec<CallResult>)>,
+    /// Each batch with the `version` that must be durable first and its time of arrival, in ascending order.
+    withheld_batches: VecDeque<(u64, Instant, Vec<CallResult>)>,
     /// No change that the file lacks is older.
     unsynced_since: Option<Instant>,
     has_sync_failed: bool,
@@ -65,6 +66,8 @@ pub(super) struct ReceiptSync {
     /// Never held during I/O.
     state: Mutex<SyncState>,
     wakeup: Notify,
+    /// How long the oldest batch of the last release was withheld.
+    last_delay_us: AtomicU64,
 }
 
 impl ReceiptSync {
@@ -72,25 +75,30 @@ impl ReceiptSync {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    pub fn get_last_delay(&self) -> Duration {
+        Duration::from_micros(self.last_delay_us.load(Ordering::Relaxed))
+    }
+
     /// The caller must request a sync afterwards.
     pub fn withhold_results(&self, state: &mut SyncState, results: Vec<CallResult>) {
         state.record_change();
-        state.withheld_batches.push_back((state.version, results));
+        state.withheld_batches.push_back((state.version, Instant::now(), results));
         if std::mem::take(&mut state.is_task_waiting) {
             self.wakeup.notify_one();
         }
     }
 
-    /// Returns the number of batches.
-    fn release_results(&self, durable_version: u64) -> usize {
+    fn release_results(&self, durable_version: u64) {
         let mut state = self.lock();
-        let batch_count = state.withheld_batches.partition_point(|(version, _)| *version <= durable_version);
+        let batch_count = state.withheld_batches.partition_point(|(version, ..)| *version <= durable_version);
         let batches: Vec<_> = state.withheld_batches.drain(..batch_count).collect();
+        if let Some((_, withheld_at, _)) = batches.first() {
+            self.last_delay_us.store(withheld_at.elapsed().as_micros() as u64, Ordering::Relaxed);
+        }
         drop(state);
-        for (call, result) in batches.into_iter().flat_map(|(_, results)| results) {
+        for (call, result) in batches.into_iter().flat_map(|(.., results)| results) {
             call.complete_shard_call(result);
         }
-        batch_count
     }
 
     fn copy_histories(&self) -> (u64, Vec<KnownHistory>) {
@@ -197,8 +205,13 @@ impl ReceiptSync {
         loop {
             self.wait_for_overdue_results(STALL_TIMEOUT).await;
             self.start_unsynced_write(file);
-            let batch_count = self.release_results(u64::MAX);
-            metrics::counter!("quirelog_unsynced_receipts_total").increment(batch_count as u64);
+            // A client that has its reply must find it counted.
+            let version = {
+                let state = self.lock();
+                metrics::counter!("quirelog_unsynced_receipts_total").increment(state.withheld_batches.len() as u64);
+                state.version
+            };
+            self.release_results(version);
         }
     }
 }
@@ -219,7 +232,7 @@ async fn publish_until_success(publish: &ReceiptPublisher, histories: &[KnownHis
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicBool, Ordering};
+    use std::sync::atomic::AtomicBool;
 
     use tokio::sync::oneshot;
 
@@ -265,6 +278,7 @@ mod tests {
         let measure_wait = async || {
             let started_at = Instant::now();
             withhold_result(&sync, 1).await.unwrap().unwrap();
+            assert_eq!(sync.get_last_delay(), started_at.elapsed());
             started_at.elapsed()
         };
         assert_eq!([measure_wait().await, measure_wait().await], [PUBLICATION_DELAY, Duration::ZERO]);

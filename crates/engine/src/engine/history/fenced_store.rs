@@ -1,6 +1,7 @@
 //! Lets a shard reject the reports of a process that has missed a move, because it cannot reach the control group.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quirelog_format::ShardId;
@@ -33,6 +34,10 @@ impl Store for FencedStore {
 
     fn get_known_history(&self, shard: ShardId) -> KnownHistory {
         self.store.get_known_history(shard)
+    }
+
+    fn get_receipt_delay(&self) -> Duration {
+        self.store.get_receipt_delay()
     }
 
     fn fetch_node_version(&self, node: NodeId, address: String) -> StoreFuture<String> {
