@@ -52,6 +52,12 @@ pub trait Clock: Send + Sync + 'static {
         now_ms.saturating_add_signed(-lead_ms)
     }
 
+    /// The `committed_at` of a journal entry, which both starts its retention and orders it against the time of a past
+    /// state. It is the later of two clocks only if no majority shows which one is wrong.
+    fn read_commit_time_ms(&self) -> u64 {
+        self.read_checked_ms()
+    }
+
     /// Resolves once `now_ms` is at least `time_ms`.
     fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()>;
 }

@@ -179,6 +179,12 @@ impl Clock for CheckedClock {
         if is_wrong { now_ms.saturating_add_signed(-lead_ms) } else { now_ms }
     }
 
+    /// Unlike `read_checked_ms`, it follows neither a slow check nor a difference within the tolerance.
+    fn read_commit_time_ms(&self) -> u64 {
+        let latest_ms = self.read_system_time().latest_ms();
+        self.corrected.read_correction().map_or(latest_ms, |reading| reading.now_ms)
+    }
+
     fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()> {
         self.corrected.sleep_until(time_ms)
     }
@@ -251,6 +257,28 @@ mod tests {
             assert!(round_hours(reading.latest_ms()) >= expected_hours.max(0));
             let is_due = |time_ms| clock.sleep_until(time_ms).now_or_never().is_some();
             assert!(is_due(clock.now_ms()) && !is_due(clock.now_ms() + HOUR_MS as u64));
+        }
+    }
+
+    #[test]
+    fn commit_time_follows_a_timely_majority_or_else_the_later_clock() {
+        let (fast, slow) = (Duration::ZERO, Duration::from_secs(60));
+        // The store nodes' leads, the number of nodes, the duration of the check, and the expected correction, in hours.
+        let cases: [(&[i64], _, _, _); 5] = [
+            (&[-2, -2], 3, fast, -2),
+            (&[2, 2], 3, fast, 2),
+            (&[-2, -2], 3, slow, 0),
+            (&[-2], 1, fast, 0),
+            (&[2], 1, fast, 2),
+        ];
+        for (leads_hours, node_count, check_duration, expected_hours) in cases {
+            const HOUR_MS: i64 = 3_600_000;
+            let system_ms = SystemClock.now_ms() as i64;
+            let clock = CheckedClock::new(system_ms);
+            let origins_ms: Vec<_> = leads_hours.iter().map(|hours| system_ms + hours * HOUR_MS).collect();
+            clock.apply_answers(&origins_ms, node_count, check_duration);
+            let hours = (clock.read_commit_time_ms() as i64 - system_ms + HOUR_MS / 2).div_euclid(HOUR_MS);
+            assert_eq!(hours, expected_hours, "{leads_hours:?} of {node_count}");
         }
     }
 

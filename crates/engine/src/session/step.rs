@@ -125,7 +125,8 @@ impl<'a> Step<'a> {
     fn append_entry(&mut self, kind: &str, name: &str, record: Option<IdempotencyRecord<'_>>) -> Result<()> {
         assert!(!std::mem::replace(&mut self.is_journaled, true), "a step is journaled once");
         let (time, retention) = (self.read_time(), self.executor.runner.limits.retention);
-        let entry = NewEntry { lsn: self.lsn, committed_at_ms: time.latest_ms(), kind, name, record };
+        let committed_at_ms = self.executor.runner.clock.read_commit_time_ms();
+        let entry = NewEntry { lsn: self.lsn, committed_at_ms, kind, name, record };
         let cutoff_ms = time.earliest_ms().saturating_sub(retention.as_millis() as u64);
         self.executor
             .journal
