@@ -141,6 +141,12 @@ impl History {
         });
     }
 
+    /// Returns the last receipt of `shard`, if its generation is the highest that a marker has named.
+    pub(super) fn get_receipt_of_recorded_generation(&self, shard: ShardId) -> Option<Receipt> {
+        let status = self.status.borrow().shards[usize::from(shard.0)];
+        status.receipt.filter(|receipt| receipt.generation == status.recorded_generation)
+    }
+
     /// The shards whose last answer had a later generation than `marker` has, with their records.
     pub(super) fn list_unrecorded_shards(&self, marker: &Marker) -> Vec<(ShardId, ShardRecord)> {
         let status = self.status.borrow();

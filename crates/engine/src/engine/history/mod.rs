@@ -84,6 +84,8 @@ struct Status {
 #[derive(Clone, Copy, Default)]
 struct ShardStatus {
     generation: u64,
+    /// From the shard's last answer.
+    receipt: Option<Receipt>,
     is_rolled_back: bool,
     /// The highest generation in a marker that this process, or an earlier run of it, has read.
     recorded_generation: u64,
@@ -289,7 +291,7 @@ impl History {
                 tracing::error!(%shard, "{}", Rejection::RolledBack);
             }
             let generation = receipt.unwrap_or_default().generation;
-            *current = ShardStatus { generation, is_rolled_back: receipt.is_none(), ..*current };
+            *current = ShardStatus { generation, receipt, is_rolled_back: receipt.is_none(), ..*current };
             let rolled_back_count = status.shards.iter().filter(|shard| shard.is_rolled_back).count();
             metrics::gauge!("quirelog_rolled_back_shards").set(rolled_back_count as f64);
         });

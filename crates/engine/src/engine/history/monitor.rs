@@ -168,7 +168,13 @@ impl History {
             let is_allowed = |receipt: &Receipt| {
                 receipt.generation == record.receipt.generation || recovered_shards.contains(&shard)
             };
-            let receipt = receipt.ok().flatten().filter(is_allowed)?;
+            let Some(receipt) = receipt.ok().flatten().filter(is_allowed) else {
+                // A marker that was deleted must regain the generation of a silent shard too, or the gate stays closed.
+                if recovered_shards.contains(&shard) {
+                    record.receipt = record.receipt.max(self.get_receipt_of_recorded_generation(shard)?);
+                }
+                return None;
+            };
             (record.receipt, record.update_count) = (receipt, record.update_count + 1);
             Some(())
         };
