@@ -90,8 +90,8 @@ impl Follower {
 
 /// The periods that led to one generation of the shard.
 pub struct SessionHistory<'a> {
-    archive: &'a ShardArchive,
-    session: &'a SessionId,
+    pub(crate) archive: &'a ShardArchive,
+    pub(crate) session: &'a SessionId,
     pub generation: u64,
     pub(crate) bases: Vec<BaseKey>,
     /// By base position: the number of the last cut of a period that continues into a lost history.
@@ -143,6 +143,13 @@ impl<'a> SessionHistory<'a> {
                 && self.read_period(index - 1).await?.iterate_marks().any(|mark| mark.cut.number <= fork_number);
             index -= usize::from(!is_common);
         }
+        // A generation in between may have marked that cut and uploaded none. Its own fork is then unknown.
+        if index > 0
+            && get_position_generation(self.bases[index - 1].position) + 1 < generation
+            && !self.read_period(index - 1).await?.iterate_marks().any(|mark| mark.cut.number == fork_number)
+        {
+            index = 0;
+        }
         if let Some(base) = self.bases[..index].last() {
             self.fork_numbers.insert(base.position, fork_number);
             self.periods.remove(&base.position);
@@ -168,7 +175,7 @@ impl<'a> SessionHistory<'a> {
         Ok(self.listings[&position])
     }
 
-    /// Returns the cuts and the session's entries.
+    /// Returns the cuts, the extents of delete records and the session's entries.
     pub(crate) async fn read_period(&mut self, index: usize) -> Result<Arc<Period>> {
         let position = self.bases[index].position;
         if let Some(period) = self.periods.get(&position) {
@@ -181,8 +188,7 @@ impl<'a> SessionHistory<'a> {
                 session == self.session
             }
             Entry::Records { uid, .. } => uids.contains(uid),
-            Entry::Cut(_) => true,
-            Entry::DeletedKeys { .. } => false,
+            Entry::Cut(_) | Entry::DeletedKeys { .. } => true,
         };
         let select_entries = |entries: &mut Vec<Entry>| entries.retain(&mut is_selected);
         let mut period = self.archive.read_period(&self.bases, index, select_entries).await?;

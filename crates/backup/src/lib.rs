@@ -37,7 +37,7 @@ pub use cutoff::get_cutoff_ms;
 pub use cuts::CutClock;
 pub use error::{Error, Result};
 pub use history::{Listing, PastState, SessionHistory};
-pub use lookup::{Cursor, Lookup};
+pub use lookup::{Cursor, CutInterval, Lookup};
 pub use pacing::wait_until_upload_is_due;
 pub use plan::RestorePlan;
 pub use shards::{fetch_retention, fetch_status, submit_command};

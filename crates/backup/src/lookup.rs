@@ -7,7 +7,8 @@ use quirelog_format::{Lsn, SessionId, SessionUid};
 use quirelog_protocol::shard::{ArchiveHold, ShardSequence, get_position_generation};
 
 use crate::history::Follower;
-use crate::segment::Entry;
+use crate::layout::SegmentKey;
+use crate::segment::{Entry, Extent};
 use crate::{Listing, PastState, Result, SessionHistory, ShardArchive};
 
 #[derive(Clone, Debug)]
@@ -42,6 +43,29 @@ pub struct Cursor {
     follower: Follower,
     /// The last incarnation and LSN that it has passed.
     last: Option<(SessionUid, Lsn)>,
+}
+
+/// The entries between the cuts on either side of a time.
+#[derive(Default)]
+pub struct CutInterval {
+    pub start_ms: u64,
+    pub end_ms: u64,
+    /// The incarnations up to this one were created before the interval.
+    pub previous_uid: Option<SessionUid>,
+    /// The session's deletes with their tombstones, oldest first.
+    deletes: Vec<(SessionUid, Option<ShardSequence>)>,
+    delete_record_extents: BTreeMap<SegmentKey, Vec<Extent>>,
+}
+
+impl CutInterval {
+    fn add_entry(&mut self, (segment, entry): &(SegmentKey, Entry)) {
+        match *entry {
+            Entry::Delete { uid, tombstone, .. } => self.deletes.push((uid, tombstone)),
+            Entry::DeletedKeys { extent } => self.delete_record_extents.entry(*segment).or_default().push(extent),
+            Entry::Cut(mark) => self.end_ms = mark.cut.time_ms,
+            _ => {}
+        }
+    }
 }
 
 impl Listing {
@@ -192,6 +216,29 @@ impl SessionHistory<'_> {
         }
     }
 
+    /// Returns the oldest incarnation whose delete in `interval` has a record with a time in `times_ms`.
+    pub async fn find_deleted_uid(
+        &self,
+        interval: &CutInterval,
+        times_ms: RangeInclusive<u64>,
+    ) -> Result<Option<SessionUid>> {
+        if interval.deletes.is_empty() {
+            return Ok(None);
+        }
+        for (segment, extents) in &interval.delete_record_extents {
+            for (_, record) in self.archive.read_deleted_keys(*segment, extents.clone()).await? {
+                if record.session == *self.session
+                    && times_ms.contains(&record.time_ms)
+                    && let Some(keys) = record.keys
+                {
+                    let delete = interval.deletes.iter().find(|(_, tombstone)| *tombstone > Some(keys.previous_delete));
+                    return Ok(delete.map(|(uid, _)| *uid));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     async fn list_incarnations(
         &mut self,
         index: usize,
@@ -246,15 +293,15 @@ impl SessionHistory<'_> {
 }
 
 impl ShardArchive {
-    /// Returns the history that was current at `time_ms`, and a cursor at its first cut after that time. There is none if
-    /// the time is not archived.
+    /// Returns the history that was current at `time_ms`, a cursor at its first cut after that time, and the interval
+    /// that this cut ends. There is none if the time is not archived.
     ///
     /// A cut's time can be too late but not too early, so the search starts from the last cut up to `time_ms`.
     pub async fn find_time<'a>(
         &'a self,
         session: &'a SessionId,
         time_ms: u64,
-    ) -> Result<Option<(SessionHistory<'a>, Cursor)>> {
+    ) -> Result<Option<(SessionHistory<'a>, Cursor, CutInterval)>> {
         let bases = self.list_bases().await?;
         let Some(&base) = bases.iter().rfind(|base| base.time_ms <= time_ms) else { return Ok(None) };
         let mut history = SessionHistory::open(self, session, bases, get_position_generation(base.position)).await?;
@@ -263,15 +310,23 @@ impl ShardArchive {
         // A shard that has had no cut starts its first base at time 0, which is not when a restore added its sessions.
         let mut has_earlier_cut = base.time_ms > 0 || history.read_listing(first_index).await?.uid.is_none();
         let mut cursor = None;
+        let start_interval = |start_ms, previous_uid| CutInterval { start_ms, previous_uid, ..CutInterval::default() };
+        let mut interval = start_interval(base.time_ms, history.read_listing(first_index).await?.uid);
         for period_index in first_index..history.bases.len().min(first_index + 2) {
             if period_index > first_index && !history.is_continuation(period_index).await? {
                 (follower, has_earlier_cut) = (Follower::default(), false);
             }
+            let listed_uid = history.read_listing(period_index).await?.uid;
             for (index, entry) in history.read_period(period_index).await?.entries.iter().enumerate() {
+                if cursor.is_none() {
+                    interval.add_entry(entry);
+                }
                 match entry.1 {
                     Entry::Cut(mark) if mark.cut.time_ms <= time_ms => {
                         (has_earlier_cut, cursor) = (true, None);
                         follower.deleted.clear();
+                        let uid = follower.current.as_ref().map(PastState::get_uid).max(listed_uid);
+                        interval = start_interval(mark.cut.time_ms, uid);
                     }
                     Entry::Cut(_) if has_earlier_cut && cursor.is_none() => {
                         let last = follower.current.as_ref().map(|state| (state.get_uid(), state.get_lsn()));
@@ -281,7 +336,7 @@ impl ShardArchive {
                 }
             }
         }
-        Ok(cursor.map(|cursor| (history, cursor)))
+        Ok(cursor.map(|cursor| (history, cursor, interval)))
     }
 }
 
@@ -290,6 +345,11 @@ impl Cursor {
     /// how they lie to a time before this cut.
     pub fn list_states(&self) -> Vec<PastState> {
         self.follower.deleted.iter().chain(&self.follower.current).rev().cloned().collect()
+    }
+
+    /// Returns each incarnation that was deleted since the previous cut, with its last LSN.
+    pub fn list_deleted_states(&self) -> Vec<(SessionUid, Lsn)> {
+        self.follower.deleted.iter().map(|state| (state.get_uid(), state.get_lsn())).collect()
     }
 
     /// Whether the history has had no entry for the state that `live` describes.

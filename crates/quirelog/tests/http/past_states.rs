@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use quirelog::App;
-use quirelog_backup::{Bucket, Listing, Lookup, ShardArchive, fetch_retention, submit_command};
+use quirelog_backup::{Bucket, Listing, Lookup, ShardArchive, fetch_retention, fetch_status, submit_command};
 use quirelog_engine::clock::parse_time;
-use quirelog_format::{Lsn, SessionId};
+use quirelog_format::{Lsn, SessionId, ShardId};
 use quirelog_protocol::Store;
-use quirelog_protocol::shard::{ArchiveCommand, Query, Rejection, Reply, RestoreCommand, RestorePoint, ShardSequence};
+use quirelog_protocol::shard::{
+    ArchiveCommand, ArchiveQuery, Cut, Query, Rejection, Reply, RestoreCommand, RestorePoint, ShardSequence,
+};
 use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::backup_fixture::{BackupCluster, DAY_MS, LIST_SQL};
 use crate::harness::{build_bulk_insert, wait_until};
@@ -32,6 +34,28 @@ impl BackupCluster {
         self.cluster.nodes[0].link.reject_query.send_replace(|query| {
             matches!(query, Query::LoadPin { preload_bytes: 1.., .. }).then_some(Rejection::ValueLost)
         });
+    }
+
+    /// Makes the shard of `a` unavailable for the server, and returns once no cut is in flight to it.
+    async fn disconnect_shard(&self) {
+        self.wait_for_backup().await;
+        *self.cluster.nodes[0].link.unavailable_shard.lock() = Some(self.shard);
+        let other_shard = ShardId(1 - self.shard.0);
+        let fetch_cut = async || fetch_status(&*self.cluster.store, other_shard).await.unwrap().announced;
+        for _ in 0..2 {
+            let cut = fetch_cut().await;
+            wait_until(async || fetch_cut().await > cut).await;
+        }
+    }
+
+    /// The shard of `a` accepts steps, but gets no cut until `reject_query` is reset.
+    async fn stop_cuts(&self) {
+        self.disconnect_shard().await;
+        let link = &self.cluster.nodes[0].link;
+        link.reject_query.send_replace(|query| {
+            matches!(query, Query::Archive(ArchiveQuery::GetStatus)).then_some(Rejection::NotFound)
+        });
+        *link.unavailable_shard.lock() = None;
     }
 
     async fn expire_first_base(&self) {
@@ -273,7 +297,7 @@ async fn last_cut_of_all_shards_outlives_the_retention_while_one_shard_is_down()
     let backup = BackupCluster::start().await;
     backup.insert_values(&["1"]).await;
     backup.wait_for_backup().await;
-    let other_shard = quirelog_format::ShardId(1 - backup.shard.0);
+    let other_shard = ShardId(1 - backup.shard.0);
     *backup.cluster.nodes[0].link.unavailable_shard.lock() = Some(other_shard);
     for _ in 0..4 {
         let last_base = backup.list_paths("bases").await.pop();
@@ -380,4 +404,112 @@ async fn lsn_of_a_session_that_lived_only_in_a_gap_selects_no_older_one() {
     assert_eq!(fetch_deletes().await, deletes);
     backup.advance_to_next_base(9 * DAY_MS).await;
     wait_until(async || fetch_deletes().await.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn time_after_a_fast_clock_includes_the_steps_that_it_timed() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.run_with_clock_lead(3_600_000, async { _ = backup.insert_values(&["2"]).await }).await;
+    assert_eq!(backup.list_values_at_time(backup.take_time_ms().await).await, "1,2");
+}
+
+/// See journal/bug-commit-time-from-a-fast-clock.md. Without a majority of clocks, steps and cuts get the later time.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the past state omits an acknowledged step")]
+async fn time_after_an_uncorrected_fast_clock_includes_the_steps_that_it_timed() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.cluster.clock.offset_ms.store(3_600_000, Ordering::Relaxed);
+    backup.insert_values(&["2"]).await;
+    backup.cluster.clock.offset_ms.store(0, Ordering::Relaxed);
+    backup.wait_for_backup().await;
+    let time_ms = backup.take_time_ms().await;
+    backup.wait_for_backup().await;
+    assert_ne!(backup.list_values_at_time(time_ms).await, "1", "the past state omits an acknowledged step");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn time_between_distant_cuts_selects_only_the_session_that_existed() {
+    // The cluster version, the actions between two cuts, and the result for the time of the action `select`.
+    let cases = [
+        (PROTOCOL_VERSION, &["select", "delete", "import"][..], "old,1"),
+        (PROTOCOL_VERSION, &["select", "delete", "import", "insert", "delete", "import"], "old,1"),
+        (PROTOCOL_VERSION, &["select", "delete", "insert"], "old,1"),
+        (PROTOCOL_VERSION, &["delete", "select"], "not_found"),
+        (PROTOCOL_VERSION, &["delete", "select", "import"], "not_found"),
+        (PROTOCOL_VERSION, &["delete", "select", "import", "insert", "delete"], "not_found"),
+        (PROTOCOL_VERSION, &["delete", "select", "insert"], "not_found"),
+        (PROTOCOL_VERSION, &["delete", "insert", "select"], "new"),
+        (PROTOCOL_VERSION, &["delete", "import", "insert", "select", "delete", "import"], "old,new"),
+        (BASE_VERSION, &["select", "delete", "import"], "not_found"),
+        (BASE_VERSION, &["select", "insert", "delete"], "old,1"),
+    ];
+    for (cluster_version, actions, expected_value) in cases {
+        let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
+        backup.insert_values(&["old"]).await;
+        let file = export_session(&backup.api, "a").await;
+        backup.insert_values(&["1"]).await;
+        backup.stop_cuts().await;
+        let mut time_ms = 0;
+        for &action in actions {
+            backup.cluster.clock.offset_ms.fetch_add(10_000, Ordering::Relaxed);
+            match action {
+                "select" => time_ms = backup.take_time_ms().await,
+                "delete" => backup.delete_session().await,
+                "insert" => _ = backup.insert_values(&["new"]).await,
+                _ => _ = import_session(&backup.api, "a", "?engine_state=drop", file.clone()).await.expect_ok(),
+            }
+        }
+        backup.cluster.clock.offset_ms.fetch_add(10_000, Ordering::Relaxed);
+        backup.cluster.nodes[0].link.reject_query.send_replace(|_| None);
+        backup.wait_for_backup().await;
+        assert_eq!(backup.list_values_at_time(time_ms).await, expected_value, "{actions:?} at {cluster_version}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lsn_after_a_generation_without_uploads_selects_no_state_of_the_lost_history() {
+    let backup = BackupCluster::start().await;
+    let store = &backup.cluster.store;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let survivor = store.copy_shard(backup.shard);
+    let lost_lsn = backup.insert_values(&["lost"]).await;
+    backup.disconnect_shard().await;
+    let number = backup.fetch_status().await.announced.number + 1;
+    store.recover_shard(backup.shard, survivor);
+    let cut = Cut { number, time_ms: backup.take_time_ms().await };
+    for command in [ArchiveCommand::AnnounceCut(cut), ArchiveCommand::MarkCut(cut)] {
+        submit_command(&**store, backup.shard, command).await.unwrap();
+    }
+    store.recover_shard(backup.shard, store.copy_shard(backup.shard));
+    *backup.cluster.nodes[0].link.unavailable_shard.lock() = None;
+    wait_until(async || backup.api.query("a", LIST_SQL).await.json()["results"][0]["rows"][0][0] == "1").await;
+
+    backup.wait_for_backup().await;
+    assert_eq!(backup.list_values_at_lsn(lost_lsn).await, "not_found");
+    assert_eq!(backup.list_values_at_lsn(1).await, "1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleted_marker_regains_the_generation_of_a_shard_without_a_quorum() {
+    let backup = BackupCluster::start().await;
+    let (store, other_shard) = (&backup.cluster.store, ShardId(1 - backup.shard.0));
+    let lsn = backup.insert_values(&["1"]).await;
+    let paths = backup.list_all_paths().await;
+    let marker_path = paths.iter().find(|path| path.as_ref().ends_with("/meta/marker")).unwrap();
+    let is_generation_open = async || {
+        let Ok(object) = backup.cluster.bulk.get(marker_path).await else { return false };
+        let bytes = object.bytes().await.unwrap();
+        let marker: Value = serde_json::from_str(str::from_utf8(&bytes).unwrap().lines().next().unwrap()).unwrap();
+        marker["shards"][usize::from(other_shard.0)]["open_generation"] == 1
+    };
+    store.recover_shard(other_shard, store.copy_shard(other_shard));
+    wait_until(&is_generation_open).await;
+
+    *backup.cluster.nodes[0].link.unavailable_shard.lock() = Some(other_shard);
+    backup.cluster.bulk.delete(marker_path).await.unwrap();
+    wait_until(&is_generation_open).await;
+    assert_eq!(backup.list_values_at_lsn(lsn).await, "1");
 }

@@ -3,8 +3,8 @@
 //! The cut after the time only tells where to start. An entry gets its time before its step is durable, so the step can
 //! enter the log any number of cuts later, and the search continues until a journal has a later entry.
 
-use quirelog_backup::{Listing, PastState, SessionHistory, fetch_status};
-use quirelog_format::{Epoch, Lsn, PinId, WorkflowSummary};
+use quirelog_backup::{Cursor, CutInterval, Listing, PastState, SessionHistory, fetch_status};
+use quirelog_format::{Epoch, Lsn, PinId, SessionUid, WorkflowSummary};
 use quirelog_pages::View;
 use rusqlite::OptionalExtension;
 
@@ -15,12 +15,16 @@ use crate::session::{Executor, Step};
 
 /// The client's clock may be this far ahead.
 const MAX_FUTURE_MS: u64 = 2_000;
+/// A creation or delete without a journal entry is ordered against a time only by a cut that is at most this far from it.
+const MAX_CUT_DISTANCE_MS: u64 = 2_000;
 
 enum Selection {
     Found(PastState),
     Absent,
     /// The session has a step that the bucket lacks, and that may be from before the time.
     Undecided,
+    /// The session was created or deleted at an unknown time in the interval.
+    Ambiguous(CutInterval),
 }
 
 /// The journal entries on either side of a time.
@@ -48,6 +52,14 @@ impl Search<'_> {
         match selection {
             Selection::Found(state) => self.hold_state(&state).await,
             Selection::Absent => Err(self.describe_absence(&time, "").await),
+            Selection::Ambiguous(interval) => {
+                let (start, end) = (format_time(interval.start_ms), format_time(interval.end_ms));
+                let cause = format!(
+                    "The session was created or deleted at an unknown time between {start} and {end}; select a time \
+                     outside that interval, or an LSN. "
+                );
+                Err(self.describe_absence(&time, &cause).await)
+            }
             Selection::Undecided => Err(Error::new(
                 ErrorCode::BulkUnavailable,
                 format!(
@@ -59,7 +71,7 @@ impl Search<'_> {
 
     /// `live` and `generation` are what the shard had when the request began.
     async fn select_state(&self, time_ms: u64, live: Listing, generation: u64) -> Result<Selection> {
-        let Some((mut history, mut cursor)) = self.archive.find_time(self.session, time_ms).await? else {
+        let Some((history, cursor, interval)) = self.archive.find_time(self.session, time_ms).await? else {
             let ranges = fetch_status(&*self.engine.store, self.shard).await?.ranges_ms;
             if ranges.iter().any(|range| (range.0..range.1).contains(&time_ms)) {
                 let detail = format!("the bucket does not list the changes at {}", format_time(time_ms));
@@ -67,8 +79,40 @@ impl Search<'_> {
             }
             return Ok(Selection::Absent);
         };
+        let is_start_distant = time_ms - interval.start_ms > MAX_CUT_DISTANCE_MS;
+        let is_end_distant = interval.end_ms - time_ms > MAX_CUT_DISTANCE_MS;
+        let mut max_uid = None;
+        if is_start_distant || is_end_distant {
+            // A record with a time after the interval is from a fast clock.
+            max_uid = history.find_deleted_uid(&interval, time_ms + 1..=interval.end_ms + MAX_CUT_DISTANCE_MS).await?;
+        }
+        let deleted_states = cursor.list_deleted_states();
+        let selection = self.search_journals(history, cursor, max_uid, time_ms, live, generation).await?;
+        let Selection::Found(state) = &selection else { return Ok(selection) };
+        let uid = state.get_uid();
+        let may_be_deleted =
+            is_start_distant && Some(uid) != max_uid && deleted_states.contains(&(uid, state.get_lsn()));
+        let may_be_created_later = is_end_distant
+            && Some(uid) > interval.previous_uid
+            && self.find_neighbors(state, get_max_imported_lsn(state), time_ms).await?.earlier_lsn.is_none();
+        Ok(if may_be_deleted || may_be_created_later { Selection::Ambiguous(interval) } else { selection })
+    }
+
+    /// `max_uid` is an incarnation that was deleted after `time_ms`, so that its successors did not exist yet.
+    async fn search_journals(
+        &self,
+        mut history: SessionHistory<'_>,
+        mut cursor: Cursor,
+        max_uid: Option<SessionUid>,
+        time_ms: u64,
+        live: Listing,
+        generation: u64,
+    ) -> Result<Selection> {
         let (states, mut selected) = (cursor.list_states(), None);
         for (index, state) in states.iter().cloned().enumerate() {
+            if max_uid.is_some_and(|uid| state.get_uid() > uid) {
+                continue;
+            }
             match self.find_neighbors(&state, Lsn(0), time_ms).await?.later_lsn {
                 None if index > 0 => return Ok(Selection::Found(state)),
                 None => {
@@ -90,8 +134,7 @@ impl Search<'_> {
                 break;
             };
             let previous_lsn = selected.as_ref().filter(|old| old.get_uid() == state.get_uid()).map(PastState::get_lsn);
-            // An imported journal has entries from before its session existed.
-            let after_lsn = previous_lsn.unwrap_or(Lsn(state.get_image_lsn().0.saturating_sub(1)));
+            let after_lsn = previous_lsn.unwrap_or(get_max_imported_lsn(&state));
             let Neighbors { earlier_lsn, later_lsn } = self.find_neighbors(&state, after_lsn, time_ms).await?;
             match earlier_lsn {
                 Some(lsn) if later_lsn.is_some() => return find_exact_state(&mut history, &state, lsn).await,
@@ -115,6 +158,11 @@ impl Search<'_> {
         self.engine.pages.release_pin(pin).await?;
         neighbors
     }
+}
+
+/// An imported journal has entries from before its session existed.
+fn get_max_imported_lsn(state: &PastState) -> Lsn {
+    Lsn(state.get_image_lsn().0.saturating_sub(1))
 }
 
 /// Finds the state at `lsn` of the incarnation of `later_state`.
