@@ -266,11 +266,14 @@ impl Archiver {
             purges.map(|purge| PurgeRecord { purge: purge.clone(), expired_until_ms: None }).collect();
         if status.retention_ms > 0 && retention.needed_position < retention.shortened_position {
             let (position, cutoff_ms) = (retention.needed_position, get_cutoff_ms(&status, now_ms));
-            records.extend(self.find_expired_deletes(position, cutoff_ms, &mut state.oldest_deletes).await?);
+            records.extend(
+                self.find_expired_deletes(position, status.generation, cutoff_ms, &mut state.oldest_deletes).await?,
+            );
         }
         if !records.is_empty() || !state.is_erased {
             (state.is_erased, state.copied_pins) = (false, None);
-            self.erase_sessions(&records, status.expired_position, &mut state.targets).await?;
+            let extended_records = self.extend_over_lost_segments(&records, status.generation).await?;
+            self.erase_sessions(&extended_records, status.expired_position, &mut state.targets).await?;
             state.is_erased = true;
         }
         if can_detach && state.copied_pins.as_ref() != Some(&retention.detached_pins) {

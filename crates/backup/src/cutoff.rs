@@ -3,11 +3,13 @@
 //! A shard starts four bases in each retention, but those from before the retention was shortened are further apart. No
 //! lookup returns what they hold from before the cutoff, and the sessions that were deleted before it are purged.
 
-use quirelog_protocol::shard::{ArchiveStatus, Purge, get_retention_cutoff_ms};
+use std::collections::BTreeSet;
+
+use quirelog_protocol::shard::{ArchiveStatus, Purge, Query, Reply, get_position_generation, get_retention_cutoff_ms};
 
 use crate::purge_records::PurgeRecord;
 use crate::segment::Entry;
-use crate::{Archiver, Result};
+use crate::{Archiver, Error, Result};
 
 /// The time before which the shard's history has expired.
 pub fn get_cutoff_ms(status: &ArchiveStatus, now_ms: u64) -> u64 {
@@ -24,9 +26,11 @@ pub(crate) struct OldestDeletes {
 
 impl Archiver {
     /// Returns a record for each delete before `cutoff_ms`. Later periods are left alone: the oldest one expires first.
+    /// `generation` is the shard's current one.
     pub(crate) async fn find_expired_deletes(
         &self,
         base_position: u64,
+        generation: u64,
         cutoff_ms: u64,
         deletes: &mut OldestDeletes,
     ) -> Result<Vec<PurgeRecord>> {
@@ -53,6 +57,25 @@ impl Archiver {
             }
             *deletes = OldestDeletes { base_position, records };
         }
-        Ok(deletes.records.iter().filter(|record| record.expired_until_ms < Some(cutoff_ms)).cloned().collect())
+        let is_expired = |record: &&PurgeRecord| record.expired_until_ms < Some(cutoff_ms);
+        // A forced recovery may have undone a delete. Its purge would release packs that the new generation's backup names.
+        if get_position_generation(base_position) < generation {
+            let mut unconfirmed_tombstones = BTreeSet::new();
+            for PurgeRecord { purge, .. } in deletes.records.iter().filter(is_expired).collect::<Vec<_>>() {
+                if !self.has_tombstone(purge).await? {
+                    unconfirmed_tombstones.insert(purge.tombstone);
+                }
+            }
+            deletes.records.retain(|record| !unconfirmed_tombstones.contains(&record.purge.tombstone));
+        }
+        Ok(deletes.records.iter().filter(is_expired).cloned().collect())
+    }
+
+    /// Whether `purge.tombstone` is the last delete of `purge.session` in the shard.
+    async fn has_tombstone(&self, purge: &Purge) -> Result<bool> {
+        match self.query(Query::GetTombstone(purge.session.clone())).await? {
+            Reply::Tombstone(tombstone) => Ok(tombstone.is_some_and(|tombstone| tombstone.sequence == purge.tombstone)),
+            _ => Err(Error::from_unexpected_reply("GetTombstone")),
+        }
     }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use object_store::ObjectMeta;
 use quirelog_format::{SessionId, SessionUid};
-use quirelog_protocol::shard::{ArchiveCommand, Purge};
+use quirelog_protocol::shard::{ArchiveCommand, Purge, get_first_position, get_position_generation};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::chain::READ_CONCURRENCY;
@@ -98,6 +98,26 @@ fn skip_damage<T>(result: Result<T>, position: u64, erased_position: &mut u64) -
 }
 
 impl Archiver {
+    /// Returns `records`, with each requested purge extended over the segments of a history that a forced recovery lost.
+    /// They lie above the shard's positions until it starts a recording in `generation`.
+    pub(crate) async fn extend_over_lost_segments(
+        &self,
+        records: &[PurgeRecord],
+        generation: u64,
+    ) -> Result<Vec<PurgeRecord>> {
+        let mut records = records.to_vec();
+        let positions: Vec<_> = (records.iter_mut().filter(|record| record.expired_until_ms.is_none()))
+            .map(|record| &mut record.purge.position)
+            .filter(|position| get_position_generation(**position) < generation)
+            .collect();
+        if let Some(start) = positions.iter().map(|position| **position).min() {
+            let segments = self.archive.list_segments(start..get_first_position(generation)).await?;
+            let end = segments.iter().map(|(key, _)| key.end).max().unwrap_or_default();
+            positions.into_iter().for_each(|position| *position = end.max(*position));
+        }
+        Ok(records)
+    }
+
     /// Stores `new_records`, and erases what they and the stored records cover. The shard's queue must start at or after
     /// the position of each.
     pub(crate) async fn erase_sessions(

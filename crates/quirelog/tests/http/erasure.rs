@@ -7,9 +7,9 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use quirelog::App;
 use quirelog_engine::clock::format_time;
-use quirelog_format::ClusterId;
+use quirelog_format::{ClusterId, SessionId};
 use quirelog_protocol::control::ClusterSettings;
-use quirelog_protocol::shard::{Query, Rejection};
+use quirelog_protocol::shard::{Purge, Query, Rejection};
 use quirelog_state::MemoryStore;
 use serde_json::{Value, json};
 
@@ -52,6 +52,34 @@ impl BackupCluster {
         self.cluster.store.recover_shard(self.shard, survivor);
         wait_until(async || self.api.transact("a", &["INSERT INTO items VALUES ('2')"]).await.status == 200).await;
         self.delete_session().await;
+    }
+
+    /// Inserts `value`, and returns a time at which the bucket has the resulting state.
+    async fn archive_value(&self, value: &str) -> u64 {
+        self.insert_values(&[value]).await;
+        self.wait_for_backup().await;
+        let time_ms = self.take_time_ms().await;
+        self.wait_for_backup().await;
+        time_ms
+    }
+
+    /// Enables the backup in a history that a forced recovery then loses. Returns the time of a lost state.
+    async fn recover_from_survivor_without_backup(&self) -> u64 {
+        self.set_retention(0).await;
+        self.insert_values(&[SECRET]).await;
+        let survivor = self.cluster.store.copy_shard(self.shard);
+        self.set_retention(8 * DAY_MS).await;
+        let time_ms = self.archive_value("2").await;
+        self.cluster.store.recover_shard(self.shard, survivor);
+        wait_until(async || self.api.transact("a", &["INSERT INTO items VALUES ('3')"]).await.status == 200).await;
+        time_ms
+    }
+
+    /// Returns once the shard of `a` has a new cut, and no span that is due to expire.
+    async fn wait_for_expiry(&self) {
+        self.wait_for_backup().await;
+        let now_ms = self.take_time_ms().await;
+        wait_until(async || self.fetch_status().await.next_expiry_ms.is_none_or(|expiry_ms| expiry_ms > now_ms)).await;
     }
 
     async fn request_purge(&self) {
@@ -378,4 +406,104 @@ async fn shorter_retention_does_not_interrupt_the_restore_of_a_retained_cut() {
     let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
     let result = plan.restore_cluster(&MemoryStore::new(settings), settings.cluster_id, 4, &|_| {}).await;
     assert_eq!(result, Ok(Vec::new()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_history_stays_for_the_retention_after_a_recovery_from_a_lagging_survivor() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let survivor = backup.cluster.store.copy_shard(backup.shard);
+    backup.expire_history().await;
+    let time_ms = backup.archive_value("2").await;
+    let lost_position = backup.fetch_status().await.end_position;
+    backup.cluster.store.recover_shard(backup.shard, survivor);
+    backup.wait_for_expiry().await;
+    assert_eq!(backup.list_values_at_time(time_ms).await, "1,2");
+    assert_eq!(backup.list_problems().await, Vec::<String>::new());
+    backup.advance_to_next_base(9 * DAY_MS).await;
+    wait_until(async || backup.fetch_status().await.expired_position > lost_position).await;
+}
+
+/// A known issue: see journal/bug-recovery-expires-lost-history.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the lost history has expired early")]
+async fn lost_history_stays_after_a_recovery_from_a_survivor_without_a_backup() {
+    let backup = BackupCluster::start().await;
+    let time_ms = backup.recover_from_survivor_without_backup().await;
+    backup.set_retention(8 * DAY_MS).await;
+    backup.wait_for_expiry().await;
+    // The release of the first snapshot advances `expired_position`.
+    for _ in 0..2 {
+        let values = backup.list_values_at_time(time_ms).await;
+        assert_eq!(values, format!("{SECRET},2"), "the lost history has expired early");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shorter_retention_purges_no_session_whose_delete_a_recovery_undid() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.api.run_maintenance("a", "promote").await;
+    // A second session of the shard, whose purge shows that the cleanup has read the period.
+    let shard_count = backup.cluster.store.get_settings().shard_count;
+    let is_in_shard = |id: &String| SessionId::new(id).unwrap().slot().shard(shard_count) == backup.shard;
+    let other_id = (0..).map(|index| format!("other-{index}")).find(is_in_shard).unwrap();
+    let sql = format!("CREATE TABLE items AS SELECT '{SECRET}' AS value");
+    backup.api.transact(&other_id, &[&sql]).await.expect_ok();
+    backup.api.send("DELETE", &format!("/v1/sessions/{other_id}"), None, "").await.expect_ok();
+    let survivor = backup.cluster.store.copy_shard(backup.shard);
+    backup.delete_session().await;
+    backup.wait_for_backup().await;
+    backup.cluster.clock.offset_ms.store(DAY_MS, std::sync::atomic::Ordering::Relaxed);
+    backup.wait_for_backup().await;
+    backup.cluster.store.recover_shard(backup.shard, survivor);
+    backup.wait_for_backup().await;
+    let time_ms = backup.archive_value("2").await;
+    backup.delete_session().await;
+    assert!(!backup.find_secret_objects().await.is_empty());
+    backup.set_retention(DAY_MS / 24).await;
+    wait_until(async || backup.find_secret_objects().await.is_empty()).await;
+    assert_eq!(backup.list_paths("purges").await.len(), 1);
+    backup.wait_for_backup().await;
+    assert!(backup.fetch_status().await.retained_bytes > 0);
+    assert_eq!(backup.list_values_at_time(time_ms).await, "1,2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purge_erases_a_backup_that_only_a_lost_history_enabled() {
+    for cluster_version in [3, 4] {
+        let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
+        backup.recover_from_survivor_without_backup().await;
+        backup.delete_session().await;
+        assert!(!backup.find_secret_objects().await.is_empty());
+        backup.purge_session().await;
+        assert_eq!(backup.find_secret_objects().await.len(), 0);
+        assert!(!backup.list_paths("segments").await.is_empty());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn zero_retention_deletes_a_backup_that_only_a_lost_history_enabled() {
+    let backup = BackupCluster::start().await;
+    backup.recover_from_survivor_without_backup().await;
+    assert!(!backup.list_paths("segments").await.is_empty());
+    backup.set_retention(0).await;
+    wait_until(async || backup.find_secret_objects().await.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purge_without_bulk_objects_is_pending_while_a_replica_lags() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&[SECRET]).await;
+    let reject_query = &backup.cluster.nodes[0].link.reject_query;
+    reject_query.send_replace(|query| matches!(query, Query::ListGarbage { .. }).then_some(Rejection::ReplicaLagging));
+    backup.delete_session().await;
+    backup.request_purge().await;
+    let is_finished = |purge: &Purge| purge.position == Purge::FINISHED_POSITION;
+    wait_until(async || backup.fetch_status().await.purges.iter().all(is_finished)).await;
+    assert_eq!(backup.find_secret_objects().await, []);
+    assert_eq!(backup.fetch_pending_purge_count().await, 1);
+    reject_query.send_replace(|_| None);
+    wait_until(async || backup.fetch_pending_purge_count().await == 0).await;
 }

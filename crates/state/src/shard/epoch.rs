@@ -114,12 +114,17 @@ impl ShardMachine {
     /// For a forced recovery: ends every epoch, whose owner may be ahead of this state, and skips the ids that the lost
     /// history may have allocated.
     pub fn start_generation(&mut self) {
+        let packs = self.sessions.values().flat_map(|session| &session.packs);
+        let reserved_ids: Vec<_> =
+            packs.filter(|(_, pack)| pack.state == PackState::Reserved).map(|(id, _)| *id).collect();
         self.stop_recording();
         self.dissolve_ensemble();
         let owned_sessions = self.sessions.values().filter(|session| session.owner.is_some());
         let ownerships: Vec<_> =
             owned_sessions.map(|session| Ownership { uid: session.uid, epoch: session.epoch }).collect();
         ownerships.into_iter().for_each(|ownership| self.close_session(ownership));
+        // The lost history may have published these packs, so its backup may name their objects.
+        self.forget_garbage(&reserved_ids);
         let lost_generation = self.accept_rollback();
         while get_generation(self.header.last_sequence) <= lost_generation {
             self.header.last_sequence = skip_to_next_generation(self.header.last_sequence);

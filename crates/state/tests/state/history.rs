@@ -5,7 +5,7 @@ use quirelog_protocol::shard::*;
 use quirelog_state::{MemoryStorage, ShardMachine};
 
 use crate::expect_reply;
-use crate::fixture::{SETTINGS, create_open_command};
+use crate::fixture::{SETTINGS, Shard, create_open_command};
 
 fn extend_history(machine: &mut ShardMachine, writer: u64, acknowledged: Receipt) -> Result<Receipt, Rejection> {
     let known = KnownHistory { acknowledged, ..KnownHistory::default() };
@@ -86,4 +86,18 @@ fn location_fence_outlasts_a_restart_and_rejects_only_earlier_confirmations() {
             assert_eq!(rejection == Some(Rejection::Fenced { last_lsn: None }), is_fenced, "{command:?}");
         }
     }
+}
+
+#[test]
+fn forced_recovery_keeps_the_objects_of_reservations_that_the_lost_history_may_have_published() {
+    let mut shard = Shard::new();
+    let (owner, importer) = (shard.create_session("a", 1), shard.open_session("imported", 1));
+    let reserved_packs = [shard.reserve_pack(&owner), shard.reserve_pack(&importer)];
+    let aborted_pack = shard.reserve_pack(&owner);
+    shard.apply(Command::Release { ownership: owner.ownership, packs: vec![aborted_pack] }).unwrap();
+    shard.flush();
+    shard.machine.start_generation();
+    shard.restart();
+    assert_eq!(shard.list_garbage(), [aborted_pack]);
+    assert_eq!(reserved_packs.map(|pack| shard.get_pack_status(pack)), [PackStatus::Unallocated; 2]);
 }

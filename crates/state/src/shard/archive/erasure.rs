@@ -76,7 +76,7 @@ impl Archive {
         self.state.purges.values().chain(finished_purges).cloned().collect()
     }
 
-    pub(super) fn get_retention_status(&self, expired_uids: Vec<SessionUid>) -> RetentionStatus {
+    pub(super) fn get_retention_status(&self, expired_uids: Vec<SessionUid>, protocol_version: u32) -> RetentionStatus {
         RetentionStatus {
             needed_position: self.state.get_needed_position().unwrap_or_default(),
             attached_holds: self.iterate_attached_holds().map(|(pin, hold)| (pin, hold.clone())).collect(),
@@ -85,7 +85,7 @@ impl Archive {
             purged_uids: self.state.purges.values().flat_map(|purge| self.erasure.list_deleted_uids(purge)).collect(),
             unarchived_deletes: self.erasure.unarchived_deletes.list_dropped(),
             expired_uids,
-            retained_bases: self.state.list_retained_bases(),
+            retained_bases: self.state.list_retained_bases(protocol_version),
         }
     }
 }
@@ -174,11 +174,17 @@ impl ShardMachine {
         erasure.deleted_sessions.insert(session.uid, (session.id.clone(), state.end_position));
     }
 
-    pub(super) fn keep_purge_until_deletion(&mut self, purge: &Purge, uids: BTreeSet<SessionUid>) {
+    pub(super) fn keep_purge_until_deletion(&mut self, purge: &Purge, mut uids: BTreeSet<SessionUid>) {
         if self.protocol_version >= 4 {
+            // A forced recovery from a member that lacks the purge undoes it. The leader withholds garbage until every
+            // member has synced it, so this entry, which has no object, keeps the purge pending until then.
+            let uid = SessionUid::new(self.header.shard, self.header.allocate_sequence());
+            let pack = self.header.allocate_pack_id();
+            self.garbage.insert(pack, uid);
+            self.unflushed.changed_garbage.insert(pack);
+            uids.insert(uid);
             let finished = (Purge { position: Purge::FINISHED_POSITION, ..purge.clone() }, BTreeSet::new());
             self.archive.erasure.finished_purges.entry(purge.session.clone()).or_insert(finished).1.extend(uids);
-            self.forget_finished_purges();
         }
     }
 

@@ -175,9 +175,9 @@ impl ShardMachine {
                 let events = is_queued.then(|| self.archive.queue.read_events(position));
                 Reply::Blob(events.flatten().ok_or(Rejection::NotFound)?)
             }
-            ArchiveQuery::GetRetention => {
-                Reply::ArchiveRetention(self.archive.get_retention_status(self.list_expired_uids()))
-            }
+            ArchiveQuery::GetRetention => Reply::ArchiveRetention(
+                self.archive.get_retention_status(self.list_expired_uids(), self.protocol_version),
+            ),
             ArchiveQuery::CheckDeleteRecord { ref session, uid } => {
                 self.deleted_keys.covers_incarnation(session, uid).then_some(Reply::Done).ok_or(Rejection::NotFound)?
             }
@@ -196,7 +196,7 @@ impl ShardMachine {
             start_position: state.start_position,
             end_position: state.end_position,
             expired_position: state.expired_position,
-            next_expiry_ms: state.get_next_expiry_ms(),
+            next_expiry_ms: state.get_next_expiry_ms(self.protocol_version),
             lacks_base: state.recording.as_ref().is_none_or(|recording| recording.complete_base_position.is_none()),
             ranges_ms: state.list_ranges_ms(),
             retained_bytes: self.archive.retained_bytes,

@@ -92,6 +92,13 @@ impl ShardMachine {
         if retention_ms == 0 {
             state.spans.clear();
             self.stop_recording();
+            if self.protocol_version >= 4 {
+                // A history that a forced recovery lost may have segments above `end_position`.
+                let first_position = get_first_position(get_generation(self.header.last_sequence));
+                let state = &mut self.archive.state;
+                state.end_position = state.end_position.max(first_position - 1);
+                state.start_position = state.end_position;
+            }
             self.advance_expired_position();
         } else if !was_enabled {
             state.enabled_at_ms = time_ms;

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use quirelog_faults::{Defect, has_defect};
 use quirelog_format::{PackId, PinId, SessionId, SessionUid};
-use quirelog_protocol::shard::{ArchiveHold, CutMark, LeaderCommand, PinStatus, Purge, Rejection};
+use quirelog_protocol::shard::{
+    ArchiveHold, CutMark, LeaderCommand, PinStatus, Purge, Rejection, get_position_generation,
+};
 
 use super::{Archive, ArchiveState, RetainedPack, Span};
 use crate::shard::{ShardMachine, ensure_valid};
@@ -42,20 +44,26 @@ impl ArchiveState {
         self.spans.front().map(|span| span.base_position).or((self.retention_ms == 0).then_some(self.end_position))
     }
 
-    pub(super) fn get_next_expiry_ms(&self) -> Option<u64> {
-        self.get_expiry_ms(0)
+    pub(super) fn get_next_expiry_ms(&self, protocol_version: u32) -> Option<u64> {
+        self.get_expiry_ms(0, protocol_version)
     }
 
     /// See `RetentionStatus::retained_bases`.
-    pub(super) fn list_retained_bases(&self) -> Vec<(u64, u64)> {
+    pub(super) fn list_retained_bases(&self, protocol_version: u32) -> Vec<(u64, u64)> {
         let spans = self.spans.iter().enumerate();
-        spans.map(|(index, span)| (span.base_position, self.get_expiry_ms(index).unwrap_or(u64::MAX))).collect()
+        spans
+            .map(|(index, span)| (span.base_position, self.get_expiry_ms(index, protocol_version).unwrap_or(u64::MAX)))
+            .collect()
     }
 
     /// The newest span never expires, however wrong a clock is. Another is needed until its successor starts.
-    fn get_expiry_ms(&self, span_index: usize) -> Option<u64> {
+    fn get_expiry_ms(&self, span_index: usize, protocol_version: u32) -> Option<u64> {
         let (span, next) = (self.spans.get(span_index)?, self.spans.get(span_index + 1)?);
-        Some(if next.follows_gap { span.last.time_ms } else { next.first_ms }.saturating_add(self.retention_ms))
+        // The history that a forced recovery lost continues after `span.last`, and its objects are deleted with the span's.
+        let precedes_recovery = protocol_version >= 4
+            && get_position_generation(span.base_position) < get_position_generation(next.base_position);
+        let end_ms = if next.follows_gap && !precedes_recovery { span.last.time_ms } else { next.first_ms };
+        Some(end_ms.saturating_add(self.retention_ms))
     }
 }
 
@@ -99,7 +107,7 @@ impl ShardMachine {
 
     pub(super) fn expire_archive(&mut self, now_ms: u64) {
         let state = &mut self.archive.state;
-        while state.get_next_expiry_ms().is_some_and(|expiry_ms| expiry_ms <= now_ms) {
+        while state.get_next_expiry_ms(self.protocol_version).is_some_and(|expiry_ms| expiry_ms <= now_ms) {
             state.spans.pop_front();
         }
         self.advance_expired_position();
