@@ -16,7 +16,7 @@ use super::context::convert_to_ms;
 use super::entry::MAX_VALUE_BYTES;
 use super::message::{MAX_PAYLOAD_BYTES, format_signal_inbox_name};
 use super::request_hash::hash_request;
-use super::runtime::{Runtime, Task, WorkflowSession, wake_task};
+use super::runtime::{Runtime, Task, WakeGuard, WorkflowSession};
 use super::status::{JournalPage, WorkflowPage};
 use super::tables::lifecycle::{self, Cancellation, NewWorkflow, WorkflowRow};
 use super::tables::{self, copies, inbox, listing};
@@ -436,6 +436,7 @@ impl SessionWorkflows<'_> {
         session: &Arc<Session>,
         body: impl Fn(&mut Step<'_>, &mut Vec<Task>) -> Result<Result<i64>> + Sync,
     ) -> Result<(i64, WorkflowInfo)> {
+        let mut wake_guard = WakeGuard::new(session);
         let write = session.write(|step| {
             let mut tasks = Vec::new();
             let key = match body(step, &mut tasks)? {
@@ -443,13 +444,11 @@ impl SessionWorkflows<'_> {
                 Err(refusal) => return Ok(Err(refusal)),
             };
             tables::update_summary(step)?;
-            Ok::<_, Error>(Ok(((key, listing::read_workflow(step.engine(), key)?), tasks)))
+            wake_guard.tasks = tasks;
+            Ok::<_, Error>(Ok((key, listing::read_workflow(step.engine(), key)?)))
         });
         let (result, gate) = write.await?.split();
-        let result = result.flatten().map(|(workflow, tasks)| {
-            tasks.into_iter().for_each(|task| wake_task(self.runtime, session, task));
-            workflow
-        });
+        let result = result.flatten().inspect(|_| wake_guard.wake_tasks(self.runtime));
         gate.wait().await.and(result)
     }
 }

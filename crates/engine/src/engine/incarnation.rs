@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quirelog_faults::{Defect, has_defect};
-use quirelog_format::SessionId;
+use quirelog_format::{Lsn, SessionId};
 use quirelog_protocol::shard::{Query, Reply, ShardSequence, Tombstone};
 
 use super::Engine;
@@ -35,6 +35,18 @@ impl Engine {
         let session = self.open_session(target.id, create).await.map_err(Error::mark_not_committed)?;
         target.check_incarnation(session.pages().last_delete())?;
         Ok(session)
+    }
+
+    /// Whether the shard has a durable step of `session`.
+    pub async fn fetch_existence(&self, session: &SessionId) -> Result<bool> {
+        let shard = self.find_shard(session);
+        self.history.wait_for_current_history(shard).await?;
+        match self.store.query(shard, Query::GetSession(session.clone())).await.map_err(Error::from) {
+            Ok(Reply::Status(status)) => Ok(status.state.lsn != Lsn(0)),
+            Ok(_) => Err(Error::from_unexpected_reply("GetSession")),
+            Err(Error { code: ErrorCode::NotFound, .. }) => Ok(false),
+            Err(error) => Err(error.mark_not_committed()),
+        }
     }
 
     /// Afterwards this process binds requests to a sequence that covers the tombstone.

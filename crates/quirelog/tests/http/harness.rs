@@ -19,7 +19,7 @@ use quirelog::security::Security;
 use quirelog::server::{Clock, ClockReading, EngineConfig, Server, SystemClock};
 use quirelog_format::ShardId;
 use quirelog_protocol::control::{ClusterMap, ControlCommand, ControlReply, ControlRequest, ServerId};
-use quirelog_protocol::shard::{ArchiveCommand, Command, Query, Rejection, Reply};
+use quirelog_protocol::shard::{ArchiveCommand, Command, EditKind, Query, Rejection, Reply};
 use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_protocol::{Store, StoreError, StoreFuture};
 use quirelog_state::MemoryStore;
@@ -41,6 +41,8 @@ pub struct StoreLink {
     cluster_version: u32,
     /// While true, commands are applied but their replies wait.
     pub are_replies_held: watch::Sender<bool>,
+    /// The same for the edits that publish imports, clones and staged commits.
+    pub are_edit_replies_held: watch::Sender<bool>,
     /// While true, the replies to commits come one at a time and 2 ms apart, which limits the shard's throughput.
     pub is_throttled: AtomicBool,
     throttle: Arc<tokio::sync::Mutex<()>>,
@@ -109,7 +111,9 @@ impl Store for StoreLink {
         ) {
             self.operator_commands.lock().push(OperatorCommand::Shard(shard, command.clone()));
         }
+        let is_edit = matches!(&command, Command::Edit(edit) if matches!(edit.kind, EditKind::Commit { .. }));
         let reply = self.store.submit(shard, command);
+        let reply = if is_edit { hold_reply(&self.are_edit_replies_held, reply) } else { reply };
         if !is_preparation && self.are_replies_lost.load(Ordering::Relaxed) {
             return lose_reply(reply);
         }
@@ -237,6 +241,7 @@ impl Cluster {
             store: self.store.clone(),
             cluster_version: self.cluster_version,
             are_replies_held: watch::Sender::new(false),
+            are_edit_replies_held: watch::Sender::new(false),
             is_throttled: AtomicBool::new(false),
             throttle: Arc::default(),
             is_control_cut: watch::Sender::new(false),

@@ -15,6 +15,7 @@ mod hot_budget;
 mod incarnations;
 mod isolation;
 mod key_filters;
+mod message_delivery;
 mod openapi;
 mod other_cluster;
 mod overload;

@@ -14,7 +14,7 @@ use rusqlite::Connection;
 
 use super::binding::{fetch_binding, get_own_binding};
 use super::retry::{CalleePlans, retry_callee};
-use super::{Runtime, Task, WorkflowSession, wake_task};
+use super::{Runtime, Task, WakeGuard, WorkflowSession, wake_task};
 use crate::entry::Outcome;
 use crate::message::{Binding, Message, MessageBatch, format_reply_inbox_name};
 use crate::tables::calls::{self, Call};
@@ -26,16 +26,20 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
     loop {
         let read = session.read(|step| {
             let due_calls = calls::list_due_calls(step.engine(), target, step.now_ms())?;
-            Ok::<_, Error>((outbox::read_batch(step.engine(), target)?, due_calls))
+            let batch = outbox::read_batch(step.engine(), target)?;
+            Ok::<_, Error>((outbox::is_restored_batch(step.engine(), &batch)?, batch, due_calls))
         });
         let (work, gate) = session.run_workflow_transaction(read).await?.split();
-        let (batch, due_calls) = work?;
+        let (is_restored, batch, due_calls) = work?;
         if !due_calls.is_empty() {
-            check_calls(runtime, session, target, &due_calls).await?;
+            check_calls(runtime, session, target, &due_calls, batch.messages.is_empty()).await?;
         } else if batch.messages.iter().any(|(_, message)| message.is_unresolved()) {
             resolve_bindings(runtime, session, target, batch).await?;
         } else if let Some(&(last_sequence, _)) = batch.messages.last() {
             gate.wait().await?;
+            if is_restored {
+                check_restored_target(runtime, target, &batch).await?;
+            }
             send_batch(runtime, session.id(), target, &batch).await?;
             write_tables(session, |step| outbox::delete_messages(step.engine(), target, last_sequence)).await?;
             metrics::counter!("quirelog_workflow_messages_total").increment(batch.messages.len() as u64);
@@ -43,6 +47,18 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
             return Ok(());
         }
     }
+}
+
+/// Fails if `batch`, which comes from an export, would create `target`. The source may have delivered it, and only an
+/// export of `target`, which may be imported later, has the receipts.
+async fn check_restored_target(runtime: &Runtime, target: &SessionId, batch: &MessageBatch) -> Result<()> {
+    let engine = &runtime.engine;
+    let has_start = batch.messages.iter().any(|(_, message)| matches!(message.get_binding(), Some(Binding::After(_))));
+    if has_start && !engine.fetch_existence(target).await? && engine.fetch_tombstone(target).await?.is_none() {
+        let detail = format!("imported messages wait until session {:?} is imported or created", target.as_str());
+        return Err(Error::unavailable(detail));
+    }
+    Ok(())
 }
 
 /// A restore that has the receipt must have the message, and one that has the acknowledgement must have the receipt.
@@ -77,8 +93,19 @@ async fn resolve_bindings(runtime: &Runtime, session: &Session, target: &Session
     write_tables(session, update).await
 }
 
-/// Fails the calls whose incarnation of `target` is gone, and postpones the next check of the others.
-async fn check_calls(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &SessionId, calls: &[Call]) -> Result<()> {
+/// Fails the calls whose incarnation of `target` is gone, and postpones the next check of the others. `is_delivered` is
+/// whether `target` has acknowledged all of `calls`.
+async fn check_calls(
+    runtime: &Arc<Runtime>,
+    session: &Arc<Session>,
+    target: &SessionId,
+    calls: &[Call],
+    is_delivered: bool,
+) -> Result<()> {
+    // A forced recovery that loses the creation of `target` leaves no tombstone.
+    let is_absent = is_delivered
+        && calls.iter().any(|call| call.needs_existence_check)
+        && !runtime.engine.fetch_existence(target).await?;
     let current = fetch_binding(&runtime.engine, session, target).await?;
     let check = write_tables(session, |step| {
         let (db, now_ms) = (step.engine(), step.now_ms());
@@ -89,6 +116,9 @@ async fn check_calls(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &Se
                 // The record of whether it ran was deleted with the target.
                 Binding::After(_) if !call.binding.is_current(current) => {
                     crate::Error::outcome_unknown(format!("session {:?} was deleted", target.as_str()))
+                }
+                _ if is_absent && call.needs_existence_check => {
+                    crate::Error::outcome_unknown(format!("session {:?} no longer exists", target.as_str()))
                 }
                 _ => {
                     calls::postpone_check(step, call, session.id(), target)?;
@@ -109,6 +139,10 @@ async fn check_calls(runtime: &Arc<Runtime>, session: &Arc<Session>, target: &Se
 pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch: &MessageBatch) -> Result<()> {
     // An open creates only a placeholder. It takes the write below to create the session.
     let session = runtime.engine.open_session(target, true).await?;
+    if !session.exists() {
+        // The sender's binding may reflect a creation whose reply has not arrived here. A view waits for that reply.
+        session.confirm().await?.into_ungated();
+    }
     let current = get_own_binding(&session);
     let (messages, dropped_messages): (Vec<_>, Vec<_>) = (batch.messages.iter())
         .partition(|(_, message)| message.get_binding().is_none_or(|binding| binding.is_current(current)));
@@ -117,17 +151,21 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
         metrics::counter!("quirelog_workflow_dropped_messages_total").increment(dropped_messages.len() as u64);
     }
     let has_start = messages.iter().any(|(_, message)| message.get_binding().is_some());
+    // An absent session must stay absent, since its export may be imported later.
+    let must_reply =
+        session.exists() && messages.iter().any(|(_, message)| matches!(message, Message::ResendReply { .. }));
     let retried_ids: Vec<_> = (messages.iter())
         .filter_map(|(_, message)| if let Message::Retry { callee_id, .. } = message { Some(callee_id) } else { None })
         .collect();
     let retry_guard = if retried_ids.is_empty() { None } else { Some(session.workflows().retry_lock.lock().await) };
     let plans = runtime.plan_callee_retries(&session, retried_ids).await?;
+    let mut wake_guard = WakeGuard::new(&session);
     let write = session.write(|step| {
         // Every message is work that the cluster has accepted, and a refused one would block the replies behind it.
         step.remove_size_limit();
         let db = step.engine();
         let (mut tasks, mut accepted_messages) = (Vec::new(), Vec::new());
-        if has_start || tables::has_tables(db)? {
+        if has_start || must_reply || tables::has_tables(db)? {
             tables::ensure_tables(db, target)?;
             for (sequence, message) in &messages {
                 if outbox::accept_sequence(db, &batch.origin, *sequence)? {
@@ -137,17 +175,17 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
             }
             tables::update_summary(step)?;
         }
-        Ok::<_, Error>((tasks, accepted_messages))
+        wake_guard.tasks = tasks;
+        Ok::<_, Error>(accepted_messages)
     });
     let (result, gate) = write.await?.split();
     drop(retry_guard);
-    let (tasks, accepted_messages) = result?;
-    for message in accepted_messages {
+    for message in result? {
         if let Message::Start { workflow_id, name, .. } = message {
             events::report_start(target, workflow_id, name);
         }
     }
-    tasks.into_iter().for_each(|task| wake_task(runtime, &session, task));
+    wake_guard.wake_tasks(runtime);
     gate.wait().await
 }
 

@@ -225,6 +225,35 @@ pub fn wake_task(runtime: &Arc<Runtime>, session: &Arc<Session>, task: Task) {
     }
 }
 
+/// Holds the tasks that a request's write gives work. A staged commit outlives a request that is dropped, and the
+/// dispatcher wakes no running task, so the guard then notifies those. They read their events under the session lock,
+/// which the commit holds until it ends.
+pub struct WakeGuard<'a> {
+    session: &'a Arc<Session>,
+    pub tasks: Vec<Task>,
+}
+
+impl<'a> WakeGuard<'a> {
+    pub fn new(session: &'a Arc<Session>) -> Self {
+        Self { session, tasks: Vec::new() }
+    }
+
+    /// Call it once the write has committed.
+    pub fn wake_tasks(mut self, runtime: &Arc<Runtime>) {
+        self.tasks.drain(..).for_each(|task| wake_task(runtime, self.session, task));
+    }
+}
+
+impl Drop for WakeGuard<'_> {
+    fn drop(&mut self) {
+        for task in &self.tasks {
+            if let Some(notify) = self.session.workflows().tasks.lock()[task.get_kind_index()].get(task) {
+                notify.notify_one();
+            }
+        }
+    }
+}
+
 async fn supervise_task(runtime: Arc<Runtime>, session: Arc<Session>, task: Task, notify: Arc<Notify>) {
     let resident_gauge = metrics::gauge!("quirelog_workflow_tasks");
     resident_gauge.increment(1);

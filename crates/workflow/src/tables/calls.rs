@@ -28,6 +28,8 @@ pub struct Call {
     pub workflow_key: i64,
     pub callee_id: String,
     pub binding: Binding,
+    /// False for a young call, and for an imported workflow, whose target may be imported later.
+    pub needs_existence_check: bool,
     created_at_ms: u64,
 }
 
@@ -118,10 +120,13 @@ pub fn list_due_calls(db: &Connection, target: &SessionId, now_ms: u64) -> Resul
     if !has_table(db)? {
         return Ok(Vec::new());
     }
-    let sql = "SELECT key, callee_id, binding, created_at_ms FROM _quirelog_workflow_calls \
-        WHERE check_at_ms <= ?1 AND target = ?2 LIMIT ?3";
+    let sql = "SELECT key, callee_id, binding, created_at_ms, \
+        EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*' AND sequence >= key) \
+        FROM _quirelog_workflow_calls WHERE check_at_ms <= ?1 AND target = ?2 LIMIT ?3";
     query_page(db, sql, (Millis(now_ms), target.as_str(), MAX_CHECKED_CALL_COUNT), |row| {
-        let (workflow_key, callee_id, Json(binding), Millis(created_at_ms)) = row.try_into()?;
-        Ok(Call { workflow_key, callee_id, binding, created_at_ms })
+        let (workflow_key, callee_id, Json(binding), Millis(created_at_ms), is_imported): (_, _, _, _, bool) =
+            row.try_into()?;
+        let needs_existence_check = !is_imported && now_ms.saturating_sub(created_at_ms) >= MIN_RESEND_AGE_MS;
+        Ok(Call { workflow_key, callee_id, binding, needs_existence_check, created_at_ms })
     })
 }

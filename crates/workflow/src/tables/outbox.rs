@@ -2,22 +2,41 @@
 
 use quirelog_engine::error::Result;
 use quirelog_engine::session::Step;
-use quirelog_format::{SessionId, get_generation_start};
+use quirelog_format::{Epoch, SessionId, get_generation, get_generation_start};
 use rusqlite::{Connection, OptionalExtension};
 
 use super::{Json, Millis, build_corruption_error, calls, execute, query_page, query_value};
 use crate::message::{Message, MessageBatch, OutgoingMessage};
 
 const MAX_BATCH_MESSAGE_COUNT: u32 = 128;
+/// Exceeds the number of messages in a lost history. It is far below the size of a generation, so that the sequence
+/// numbers of a session that was never imported stay in their generation, as version 0.2.0 expects.
+const MIN_SKIP_PER_GENERATION: i64 = 1 << 32;
 
 /// After a forced recovery of the shard, the sequence number skips those that receivers may have seen in the lost
 /// history. The messages that survived keep theirs, so they are still recognized as duplicates.
 pub fn enqueue_message(step: &Step<'_>, outgoing: &OutgoingMessage) -> Result<()> {
-    let (db, min_sequence) = (step.engine(), get_generation_start(step.epoch().0) as i64);
-    execute(db, "UPDATE _quirelog_workflow_state SET last_sequence = max(last_sequence, ?1) + 1", [min_sequence])?;
+    let db = step.engine();
+    advance_sequence(db, step.epoch())?;
     let sql = "INSERT INTO _quirelog_workflow_outbox SELECT last_sequence, ?1, ?2, ?3 FROM _quirelog_workflow_state";
     execute(db, sql, (outgoing.target.as_str(), Millis(step.now_ms()), Json(&outgoing.message)))?;
     calls::track_call(step, &outgoing.target, &outgoing.message)
+}
+
+/// An imported `last_sequence` may be past the start of the generation of `epoch`, so it also skips for each generation
+/// since the last message. That message's generation is stored among the senders as `generation:`, unless it is 0.
+fn advance_sequence(db: &Connection, epoch: Epoch) -> Result<()> {
+    let (generation, mut skip_count) = (get_generation(epoch.0) as i64, 0);
+    if generation > 0 {
+        let sql = "SELECT coalesce((SELECT sequence FROM _quirelog_workflow_senders WHERE origin = 'generation:'), 0)";
+        let last_generation: i64 = query_value(db, sql, [])?;
+        if last_generation < generation {
+            skip_count = (generation - last_generation) * MIN_SKIP_PER_GENERATION;
+            execute(db, "REPLACE INTO _quirelog_workflow_senders VALUES ('generation:', ?1)", [generation])?;
+        }
+    }
+    let sql = "UPDATE _quirelog_workflow_state SET last_sequence = max(last_sequence + ?1, ?2) + 1";
+    execute(db, sql, [skip_count, get_generation_start(epoch.0) as i64]).map(drop)
 }
 
 /// Stores the binding of message `sequence`, which was unresolved.
@@ -63,6 +82,8 @@ pub(super) fn replace_origin(db: &Connection) -> Result<()> {
     let sql = "INSERT INTO _quirelog_workflow_senders SELECT 'keys:' || origin, last_key FROM _quirelog_workflow_state \
         WHERE NOT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*' AND sequence >= last_key)";
     execute(db, sql, [])?;
+    // The source's shard has other generations.
+    execute(db, "DELETE FROM _quirelog_workflow_senders WHERE origin = 'generation:'", [])?;
     execute(db, "UPDATE _quirelog_workflow_state SET origin = ?1", [generate_origin()]).map(drop)
 }
 
@@ -91,6 +112,11 @@ pub fn is_restored_message(db: &Connection, origin: &str, sequence: i64) -> Resu
     query_value(db, sql, (origin, sequence))
 }
 
+/// Whether the messages of `batch`, which `read_batch` returned, were in the outbox when that was restored.
+pub fn is_restored_batch(db: &Connection, batch: &MessageBatch) -> Result<bool> {
+    batch.messages.first().map_or(Ok(false), |(sequence, _)| is_restored_message(db, &batch.origin, *sequence))
+}
+
 pub fn delete_messages(db: &Connection, target: &SessionId, last_sequence: i64) -> Result<()> {
     let sql = "DELETE FROM _quirelog_workflow_outbox WHERE target = ?1 AND sequence <= ?2";
     execute(db, sql, (target.as_str(), last_sequence)).map(drop)
@@ -101,4 +127,38 @@ pub fn accept_sequence(db: &Connection, origin: &str, sequence: i64) -> Result<b
     let sql = "INSERT INTO _quirelog_workflow_senders VALUES (?1, ?2) \
         ON CONFLICT DO UPDATE SET sequence = ?2 WHERE sequence < ?2";
     Ok(execute(db, sql, (origin, sequence))? > 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the sequence number of a message that is enqueued in `generation`.
+    fn allocate_sequence(db: &Connection, generation: u64) -> i64 {
+        let epoch = (0..generation).fold(0, |sequence, _| quirelog_format::skip_to_next_generation(sequence));
+        advance_sequence(db, Epoch(epoch + 1)).unwrap();
+        query_value(db, "SELECT last_sequence FROM _quirelog_workflow_state", []).unwrap()
+    }
+
+    #[test]
+    fn imported_sender_skips_the_sequences_of_every_lost_history() {
+        for source_generation in 0..5 {
+            let db = Connection::open_in_memory().unwrap();
+            crate::tables::ensure_tables(&db, &SessionId::new("a").unwrap()).unwrap();
+            assert_eq!(get_generation(allocate_sequence(&db, source_generation) as u64), source_generation);
+            replace_origin(&db).unwrap();
+            let mut received_sequence = 0;
+            // Each lost history starts at the import.
+            for generations in [0..1, 1..2, 2..4, 4..5, 5..7] {
+                let lost_history = db.unchecked_transaction().unwrap();
+                for generation in generations {
+                    let sequence = allocate_sequence(&db, generation);
+                    assert!(sequence > received_sequence, "generation {generation} after {source_generation}");
+                    received_sequence = allocate_sequence(&db, generation);
+                    assert_eq!(received_sequence, sequence + 1);
+                }
+                lost_history.rollback().unwrap();
+            }
+        }
+    }
 }

@@ -1,0 +1,167 @@
+//! Messages and signals whose target is being created, has not been imported yet, or commits them slowly.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quirelog::{App, Context};
+use quirelog_protocol::shard::{Query, Rejection};
+use serde_json::{Value, json};
+
+use crate::harness::{Api, Cluster, wait_until};
+use crate::restore::{export_session, import_session};
+
+const KEEP: &str = "?engine_state=keep";
+const OUTBOX_COUNT_SQL: &str = "SELECT count(*) FROM _quirelog_workflow_outbox";
+const ITEM_COUNT_SQL: &str = "SELECT count(*) FROM items";
+/// Lets a defect take effect. A correct server passes with any value.
+const RACE_DELAY: Duration = Duration::from_millis(500);
+
+fn create_app() -> App {
+    let record = async |context: Context, (): ()| {
+        context.transact("record", |db| Ok(db.execute("INSERT INTO items VALUES (1)", [])?)).await
+    };
+    let send = async |context: Context, (): ()| context.send("target", "record", &()).await;
+    let call = async |context: Context, (): ()| {
+        Ok(context.call::<usize>("target", "record", &()).await.map_err(|error| error.is_outcome_unknown()))
+    };
+    let call_missing = async |context: Context, (): ()| {
+        Ok(context.call::<()>("target", "missing", &()).await.map_err(|error| error.is_outcome_unknown()))
+    };
+    let app = App::new().workflow("record", record).workflow("send", send);
+    app.workflow("call", call).workflow("call_missing", call_missing)
+}
+
+async fn start_workflow(api: &Api, name: &str) {
+    api.send("PUT", "/v1/sessions/a/workflows/w", None, json!({"name": name}).to_string()).await.expect_ok();
+}
+
+async fn wait_for_output(api: &Api) -> Value {
+    api.get("/v1/sessions/a/workflows/w?wait_ms=50000").await.expect_ok()["output"].take()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn message_reaches_a_recreated_session_whose_owner_awaits_the_reply_to_the_import() {
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let (api, link) = (cluster.api(0), &cluster.nodes[0].link);
+    cluster.create_ledger("target", 0).await;
+    let file = export_session(&api, "target").await;
+    api.send("DELETE", "/v1/sessions/target", None, "").await.expect_ok();
+
+    link.are_edit_replies_held.send_replace(true);
+    let send_message = async {
+        wait_until(async || api.get("/v1/sessions/target").await.status == 200).await;
+        start_workflow(&api, "send").await;
+        let callee_id = wait_for_output(&api).await;
+        tokio::time::sleep(RACE_DELAY).await;
+        link.are_edit_replies_held.send_replace(false);
+        callee_id
+    };
+    let (reply, callee_id) = tokio::join!(import_session(&api, "target", KEEP, file), send_message);
+    reply.expect_ok();
+    wait_until(async || api.query_value("a", OUTBOX_COUNT_SQL).await == 0).await;
+    let path = format!("/v1/sessions/target/workflows/{}?wait_ms=50000", callee_id.as_str().unwrap());
+    assert_eq!(api.get(&path).await.expect_ok()["status"], "completed");
+}
+
+/// Returns the exports of `a`, whose call has been delivered and waits, and of `target`, which cannot run the callee.
+async fn export_waiting_call() -> (Bytes, Bytes) {
+    let source = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = source.api(0);
+    source.create_ledger("target", 0).await;
+    start_workflow(&api, "call_missing").await;
+    wait_until(async || api.get("/v1/sessions/a/workflows/w").await.json()["status"] == "waiting").await;
+    wait_until(async || api.query_value("a", OUTBOX_COUNT_SQL).await == 0).await;
+    (export_session(&api, "a").await, export_session(&api, "target").await)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn imported_message_waits_for_the_import_of_its_target() {
+    let source = Cluster::start_app(2, create_app, |_| {}).await;
+    let (api, target_link) = (source.api(0), &source.nodes[1].link);
+    source.create_ledger("a", 0).await;
+    source.create_ledger("target", 1).await;
+    target_link.are_replies_held.send_replace(true);
+    start_workflow(&api, "call").await;
+    wait_until(async || api.get_status("target").await["lsn"] != 1).await;
+    let sender_file = export_session(&api, "a").await;
+    target_link.are_replies_held.send_replace(false);
+    assert_eq!(wait_for_output(&api).await, json!({"Ok": 1}));
+    let target_file = export_session(&api, "target").await;
+
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    import_session(&api, "a", KEEP, sender_file).await.expect_ok();
+    // The check of the call enqueues its second message just before the first delivery.
+    wait_until(async || api.query_value("a", "SELECT last_sequence > 1 FROM _quirelog_workflow_state").await == 1)
+        .await;
+    tokio::time::sleep(RACE_DELAY).await;
+    import_session(&api, "target", KEEP, target_file).await.expect_ok();
+    assert_eq!(wait_for_output(&api).await, json!({"Ok": 1}));
+    wait_until(async || api.query_value("a", OUTBOX_COUNT_SQL).await == 0).await;
+    assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn imported_call_ends_once_its_target_is_imported_without_workflows() {
+    let (sender_file, target_file) = export_waiting_call().await;
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    import_session(&api, "a", KEEP, sender_file).await.expect_ok();
+    let is_checked_sql = format!("SELECT last_sequence > 1 AND ({OUTBOX_COUNT_SQL}) = 0 FROM _quirelog_workflow_state");
+    wait_until(async || api.query_value("a", &is_checked_sql).await == 1).await;
+    assert_eq!(api.get("/v1/sessions/a/workflows/w").await.expect_ok()["status"], "waiting");
+
+    import_session(&api, "target", "?engine_state=drop", target_file).await.expect_ok();
+    cluster.clock.offset_ms.store(3_600_000, Ordering::Relaxed);
+    assert_eq!(wait_for_output(&api).await, json!({"Err": true}));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delivered_call_ends_if_the_shard_has_lost_the_creation_of_its_target() {
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    start_workflow(&api, "call_missing").await;
+    wait_until(async || api.get("/v1/sessions/target").await.status == 200).await;
+    wait_until(async || api.query_value("a", OUTBOX_COUNT_SQL).await == 0).await;
+
+    // After a forced recovery, the shard has neither the session nor a tombstone.
+    cluster.nodes[0].link.reject_query.send_replace(|query| {
+        matches!(query, Query::GetSession(id) if id.as_str() == "target").then_some(Rejection::NotFound)
+    });
+    cluster.clock.offset_ms.store(3_600_000, Ordering::Relaxed);
+    assert_eq!(wait_for_output(&api).await, json!({"Err": true}));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signal_wakes_a_resident_workflow_although_its_request_is_dropped_during_a_staged_commit() {
+    static ATTEMPT_STARTED: tokio::sync::Notify = tokio::sync::Notify::const_new();
+    async fn receive_signal(context: Context, (): ()) -> quirelog::Result<usize> {
+        let attempt = context.run("attempt", async |_| {
+            ATTEMPT_STARTED.notify_one();
+            std::future::pending::<quirelog::Result<usize>>().await
+        });
+        tokio::select! {
+            biased;
+            payload = context.wait_for_signal::<String>("paid") => Ok(payload?.len()),
+            result = attempt => result,
+        }
+    }
+    const PAYLOAD_BYTES: usize = 1_048_000;
+    let cluster = Cluster::start_app(1, || App::new().workflow("receive", receive_signal), |_| {}).await;
+    let (api, link) = (cluster.api(0), &cluster.nodes[0].link);
+    start_workflow(&api, "receive").await;
+    ATTEMPT_STARTED.notified().await;
+    let (lsn, payload) = (api.get_status("a").await["lsn"].take(), json!("x".repeat(PAYLOAD_BYTES)).to_string());
+    let send_signal = || api.send("POST", "/v1/sessions/a/workflows/w/signals/paid", Some("key"), payload.clone());
+
+    link.are_edit_replies_held.send_replace(true);
+    tokio::select! {
+        reply = send_signal() => panic!("the commit was not staged: {reply:?}"),
+        () = wait_until(async || api.get_status("a").await["lsn"] != lsn) => {}
+    }
+    tokio::time::sleep(RACE_DELAY).await;
+    link.are_edit_replies_held.send_replace(false);
+    send_signal().await.expect_ok();
+    assert_eq!(wait_for_output(&api).await, PAYLOAD_BYTES);
+}
