@@ -242,7 +242,7 @@ impl<'a> Transaction<'a> {
         }
         // The tracker misses this statement if user code has replaced the trace callback.
         sandbox.write_tracker.borrow_mut().current_statement = None;
-        run_restricted(self.handle, || execute_cached(self.handle, "SELECT 1 WHERE 0"))?;
+        run_restricted(self.handle, || self.engine().prepare_cached("SELECT 1 WHERE 0")?.exists([]))?;
         let mut tracker = sandbox.write_tracker.borrow_mut();
         if tracker.current_statement.is_none() {
             tracker.record_unknown_writes();
