@@ -611,3 +611,23 @@ def test_purge_is_sent_once_to_a_cluster_that_has_not_finished_its_upgrade(
         session = connect(url, retry_timeout_s=2).get_session("a")
         assert get_error(resolve, session.purge)[1] == "unknown"
     assert len(requests) == 1
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda client: client.get_session("a").migrate(),
+        lambda client: client.get_session("a").create_snapshot(lsn=1),
+        lambda client: client.get_session("a").create_snapshot(at="2030-01-31T12:00:00Z"),
+        lambda client: client.search_workflows(),
+    ],
+)
+def test_long_running_route_is_exempt_from_the_attempt_timeout(
+    connect: Callable[..., Any], resolve: Resolve, monkeypatch: pytest.MonkeyPatch, call: Callable[[Any], Any]
+) -> None:
+    timeouts_s: list[float] = []
+    monkeypatch.setattr(Call, "raise_sequence", lambda self, _: timeouts_s.append(self.request.timeout_s))
+    reply = b'HTTP/1.1 200 OK\r\n\r\n{"schema_version": 1, "workflows": [], "next_cursor": null}'
+    with serve_fixed_reply(reply) as (url, _):
+        resolve(call(connect(url)))
+    assert timeouts_s[-1] >= 3600

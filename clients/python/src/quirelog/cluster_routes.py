@@ -85,4 +85,4 @@ class ClusterRoutes(Generic[TransportT]):
         If a session cannot be read, it yields those of the others and then raises that error.
         """
         query = {"status": status, "name": name, "prefix": prefix}
-        return Listing("/v1/workflows", "workflows", decode_match, query)
+        return Listing("/v1/workflows", "workflows", decode_match, query, is_long_running=True)

@@ -61,11 +61,12 @@ class Listing(Generic[T]):
     decode_item: Callable[[Any], T]
     query: dict[str, str] = field(default_factory=dict)
     parse_page: Callable[[Response], Any] = Response.parse_json
+    is_long_running: bool = False
 
     def build_operation(self, cursor: str) -> Operation[tuple[list[T], str | None]]:
         """The operation returns the items of one page and the next cursor."""
         query = urlencode({name: value for name, value in {**self.query, "cursor": cursor}.items() if value})
-        return Operation("GET", f"{self.path}?{query}", self._decode_page)
+        return Operation("GET", f"{self.path}?{query}", self._decode_page, is_long_running=self.is_long_running)
 
     def _decode_page(self, response: Response) -> tuple[list[T], str | None]:
         page = self.parse_page(response)

@@ -77,7 +77,13 @@ class SessionRoutes:
     def migrate(self) -> Operation[int]:
         """Runs the application's migrations that the session lacks, and returns its schema version."""
         path = f"{self._path}/migrate"
-        return Operation("POST", path, lambda response: response.parse_json()["schema_version"], key=generate_key())
+        return Operation(
+            "POST",
+            path,
+            lambda response: response.parse_json()["schema_version"],
+            key=generate_key(),
+            is_long_running=True,
+        )
 
     @declare_operation
     def delete(self) -> Operation[None]:
@@ -135,7 +141,15 @@ class SessionRoutes:
         """Pins the current state, or the one at a past time or LSN, and returns its `snapshot_id` and `lsn`."""
         body = encode_json({"ttl_ms": round(ttl_s * 1000), **encode_past_point(at, lsn)})
         path = f"{self._path}/snapshots"
-        return Operation("POST", path, Response.parse_json, body, reads_sequence=True, request_id=generate_key())
+        return Operation(
+            "POST",
+            path,
+            Response.parse_json,
+            body,
+            is_long_running=at is not None or lsn is not None,
+            reads_sequence=True,
+            request_id=generate_key(),
+        )
 
     @declare_operation
     def query_snapshot(self, snapshot_id: str, *statements: Statement) -> Operation[Reply]:
