@@ -1,5 +1,7 @@
 //! Request and reply bodies. A SQL value is a JSON value; a blob is `{"$base64": "..."}`.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -102,13 +104,14 @@ pub struct Verification {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(try_from = "WorkflowReply")]
+#[serde(from = "WorkflowReply")]
 pub struct Workflow {
     pub id: String,
     pub name: String,
     /// `running`, `waiting`, `paused`, `completed`, `failed` or `cancelled`.
     pub status: String,
-    /// `Value` holds a number as a 64-bit integer or float. `output_json` has every digit.
+    /// `Value` holds a number as a 64-bit integer or float. `output_json` has every digit. A part that `Value` cannot hold,
+    /// such as `1e400`, is a string with its JSON text.
     pub output: Value,
     /// The output as the workflow wrote it, to parse into a type with decimals or 128-bit integers.
     #[serde(skip)]
@@ -137,14 +140,28 @@ struct WorkflowReply {
     waiting_for: Vec<Wait>,
 }
 
-impl TryFrom<WorkflowReply> for Workflow {
-    type Error = serde_json::Error;
-
-    fn try_from(
-        WorkflowReply { id, name, status, output, error, waiting_for }: WorkflowReply,
-    ) -> serde_json::Result<Self> {
+impl From<WorkflowReply> for Workflow {
+    fn from(WorkflowReply { id, name, status, output, error, waiting_for }: WorkflowReply) -> Self {
         let output_json = output.as_deref().map_or("null", RawValue::get).to_owned();
-        Ok(Self { id, name, status, output: serde_json::from_str(&output_json)?, output_json, error, waiting_for })
+        Self { id, name, status, output: parse_output(&output_json, 0), output_json, error, waiting_for }
+    }
+}
+
+/// `json` is valid, but `Value` rejects a number beyond the range of a float, an unpaired surrogate and deep nesting.
+fn parse_output(json: &str, depth: usize) -> Value {
+    // Each level parses its text again.
+    const MAX_DEPTH: usize = 32;
+    let parse_child = |child: &RawValue| parse_output(child.get(), depth + 1);
+    if let Ok(value) = serde_json::from_str(json) {
+        value
+    } else if depth == MAX_DEPTH {
+        json.into()
+    } else if let Ok(items) = serde_json::from_str::<Vec<&RawValue>>(json) {
+        items.into_iter().map(parse_child).collect()
+    } else if let Ok(fields) = serde_json::from_str::<BTreeMap<String, &RawValue>>(json) {
+        fields.into_iter().map(|(name, child)| (name, parse_child(child))).collect()
+    } else {
+        json.into()
     }
 }
 

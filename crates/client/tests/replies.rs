@@ -143,3 +143,16 @@ async fn purge_is_repeated_only_in_a_cluster_that_has_finished_its_upgrade() {
         assert_eq!(result.map_err(|error| error.outcome()), if is_repeated { Ok(()) } else { Err(Outcome::Unknown) });
     }
 }
+
+#[tokio::test]
+async fn workflow_is_readable_if_value_cannot_hold_its_output() {
+    for part in ["1e400".into(), "9".repeat(400), r#""\ud800""#.into(), "[".repeat(500) + &"]".repeat(500)] {
+        let output = format!(r#"{{"items":[1,{part}]}}"#);
+        let reply = format!(r#"{{"id":"w","name":"main","status":"completed","output":{output}}}"#);
+        let url = start_server(move |_| format!("HTTP/1.1 200 OK\r\n\r\n{reply}")).await;
+        let workflow = create_client(url, TIMEOUT, Duration::ZERO).session("a").get_workflow("w").await.unwrap();
+        assert_eq!(workflow.output_json, output);
+        assert_eq!(workflow.output["items"][0], 1);
+        assert!(part.starts_with('[') || workflow.output["items"][1] == part);
+    }
+}
