@@ -12,7 +12,7 @@ got `step_timeout`. `acb5a70` commits them in milliseconds.
 
 **Fix.** The drop of a table that the step created is ignored if no trigger, key or `REPLACE` clause can have been removed. An update can replace a row only if it sets
 a column on which the primary key or a unique index may depend. The word counts only in the phrases of the clause, or in a statement with a comment marker.
-Skipping literals with a tokenizer was rejected: SQLite traces a trigger's statement without its line breaks, so the end of a comment is unknown.
+A [later fix](bug-harmless-step-scans-tables.md) skips literals and comments.
 
 **Tests.** `drop_of_a_staging_table_causes_no_scan`, `replace_causes_no_scan_if_its_triggers_update_no_unique_column` and `replace_in_a_literal_causes_no_scan`
 in `crates/sqlite/tests/sqlite/nested_writes.rs`.

@@ -162,6 +162,36 @@ pub(super) fn contains_keyword(sql: &[u8], keyword: &str) -> bool {
     })
 }
 
+/// Replaces each literal, quoted name and comment by a space. From a token whose end is unknown, the text is kept: a line
+/// comment unless `has_line_breaks`, or a parameter such as `$name(suffix)`, whose suffix may contain quotes.
+pub(super) fn strip_literals_and_comments(mut sql: &[u8], has_line_breaks: bool) -> Vec<u8> {
+    let is_name_part = |byte: &&u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | 0x80..);
+    let mut stripped_sql = Vec::new();
+    loop {
+        let (start_size, terminator): (usize, &[u8]) = match sql {
+            [] => break,
+            [b'-', b'-', ..] if !has_line_breaks => break,
+            [b'$' | b'@' | b':' | b'#', rest @ ..] if rest.iter().find(|byte| !is_name_part(byte)) == Some(&b'(') => {
+                break;
+            }
+            [b'-', b'-', ..] => (2, b"\n"),
+            [b'/', b'*', ..] => (2, b"*/"),
+            [b'\'' | b'"' | b'`', ..] => (1, &sql[..1]),
+            [b'[', ..] => (1, b"]"),
+            [byte, rest @ ..] => {
+                stripped_sql.push(*byte);
+                sql = rest;
+                continue;
+            }
+        };
+        let rest = &sql[start_size..];
+        sql = memchr::memmem::find(rest, terminator).map_or(&[], |index| &rest[index + terminator.len()..]);
+        stripped_sql.push(b' ');
+    }
+    stripped_sql.extend(sql);
+    stripped_sql
+}
+
 /// Ignores the word `replace` outside the phrases of the clause, unless a comment could separate their keywords.
 fn may_have_replace_clause(sql: &[u8]) -> bool {
     let mut words = sql.split(|byte| !byte.is_ascii_alphabetic()).filter(|word| !word.is_empty());
@@ -207,18 +237,21 @@ impl WriteTracker {
     pub fn start_statement(&mut self, statement: (usize, c_int), sql: &[u8], has_compiled_ddl: bool) {
         self.finish_statement();
         self.current_statement = Some(statement);
-        self.observe_keywords(sql);
+        self.observe_keywords(sql, true);
         self.current_execution.has_top_level_update_keyword = self.current_execution.has_update_keyword;
-        self.schema_changes.may_have_removed_definition |= has_compiled_ddl
-            && contains_keyword(sql, "create")
+        if !has_compiled_ddl {
+            return;
+        }
+        let sql = &strip_literals_and_comments(sql, true);
+        self.schema_changes.may_have_removed_definition |= contains_keyword(sql, "create")
             && (contains_keyword(sql, "references") || contains_keyword(sql, "replace"));
-        if has_compiled_ddl && (contains_keyword(sql, "drop") || contains_keyword(sql, "rename")) {
+        if contains_keyword(sql, "drop") || contains_keyword(sql, "rename") {
             self.executions_before_removal.extend(std::mem::take(&mut self.executions));
             self.schema_changes.may_have_removed_view_trigger |=
                 contains_keyword(sql, "view") || contains_keyword(sql, "trigger");
         }
         // An untraced trigger that writes a WITHOUT ROWID table leaves the execution empty.
-        if has_compiled_ddl && (contains_keyword(sql, "insert") || contains_keyword(sql, "delete")) {
+        if contains_keyword(sql, "insert") || contains_keyword(sql, "delete") {
             self.executions.insert(Execution::default());
         }
     }
@@ -227,7 +260,8 @@ impl WriteTracker {
     pub fn observe_trigger_comment(&mut self, comment: &[u8]) {
         match comment.strip_prefix(b"-- TRIGGER ") {
             Some(name) => drop(self.current_execution.fired_triggers.insert(normalize_name(name))),
-            None => self.observe_keywords(comment),
+            // SQLite has replaced the line breaks of the statement by spaces.
+            None => self.observe_keywords(comment.strip_prefix(b"-- ").unwrap_or(comment), false),
         }
     }
 
@@ -298,7 +332,11 @@ impl WriteTracker {
             || self.compiled_writes.keys().flatten().any(|trigger| execution.fired_triggers.contains(trigger))
     }
 
-    fn observe_keywords(&mut self, sql: &[u8]) {
+    fn observe_keywords(&mut self, sql: &[u8], has_line_breaks: bool) {
+        if !contains_keyword(sql, "update") && !contains_keyword(sql, "replace") {
+            return;
+        }
+        let sql = &strip_literals_and_comments(sql, has_line_breaks);
         let (has_update, has_replace) = (contains_keyword(sql, "update"), may_have_replace_clause(sql));
         self.current_execution.has_update_keyword |= has_update;
         self.current_execution.has_replace_keyword |= has_replace;

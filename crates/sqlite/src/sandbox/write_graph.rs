@@ -9,7 +9,9 @@ use rusqlite::Connection;
 
 use super::foreign_keys::{ForeignKey, Schema};
 use super::get_lossy_text;
-use super::nested_writes::{CompiledWrites, Execution, NestedWrites, Write, contains_keyword};
+use super::nested_writes::{
+    CompiledWrites, Execution, NestedWrites, Write, contains_keyword, strip_literals_and_comments,
+};
 
 #[derive(Debug, PartialEq)]
 enum Timing {
@@ -75,8 +77,9 @@ impl<'a> WriteGraph<'a> {
                     let (timing, event) = parse_trigger_header(&sql);
                     graph.triggers.push(Trigger { name, table, timing, event: event.to_owned(), sql });
                 } else if kind == "table" {
-                    graph.has_temporary_key |= schema == "temp" && contains_keyword(sql.as_bytes(), "references");
-                    graph.tables_with_replace.extend(contains_keyword(sql.as_bytes(), "replace").then_some(name));
+                    let sql = strip_literals_and_comments(sql.as_bytes(), true);
+                    graph.has_temporary_key |= schema == "temp" && contains_keyword(&sql, "references");
+                    graph.tables_with_replace.extend(contains_keyword(&sql, "replace").then_some(name));
                 }
             }
         }

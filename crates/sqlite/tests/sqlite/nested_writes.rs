@@ -236,3 +236,51 @@ fn cached_write_to_a_view_after_ddl_leaves_no_orphan() {
         }
     }
 }
+
+/// With a partial unique index, any update of `node` may cause a conflict.
+fn create_ledger_with_partial_index() -> TestDatabase {
+    let mut database = create_ledger("CHECK (name <> 'replace')");
+    database.execute("CREATE UNIQUE INDEX root_name ON node (name) WHERE parent ISNULL").unwrap();
+    database
+}
+
+#[test]
+fn keywords_in_literals_and_comments_cause_no_scan() {
+    for memo in ["'replace tyres -- van'", "'it''s /* replace into'", "'' -- or replace into\n", "/* replace */ ''"] {
+        let sql = format!("INSERT INTO entry VALUES (1, 2, {memo}), (2, 2, '')");
+        create_ledger_with_partial_index().execute(&sql).unwrap();
+    }
+    let mut database = create_ledger_with_partial_index();
+    database.execute("CREATE TRIGGER u AFTER INSERT ON entry BEGIN SELECT 'replace -- van'; END").unwrap();
+    database.execute("INSERT INTO entry VALUES (1, 2, ''), (2, 2, '')").unwrap();
+}
+
+#[test]
+fn quote_in_another_token_does_not_hide_a_replace_clause() {
+    let update = "UPDATE OR REPLACE node SET name = 'a' WHERE id = 2";
+    for column in ["1 -- '\n", "1 /* ' */", "1 /*/ ' */", "1 AS [']", "1 AS \"'\"", "1 AS `'`", "'--'", "$a::b(')"] {
+        let sql = format!("WITH unused AS (SELECT {column}) {update}");
+        expect_sql_error(create_tree("", "", "").run_step(|db| db.prepare(&sql)?.raw_execute()), "node(parent) = (1)");
+    }
+    let update = update.replace(" OR ", " -- it's\n OR ");
+    let mut database = create_tree("", "", &format!("CREATE TRIGGER t AFTER INSERT ON account BEGIN {update}; END"));
+    expect_sql_error(database.execute("INSERT INTO account VALUES (1)"), "node(parent) = (1)");
+}
+
+/// See `journal/bug-harmless-step-scans-tables.md`.
+#[test]
+#[should_panic(expected = "the step scanned a table")]
+fn insert_or_replace_without_a_conflict_causes_no_scan() {
+    let result = create_ledger_with_partial_index().execute("REPLACE INTO entry VALUES (1, 2, ''), (2, 2, '')");
+    assert!(result.is_ok(), "the step scanned a table: {result:?}");
+}
+
+/// See `journal/bug-harmless-step-scans-tables.md`.
+#[test]
+#[should_panic(expected = "the step scanned a table")]
+fn added_column_and_drop_of_an_unrelated_table_cause_no_scan() {
+    let mut database = create_ledger("");
+    database.execute("CREATE TABLE legacy (a); ALTER TABLE label ADD first").unwrap();
+    let result = database.execute("ALTER TABLE label ADD second; DROP TABLE legacy");
+    assert!(result.is_ok(), "the step scanned a table: {result:?}");
+}
