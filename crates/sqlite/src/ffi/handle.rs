@@ -163,6 +163,15 @@ pub(super) unsafe fn get_status(database: *mut ffi::sqlite3, parameter: c_int) -
     current
 }
 
+/// # Safety
+/// `database` must be open, and `option` must be a `SQLITE_DBCONFIG_*` flag.
+pub(super) unsafe fn is_option_enabled(database: *mut ffi::sqlite3, option: c_int) -> bool {
+    let (no_change, mut value): (c_int, c_int) = (-1, 0);
+    // SAFETY: guaranteed by the caller; a flag takes an integer and a pointer.
+    unsafe { ffi::sqlite3_db_config(database, option, no_change, &raw mut value) };
+    value != 0
+}
+
 /// Unlike `PRAGMA foreign_keys`, it also works inside a transaction.
 ///
 /// # Safety

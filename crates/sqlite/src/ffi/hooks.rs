@@ -7,7 +7,7 @@ use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use rusqlite::ffi;
 
 use super::check_result_code;
-use super::handle::{get_status, set_foreign_key_enforcement};
+use super::handle::{get_status, is_option_enabled, set_foreign_key_enforcement};
 use crate::context::Context;
 use crate::sandbox::is_reserved_name;
 
@@ -159,6 +159,20 @@ unsafe extern "C" fn authorize_action(
         sandbox.write_tracker.borrow_mut().observe_action(action, first, second, trigger);
         // SAFETY: the connection is open, and this only reads two counters.
         let has_violations = || unsafe { get_status(database, ffi::SQLITE_DBSTATUS_DEFERRED_FKS) } != 0;
+        // `sqlite3_db_config` does not call the authorizer, but it expires all statements, so each later one does.
+        if starts_statement {
+            // SAFETY: the connection is open, and each option below is a flag.
+            let is_enabled = |option| unsafe { is_option_enabled(database, option) };
+            // SQLite itself turns defensive mode off during the savepoint of a virtual table.
+            if is_enabled(ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA) && !is_enabled(ffi::SQLITE_DBCONFIG_DEFENSIVE) {
+                sandbox.denial_reason.set(Some("SQLITE_DBCONFIG_WRITABLE_SCHEMA is not allowed".to_owned()));
+                return ffi::SQLITE_DENY;
+            }
+            sandbox
+                .enforcement
+                .borrow_mut()
+                .observe_setting(is_enabled(ffi::SQLITE_DBCONFIG_ENABLE_FKEY), has_violations);
+        }
         if let Some(is_enabled) =
             sandbox.enforcement.borrow_mut().observe_action(action, first, second, third.as_deref(), has_violations)
         {

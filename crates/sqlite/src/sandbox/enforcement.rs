@@ -123,6 +123,14 @@ impl Enforcement {
         (self.is_enabled() != was_enabled).then_some(!was_enabled)
     }
 
+    /// Takes the value of `SQLITE_DBCONFIG_ENABLE_FKEY`. A change by user code counts as `PRAGMA foreign_keys`.
+    pub fn observe_setting(&mut self, is_enabled: bool, has_deferred_violations: impl Fn() -> bool) {
+        if is_enabled != self.is_enabled() {
+            (self.is_disabled_by_pragma, self.is_compiling_drop) = (!is_enabled, false);
+            self.start_recording(has_deferred_violations()).has_disabled_enforcement = true;
+        }
+    }
+
     /// Ends the step. After `Some`, the caller must enable enforcement again.
     pub fn take_changes(&mut self) -> Option<UncheckedChanges> {
         std::mem::take(self).changes

@@ -1,6 +1,7 @@
 //! What user SQL may and may not do.
 
 use quirelog_sqlite::Error;
+use quirelog_sqlite::rusqlite::config::DbConfig;
 
 use crate::fixture::*;
 
@@ -189,4 +190,75 @@ fn function_names_in_defaults_ignore_letter_case() {
     assert_eq!(database.query::<i64>("SELECT length(a) + length(b) + CAST(c AS INTEGER) FROM u"), 31);
     let result = database.execute("CREATE TABLE v (a DEFAULT (LOAD_EXTENSION('x'))); INSERT INTO v DEFAULT VALUES");
     expect_sql_error(result, "not authorized");
+}
+
+#[test]
+fn foreign_keys_that_db_config_disables_are_checked() {
+    let schema = "CREATE TABLE parent (id INTEGER PRIMARY KEY); CREATE TABLE child (id REFERENCES parent)";
+    for is_enabled_at_end in [false, true] {
+        let (mut database, insert) = (TestDatabase::create(&create_pool(), schema), "INSERT INTO child VALUES (?)");
+        database.run_step(|db| db.prepare_cached(insert)?.execute([None::<i64>])).unwrap();
+        let mut insert_rows = |parent_id: i64| {
+            database.run_step(|db| {
+                db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
+                db.prepare_cached(insert)?.execute([7])?;
+                db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, is_enabled_at_end)?;
+                db.execute("INSERT INTO parent VALUES (?)", [parent_id])
+            })
+        };
+        expect_sql_error(insert_rows(8), "child(id) = (7)");
+        insert_rows(7).unwrap();
+    }
+}
+
+#[test]
+fn db_config_cannot_make_the_schema_writable() {
+    let mut database = TestDatabase::create(&create_pool(), "CREATE TABLE item (a)");
+    let result = database.run_step(|db| {
+        db.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, false)?;
+        db.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, true)?;
+        db.execute_batch("DELETE FROM sqlite_schema WHERE name = 'item'")
+    });
+    expect_sql_error(result, "not authorized");
+    database.execute("INSERT INTO item VALUES (1)").unwrap();
+}
+
+/// See `journal/bug-rusqlite-methods-bypass-the-sandbox.md`.
+#[test]
+#[should_panic(expected = "the step wrote an engine table")]
+fn blob_handle_cannot_write_an_engine_table() {
+    let schema = "CREATE TABLE _quirelog_state (a); INSERT INTO _quirelog_state VALUES ('old')";
+    let mut database = TestDatabase::create(&create_pool(), schema);
+    _ = database.run_step(|db| db.blob_open("main", "_quirelog_state", "a", 1, false)?.write_at(b"new", 0));
+    assert_eq!(database.query::<String>("SELECT a FROM _quirelog_state"), "old", "the step wrote an engine table");
+}
+
+/// See `journal/bug-rusqlite-methods-bypass-the-sandbox.md`.
+#[test]
+#[should_panic(expected = "the step wrote a shadow table")]
+fn db_config_cannot_make_a_shadow_table_writable() {
+    let mut database = TestDatabase::create(&create_pool(), "CREATE VIRTUAL TABLE memo USING fts5(body)");
+    let result = database.run_step(|db| {
+        db.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, false)?;
+        db.execute_batch("INSERT INTO memo_content VALUES (1, 'rent')")
+    });
+    assert!(result.is_err(), "the step wrote a shadow table");
+}
+
+/// See `journal/bug-closure-ignores-interruption.md`.
+#[test]
+#[should_panic(expected = "the closure was not stopped")]
+fn closure_that_ignores_every_error_stops_after_an_interruption() {
+    const MAX_ATTEMPT_COUNT: i64 = 100_000;
+    let mut database = TestDatabase::create(&create_pool(), "CREATE TABLE item (id INTEGER PRIMARY KEY)");
+    let root_page = database.query("SELECT rootpage FROM sqlite_schema");
+    database.snapshot.missing_numbers.insert(root_page);
+    let mut attempt_count = 0;
+    _ = TestDatabase::open(&create_pool(), database.snapshot).run_step(|db| {
+        while attempt_count < MAX_ATTEMPT_COUNT && db.execute("INSERT INTO item VALUES (?)", [attempt_count]).is_err() {
+            attempt_count += 1;
+        }
+        Ok(())
+    });
+    assert!(attempt_count < MAX_ATTEMPT_COUNT, "the closure was not stopped");
 }
