@@ -1,6 +1,6 @@
 //! The steps that a workflow function can take.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use jiff::Timestamp;
@@ -17,7 +17,7 @@ use super::entry::{Defect, EntryKind, encode_result, encode_value};
 use super::message::{self, Binding, Caller, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
 use super::operations::{Exit, Operations, Request};
 use super::step::{CancellationDeferral, PendingStep, exit_workflow, parse_result};
-use super::{Error, Result, Schedule};
+use super::{Error, Result, Runtime, Schedule};
 
 /// A workflow's access to its session and to the outside world. Each async method is a journaled step.
 ///
@@ -36,6 +36,13 @@ pub(super) struct SharedContext {
     pub message_seed: MessageSeed,
     pub clock: Arc<dyn Clock>,
     pub operations: Mutex<Operations>,
+    pub runtime: Weak<Runtime>,
+}
+
+impl SharedContext {
+    pub fn is_rollback_possible(&self) -> bool {
+        self.runtime.upgrade().is_none_or(|runtime| runtime.is_rollback_possible())
+    }
 }
 
 impl Context {
@@ -59,7 +66,8 @@ impl Context {
         body: impl Fn(&Connection) -> Result<T>,
     ) -> Result<T> {
         let step = self.register(EntryKind::Transact, name, Request::Transact);
-        step.wait_for_transaction(move |connection| encode_result(body(connection))).await
+        let is_rollback_possible = || self.shared.is_rollback_possible();
+        step.wait_for_transaction(move |connection| encode_result(body(connection), is_rollback_possible)).await
     }
 
     /// Waits for at least `duration`.

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Error;
+use super::null_markers::encode_with_markers;
 
 /// The limit on the JSON text of a step's result and of a workflow's input or output.
 pub const MAX_VALUE_BYTES: usize = 16 << 20;
@@ -133,12 +134,46 @@ pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Result<Outcome, Defect>
     })
 }
 
-/// Encodes a step's result, and rejects a value that could never be read back, such as a NaN.
-pub fn encode_result<T: Serialize + DeserializeOwned>(result: Result<T, Error>) -> Result<Outcome, Defect> {
-    let outcome = result.map_or_else(|error| Ok(Err(error)), |value| encode_value(&value))?;
+/// Encodes a step's result, and rejects a value that could never be read back, such as a NaN outside an `Option`.
+///
+/// If `is_rollback_possible`, it adds no markers, because an earlier release would replay another value.
+pub fn encode_result<T: Serialize + DeserializeOwned>(
+    result: Result<T, Error>,
+    is_rollback_possible: impl FnOnce() -> bool,
+) -> Result<Outcome, Defect> {
+    let value = match result {
+        Ok(value) => value,
+        Err(error) => return Ok(Err(error)),
+    };
+    let outcome = encode_value(&value)?;
     if let Ok(json) = &outcome {
-        serde_json::from_str::<T>(json)
+        let decoded_value = serde_json::from_str::<T>(json)
             .map_err(|error| Defect(format!("result does not survive a JSON round trip: {error}")))?;
+        if json.contains("null")
+            && let Some(marked_json) = encode_with_markers(&value, &decoded_value)
+            && !is_rollback_possible()
+        {
+            return Ok(Ok(marked_json));
+        }
     }
     Ok(outcome)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::null_markers::decode_with_markers;
+
+    #[test]
+    fn result_has_no_markers_while_a_rollback_is_possible() {
+        assert_eq!(encode_result(Ok(Some(())), || true).unwrap().unwrap(), "null");
+    }
+
+    /// See `journal/bug-step-result-becomes-null.md`.
+    #[test]
+    #[should_panic(expected = "the result became None")]
+    fn nested_option_is_preserved_before_cluster_version_4() {
+        let json = encode_result(Ok(Some(())), || true).unwrap().unwrap();
+        assert_eq!(decode_with_markers(&json), Some(Some(())), "the result became None");
+    }
 }

@@ -12,6 +12,7 @@ mod events;
 mod instance;
 mod markers;
 mod message;
+mod null_markers;
 mod operations;
 mod placeholder;
 mod registry;

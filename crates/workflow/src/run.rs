@@ -1,11 +1,14 @@
 //! `run` steps: external calls with retries. Each attempt is one journal entry, and a failed one carries the time of
 //! the next, so backoff survives a crash and a changed policy cannot break a replay.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quirelog_engine::task::can_block;
 use quirelog_faults::{Defect, has_defect};
+use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -102,13 +105,14 @@ impl Context {
                 let call = run_attempt(policy.attempt_timeout, || body(attempt.clone()));
                 let result = run_with_timeout(policy.attempt_timeout, call).await;
                 let is_success = result.is_ok();
-                let outcome = encode_result(result.map_err(|mut error| {
+                let result = result.map_err(|mut error| {
                     if !error.is_terminal() && attempt.number < policy.max_attempts {
                         let backoff_ms = policy.draw_backoff_ms(attempt.number);
                         error.retry_at_ms = Some(self.shared.clock.now_ms().saturating_add(backoff_ms));
                     }
                     error
-                }))?;
+                });
+                let outcome = encode_result(result, || self.shared.is_rollback_possible())?;
                 Ok(if is_success { outcome.map_err(Error::mark_outcome_unknown) } else { outcome })
             });
             match result.await {
@@ -123,14 +127,75 @@ impl Context {
 }
 
 /// Hardly counts the time in which `attempt` could not be polled, because the process was paused or the workflow's
-/// executor waited for storage.
+/// executor waited for storage. An interval that a long poll overruns counts with the CPU time of its polls.
 async fn run_with_timeout<T>(timeout: Duration, attempt: impl Future<Output = Result<T>>) -> Result<T> {
     let mut attempt = pin!(attempt);
     let interval_count = if has_defect(Defect::WallClockStepTimeout) { 1 } else { TIMEOUT_INTERVAL_COUNT };
-    for _ in 0..interval_count {
-        if let Ok(result) = tokio::time::timeout(timeout / interval_count, &mut attempt).await {
+    let (interval, mut overrun) = (timeout / interval_count, Duration::ZERO);
+    for interval_number in 1..=interval_count {
+        let mut cpu_time = Duration::ZERO;
+        let measured_attempt = poll_fn(|context| {
+            let cpu_time_at_start = read_thread_cpu_time();
+            let poll = attempt.as_mut().poll(context);
+            if poll.is_pending() {
+                cpu_time += read_thread_cpu_time().saturating_sub(cpu_time_at_start);
+            }
+            poll
+        });
+        if let Ok(result) = tokio::time::timeout(interval, measured_attempt).await {
             return result;
+        }
+        overrun += cpu_time.saturating_sub(interval);
+        if (interval * interval_number).saturating_add(overrun) > timeout {
+            break;
         }
     }
     Err(Error::new(format!("attempt timed out after {timeout:?}")))
+}
+
+/// Zero on a current-thread runtime, whose runs must repeat.
+fn read_thread_cpu_time() -> Duration {
+    if can_block() { clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default() } else { Duration::ZERO }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::task::coop::{consume_budget, unconstrained};
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_millis(80);
+
+    fn consume_cpu_time(duration: Duration) {
+        let deadline = read_thread_cpu_time() + duration;
+        while read_thread_cpu_time() < deadline {}
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn long_polls_count_toward_the_timeout() {
+        let attempt = async {
+            for _ in 0..TIMEOUT_INTERVAL_COUNT / 4 {
+                consume_cpu_time(2 * TIMEOUT);
+                // Timers expire in order, so that of the interval expires before this one.
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                tokio::task::yield_now().await;
+            }
+            Ok(())
+        };
+        assert!(run_with_timeout(TIMEOUT, attempt).await.is_err());
+    }
+
+    /// See `journal/bug-attempt-timeout-overruns.md`. `unconstrained` is how `FutureInstance` polls a workflow.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    #[should_panic(expected = "the attempt outlasted its timeout")]
+    async fn attempt_whose_awaits_are_always_ready_times_out() {
+        let attempt = run_attempt(TIMEOUT, async || {
+            for _ in 0..1000 {
+                consume_cpu_time(TIMEOUT / 200);
+                consume_budget().await;
+            }
+            Ok(())
+        });
+        assert!(unconstrained(run_with_timeout(TIMEOUT, attempt)).await.is_err(), "the attempt outlasted its timeout");
+    }
 }

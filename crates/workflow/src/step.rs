@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 
 use super::Result;
 use super::entry::{Defect, EntryKind, Outcome, StepId};
+use super::null_markers::decode_with_markers;
 use super::operations::{Exit, OperationId, Operations, Request};
 use super::placeholder::build_placeholder;
 
@@ -100,7 +101,14 @@ impl<'a> PendingStep<'a> {
     }
 
     async fn decode<T: DeserializeOwned>(&self, outcome: Outcome) -> Result<T> {
-        let defect = match parse_result(self.operations, &outcome?) {
+        let json = outcome?;
+        // The whitespace in a signal or a reply may be a client's.
+        if matches!(self.step.kind, EntryKind::Transact | EntryKind::Run)
+            && let Some(value) = decode_with_markers(&json)
+        {
+            return Ok(value);
+        }
+        let defect = match parse_result(self.operations, &json) {
             Ok(value) => return Ok(value),
             Err(error) => Defect(format!("recorded value is not a valid {}: {error}", std::any::type_name::<T>())),
         };

@@ -105,10 +105,15 @@ async fn recorded_time_and_random_values_survive_replay() {
 
 #[tokio::test]
 async fn live_result_is_the_decoded_one() -> Result<()> {
-    // JSON cannot tell `Some(None)` from `None`.
-    let nest_option =
-        async |context: Context, (): ()| Ok(context.transact("step", |_| Ok(Some(None::<u8>))).await?.is_some());
-    let mut engine = TestEngine::start(App::new().workflow("main", nest_option)).await?;
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct StepResult {
+        #[serde(skip)]
+        is_original: bool,
+    }
+    let skip_field = async |context: Context, (): ()| {
+        Ok(context.transact("step", |_| Ok(StepResult { is_original: true })).await?.is_original)
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", skip_field)).await?;
     start_main(&mut engine).await?;
     assert!(!engine.get_output::<bool>(SESSION, ID).await?);
     Ok(())
@@ -151,4 +156,39 @@ async fn session_without_workflows_has_no_workflow_tables() -> Result<()> {
     let sql = "SELECT count(*) FROM sqlite_schema WHERE name LIKE '%workflow%'";
     assert_eq!(engine.query::<(u32,)>(SESSION, sql).await?, [(0,)]);
     Ok(())
+}
+
+#[tokio::test]
+async fn nested_options_and_infinities_in_step_results_are_preserved() {
+    const VALUES: [Option<Option<f64>>; 4] = [None, Some(None), Some(Some(f64::INFINITY)), Some(Some(1.5))];
+    async fn describe_results(context: Context, (): ()) -> quirelog::Result<String> {
+        let transaction_result = context.transact("read", |_| Ok(VALUES)).await?;
+        let call_result = context.run("fetch", async |_| Ok(Some(()))).await?;
+        context.sleep("wait", DAY).await?;
+        Ok(format!("{transaction_result:?} {call_result:?}"))
+    }
+    check_with_crashes(
+        || App::new().workflow("main", describe_results),
+        async |engine| {
+            start_main(engine).await?;
+            engine.advance_clock(DAY).await?;
+            assert_eq!(engine.get_output::<String>(SESSION, ID).await?, format!("{VALUES:?} Some(())"));
+            let journal = call_route(engine, "GET", &["workflows", ID, "journal"], "").await?;
+            assert_eq!(journal["entries"][0]["output"], serde_json::json!([null, null, null, 1.5]));
+            Ok(())
+        },
+    )
+    .await;
+}
+
+/// See `journal/bug-step-result-becomes-null.md`.
+#[tokio::test]
+#[should_panic(expected = "the output became null")]
+async fn infinite_output_does_not_become_null() {
+    let return_infinity = async |_: Context, (): ()| Ok(f64::INFINITY);
+    let mut engine = TestEngine::start(App::new().workflow("main", return_infinity)).await.unwrap();
+    start_main(&mut engine).await.unwrap();
+    engine.run_until_idle().await.unwrap();
+    let workflow = call_route(&mut engine, "GET", &["workflows", ID], "").await.unwrap();
+    assert!(workflow["status"] != "completed" || !workflow["output"].is_null(), "the output became null");
 }

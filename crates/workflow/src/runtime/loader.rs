@@ -239,6 +239,7 @@ pub fn start_instance(
 ) -> Box<dyn Instance> {
     let hang_guard = HangGuard::new(runtime, session, key, source.id.clone());
     let shared = SharedContext {
+        runtime: Arc::downgrade(runtime),
         session_id: session.id().clone(),
         workflow_id: source.id,
         workflow_key: key,

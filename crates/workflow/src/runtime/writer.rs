@@ -50,9 +50,15 @@ pub struct Transaction<'a, 'step> {
     is_rollback_possible: bool,
 }
 
+impl Runtime {
+    /// Whether an earlier release may still replay the entries that are written now.
+    pub(crate) fn is_rollback_possible(&self) -> bool {
+        self.engine.membership.get_routes().map.cluster_version < MIN_EXACT_JOURNAL_VERSION
+    }
+}
+
 impl<'a> Writer<'a> {
     pub fn new(runtime: &'a Arc<Runtime>, session: &'a Arc<Session>, key: i64, stored_entry_count: u32) -> Self {
-        let cluster_version = runtime.engine.membership.get_routes().map.cluster_version;
         Self {
             runtime,
             session,
@@ -62,7 +68,7 @@ impl<'a> Writer<'a> {
             buffered_bytes: 0,
             min_time_ms: 0,
             has_name_collision: false,
-            is_rollback_possible: cluster_version < MIN_EXACT_JOURNAL_VERSION,
+            is_rollback_possible: runtime.is_rollback_possible(),
         }
     }
 

@@ -1,0 +1,16 @@
+# An attempt with long polls overran its timeout many times
+
+**Found by** an independent model tester of an application that embeds the engine.
+
+**Symptom.** A `run` closure read a fast TCP stream and computed for 1 ms on each chunk. With an `attempt_timeout` of 2 s, it ran for 13 to 27 s.
+
+**Cause.** A workflow is polled without tokio's cooperative budget, so a poll lasts for as long as the socket is ready. The timeout runs as 16 intervals, and a long poll used up only one, as a pause does.
+
+**Fix.** An interval counts with the CPU time of its polls if that is longer. A pause takes no CPU time.
+
+**Test.** `long_polls_count_toward_the_timeout`.
+
+**Cost.** Up to two system calls for each poll of an attempt.
+
+**Open.** The timeout cannot end a poll, so a closure whose awaits are always ready runs to its end (`attempt_whose_awaits_are_always_ready_times_out`). On a loaded machine, the tester's closure still timed out
+only after 4 to 15 s. A cooperative budget was not tried: `Runtime::block_on` would supply one, but would make closures panic that call `block_on` themselves.
