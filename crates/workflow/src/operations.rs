@@ -269,7 +269,16 @@ impl Operations {
         let (deadline_ms, id) = self.list_queue(Queue::Sleep).next()?;
         let mut retried_operations = self.timer_delay.steps.iter().filter_map(|step| self.get(self.find(step)?));
         let is_delayed = retried_operations.any(|operation| !operation.is_suspended);
-        Some((if is_delayed { deadline_ms.max(self.timer_delay.until_ms) } else { deadline_ms }, id))
+        Some((if is_delayed { deadline_ms.max(self.find_timer_delay_end()) } else { deadline_ms }, id))
+    }
+
+    /// The first deadline after the retry ends `timer_delay`, so that it expires on time and the timers keep their order.
+    pub fn find_timer_delay_end(&self) -> u64 {
+        let TimerDelay { retried_at_ms, until_ms, .. } = self.timer_delay;
+        match self.queues.range((Queue::Sleep, retried_at_ms.saturating_add(1), 0)..).next() {
+            Some(&(Queue::Sleep, deadline_ms, _)) => deadline_ms.min(until_ms),
+            _ => until_ms,
+        }
     }
 
     /// What the function waits for, and the last error of the `run` step that is retried next.
@@ -372,7 +381,11 @@ impl Operations {
         let is_marker = |step: &StepId| step.kind == EntryKind::Version && !self.markers.is_unrecorded(step);
         match self.pending.get_mut(&id) {
             Some(operation) if is_marker(&operation.step) => operation.waker = None,
-            _ => drop(self.remove(id)),
+            _ => {
+                if let Some(operation) = self.remove(id) {
+                    self.timer_delay.steps.remove(&operation.step);
+                }
+            }
         }
     }
 
@@ -399,7 +412,7 @@ impl Operations {
             {
                 self.markers.set_version(&operation.step, current_version, version);
             }
-            self.timer_delay.record_completion(&operation.step, &outcome);
+            self.timer_delay.record_completion(&operation.step);
             self.completed.insert(id, outcome);
             let wake_up_count = self.wake_flag.get_wake_up_count();
             operation.wake();

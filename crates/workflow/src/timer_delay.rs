@@ -1,38 +1,41 @@
 //! Keeps the timers whose deadlines passed while a workflow was failed from expiring before its retried steps end.
 //!
 //! The failures of those steps preceded the timers, so their new results do too, whatever the code does after a timer.
-
-use std::sync::Arc;
+//! So do the steps that those results start: a `call` is sent before any timer can expire.
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use super::entry::{EntryKind, Outcome, StepId};
+use super::entry::{EntryKind, StepId};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct TimerDelay {
-    /// No timer expires before this time while the code awaits one of `steps`. It is finite because a retried step may
-    /// depend on a timer's branch.
+    /// A timer with a later deadline is never delayed.
+    pub retried_at_ms: u64,
+    /// The latest time until which timers are delayed while the code awaits one of `steps`. It is finite because a
+    /// retried step may depend on a timer's branch.
     pub until_ms: u64,
     pub steps: FxHashSet<StepId>,
-    /// The name of the `run` step of `steps` whose next attempt the code is about to register.
+    /// Whether the last completed step was one of `steps`.
     #[serde(skip)]
-    next_attempt_name: Option<Arc<str>>,
+    is_after_retried_step: bool,
 }
 
 impl TimerDelay {
-    pub fn new(until_ms: u64, steps: FxHashSet<StepId>) -> Self {
-        Self { until_ms, steps, next_attempt_name: None }
+    /// Keeps the steps of earlier retries, which may still be pending.
+    pub fn add_retry(&mut self, now_ms: u64, delay_ms: u64, steps: &FxHashSet<StepId>) {
+        (self.retried_at_ms, self.until_ms) = (now_ms, self.until_ms.max(now_ms + delay_ms));
+        self.steps.extend(steps.iter().cloned());
     }
 
-    pub fn record_completion(&mut self, step: &StepId, outcome: &Outcome) {
-        let is_retried = !self.steps.is_empty() && self.steps.remove(step);
-        let has_next_attempt = is_retried && outcome.as_ref().is_err_and(|error| error.retry_at_ms.is_some());
-        self.next_attempt_name = has_next_attempt.then(|| step.name.clone());
+    pub fn record_completion(&mut self, step: &StepId) {
+        self.is_after_retried_step = !self.steps.is_empty() && self.steps.remove(step);
     }
 
     pub fn record_registration(&mut self, step: &StepId) {
-        if self.next_attempt_name.take_if(|name| step.kind == EntryKind::Run && *name == step.name).is_some() {
+        // A wait for a signal or a deadline starts nothing, so it may lose against a timer.
+        if self.is_after_retried_step && !matches!(step.kind, EntryKind::Signal | EntryKind::Sleep) {
             self.steps.insert(step.clone());
         }
     }

@@ -386,6 +386,101 @@ async fn past_deadline_expires_once_the_retried_call_has_had_its_original_time()
 }
 
 #[tokio::test]
+async fn past_deadline_waits_for_the_call_that_follows_a_retried_step() {
+    let main = async |context: Context, (): ()| {
+        let transfer = async {
+            post_if_repaired(&context, "debit", "debit").await?;
+            context.call("other", "credit", &1).await
+        };
+        wait_until_overdue(&context, transfer).await
+    };
+    let scenario = async |engine: &mut TestEngine| {
+        engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+        engine.start_workflow(SESSION, ID, "transfer", &()).await?;
+        engine.advance_clock(2 * DAY).await?;
+        repair_session(engine).await?;
+        engine.retry_workflow(SESSION, ID).await?;
+        engine.advance_clock(DAY / 12).await?;
+        assert_eq!(read_events(engine, "other").await?, ["credit"]);
+        assert_eq!(read_events(engine, SESSION).await?, ["debit"], "the timeout of the call took effect");
+        Ok(())
+    };
+    check_with_crashes(move || create_conditional_deadline_app().workflow("transfer", main), scenario).await;
+}
+
+/// Starts `transfer`, whose callee fails, and retries it two days later after a repair of the callee's session.
+async fn retry_transfer_after_two_days(app: App) -> Result<TestEngine> {
+    let mut engine = TestEngine::start(app).await?;
+    engine.start_workflow(SESSION, ID, "transfer", &()).await?;
+    engine.advance_clock(2 * DAY).await?;
+    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+    engine.retry_workflow(SESSION, ID).await?;
+    Ok(engine)
+}
+
+#[tokio::test]
+async fn past_deadline_waits_for_the_call_of_an_earlier_retry() -> Result<()> {
+    async fn transfer_and_notify(context: Context, (): ()) -> quirelog::Result<(i64, i64)> {
+        let notify = async {
+            context.call::<i64>("third", "credit", &1).await?;
+            post_if_repaired(&context, "notify", "notify").await
+        };
+        futures::future::try_join(wait_until_overdue(&context, context.call("other", "credit", &1)), notify).await
+    }
+    let app = create_conditional_deadline_app().workflow("transfer", transfer_and_notify);
+    let mut engine = TestEngine::start(app).await?;
+    engine.execute("third", &["CREATE TABLE repaired(n)"]).await?;
+    engine.start_workflow(SESSION, ID, "transfer", &()).await?;
+    engine.advance_clock(2 * DAY).await?;
+    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+    engine.retry_workflow(SESSION, ID).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Failed);
+    repair_session(&mut engine).await?;
+    engine.retry_workflow(SESSION, ID).await?;
+    engine.advance_clock(DAY / 12).await?;
+    assert_eq!(read_events(&mut engine, "other").await?, ["credit"]);
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["notify"], "the timeout of the call took effect");
+    Ok(())
+}
+
+#[tokio::test]
+async fn deadline_after_a_retry_expires_on_time_beside_a_past_one() -> Result<()> {
+    async fn transfer_with_reminder(context: Context, (): ()) -> quirelog::Result<(i64, i64)> {
+        let context = &context;
+        let post_after = |name: &'static str, delay| async move {
+            context.sleep(name, delay).await?;
+            post_event(context, name).await
+        };
+        let transfer = async {
+            match race(context.call("other", "credit", &18), post_after("deadline", 5 * DAY / 2)).await {
+                Winner::First(result) | Winner::Second(result) => result,
+            }
+        };
+        futures::future::try_join(post_after("reminder", DAY), transfer).await
+    }
+    let app = create_conditional_deadline_app().workflow("transfer", transfer_with_reminder);
+    let mut engine = retry_transfer_after_two_days(app).await?;
+    engine.advance_clock(13 * DAY / 24).await?;
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["reminder", "deadline"]);
+    Ok(())
+}
+
+/// A known issue: see journal/bug-retry-delays-later-deadline.md.
+#[tokio::test]
+#[should_panic(expected = "the timeout of the retried call took effect")]
+async fn past_deadline_waits_for_a_retried_call_beyond_an_unrelated_timer() {
+    async fn transfer_beside_timer(context: Context, (): ()) -> quirelog::Result<(i64, ())> {
+        let transfer = wait_until_overdue(&context, context.call("other", "credit", &18));
+        futures::future::try_join(transfer, context.sleep("unrelated", 5 * DAY / 2)).await
+    }
+    let app = create_conditional_deadline_app().workflow("transfer", transfer_beside_timer);
+    let mut engine = retry_transfer_after_two_days(app).await.unwrap();
+    engine.advance_clock(DAY).await.unwrap();
+    let events = read_events(&mut engine, SESSION).await.unwrap();
+    assert!(events.is_empty(), "the timeout of the retried call took effect");
+}
+
+#[tokio::test]
 async fn past_deadline_waits_for_a_retried_transaction_and_for_further_attempts() -> Result<()> {
     async fn pay_until_overdue(context: Context, is_transaction: bool) -> quirelog::Result<i64> {
         static ATTEMPT_COUNT: AtomicU32 = AtomicU32::new(0);

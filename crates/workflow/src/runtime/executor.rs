@@ -287,7 +287,7 @@ impl Executor<'_> {
         let next_timer = self.instance.lock_operations().list_queue(Queue::Sleep).next();
         let due_deadline_ms =
             next_timer.map(|(deadline_ms, _)| deadline_ms).filter(|&deadline_ms| deadline_ms <= now_ms);
-        let delayed_until_ms = self.instance.lock_operations().timer_delay.until_ms;
+        let delayed_until_ms = self.instance.lock_operations().find_timer_delay_end();
         let (instance, has_late_events) = (&mut *self.instance, &mut self.has_late_events);
         let mut is_late = |sequence, is_retried: bool| {
             let arrival_ms = inbox::extract_arrival_ms(sequence);

@@ -20,7 +20,6 @@ use crate::message::{Binding, Caller, Message, OutgoingMessage};
 use crate::operations::Exit;
 use crate::tables::lifecycle::{self, WorkflowRow};
 use crate::tables::{self, journal, ordering, outbox, progress};
-use crate::timer_delay::TimerDelay;
 
 /// Covers the replays and messages of the retry itself, if the retried steps had little time left.
 const MIN_TIMER_DELAY_MS: u64 = 60_000;
@@ -151,8 +150,9 @@ impl RetryPlan {
             progress::mark_end_passed(step.engine(), row)?;
         }
         if let Some(delay_ms) = self.timer_delay_ms {
-            let delay = TimerDelay::new(step.now_ms() + delay_ms.max(MIN_TIMER_DELAY_MS), self.continued_steps.clone());
-            ordering::update_overrides(step.engine(), row.journal_key, |overrides| overrides.timer_delay = delay)?;
+            ordering::update_overrides(step.engine(), row.journal_key, |overrides| {
+                overrides.timer_delay.add_retry(step.now_ms(), delay_ms.max(MIN_TIMER_DELAY_MS), &self.continued_steps)
+            })?;
         }
         row.mark_running(step.engine(), step.now_ms())?;
         let mut tasks = vec![Task::Execute(row.key)];
