@@ -44,6 +44,10 @@ const SWEEP_KEYS_SQL: &str = "DELETE FROM _quirelog_keys WHERE position BETWEEN 
     AND lsn < (SELECT min(lsn) FROM _quirelog_journal)";
 /// The position and the LSN of the index entry that marks a restored journal. It names no row, and no sweep removes it.
 const RESTORE_MARK: [i64; 2] = [0, i64::MAX];
+/// The position of the one index entry that stands for all hashed keys of `attach_key`. No key has it, and no filter covers it.
+const ATTACHED_KEYS_POSITION: i64 = i64::MIN;
+/// The number of entries that `has_attached_key` reads.
+const SEARCHED_ENTRY_COUNT: u32 = 16;
 /// Below this LSN the index has so few pages that it stays warm without filters.
 const MIN_FILTERED_LSN: i64 = 1_024;
 
@@ -281,16 +285,23 @@ pub fn attach_key(connection: &Connection, key: &str) -> Result<()> {
     connection
         .prepare_cached("UPDATE _quirelog_journal SET reply = ?1 WHERE lsn = ?2")?
         .execute(params![key.as_bytes(), lsn])?;
-    connection.prepare_cached("INSERT INTO _quirelog_keys VALUES (?1, ?2)")?.execute([compute_position(&key), lsn])?;
+    let mut position = compute_position(&key);
+    // The page of a hashed position may be cold, and `find_position_range` needs to know only that there is one.
+    if is_hashed(position) {
+        position = ATTACHED_KEYS_POSITION;
+        connection.prepare_cached("DELETE FROM _quirelog_keys WHERE position = ?1")?.execute([position])?;
+    }
+    connection.prepare_cached("INSERT INTO _quirelog_keys VALUES (?1, ?2)")?.execute([position, lsn])?;
     Ok(())
 }
 
+/// Whether one of the last `SEARCHED_ENTRY_COUNT` entries has `key` attached.
 pub fn has_attached_key(connection: &Connection, key: &str) -> Result<bool> {
     let key = canonicalize_key(key);
-    let sql =
-        "SELECT 1 FROM _quirelog_keys CROSS JOIN _quirelog_journal USING (lsn) WHERE position = ?1 AND reply = ?2";
+    let sql = "SELECT 1 FROM (SELECT iif(request_hash IS NULL, reply, NULL) AS attached_key FROM _quirelog_journal \
+        ORDER BY lsn DESC LIMIT ?1) WHERE attached_key = ?2";
     Ok(has_schema(connection)?
-        && connection.prepare_cached(sql)?.exists(params![compute_position(&key), key.as_bytes()])?)
+        && connection.prepare_cached(sql)?.exists(params![SEARCHED_ENTRY_COUNT, key.as_bytes()])?)
 }
 
 /// Returns the keys of the last `entry_count` entries, newest first.

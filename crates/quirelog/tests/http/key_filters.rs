@@ -59,6 +59,22 @@ async fn steps_with_new_random_keys_wait_for_no_cold_page_while_the_journal_is_p
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn starts_with_random_keys_write_few_existing_pages() {
+    const BODY: &str = r#"{"name": "sql_script", "input": {"steps": [{"statements": [{"sql": "SELECT 1"}]}]}}"#;
+    let (cluster, _) = start_aged_cluster().await;
+    let api = cluster.api(0);
+    let old_file = export_session(&api, "ledger").await;
+    for index in 0..300 {
+        let (path, key) = (format!("/v1/sessions/ledger/workflows/{index}"), format!("start-{index}"));
+        api.send("PUT", &path, Some(&key), BODY).await.expect_ok();
+    }
+    let new_file = export_session(&api, "ledger").await;
+    let page_count = old_file.chunks(4_096).zip(new_file.chunks(4_096)).filter(|(old, new)| old != new).count();
+    // The index of keys has over 100 pages, any of which may be cold.
+    assert!(page_count < 60, "300 starts changed {page_count} existing pages");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn keys_behind_filters_survive_a_move_and_a_restore_until_they_are_pruned() {
     let (cluster, lsns) = start_aged_cluster().await;
     let api = cluster.api(1);
