@@ -529,6 +529,25 @@ async fn key_of_an_incarnation_that_was_deleted_before_set_version_is_refused() 
     assert_keyed_retry_is_refused(&api).await;
 }
 
+/// A known issue: see journal/bug-keyed-start-before-set-version.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the keyed start ran again")]
+async fn key_of_a_start_from_before_set_version_is_refused_after_a_later_delete() {
+    let mut cluster = Cluster::start_at_version(BASE_VERSION, 1, App::new, |_| {}).await;
+    let body = json!({"name": "sql_script", "input": {"steps": [build_statements(&[CREATE, INSERT])]}}).to_string();
+    let start_workflow =
+        async |api: &Api| api.send("PUT", "/v1/sessions/a/workflows/w", Some("start"), body.clone()).await;
+    cluster.api(0).transact_with_key("a", "key", &[CREATE, INSERT]).await.expect_ok();
+    start_workflow(&cluster.api(0)).await.expect_ok();
+    cluster.cluster_version = PROTOCOL_VERSION;
+    cluster.add_node("upgraded", App::new(), |_| {}).await;
+    cluster.move_session("a", 1).await;
+    let api = cluster.api(1);
+    delete_session(&api).await;
+    assert_keyed_retry_is_refused(&api).await;
+    assert_ne!(start_workflow(&api).await.status, 200, "the keyed start ran again");
+}
+
 /// Restores the state of `backup` at `time_ms` into a new cluster, whose backup is off.
 async fn restore_cluster(backup: BackupCluster, time_ms: u64) -> BackupCluster {
     let settings = backup.cluster.store.get_settings();
