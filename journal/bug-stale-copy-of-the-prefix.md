@@ -39,7 +39,7 @@ Before it compares a shard with the copy, the mover stores a fence there: the cu
 knows its outcome, and a move that fails or crashes needs no cleanup. A fence on epochs would have missed the archiver and the garbage collector.
 The tests are `process_without_the_control_group_publishes_no_pack_after_a_move_of_the_prefix` and `location_fence_outlasts_a_restart_and_rejects_only_earlier_confirmations`.
 
-**Copies that no name reveals.** A starting process makes two more checks. If a shard or the bucket delays them for 10 s, it serves and finishes them in the background.
+**Copies that no name reveals.** A starting process makes two more checks. If a shard or the bucket delays them for 15 s, it serves and finishes them [in the background](bug-upload-hides-stale-copy.md).
 
 | Case | Fix |
 | --- | --- |
@@ -61,5 +61,5 @@ The tests are `process_without_the_control_group_publishes_no_pack_after_a_move_
 
 **Cost.** A control command, two commands and a stored value of the shards, a request and a query at cluster version 4. One round trip to the control group for each process and map version, which a failover waits for. One entry in the control group's log every 2 s while any shard changes.
 A process that starts while the marker is behind lists the objects of those shards first.
-Every start takes two more requests to the bucket. At cluster version 3 it lists all objects, and often all sessions, waits up to 10 s for a shard that is down,
+Every start takes two more requests to the bucket. At cluster version 3 it lists all objects, and often all sessions, waits up to 15 s for a shard that is down,
 and needs the operator's `accept-missing-objects` if the bucket has really lost a shard's newest object.

@@ -7,7 +7,7 @@
 **Cause.** Only later objects show a loss: a segment, the mark that names a complete base, or the [latest cut](bug-verify-misses-lost-last-segments.md), which a separate task writes up to an
 interval later. After a kill none of them comes.
 
-**Fix.** After each upload, and before it acknowledges the segment, the archiver writes the object's name to a fixed key (`latest_uploads.rs`). The verification requires both objects unless they have
+**Fix.** After each upload, and before it acknowledges the segment, the archiver writes the object's name to a fixed key (`latest_uploads.rs`). A verification without `--at` requires both objects unless they have
 expired, and a restore without `--at` requires the segment. A PUT that arrives late can set a record back until the next upload, but no record names an object that was never stored.
 
 The last segment before a gap had no witness either. The archiver now copies its name to a record of its own when it uploads the base after the gap.

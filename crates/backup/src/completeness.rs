@@ -1,12 +1,17 @@
 //! Checks that a copy of a shard's archive has every segment that the shard no longer queues.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use quirelog_protocol::shard::{ArchiveEvent, ArchiveQuery, ArchiveStatus, Query, Rejection, Reply};
 use quirelog_protocol::{Store, StoreError};
+use tokio::time::{Instant, sleep};
 
 use crate::segment::take_event;
 use crate::{Error, Result, ShardArchive};
+
+const MAX_LISTING_LAG: Duration = Duration::from_secs(5);
+const LISTING_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl ShardArchive {
     /// Returns the positions at which an absent segment ends. It reads no object.
@@ -27,6 +32,21 @@ impl ShardArchive {
             ends.remove(&status.start_position);
         }
         Ok(ends)
+    }
+
+    /// Returns whether the listing has a segment that ends at or after `position` within `MAX_LISTING_LAG`.
+    pub async fn wait_for_segment(&self, position: u64) -> Result<bool> {
+        let (deadline, mut last_start) = (Instant::now() + MAX_LISTING_LAG, 0);
+        loop {
+            let is_last_attempt = Instant::now() >= deadline;
+            let segments = self.list_segments(last_start..position).await?;
+            let is_listed = segments.iter().any(|(key, _)| key.end >= position);
+            if is_listed || is_last_attempt {
+                return Ok(is_listed);
+            }
+            last_start = segments.last().map_or(last_start, |(key, _)| key.start);
+            sleep(LISTING_POLL_INTERVAL).await;
+        }
     }
 
     /// False if the queue is empty at `position`, or has another event than a base there.

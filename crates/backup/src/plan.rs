@@ -19,6 +19,8 @@ pub struct RestorePlan {
     pub point: RestorePoint,
     /// By `ShardId`.
     pub(crate) shards: Vec<ShardPlan>,
+    /// Whether the plan was created without a limit on the cut's time.
+    pub(crate) is_for_latest: bool,
 }
 
 pub(crate) struct ShardPlan {
@@ -226,7 +228,7 @@ impl RestorePlan {
         let time_ms = marks.iter().map(|(mark, _)| mark.cut.time_ms).min().unwrap_or_default();
         let plans = searches.into_iter().zip(marks).map(|((search, _), (mark, index))| search.plan_shard(mark, index));
         let point = RestorePoint { source, cut: Cut { number: limit.number, time_ms } };
-        Ok(Self { point, shards: try_join_all(plans).await? })
+        Ok(Self { point, shards: try_join_all(plans).await?, is_for_latest: limit.time_ms == u64::MAX })
     }
 
     pub fn count_sessions(&self) -> usize {

@@ -55,7 +55,8 @@ impl Verification {
 impl RestorePlan {
     /// `report_progress` gets each finished part of `get_size_bytes`.
     pub async fn verify(&self, options: VerifyOptions, report_progress: &(dyn Fn(u64) + Sync)) -> Result<Verification> {
-        let checks: Vec<_> = self.shards.iter().map(|shard| shard.verify(options, report_progress)).collect();
+        let checks: Vec<_> =
+            self.shards.iter().map(|shard| shard.verify(options, self.is_for_latest, report_progress)).collect();
         let mut checks = stream::iter(checks).buffered(SHARD_CONCURRENCY);
         let mut total = Verification { problems: self.describe_omissions() };
         while let Some(Verification { problems }) = checks.try_next().await? {
@@ -71,9 +72,14 @@ impl RestorePlan {
 }
 
 impl ShardPlan {
-    async fn verify(&self, options: VerifyOptions, report_progress: &(dyn Fn(u64) + Sync)) -> Result<Verification> {
+    async fn verify(
+        &self,
+        options: VerifyOptions,
+        is_for_latest: bool,
+        report_progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<Verification> {
         let mut verification = Verification::default();
-        self.verify_segments(options, &mut verification).await?;
+        self.verify_segments(options, is_for_latest, &mut verification).await?;
         let verifier = ImageVerifier::new(self.archive.bucket.store.clone(), self.archive.layout.cluster);
         for chains in self.iterate_batches() {
             let images = verification.record_result(None, self.load_unpurged_images(chains).await)?.unwrap_or_default();
@@ -151,7 +157,12 @@ impl ShardPlan {
     }
 
     /// A hole ends a plan's search early, so a lost segment would otherwise look like an older, intact backup.
-    async fn verify_segments(&self, options: VerifyOptions, verification: &mut Verification) -> Result<()> {
+    async fn verify_segments(
+        &self,
+        options: VerifyOptions,
+        is_for_latest: bool,
+        verification: &mut Verification,
+    ) -> Result<()> {
         let bases = self.archive.list_retained_bases().await?;
         let first_base =
             if options.include_history { bases.first().map(|base| base.position) } else { self.mark.base_position };
@@ -208,11 +219,14 @@ impl ShardPlan {
                 sleep(EXPIRY_POLL_INTERVAL).await;
             }
         }
-        verification.problems.extend(self.archive.check_latest_segment().await?);
+        // In a copy of a live backup, these records name objects that were uploaded after the copy's listing.
+        if is_for_latest {
+            verification.problems.extend(self.archive.check_latest_segment().await?);
+            named_bases.extend(self.archive.read_latest_base_position().await?);
+        }
         for key in self.archive.list_gap_records().await?.into_iter().filter(|key| key.start >= first_position) {
             verification.problems.extend(self.archive.check_recorded_segment(key).await?);
         }
-        named_bases.extend(self.archive.read_latest_base_position().await?);
         let (_, recorded_positions) = self.archive.read_retained_positions().await?;
         // Bases start and expire during the verification.
         let bases = self.archive.list_retained_bases().await?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quirelog_client::{Method, Outcome, PastPoint, Request, Session, Statement};
 use quirelog_protocol::version::PROTOCOL_VERSION;
-use quirelog_testkit::{Node, Role, Signal, TestCluster, wait_until};
+use quirelog_testkit::{BucketGateway, Node, Role, Signal, TestCluster, build_s3_error, wait_until};
 use serde_json::{Value, json};
 
 use crate::bucket::{assert_bucket_is_exact, delete_objects, list_all_keys};
@@ -177,6 +177,117 @@ async fn former_location_is_refused_before_set_version() {
     stop_node(&mut cluster, "server-0").await;
     set_option(&mut cluster, "server-0", "bulk-prefix", None);
     assert_stale_copy_is_refused(&mut cluster).await;
+}
+
+/// Stops `server-0`, and gives it a copy that has the fixture's marker and lacks the newest objects.
+async fn load_fixture_with_stale_copy() -> TestCluster {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    copy_objects(&cluster, PREFIX).await;
+    resume_cluster(&mut cluster).await;
+    Ledger::create(&cluster.client, "late", 2).await;
+    cluster.wait_for_backup().await;
+    stop_node(&mut cluster, "server-0").await;
+    set_option(&mut cluster, "server-0", "bulk-prefix", Some(PREFIX));
+    cluster
+}
+
+#[tokio::test]
+async fn stale_copy_is_refused_after_a_start_in_an_outage_before_set_version() {
+    let mut cluster = load_fixture_with_stale_copy().await;
+    set_outage(&cluster, true).await;
+    cluster.start_node("server-0").unwrap();
+    wait_until_node_ready(&cluster, "server-0").await;
+    set_outage(&cluster, false).await;
+    wait_until_unready(&cluster, "server-0", "lacks at least").await;
+    stop_node(&mut cluster, "server-0").await;
+    assert_stale_copy_is_refused(&mut cluster).await;
+}
+
+/// A known issue: see journal/bug-upload-hides-stale-copy.md.
+#[tokio::test]
+#[should_panic(expected = "the stale copy was accepted")]
+async fn stale_copy_is_refused_after_a_long_delay_of_its_check_before_set_version() {
+    let mut cluster = load_fixture_with_stale_copy().await;
+    let gateway = BucketGateway::start(&cluster.find_node("s3").unwrap().url).await.unwrap();
+    gateway.set_interceptor(|request| {
+        request.uri.path().contains("copy-time").then(|| build_s3_error(500, "InternalError"))
+    });
+    set_option(&mut cluster, "server-0", "bulk-endpoint", Some(&gateway.url));
+    resume_cluster(&mut cluster).await;
+    cluster.wait_for_backup().await;
+    stop_node(&mut cluster, "server-0").await;
+    gateway.set_interceptor(|_| None);
+    assert_stale_copy_is_refused(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn lagging_listing_prevents_no_start_before_set_version() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    let gateway = BucketGateway::start(&cluster.find_node("s3").unwrap().url).await.unwrap();
+    set_option(&mut cluster, "server-0", "bulk-endpoint", Some(&gateway.url));
+    resume_cluster(&mut cluster).await;
+    let ledger = Ledger::create(&cluster.client, "late", 20).await;
+    ledger.promote_packs().await;
+    cluster.wait_for_backup().await;
+    for hides_segments in [false, true] {
+        stop_node(&mut cluster, "server-0").await;
+        let mut listing_count = 0;
+        gateway.set_interceptor(move |request| {
+            let query = request.uri.query().filter(|query| query.contains("list-type") && !query.contains("meta"))?;
+            let is_selected = if hides_segments { query.contains("segments") } else { !query.contains("backup") };
+            listing_count += u32::from(is_selected);
+            (is_selected && listing_count <= 2).then(|| build_s3_error(200, "").map(|_| "<ListBucketResult/>".into()))
+        });
+        cluster.start_node("server-0").unwrap();
+        let client = create_single_attempt_client(&cluster, "server-0", Duration::from_secs(60));
+        wait_until("server-0 is ready", async || {
+            assert!(
+                cluster.take_exited_nodes().is_empty(),
+                "the start was refused; hides_segments is {hides_segments}"
+            );
+            client.send(Request::new(Method::GET, "/readyz")).await.ok()
+        })
+        .await;
+        ledger.assert_intact().await;
+    }
+}
+
+#[tokio::test]
+async fn unlisted_delete_counts_as_no_gap_before_set_version() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    resume_cluster(&mut cluster).await;
+    let ledger = Ledger::create(&cluster.client, "late", 2).await;
+    cluster.wait_for_backup().await;
+    let listed_keys = list_all_keys(&cluster).await;
+    ledger.session.delete().await.unwrap();
+    let client = create_single_attempt_client(&cluster, "server-0", Duration::from_secs(60));
+    let create_snapshot =
+        || client.send(Request::new(Method::POST, "/v1/sessions/late/snapshots").with_body(json!({"lsn": 1})));
+    create_snapshot().await.unwrap();
+    for key in list_all_keys(&cluster).await {
+        if key.contains("/segments/") && !listed_keys.contains(&key) {
+            delete_objects(&cluster, &key).await;
+        }
+    }
+    assert_eq!(create_snapshot().await.unwrap_err().code(), Some("bulk_unavailable"));
+}
+
+#[tokio::test]
+async fn copy_of_a_live_backup_is_intact_at_an_earlier_time() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    resume_cluster(&mut cluster).await;
+    let time = cluster.wait_for_backup().await;
+    cluster.wait_for_backup().await;
+    let listed_keys = list_all_keys(&cluster).await;
+    cluster.wait_for_backup().await;
+    stop_node(&mut cluster, "server-0").await;
+    for key in list_all_keys(&cluster).await.iter().filter(|key| !listed_keys.contains(key)) {
+        delete_objects(&cluster, key).await;
+    }
+    for (arguments, is_intact) in [(&["verify", "--at", &time][..], true), (&["verify"][..], false)] {
+        let output = cluster.run_backup_command(arguments).await.unwrap();
+        assert_eq!(output.status.success(), is_intact, "{output:?}");
+    }
 }
 
 #[tokio::test]

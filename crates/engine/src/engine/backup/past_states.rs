@@ -147,8 +147,13 @@ impl Search<'_> {
         }
         self.wait_for_events(&status).await?;
         let mut history = open_history().await?;
+        let create_lag_error =
+            || Error::new(ErrorCode::BulkUnavailable, "the bucket does not list the latest changes of the shard");
         match history.find_lsn(lsn, live, self.cutoff_ms).await? {
             Lookup::FoundBeforeGap { deleted_uid, .. } if !self.is_delete_recorded(deleted_uid).await? => {
+                if history.read_end_position().await? < status.end_position {
+                    return Err(create_lag_error());
+                }
                 let cause = "The session was deleted during a gap, in which a later session of that id may have reached \
                              the LSN; select the state by its time. ";
                 Err(self.describe_absence(&format!("LSN {lsn}"), cause).await)
@@ -160,9 +165,7 @@ impl Search<'_> {
                 Err(self.describe_absence(&format!("LSN {lsn}"), cause).await)
             }
             Lookup::Found(state) | Lookup::FoundBeforeGap { state, .. } => self.hold_state(&state).await,
-            Lookup::Absent(_) if history.read_end_position().await? < status.end_position => {
-                Err(Error::new(ErrorCode::BulkUnavailable, "the bucket does not list the latest changes of the shard"))
-            }
+            Lookup::Absent(_) if history.read_end_position().await? < status.end_position => Err(create_lag_error()),
             Lookup::Absent(lsns) => {
                 let range =
                     lsns.map(|lsns| format!("It has LSNs from {} to {} of the session. ", lsns.start(), lsns.end()));

@@ -28,6 +28,14 @@ pub(super) enum ComparisonScope {
     Newest,
 }
 
+fn describe_error(error: quirelog_backup::Error) -> BucketError {
+    BucketError::Unavailable(error.to_string())
+}
+
+fn describe_last_segment(shard: ShardId) -> String {
+    format!("the last backup segment of shard {shard}")
+}
+
 impl History {
     /// Returns what the copy with `marker` lacks to replace `recorded`. `generation` is that of the map. Each shard
     /// first gets `fence`, so that it names no further object of `recorded` after the comparison.
@@ -118,12 +126,20 @@ impl History {
             let confirmed_objects: BTreeSet<_> = self.compare_listing(shard, scope).await?.into_iter().collect();
             missing_objects.retain(|object| confirmed_objects.contains(object));
         }
+        // The shard does not know the segment's key, so no HEAD can tell its absence from a listing that lags.
+        if missing_objects == [describe_last_segment(shard)] {
+            let status = fetch_status(&*self.store, shard).await.map_err(describe_error)?;
+            let bucket = quirelog_backup::Bucket::new(self.bucket.store.clone());
+            let archive = ShardArchive::new(bucket, self.bucket.cluster, shard);
+            if archive.wait_for_segment(status.start_position).await.map_err(describe_error)? {
+                missing_objects.clear();
+            }
+        }
         Ok(missing_objects)
     }
 
     /// Describes each object that `shard` needs and a listing lacks.
     async fn compare_listing(&self, shard: ShardId, scope: ComparisonScope) -> Result<Vec<String>, BucketError> {
-        let describe_error = |error: quirelog_backup::Error| BucketError::Unavailable(error.to_string());
         // Unlike `self.bucket`, it repeats a request that fails.
         let (cluster, bucket) = (self.bucket.cluster, quirelog_backup::Bucket::new(self.bucket.store.clone()));
         let prefix = Path::from(ObjectKey::format_shard_prefix(cluster, shard));
@@ -151,7 +167,7 @@ impl History {
         if scope == ComparisonScope::Newest {
             // Its position changes between two comparisons if the original is in use.
             let is_missing = positions.contains(&status.start_position);
-            missing_objects.extend(is_missing.then(|| format!("the last backup segment of shard {shard}")));
+            missing_objects.extend(is_missing.then(|| describe_last_segment(shard)));
             return Ok(missing_objects);
         }
         missing_objects
@@ -183,7 +199,13 @@ impl History {
                 for info in session.manifest.packs.iter().filter(|info| info.tier == Tier::Bulk && is_included(info.id))
                 {
                     let key = ObjectKey { cluster: self.bucket.cluster, uid: session.uid, pack: info.id }.to_string();
-                    missing_keys.extend((sizes.get(&Path::from(&*key)) != Some(&info.size_bytes)).then_some(key));
+                    let path = Path::from(&*key);
+                    let is_missing = match sizes.get(&path) {
+                        Some(size_bytes) => *size_bytes != info.size_bytes,
+                        // The listing may lag. One absent pack refuses the copy, so the others need no HEAD.
+                        None => !missing_keys.is_empty() || !self.bucket.has_object(&path).await?,
+                    };
+                    missing_keys.extend(is_missing.then_some(key));
                 }
             }
         }

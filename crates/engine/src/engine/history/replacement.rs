@@ -17,10 +17,12 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::completeness::ComparisonScope;
 use super::marker::BucketError;
 use super::{History, MIN_CHECK_VERSION, START_TIMEOUT};
+use crate::engine::Membership;
 
-/// After this time the process starts, and repeats the check in the background.
-const START_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this time the process starts, and repeats the check in the background. `wait_for_segment` can take 5 s of it.
+const START_CHECK_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+const CHECK_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl History {
     /// Fails only for an incomplete copy. A shard or a bucket that is down must not prevent the start.
@@ -40,6 +42,23 @@ impl History {
         while let Err(error @ BucketError::Unavailable(_)) = self.check_replacement().await {
             tracing::debug!(%error, "cannot check whether a copy has replaced the objects");
             sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// A new segment of `shard` would hide the absence of the last one from `ComparisonScope::Newest`. A check that keeps
+    /// failing must not stop the backup, so the wait ends once the gate has been open for `START_CHECK_TIMEOUT`.
+    pub async fn wait_for_replacement_check(&self, shard: ShardId, membership: &Membership) {
+        let is_pending = || {
+            self.location.is_some()
+                && membership.get_routes().map.cluster_version < MIN_CHECK_VERSION
+                && self.unchecked_shards.lock().as_ref().is_some_and(|shards| shards.contains(&shard))
+        };
+        let mut open_duration = Duration::ZERO;
+        while is_pending() && open_duration < START_CHECK_TIMEOUT {
+            sleep(CHECK_POLL_INTERVAL).await;
+            if self.gate.check().is_ok() {
+                open_duration += CHECK_POLL_INTERVAL;
+            }
         }
     }
 
