@@ -303,12 +303,14 @@ impl ShardArchive {
         time_ms: u64,
     ) -> Result<Option<(SessionHistory<'a>, Cursor, CutInterval)>> {
         let bases = self.list_bases().await?;
-        let Some(&base) = bases.iter().rfind(|base| base.time_ms <= time_ms) else { return Ok(None) };
+        // The first base can have a late time after its predecessor has expired. Its cuts then decide.
+        let Some(&base) = bases.iter().rfind(|base| base.time_ms <= time_ms).or(bases.first()) else { return Ok(None) };
         let mut history = SessionHistory::open(self, session, bases, get_position_generation(base.position)).await?;
         let first_index = history.bases.partition_point(|other| *other < base);
         let mut follower = history.start_follower(first_index).await?;
         // A shard that has had no cut starts its first base at time 0, which is not when a restore added its sessions.
-        let mut has_earlier_cut = base.time_ms > 0 || history.read_listing(first_index).await?.uid.is_none();
+        let mut has_earlier_cut =
+            base.time_ms <= time_ms && (base.time_ms > 0 || history.read_listing(first_index).await?.uid.is_none());
         let mut cursor = None;
         let start_interval = |start_ms, previous_uid| CutInterval { start_ms, previous_uid, ..CutInterval::default() };
         let mut interval = start_interval(base.time_ms, history.read_listing(first_index).await?.uid);

@@ -1,6 +1,7 @@
 //! Chooses a cut that every shard's archive holds, and locates each session's state at it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use futures::future::try_join_all;
 use quirelog_format::{ClusterId, SessionId, SessionUid, ShardId};
@@ -14,6 +15,8 @@ use crate::{Bucket, Error, Result, ShardArchive};
 
 /// The bytes of sessions that are loaded together. Each batch costs one request for each segment.
 const BATCH_BYTES: u64 = 128 << 20;
+/// A cut that is at most this much older than the requested time ends the search.
+const MAX_CUT_DISTANCE_MS: u64 = 2_000;
 
 pub struct RestorePlan {
     pub point: RestorePoint,
@@ -56,10 +59,25 @@ impl MarkSearch {
 
     /// Returns the last restorable mark that holds a cut up to `limit.number` and is no later than `limit.time_ms`,
     /// with the index of its period.
-    async fn find_mark(&mut self, limit: Cut, mut index_limit: usize) -> Result<(CutMark, usize)> {
-        index_limit = index_limit
-            .min(self.bases.iter().rposition(|base| base.time_ms <= limit.time_ms).map_or(0, |index| index + 1));
-        for index in (0..index_limit).rev() {
+    async fn find_mark(&mut self, limit: Cut, index_limit: usize) -> Result<(CutMark, usize)> {
+        let end = self.bases.iter().rposition(|base| base.time_ms <= limit.time_ms).map_or(0, |index| index + 1);
+        let mut found = self.search_periods(limit, 0..end.min(index_limit)).await?;
+        let is_distant = found.is_none_or(|(mark, _)| limit.time_ms - mark.cut.time_ms > MAX_CUT_DISTANCE_MS);
+        if is_distant && end < index_limit.min(self.bases.len()) {
+            // The next base may have a late time. Damage in its period must not prevent a restore of an earlier cut.
+            found = match self.search_periods(limit, end..end + 1).await {
+                Err(_) if found.is_some() => found,
+                result => result?.or(found),
+            };
+        }
+        let shard = self.archive.layout.shard;
+        found.ok_or_else(|| {
+            Error::Refused(format!("the backup of shard {shard} has no complete state at or before that time"))
+        })
+    }
+
+    async fn search_periods(&mut self, limit: Cut, indexes: Range<usize>) -> Result<Option<(CutMark, usize)>> {
+        for index in indexes.rev() {
             let retained_positions: Vec<_> =
                 self.bases[index.saturating_sub(1)..=index].iter().map(|base| base.position).collect();
             let is_usable = |mark: &CutMark| {
@@ -71,11 +89,10 @@ impl MarkSearch {
             let mut marks =
                 entries.filter_map(|(_, entry)| if let Entry::Cut(mark) = entry { Some(*mark) } else { None });
             if let Some(mark) = marks.find(is_usable) {
-                return Ok((mark, index));
+                return Ok(Some((mark, index)));
             }
         }
-        let shard = self.archive.layout.shard;
-        Err(Error::Refused(format!("the backup of shard {shard} has no complete state at or before that time")))
+        Ok(None)
     }
 
     async fn plan_shard(mut self, mark: CutMark, index: usize) -> Result<ShardPlan> {

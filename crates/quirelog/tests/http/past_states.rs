@@ -102,6 +102,32 @@ async fn cuts_with_late_times_do_not_hide_later_steps() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn base_with_a_late_time_does_not_hide_its_period() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.advance_to_next_base(3 * DAY_MS).await;
+    backup.cluster.clock.offset_ms.store(60_000, Ordering::Relaxed);
+    backup.wait_for_backup().await;
+    let start_ms = backup.take_time_ms().await;
+    backup.delete_session().await;
+    backup.insert_values(&["2"]).await;
+    backup.wait_for_backup().await;
+    let time_ms = backup.take_time_ms().await;
+    backup.wait_for_backup().await;
+    let check_restore = async || {
+        let cut_ms = backup.plan_restore(time_ms).await.unwrap().point.cut.time_ms;
+        assert!((start_ms..=time_ms).contains(&cut_ms), "cut_ms {cut_ms} is outside {start_ms}..={time_ms}");
+    };
+    check_restore().await;
+    // The earlier bases expire on time if the clock was right again when the late one was complete.
+    for path in backup.list_paths("bases").await.iter().rev().skip(1) {
+        backup.cluster.bulk.delete(path).await.unwrap();
+    }
+    check_restore().await;
+    assert_eq!(backup.list_values_at_time(time_ms).await, "2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restore_to_a_time_takes_no_cut_of_a_later_slow_clock() {
     let backup = BackupCluster::start().await;
     backup.insert_values(&["1"]).await;
