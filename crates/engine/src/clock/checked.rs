@@ -33,6 +33,8 @@ pub struct CheckedClock {
     origin_ms: AtomicI64,
     /// Whether the reference time is that of a majority of several store nodes.
     has_majority: AtomicBool,
+    /// Whether an answer to the last check agreed with the last timely majority.
+    is_majority_confirmed: AtomicBool,
     corrected: CorrectedClock,
 }
 
@@ -51,6 +53,7 @@ impl CheckedClock {
             created_at,
             origin_ms: origin_ms.into(),
             has_majority: false.into(),
+            is_majority_confirmed: false.into(),
             corrected: CorrectedClock::new(created_at),
         }
     }
@@ -117,6 +120,8 @@ impl CheckedClock {
         if is_complete {
             self.corrected.set_origin(majority_origin_ms);
         }
+        let is_confirmed = store_origins_ms.iter().any(|&origin_ms| self.corrected.matches_origin(origin_ms));
+        self.is_majority_confirmed.store(is_confirmed, Ordering::Relaxed);
         let lead_ms = self.read_system_time().lead_ms;
         metrics::gauge!("quirelog_clock_lead_seconds").set((lead_ms / 1_000) as f64);
         if lead_ms != 0 {
@@ -181,6 +186,9 @@ impl Clock for CheckedClock {
 
     /// Unlike `read_checked_ms`, it follows neither a slow check nor a difference within the tolerance.
     fn read_commit_time_ms(&self) -> u64 {
+        if self.is_majority_confirmed.load(Ordering::Relaxed) {
+            return self.corrected.now_ms();
+        }
         let latest_ms = self.read_system_time().latest_ms();
         self.corrected.read_correction().map_or(latest_ms, |reading| reading.now_ms)
     }
@@ -280,6 +288,30 @@ mod tests {
             let hours = (clock.read_commit_time_ms() as i64 - system_ms + HOUR_MS / 2).div_euclid(HOUR_MS);
             assert_eq!(hours, expected_hours, "{leads_hours:?} of {node_count}");
         }
+    }
+
+    /// Of three store nodes, one is down and one is 2 h fast.
+    fn check_commit_time_without_a_majority(has_earlier_majority: bool) {
+        let system_ms = SystemClock.now_ms() as i64;
+        let clock = CheckedClock::new(system_ms);
+        if has_earlier_majority {
+            clock.apply_answers(&[system_ms; 2], 3, Duration::ZERO);
+        }
+        clock.apply_answers(&[system_ms, system_ms + 7_200_000], 3, Duration::ZERO);
+        let lead_ms = clock.read_commit_time_ms() as i64 - SystemClock.now_ms() as i64;
+        assert!(lead_ms <= TOLERANCE_MS, "the commit time is fast by {lead_ms} ms");
+    }
+
+    #[test]
+    fn commit_time_ignores_a_fast_store_node_while_another_is_down() {
+        check_commit_time_without_a_majority(true);
+    }
+
+    /// See journal/bug-commit-time-from-a-fast-clock.md.
+    #[test]
+    #[should_panic(expected = "the commit time is fast")]
+    fn commit_time_ignores_a_fast_store_node_before_the_first_majority() {
+        check_commit_time_without_a_majority(false);
     }
 
     #[test]

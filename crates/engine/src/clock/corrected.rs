@@ -27,6 +27,11 @@ impl CorrectedClock {
         self.origin_ms.store(origin_ms.unwrap_or(NO_MAJORITY), Ordering::Relaxed);
     }
 
+    /// Whether `origin_ms` is within the tolerance of the majority's. It is false without a majority.
+    pub fn matches_origin(&self, origin_ms: i64) -> bool {
+        origin_ms.abs_diff(self.origin_ms.load(Ordering::Relaxed)) <= TOLERANCE_MS.unsigned_abs()
+    }
+
     /// The majority's time and its lead over the system clock, if that lead exceeds the tolerance.
     pub fn read_correction(&self) -> Option<ClockReading> {
         let origin_ms = Some(self.origin_ms.load(Ordering::Relaxed)).filter(|&origin_ms| origin_ms != NO_MAJORITY)?;
