@@ -20,6 +20,8 @@ pub struct TimerDelay {
     /// Whether the last completed step was one of `steps`.
     #[serde(skip)]
     is_after_retried_step: bool,
+    #[serde(skip)]
+    has_completed_retried_step: bool,
 }
 
 impl TimerDelay {
@@ -31,11 +33,14 @@ impl TimerDelay {
 
     pub fn record_completion(&mut self, step: &StepId) {
         self.is_after_retried_step = !self.steps.is_empty() && self.steps.remove(step);
+        self.has_completed_retried_step |= self.is_after_retried_step;
     }
 
     pub fn record_registration(&mut self, step: &StepId) {
         // A wait for a signal or a deadline starts nothing, so it may lose against a timer.
-        if self.is_after_retried_step && !matches!(step.kind, EntryKind::Signal | EntryKind::Sleep) {
+        let is_successor = self.is_after_retried_step && !matches!(step.kind, EntryKind::Signal | EntryKind::Sleep);
+        // A buffered signal or an earlier timer can complete between a retried step and the call that depends on it.
+        if is_successor || (self.has_completed_retried_step && step.kind == EntryKind::Call) {
             self.steps.insert(step.clone());
         }
     }

@@ -418,6 +418,61 @@ async fn retry_transfer_after_two_days(app: App) -> Result<TestEngine> {
     Ok(engine)
 }
 
+/// Retries the debit of a transfer after its deadline. `wait_kind` selects the wait that follows the debit.
+/// Returns the events of the caller's session and of the callee's.
+async fn retry_debit_before_wait(wait_kind: &str) -> Result<[Vec<String>; 2]> {
+    async fn transfer_after_wait(context: Context, wait_kind: String) -> quirelog::Result<i64> {
+        let start_time = context.now().await;
+        let transfer = async {
+            let debit = post_if_repaired(&context, "debit", "debit");
+            if wait_kind == "joined_timer" {
+                futures::future::try_join(debit, context.sleep("hold", DAY / 24)).await?;
+            } else {
+                debit.await?;
+                match wait_kind.as_str() {
+                    "signal" => context.wait_for_signal("approval").await?,
+                    "confirmation" => {
+                        context.send("other", "credit", &1).await?;
+                        return context.wait_for_signal("confirmation").await;
+                    }
+                    _ => context.sleep_until("hold", start_time).await?,
+                }
+            }
+            context.call("other", "credit", &1).await
+        };
+        context.wait_for_signal::<()>("start").await?;
+        wait_until_overdue(&context, transfer).await
+    }
+    let app = create_conditional_deadline_app().workflow("transfer", transfer_after_wait);
+    let mut engine = TestEngine::start(app).await?;
+    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+    engine.start_workflow(SESSION, ID, "transfer", &wait_kind).await?;
+    for name in ["approval", "start"] {
+        engine.send_signal(SESSION, ID, name, &()).await?;
+    }
+    engine.advance_clock(2 * DAY).await?;
+    repair_session(&mut engine).await?;
+    engine.retry_workflow(SESSION, ID).await?;
+    engine.advance_clock(DAY / 12).await?;
+    Ok([read_events(&mut engine, SESSION).await?, read_events(&mut engine, "other").await?])
+}
+
+#[tokio::test]
+async fn past_deadline_waits_for_the_call_after_a_buffered_signal_or_an_earlier_timer() -> Result<()> {
+    for wait_kind in ["signal", "timer", "joined_timer"] {
+        assert_eq!(retry_debit_before_wait(wait_kind).await?, [["debit"], ["credit"]], "wait_kind: {wait_kind}");
+    }
+    Ok(())
+}
+
+/// See `journal/bug-retry-abandons-next-call.md`.
+#[tokio::test]
+#[should_panic(expected = "both the call and its timeout took effect")]
+async fn past_deadline_does_not_expire_right_after_a_send() {
+    let [caller_events, callee_events] = retry_debit_before_wait("confirmation").await.unwrap();
+    assert!(caller_events == ["debit"] || callee_events.is_empty(), "both the call and its timeout took effect");
+}
+
 #[tokio::test]
 async fn past_deadline_waits_for_the_call_of_an_earlier_retry() -> Result<()> {
     async fn transfer_and_notify(context: Context, (): ()) -> quirelog::Result<(i64, i64)> {
