@@ -6,10 +6,12 @@ use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use quirelog::App;
+use quirelog_backup::submit_command;
 use quirelog_engine::clock::format_time;
 use quirelog_format::{ClusterId, SessionId};
+use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
-use quirelog_protocol::shard::{Purge, Query, Rejection};
+use quirelog_protocol::shard::{ArchiveCommand, Purge, Query, Rejection, Reply};
 use quirelog_state::MemoryStore;
 use serde_json::{Value, json};
 
@@ -80,6 +82,29 @@ impl BackupCluster {
         self.wait_for_backup().await;
         let now_ms = self.take_time_ms().await;
         wait_until(async || self.fetch_status().await.next_expiry_ms.is_none_or(|expiry_ms| expiry_ms > now_ms)).await;
+    }
+
+    /// Submits the `FinishPurge` of a delete that a forced recovery has undone, as an archiver does after a pause.
+    async fn assert_late_purge_keeps_retained_packs(&self) {
+        let (store, session) = (&*self.cluster.store, SessionId::new("a").unwrap());
+        self.insert_values(&["1"]).await;
+        self.api.run_maintenance("a", "promote").await;
+        let reply = store.query(self.shard, Query::GetSession(session.clone())).await;
+        let Ok(Reply::Status(status)) = reply else { panic!("GetSession returned {reply:?}") };
+        let survivor = store.copy_shard(self.shard);
+        self.delete_session().await;
+        let reply = store.query(self.shard, Query::GetTombstone(session.clone())).await;
+        let Ok(Reply::Tombstone(Some(tombstone))) = reply else { panic!("GetTombstone returned {reply:?}") };
+        let purge = Purge { session, tombstone: tombstone.sequence, position: self.fetch_status().await.end_position };
+        store.recover_shard(self.shard, survivor);
+        self.wait_for_backup().await;
+        let time_ms = self.archive_value("2").await;
+        self.delete_session().await;
+        self.wait_for_backup().await;
+        assert!(self.fetch_status().await.retained_bytes > 0);
+        submit_command(store, self.shard, ArchiveCommand::FinishPurge { purge, uids: vec![status.uid] }).await.unwrap();
+        assert!(self.fetch_status().await.retained_bytes > 0, "the late purge released the retained packs");
+        assert_eq!(self.list_values_at_time(time_ms).await, "1,2");
     }
 
     async fn request_purge(&self) {
@@ -506,4 +531,22 @@ async fn purge_without_bulk_objects_is_pending_while_a_replica_lags() {
     assert_eq!(backup.fetch_pending_purge_count().await, 1);
     reject_query.send_replace(|_| None);
     wait_until(async || backup.fetch_pending_purge_count().await == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_purge_of_a_lost_history_keeps_retained_packs() {
+    BackupCluster::start().await.assert_late_purge_keeps_retained_packs().await;
+}
+
+/// A known issue: see journal/bug-recovery-without-backup-deletes-packs.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the pack of the lost backup is not retained")]
+async fn packs_of_a_lost_backup_stay_after_a_recovery_that_leaves_the_backup_off() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.api.run_maintenance("a", "promote").await;
+    backup.recover_from_survivor_without_backup().await;
+    assert!(backup.count_bulk_packs().await > 0);
+    backup.delete_session().await;
+    assert!(backup.fetch_status().await.retained_bytes > 0, "the pack of the lost backup is not retained");
 }

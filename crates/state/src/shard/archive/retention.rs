@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use quirelog_faults::{Defect, has_defect};
-use quirelog_format::{PackId, PinId, SessionId, SessionUid};
+use quirelog_format::{PackId, PinId, SessionId, SessionUid, get_generation};
 use quirelog_protocol::shard::{
     ArchiveHold, CutMark, LeaderCommand, PinStatus, Purge, Rejection, get_position_generation,
 };
@@ -196,9 +196,16 @@ impl ShardMachine {
     }
 
     pub(super) fn finish_purge(&mut self, purge: &Purge, uids: &[SessionUid]) {
+        let is_pending = self.archive.state.purges.get(&purge.session) == Some(purge);
+        // A forced recovery may have undone the delete, in which case this generation's backup names the packs of `uids`.
+        let may_be_undone = get_position_generation(purge.position) < get_generation(self.header.last_sequence)
+            && self.tombstones.get(&purge.session) != Some(&purge.tombstone);
+        if self.protocol_version >= 4 && may_be_undone && !is_pending {
+            return;
+        }
         let uids: BTreeSet<_> = uids.iter().copied().chain(self.archive.erasure.list_deleted_uids(purge)).collect();
         self.release_retained_packs(|pack| uids.contains(&pack.uid));
-        if self.archive.state.purges.get(&purge.session) == Some(purge) {
+        if is_pending {
             self.archive.state.purges.remove(&purge.session);
             self.keep_purge_until_deletion(purge, uids);
         }
