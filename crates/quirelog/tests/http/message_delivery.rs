@@ -118,6 +118,21 @@ async fn imported_call_ends_once_its_target_is_imported_without_workflows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn old_imported_call_gets_its_reply_soon_after_the_import_of_its_target() {
+    let (sender_file, target_file) = export_waiting_call().await;
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    cluster.clock.offset_ms.store(3_600_000, Ordering::Relaxed);
+    import_session(&api, "a", KEEP, sender_file).await.expect_ok();
+    let is_checked_sql = format!("SELECT last_sequence > 1 AND ({OUTBOX_COUNT_SQL}) = 0 FROM _quirelog_workflow_state");
+    wait_until(async || api.query_value("a", &is_checked_sql).await == 1).await;
+
+    import_session(&api, "target", "?engine_state=drop", target_file).await.expect_ok();
+    cluster.clock.offset_ms.fetch_add(10_000, Ordering::Relaxed);
+    assert_eq!(wait_for_output(&api).await, json!({"Err": true}));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn delivered_call_ends_if_the_shard_has_lost_the_creation_of_its_target() {
     let cluster = Cluster::start_app(1, create_app, |_| {}).await;
     let api = cluster.api(0);

@@ -32,7 +32,7 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
         let (work, gate) = session.run_workflow_transaction(read).await?.split();
         let (is_restored, batch, due_calls) = work?;
         if !due_calls.is_empty() {
-            check_calls(runtime, session, target, &due_calls, batch.messages.is_empty()).await?;
+            check_calls(runtime, session, target, &due_calls, &batch).await?;
         } else if batch.messages.iter().any(|(_, message)| message.is_unresolved()) {
             resolve_bindings(runtime, session, target, batch).await?;
         } else if let Some(&(last_sequence, _)) = batch.messages.last() {
@@ -93,17 +93,20 @@ async fn resolve_bindings(runtime: &Runtime, session: &Session, target: &Session
     write_tables(session, update).await
 }
 
-/// Fails the calls whose incarnation of `target` is gone, and postpones the next check of the others. `is_delivered` is
-/// whether `target` has acknowledged all of `calls`.
+/// Fails the calls whose incarnation of `target` is gone, and postpones the next check of the others. `batch` has
+/// the oldest messages that `target` has not acknowledged.
 async fn check_calls(
     runtime: &Arc<Runtime>,
     session: &Arc<Session>,
     target: &SessionId,
     calls: &[Call],
-    is_delivered: bool,
+    batch: &MessageBatch,
 ) -> Result<()> {
+    let is_delivered = batch.messages.is_empty();
+    // A start creates `target` or waits for its import, so the messages behind it find a session.
+    let has_start = batch.messages.iter().any(|(_, message)| message.get_binding().is_some());
     // A forced recovery that loses the creation of `target` leaves no tombstone.
-    let is_absent = is_delivered
+    let is_absent = !has_start
         && calls.iter().any(|call| call.needs_existence_check)
         && !runtime.engine.fetch_existence(target).await?;
     let current = fetch_binding(&runtime.engine, session, target).await?;
@@ -117,11 +120,11 @@ async fn check_calls(
                 Binding::After(_) if !call.binding.is_current(current) => {
                     crate::Error::outcome_unknown(format!("session {:?} was deleted", target.as_str()))
                 }
-                _ if is_absent && call.needs_existence_check => {
+                _ if is_absent && is_delivered && call.needs_existence_check && !call.is_imported => {
                     crate::Error::outcome_unknown(format!("session {:?} no longer exists", target.as_str()))
                 }
                 _ => {
-                    calls::postpone_check(step, call, session.id(), target)?;
+                    calls::postpone_check(step, call, session.id(), target, is_absent && call.is_imported)?;
                     continue;
                 }
             };

@@ -17,6 +17,8 @@ const MIN_CHECK_DELAY_MS: u64 = 2_000;
 const MAX_CHECK_DELAY_MS: u64 = 86_400_000;
 /// Younger calls cost their target nothing.
 const MIN_RESEND_AGE_MS: u64 = 60_000;
+/// An absent target drops the request for a reply, and its import notifies no caller.
+const ABSENT_TARGET_CHECK_DELAY_MS: u64 = 10_000;
 const MAX_CHECKED_CALL_COUNT: u32 = 256;
 
 pub const SCHEMA: &str = "
@@ -28,8 +30,10 @@ pub struct Call {
     pub workflow_key: i64,
     pub callee_id: String,
     pub binding: Binding,
-    /// False for a young call, and for an imported workflow, whose target may be imported later.
+    /// False for a young call.
     pub needs_existence_check: bool,
+    /// The target of an imported workflow may be imported later.
+    pub is_imported: bool,
     created_at_ms: u64,
 }
 
@@ -79,8 +83,15 @@ pub fn delete_all(db: &Connection, workflow_key: i64) -> Result<()> {
     Ok(())
 }
 
-/// Schedules the next check of a call from `session` to `target` that still waits.
-pub fn postpone_check(step: &Step<'_>, call: &Call, session: &SessionId, target: &SessionId) -> Result<()> {
+/// Schedules the next check of a call from `session` to `target` that still waits. `awaits_import` is whether
+/// `target` will drop the request for the reply.
+pub fn postpone_check(
+    step: &Step<'_>,
+    call: &Call,
+    session: &SessionId,
+    target: &SessionId,
+    awaits_import: bool,
+) -> Result<()> {
     let (db, now_ms) = (step.engine(), step.now_ms());
     let age_ms = now_ms.saturating_sub(call.created_at_ms);
     if age_ms >= MIN_RESEND_AGE_MS && target != session {
@@ -92,7 +103,8 @@ pub fn postpone_check(step: &Step<'_>, call: &Call, session: &SessionId, target:
         };
         outbox::enqueue_message(step, &OutgoingMessage { target: target.clone(), message })?;
     }
-    let delay_ms = age_ms.clamp(MIN_CHECK_DELAY_MS, MAX_CHECK_DELAY_MS);
+    let max_delay_ms = if awaits_import { ABSENT_TARGET_CHECK_DELAY_MS } else { MAX_CHECK_DELAY_MS };
+    let delay_ms = age_ms.clamp(MIN_CHECK_DELAY_MS, max_delay_ms);
     let sql = "UPDATE _quirelog_workflow_calls SET check_at_ms = ?3 WHERE key = ?1 AND callee_id = ?2";
     execute(db, sql, (call.workflow_key, &call.callee_id, Millis(now_ms + delay_ms))).map(drop)
 }
@@ -126,7 +138,7 @@ pub fn list_due_calls(db: &Connection, target: &SessionId, now_ms: u64) -> Resul
     query_page(db, sql, (Millis(now_ms), target.as_str(), MAX_CHECKED_CALL_COUNT), |row| {
         let (workflow_key, callee_id, Json(binding), Millis(created_at_ms), is_imported): (_, _, _, _, bool) =
             row.try_into()?;
-        let needs_existence_check = !is_imported && now_ms.saturating_sub(created_at_ms) >= MIN_RESEND_AGE_MS;
-        Ok(Call { workflow_key, callee_id, binding, needs_existence_check, created_at_ms })
+        let needs_existence_check = now_ms.saturating_sub(created_at_ms) >= MIN_RESEND_AGE_MS;
+        Ok(Call { workflow_key, callee_id, binding, needs_existence_check, is_imported, created_at_ms })
     })
 }
