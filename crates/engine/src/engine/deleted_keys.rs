@@ -89,7 +89,7 @@ impl Engine {
             is_complete,
             position_range,
             previous_delete: last_delete.unwrap_or_default(),
-            time_ms: self.clock.read_time().latest_ms(),
+            time_ms: self.clock.read_commit_time_ms(),
         };
         Ok(self.store.submit(self.find_shard(session), command).await.map(drop)?)
     }
@@ -111,7 +111,7 @@ impl Engine {
             return None;
         }
         // The caller compares the age with a duration that ends now, so slow queries must not add to it.
-        let now_ms = self.clock.read_time().latest_ms();
+        let now_ms = self.clock.read_commit_time_ms();
         let query = Query::FindDeleteTime { session: target.id.clone(), sequence: target.sequence };
         let Ok(Reply::DeleteTime { time_ms }) = self.store.query(self.find_shard(target.id), query).await else {
             return None;

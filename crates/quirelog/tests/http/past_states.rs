@@ -495,6 +495,24 @@ async fn time_between_distant_cuts_selects_only_the_session_that_existed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn time_after_a_delete_under_a_fast_clock_selects_the_successor() {
+    let backup = BackupCluster::start_at_version(PROTOCOL_VERSION, |_| {}).await;
+    let clock = &backup.cluster.clock;
+    backup.insert_values(&["old"]).await;
+    backup.stop_cuts().await;
+    clock.lead_ms.store(600_000, Ordering::Relaxed);
+    backup.delete_session().await;
+    clock.lead_ms.store(0, Ordering::Relaxed);
+    backup.insert_values(&["new"]).await;
+    clock.offset_ms.fetch_add(10_000, Ordering::Relaxed);
+    let time_ms = backup.take_time_ms().await;
+    clock.offset_ms.fetch_add(600_000, Ordering::Relaxed);
+    backup.cluster.nodes[0].link.reject_query.send_replace(|_| None);
+    backup.wait_for_backup().await;
+    assert_eq!(backup.list_values_at_time(time_ms).await, "new");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn lsn_after_a_generation_without_uploads_selects_no_state_of_the_lost_history() {
     let backup = BackupCluster::start().await;
     let store = &backup.cluster.store;
