@@ -23,5 +23,5 @@ A process that starts while one store node of three is down and one is fast is i
 `time_after_an_uncorrected_fast_clock_includes_the_steps_that_it_timed`. In `crates/engine/src/clock/checked.rs`: `commit_time_follows_a_timely_majority_or_else_the_later_clock`,
 `commit_time_ignores_a_fast_store_node_while_another_is_down`, and the expected failure `commit_time_ignores_a_fast_store_node_before_the_first_majority`.
 
-**Cost.** If a majority of the store nodes is slow, the keys of that period expire early by its error. So does a key that commits after a suspension of the machine and before the next clock
-check, which starts within 0.1 s. That lasts until a majority agrees again if a store node's clock stood still with the process's while another node is down. Existing entries keep their times.
+**Cost.** If a majority of the store nodes is slow, the keys of that period expire early by its error. So do those after a [suspension](bug-commit-time-after-a-suspension.md),
+until a majority agrees again, if a store node's clock stood still with the process's while another node is down. Existing entries keep their times.

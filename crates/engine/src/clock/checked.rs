@@ -35,6 +35,8 @@ pub struct CheckedClock {
     has_majority: AtomicBool,
     /// Whether an answer to the last check agreed with the last timely majority.
     is_majority_confirmed: AtomicBool,
+    /// The origin of the system clock at the start of the last check that was complete or confirmed the majority.
+    checked_system_origin_ms: AtomicI64,
     corrected: CorrectedClock,
 }
 
@@ -54,6 +56,7 @@ impl CheckedClock {
             origin_ms: origin_ms.into(),
             has_majority: false.into(),
             is_majority_confirmed: false.into(),
+            checked_system_origin_ms: origin_ms.into(),
             corrected: CorrectedClock::new(created_at),
         }
     }
@@ -101,6 +104,9 @@ impl CheckedClock {
             store_origins_ms.extend(time_ms.map(|time_ms| self.compute_origin_ms(time_ms)));
         }
         let is_complete = self.apply_answers(&store_origins_ms, addresses.len(), started_at.elapsed());
+        if is_complete || self.is_majority_confirmed.load(Ordering::Relaxed) {
+            self.checked_system_origin_ms.store(system_origin_ms, Ordering::Release);
+        }
         Check { started_at, system_origin_ms, is_complete }
     }
 
@@ -186,6 +192,11 @@ impl Clock for CheckedClock {
 
     /// Unlike `read_checked_ms`, it follows neither a slow check nor a difference within the tolerance.
     fn read_commit_time_ms(&self) -> u64 {
+        // Until it is checked, a forward jump may be a suspension, during which the majority's time stood still.
+        let checked_origin_ms = self.checked_system_origin_ms.load(Ordering::Acquire);
+        if self.compute_origin_ms(SystemClock.now_ms()) - checked_origin_ms > TOLERANCE_MS {
+            return self.read_system_time().latest_ms();
+        }
         if self.is_majority_confirmed.load(Ordering::Relaxed) {
             return self.corrected.now_ms();
         }
@@ -288,6 +299,28 @@ mod tests {
             let hours = (clock.read_commit_time_ms() as i64 - system_ms + HOUR_MS / 2).div_euclid(HOUR_MS);
             assert_eq!(hours, expected_hours, "{leads_hours:?} of {node_count}");
         }
+    }
+
+    /// Since the last check, the system clock has advanced 2 h more than the monotonic clock.
+    fn create_clock_after_jump() -> CheckedClock {
+        let origin_ms = SystemClock.now_ms() as i64 - 7_200_000;
+        let clock = CheckedClock::new(origin_ms);
+        clock.apply_answers(&[origin_ms; 2], 3, Duration::ZERO);
+        clock
+    }
+
+    #[test]
+    fn commit_time_is_not_early_after_a_suspension() {
+        let resumed_at_ms = SystemClock.now_ms();
+        assert!(create_clock_after_jump().read_commit_time_ms() >= resumed_at_ms);
+    }
+
+    /// See journal/bug-commit-time-after-a-suspension.md.
+    #[test]
+    #[should_panic(expected = "the commit time follows the jump")]
+    fn commit_time_ignores_an_unchecked_jump_of_the_system_clock() {
+        let jumped_ms = SystemClock.now_ms();
+        assert!(create_clock_after_jump().read_commit_time_ms() < jumped_ms, "the commit time follows the jump");
     }
 
     /// Of three store nodes, one is down and one is 2 h fast.
