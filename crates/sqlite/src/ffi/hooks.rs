@@ -74,6 +74,8 @@ unsafe extern "C" fn record_statement(
         // A foreign key action repeats the text of its statement. A new statement can reuse the address of the last.
         if tracker.current_statement != Some(identity) || get_counter(ffi::SQLITE_STMTSTATUS_RUN) == 0 {
             tracker.start_statement(identity, get_text(), sandbox.has_compiled_ddl.get());
+        } else {
+            tracker.record_foreign_key_action();
         }
     } else if tracker.current_statement.is_some_and(|(address, _)| address == statement.addr()) {
         tracker.observe_trigger_comment(get_text());

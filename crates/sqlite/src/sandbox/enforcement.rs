@@ -21,8 +21,9 @@ pub(crate) struct UncheckedChanges {
     pub has_changed_orphan_rows: bool,
     /// SQLite may have counted with the outdated values of a row. See `nested_writes.rs`.
     pub has_nested_writes: bool,
-    /// The step has run an ALTER TABLE other than DROP COLUMN.
-    pub has_altered_table: bool,
+    /// The targets of each ALTER TABLE other than DROP COLUMN.
+    pub altered_tables: BTreeSet<String>,
+    pub has_renamed_column: bool,
     has_altered_temporary_table: bool,
     /// SQLite's count of deferred violations was not zero at an ALTER TABLE.
     pub had_violations_at_alter: bool,
@@ -30,18 +31,44 @@ pub(crate) struct UncheckedChanges {
     pub renamed_tables: BTreeSet<String>,
     /// Of any table.
     pub dropped_columns: BTreeSet<String>,
+    tables_with_dropped_columns: BTreeSet<String>,
     /// Written, altered or dropped since the first unchecked change.
     pub changed_tables: BTreeSet<String>,
     pub dropped_tables: BTreeSet<String>,
+    repeatedly_dropped_tables: BTreeSet<String>,
+    /// The subset of `dropped_tables` that the step created again.
+    recreated_tables: BTreeSet<String>,
+    /// The tables that were dropped, or lost a column, while `recreated_tables` had another, which may be their parent.
+    tables_dropped_after_recreation: BTreeSet<String>,
     /// The subset of `dropped_tables` that the step dropped before any `PRAGMA foreign_keys = OFF`.
     pub tables_dropped_without_pragma: BTreeSet<String>,
 }
 
 impl UncheckedChanges {
     /// Whether the step may have had a key, or a name for a parent, that neither its first nor its last schema shows.
-    pub fn may_have_intermediate_schema(&self) -> bool {
-        let has_dropped = !self.dropped_tables.is_empty() || !self.dropped_columns.is_empty();
-        (self.has_altered_table && has_dropped) || self.has_altered_temporary_table
+    /// `initial_tables` has the tables of the first.
+    pub fn may_have_intermediate_schema(&self, initial_tables: &BTreeSet<String>) -> bool {
+        // The first schema has all the keys of any other dropped table, under the same name.
+        let is_intermediate = |table: &String| {
+            !initial_tables.contains(table)
+                || self.repeatedly_dropped_tables.contains(table)
+                || self.altered_tables.contains(table)
+        };
+        // The authorizer is not told the new name in a rename.
+        let is_altered = |table: &String| self.altered_tables.contains(table) || !self.renamed_tables.is_empty();
+        self.has_altered_temporary_table
+            || self.tables_with_dropped_columns.iter().any(is_altered)
+            || self.dropped_tables.iter().any(|table| is_intermediate(table) && is_altered(table))
+            || self
+                .tables_dropped_after_recreation
+                .iter()
+                .any(|table| is_intermediate(table) || self.recreated_tables.contains(table))
+    }
+
+    fn record_drop_after_recreation(&mut self, table: &str) {
+        if self.recreated_tables.iter().any(|name| name != table) {
+            self.tables_dropped_after_recreation.insert(table.to_owned());
+        }
     }
 }
 
@@ -87,11 +114,18 @@ impl Enforcement {
             (ffi::SQLITE_DROP_TABLE, _) => {
                 self.is_compiling_drop = true;
                 let changes = self.start_recording(has_deferred_violations());
-                changes.dropped_tables.insert(first.to_ascii_lowercase());
+                let table = first.to_ascii_lowercase();
+                if !changes.dropped_tables.insert(table.clone()) {
+                    changes.repeatedly_dropped_tables.insert(table.clone());
+                }
+                changes.record_drop_after_recreation(&table);
                 if !changes.has_disabled_enforcement {
-                    changes.tables_dropped_without_pragma.insert(first.to_ascii_lowercase());
+                    changes.tables_dropped_without_pragma.insert(table);
                 }
                 self.record_change(first);
+            }
+            (ffi::SQLITE_CREATE_TABLE, _) if let Some(changes) = &mut self.changes => {
+                changes.recreated_tables.extend(changes.dropped_tables.get(&first.to_ascii_lowercase()).cloned());
             }
             // The DROP TABLE failed to compile, and this is a later statement. Enabling enforcement now would be too late,
             // because SQLite decides whether a DELETE needs it before it calls the authorizer.
@@ -106,8 +140,12 @@ impl Enforcement {
                 changes.has_altered_temporary_table |= first == "temp";
                 match third {
                     // ALTER COLUMN names its column too, and adds or renames nothing.
-                    Some(column) => drop(changes.dropped_columns.insert(column.to_ascii_lowercase())),
-                    None => changes.has_altered_table = true,
+                    Some(column) => {
+                        changes.dropped_columns.insert(column.to_ascii_lowercase());
+                        changes.record_drop_after_recreation(&table.to_ascii_lowercase());
+                        changes.tables_with_dropped_columns.insert(table.to_ascii_lowercase());
+                    }
+                    None => drop(changes.altered_tables.insert(table.to_ascii_lowercase())),
                 }
                 self.last_altered_table = table.to_ascii_lowercase();
                 self.record_change(table);
@@ -116,6 +154,9 @@ impl Enforcement {
             (ffi::SQLITE_FUNCTION, Some("sqlite_rename_table")) => {
                 let table = self.last_altered_table.clone();
                 self.start_recording(false).renamed_tables.insert(table);
+            }
+            (ffi::SQLITE_FUNCTION, Some("sqlite_rename_column")) => {
+                self.start_recording(false).has_renamed_column = true
             }
             (ffi::SQLITE_DROP_INDEX, Some(table)) => drop(self.compiled_targets.insert(table.to_ascii_lowercase())),
             _ => {}

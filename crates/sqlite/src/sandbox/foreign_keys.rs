@@ -95,18 +95,21 @@ impl<'a> Comparison<'a> {
         let is_dropped = |key: &ForeignKey| {
             dropped_tables.contains(&key.parent) || key.parent_columns.iter().any(|name| dropped_columns.contains(name))
         };
-        self.before.keys.iter().chain(&self.after.keys).any(is_dropped) || self.changes.may_have_intermediate_schema()
+        self.before.keys.iter().chain(&self.after.keys).any(is_dropped)
     }
 
     /// SQLite does not count the violations of existing rows when ALTER TABLE adds a generated column with a foreign
     /// key, but subtracts them from its count when they disappear.
     fn may_have_added_generated_key(&self) -> rusqlite::Result<bool> {
-        for key in self.after.keys.iter().filter(|key| self.changes.has_altered_table && self.is_affected(key)) {
-            if !self.before.keys.contains(key) && self.after.has_generated_column(key)? {
+        let UncheckedChanges { altered_tables, renamed_tables, has_renamed_column, .. } = self.changes;
+        // After a rename, a new key can have the names of an old one.
+        let may_be_new = |key| *has_renamed_column || !renamed_tables.is_empty() || !self.before.keys.contains(key);
+        for key in self.after.keys.iter().filter(|key| !altered_tables.is_empty() && self.is_affected(key)) {
+            if may_be_new(key) && self.after.has_generated_column(key)? {
                 return Ok(true);
             }
         }
-        Ok(self.changes.may_have_intermediate_schema())
+        Ok(self.changes.may_have_intermediate_schema(&self.before.tables))
     }
 
     fn is_affected(&self, key: &ForeignKey) -> bool {

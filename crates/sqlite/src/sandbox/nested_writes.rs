@@ -41,6 +41,8 @@ pub(super) struct Execution {
     pub has_statement_with_both_keywords: bool,
     /// Like `has_update_keyword`, without the statements of triggers.
     pub has_top_level_update_keyword: bool,
+    /// SQLite started a foreign key action, whether or not that changed a row.
+    pub has_run_action: bool,
     /// The deletes of REPLACE, which the update hook does not report, may have fired triggers.
     pub may_have_recursive_triggers: bool,
     /// The rowid tables that it wrote, and whether it updated or deleted a row that it had already written.
@@ -263,6 +265,10 @@ impl WriteTracker {
             // SQLite has replaced the line breaks of the statement by spaces.
             None => self.observe_keywords(comment.strip_prefix(b"-- ").unwrap_or(comment), false),
         }
+    }
+
+    pub fn record_foreign_key_action(&mut self) {
+        self.current_execution.has_run_action = true;
     }
 
     pub fn record_unknown_writes(&mut self) {

@@ -45,6 +45,8 @@ pub(super) struct WriteGraph<'a> {
     triggers: Vec<Trigger>,
     /// The tables that may have an `ON CONFLICT REPLACE` clause.
     tables_with_replace: BTreeSet<String>,
+    /// The CREATE INDEX statements of unique indexes, by name.
+    unique_index_sql: BTreeMap<String, String>,
     has_temporary_key: bool,
     keys: OnceCell<Vec<ForeignKey>>,
 }
@@ -63,6 +65,7 @@ impl<'a> WriteGraph<'a> {
             removed_tables,
             triggers: Vec::new(),
             tables_with_replace: BTreeSet::new(),
+            unique_index_sql: BTreeMap::new(),
             has_temporary_key: false,
             keys: OnceCell::new(),
         };
@@ -76,6 +79,8 @@ impl<'a> WriteGraph<'a> {
                 if kind == "trigger" && compiled_writes.contains_key(&Some(name.clone())) {
                     let (timing, event) = parse_trigger_header(&sql);
                     graph.triggers.push(Trigger { name, table, timing, event: event.to_owned(), sql });
+                } else if kind == "index" && schema == "main" && sql.contains("unique") {
+                    graph.unique_index_sql.insert(name, sql);
                 } else if kind == "table" {
                     let sql = strip_literals_and_comments(sql.as_bytes(), true);
                     graph.has_temporary_key |= schema == "temp" && contains_keyword(&sql, "references");
@@ -116,7 +121,10 @@ impl<'a> WriteGraph<'a> {
         for trigger in triggers.iter().filter(|trigger| trigger.timing == Timing::Before && trigger.event != "insert") {
             roots.entry((trigger.table.clone(), false)).or_default().extend(self.list_writes(trigger));
         }
-        if execution.has_update_keyword || has_untraced_keyword("update") {
+        // The delete of a REPLACE changes another row only through an action or a recursive trigger.
+        if (execution.has_run_action || execution.may_have_recursive_triggers)
+            && (execution.has_update_keyword || has_untraced_keyword("update"))
+        {
             // The update of a foreign key action never replaces a row.
             let top_level_writes = self.compiled_writes.get(&None).filter(|_| execution.has_top_level_update_keyword);
             let mut writes = top_level_writes.cloned().unwrap_or_default();
@@ -219,12 +227,15 @@ impl<'a> WriteGraph<'a> {
 
     /// False if neither the primary key of `table` nor one of its unique indexes depends on `column`.
     fn may_cause_conflict(&self, table: &str, column: &str) -> rusqlite::Result<bool> {
-        let (mut may_conflict, mut independent_column_ids) = (true, BTreeSet::new());
+        // `column` and the generated columns, by id.
+        let (mut may_conflict, mut dependent_columns) = (true, BTreeMap::new());
         self.connection.pragma(Some("main"), "table_xinfo", table, |row| {
-            if get_lossy_text(row, "name")?.eq_ignore_ascii_case(column) {
+            let name = get_lossy_text(row, "name")?.to_ascii_lowercase();
+            if name == column {
                 may_conflict = row.get::<_, i64>("pk")? != 0 || column == "rowid";
-            } else if row.get::<_, i64>("hidden")? == 0 {
-                independent_column_ids.insert(row.get::<_, i64>("cid")?);
+            }
+            if name == column || row.get::<_, i64>("hidden")? != 0 {
+                dependent_columns.insert(row.get::<_, i64>("cid")?, name);
             }
             Ok(())
         })?;
@@ -233,9 +244,14 @@ impl<'a> WriteGraph<'a> {
                 return Ok(());
             }
             let name = get_lossy_text(index, "name")?;
-            may_conflict |= index.get::<_, bool>("partial")? || name.contains(char::REPLACEMENT_CHARACTER);
+            // SQLite does not report the columns of an expression or of a WHERE clause.
+            let may_expression_depend = (self.unique_index_sql.get(&name.to_ascii_lowercase()))
+                .is_none_or(|sql| dependent_columns.values().any(|column| may_contain_name(sql, column)));
+            may_conflict |=
+                (index.get("partial")? && may_expression_depend) || name.contains(char::REPLACEMENT_CHARACTER);
             self.connection.pragma(Some("main"), "index_info", name, |row| {
-                may_conflict |= !independent_column_ids.contains(&row.get("cid")?);
+                let column_id: i64 = row.get("cid")?;
+                may_conflict |= dependent_columns.contains_key(&column_id) || (column_id < 0 && may_expression_depend);
                 Ok(())
             })
         })?;
@@ -310,6 +326,12 @@ impl<'a> WriteGraph<'a> {
         }
         Ok(columns)
     }
+}
+
+/// False if no token of `sql` is the identifier `name`, quoted or not.
+fn may_contain_name(sql: &str, name: &str) -> bool {
+    // A quoted name doubles its quote character.
+    name.contains(['"', '\'', '`', char::REPLACEMENT_CHARACTER]) || sql.contains(name)
 }
 
 /// Returns the timing and the event of `sql`, a valid CREATE TRIGGER statement in lower case.

@@ -334,3 +334,29 @@ fn adding_or_dropping_an_unrelated_column_reads_no_child_table() {
         database.execute(&format!("ALTER TABLE invoice {change}")).unwrap();
     }
 }
+
+#[test]
+fn added_generated_key_with_the_names_of_a_renamed_one_is_checked() {
+    for rename in [
+        "ALTER TABLE tax RENAME line TO old",
+        "ALTER TABLE tax RENAME TO old; CREATE TABLE tax (a); INSERT INTO tax VALUES (1)",
+    ] {
+        let script = format!("{rename}; ALTER TABLE tax ADD line AS (9) REFERENCES line (id)");
+        expect_sql_error(create_ledger("").execute(&script), "tax(line) = (9)");
+        create_ledger("").execute(&script.replace("(9)", "(2)")).unwrap();
+    }
+}
+
+#[test]
+fn key_that_lasts_one_step_does_not_hide_a_violation_after_its_parent_is_recreated() {
+    for removal in ["DROP TABLE child", "ALTER TABLE child DROP parent"] {
+        let script = format!(
+            "CREATE TABLE parent (id INTEGER PRIMARY KEY); CREATE TABLE child (a, parent REFERENCES parent {DEFERRED});
+             INSERT INTO parent VALUES (1); INSERT INTO child VALUES (1, 1);
+             DROP TABLE parent; CREATE TABLE parent (id INTEGER PRIMARY KEY);
+             INSERT INTO tax VALUES (9); DELETE FROM child; {removal}"
+        );
+        expect_sql_error(create_ledger(DEFERRED).execute(&script), "tax(line) = (9)");
+        create_ledger(DEFERRED).execute(&script.replace("(9)", "(2)")).unwrap();
+    }
+}

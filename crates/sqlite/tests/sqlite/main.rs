@@ -10,6 +10,7 @@ mod math;
 mod nested_writes;
 mod orphan_rows;
 mod random_blob;
+mod random_foreign_keys;
 mod random_sql;
 mod sandbox;
 mod text_functions;

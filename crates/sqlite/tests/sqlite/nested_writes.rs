@@ -237,10 +237,10 @@ fn cached_write_to_a_view_after_ddl_leaves_no_orphan() {
     }
 }
 
-/// With a partial unique index, any update of `node` may cause a conflict.
+/// The update of `node` by the trigger may cause a conflict.
 fn create_ledger_with_partial_index() -> TestDatabase {
     let mut database = create_ledger("CHECK (name <> 'replace')");
-    database.execute("CREATE UNIQUE INDEX root_name ON node (name) WHERE parent ISNULL").unwrap();
+    database.execute("CREATE UNIQUE INDEX root_name ON node (name) WHERE memo = ''").unwrap();
     database
 }
 
@@ -267,20 +267,52 @@ fn quote_in_another_token_does_not_hide_a_replace_clause() {
     expect_sql_error(database.execute("INSERT INTO account VALUES (1)"), "node(parent) = (1)");
 }
 
-/// See `journal/bug-harmless-step-scans-tables.md`.
 #[test]
-#[should_panic(expected = "the step scanned a table")]
 fn insert_or_replace_without_a_conflict_causes_no_scan() {
     let result = create_ledger_with_partial_index().execute("REPLACE INTO entry VALUES (1, 2, ''), (2, 2, '')");
     assert!(result.is_ok(), "the step scanned a table: {result:?}");
 }
 
-/// See `journal/bug-harmless-step-scans-tables.md`.
 #[test]
-#[should_panic(expected = "the step scanned a table")]
+fn replace_that_runs_an_action_causes_no_scan_if_no_unique_index_names_the_updated_column() {
+    for index in ["(name) WHERE parent ISNULL", "(lower(name))"] {
+        let mut database = create_ledger("");
+        let schema =
+            "CREATE TABLE item (entry REFERENCES entry ON DELETE CASCADE); INSERT INTO entry VALUES (1, 2, '')";
+        database.execute(&format!("{schema}; CREATE UNIQUE INDEX i ON node {index}")).unwrap();
+        database.execute("REPLACE INTO entry VALUES (1, 2, ''), (2, 2, '')").unwrap();
+    }
+}
+
+#[test]
 fn added_column_and_drop_of_an_unrelated_table_cause_no_scan() {
     let mut database = create_ledger("");
     database.execute("CREATE TABLE legacy (a); ALTER TABLE label ADD first").unwrap();
     let result = database.execute("ALTER TABLE label ADD second; DROP TABLE legacy");
+    assert!(result.is_ok(), "the step scanned a table: {result:?}");
+}
+
+#[test]
+fn unrelated_alter_and_drop_cause_no_scan() {
+    for script in [
+        "ALTER TABLE label RENAME TO category; DROP TABLE legacy",
+        "DROP TABLE legacy; ALTER TABLE label RENAME id TO code; CREATE TABLE legacy (a)",
+        "ALTER TABLE label ADD memo; ALTER TABLE legacy DROP b",
+        "CREATE TABLE staging (a); ALTER TABLE label ADD memo; DROP TABLE staging",
+    ] {
+        let mut database = create_ledger("");
+        database.execute("CREATE TABLE legacy (a, b)").unwrap();
+        database.execute(script).unwrap_or_else(|error| panic!("{script}: {error}"));
+    }
+}
+
+/// See `journal/bug-harmless-step-scans-tables.md`.
+#[test]
+#[should_panic(expected = "the step scanned a table")]
+fn replace_that_runs_an_action_in_another_table_causes_no_scan() {
+    let mut database = create_ledger_with_partial_index();
+    let schema = "CREATE TABLE item (entry REFERENCES entry ON DELETE CASCADE); INSERT INTO entry VALUES (1, 2, '')";
+    database.execute(schema).unwrap();
+    let result = database.execute("REPLACE INTO entry VALUES (1, 2, ''), (2, 2, '')");
     assert!(result.is_ok(), "the step scanned a table: {result:?}");
 }
