@@ -230,6 +230,10 @@ impl Driver {
                     if key.kind == LaneKind::Commit && body != ResponseBody::Busy {
                         self.commit_durations.record(now - sent_at);
                     }
+                    if body == ResponseBody::Busy {
+                        // The lane requeues the later batches too, which the leader may have admitted.
+                        fail_unrepeatable_batches(&mut self.unrepeatable_batches, id, key, lane);
+                    }
                     lane.complete_batch(id, body);
                     self.ready_lanes.insert(key);
                 }
@@ -270,11 +274,8 @@ impl Driver {
 
     fn requeue_lanes(&mut self, keys: Vec<LaneKey>) {
         for key in keys {
-            for (request_id, _) in self.unrepeatable_batches.extract_if(.., |_, batch_key| *batch_key == key) {
-                let Some(lane) = self.lanes.get_mut(&key) else { continue };
-                let message =
-                    format!("{} did not answer a change that has no sequence, and may still apply it", key.group);
-                lane.complete_batch(request_id, ResponseBody::Failed(message));
+            if let Some(lane) = self.lanes.get_mut(&key) {
+                fail_unrepeatable_batches(&mut self.unrepeatable_batches, 0, key, lane);
             }
             self.resent_calls.increment(self.lanes.get_mut(&key).map_or(0, Lane::requeue_batches) as u64);
             self.ready_lanes.insert(key);
@@ -376,6 +377,14 @@ impl Driver {
                 link.send_request(self.last_request_id, RequestBody::ProbeLeader(group), Purpose::Probe(group));
             }
         }
+    }
+}
+
+/// Fails and removes the `batches` of the lane `key` whose request id is at least `min_request_id`.
+fn fail_unrepeatable_batches(batches: &mut BTreeMap<u64, LaneKey>, min_request_id: u64, key: LaneKey, lane: &mut Lane) {
+    for (request_id, _) in batches.extract_if(min_request_id.., |_, batch_key| *batch_key == key) {
+        let message = format!("{} did not answer a change that has no sequence, and may still apply it", key.group);
+        lane.complete_batch(request_id, ResponseBody::Failed(message));
     }
 }
 

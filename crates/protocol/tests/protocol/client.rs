@@ -237,6 +237,20 @@ async fn a_change_without_a_sequence_follows_a_redirect_but_leaves_no_copy_behin
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_busy_response_repeats_no_later_change_without_a_sequence() {
+    let (cluster, client) = start_cluster(create_config()).await;
+    cluster.lock().response_delay = Duration::from_millis(10);
+    cluster.lock().busy_change_count = 1;
+    let send_change = |hot_budget_bytes| {
+        client.call_control(ControlRequest::Change(ControlCommand::SetHotBudget { hot_budget_bytes }))
+    };
+    let (refused_change, admitted_change) = tokio::join!(send_change(1), send_change(2));
+    assert_eq!(cluster.lock().change_count, 2, "the leader must admit each change once");
+    assert!(refused_change.is_ok(), "{refused_change:?}");
+    assert!(matches!(admitted_change, Err(StoreError::Unavailable(_))), "{admitted_change:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_probe_is_repeated() {
     let (cluster, client) = start_cluster(create_config()).await;
     cluster.lock().leader = None;

@@ -41,6 +41,8 @@ pub struct ClusterState {
     pub busy_response_count: Option<usize>,
     /// The leader answers this many batches with `NotLeader`, after the batches that follow them.
     pub dropped_batch_count: usize,
+    /// The leader answers this many `ControlRequest::Change` requests with `Busy`.
+    pub busy_change_count: usize,
     /// A `ProbeLeader` request that arrives while this is set gets no response.
     pub is_dropping_probes: bool,
     /// The leader rejects this many batches of queries with `ValueMissing`.
@@ -206,6 +208,10 @@ impl ClusterState {
                     return (ResponseBody::Control(Ok(ControlReply::Done)), Duration::from_secs(1));
                 }
                 ResponseBody::Control(Ok(ControlReply::Map(create_map(self.map_version))))
+            }
+            RequestBody::Control(ControlRequest::Change(_)) if self.busy_change_count > 0 => {
+                self.busy_change_count -= 1;
+                return (ResponseBody::Busy, Duration::ZERO);
             }
             RequestBody::Control(ControlRequest::Change(_)) => {
                 self.change_count += 1;
