@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use quirelog_faults::{Defect, has_defect};
 use quirelog_format::SessionId;
 use quirelog_protocol::StoreError;
 use quirelog_protocol::shard::{Command, Query, Rejection, Reply, ShardSequence};
@@ -128,10 +127,6 @@ impl Engine {
 
     /// As `check_deleted_key`, for the start of a workflow that does not exist. No journal entry would keep it from running.
     pub async fn check_deleted_start_key(&self, session: &Session, key: &str) -> Result<()> {
-        // The key would otherwise hide that defect.
-        if has_defect(Defect::NoSessionIncarnationCheck) {
-            return Ok(());
-        }
         self.check_key(session, key, |_| Ok(false)).await
     }
 

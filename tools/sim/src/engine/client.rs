@@ -101,6 +101,21 @@ impl Client {
         &self,
         operation: OperationId,
         max_attempt_count: u64,
+        request: (Method, &str, &Value),
+    ) -> Reply {
+        self.send_attempts(operation, Some(&format!("key-{operation}")), max_attempt_count, request).await
+    }
+
+    /// Makes one attempt, because no server could tell a second one from a new write after a delete.
+    pub async fn send_keyless_write(&self, operation: OperationId, request: (Method, &str, &Value)) -> Reply {
+        self.send_attempts(operation, None, 1, request).await
+    }
+
+    async fn send_attempts(
+        &self,
+        operation: OperationId,
+        key: Option<&str>,
+        max_attempt_count: u64,
         (method, path, body): (Method, &str, &Value),
     ) -> Reply {
         let Scenario { world, effects, .. } = &*self.scenario;
@@ -108,7 +123,7 @@ impl Client {
         loop {
             attempt_count += 1;
             effects.record_attempt(operation);
-            let reply = self.send_request(method.clone(), path, Some(&format!("key-{operation}")), body).await;
+            let reply = self.send_request(method.clone(), path, key, body).await;
             match &reply {
                 Ok(_) => world.count_event("requests.acknowledged"),
                 Err(failure) if failure.is_not_committed() => effects.record_not_committed(operation),

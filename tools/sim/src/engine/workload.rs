@@ -92,7 +92,13 @@ impl Client {
         let path = format!("/{session}/workflows/{operation}");
         let body = json!({"name": WORKFLOW_NAME, "input": actions});
         let start = (Method::PUT, &*format!("{path}?wait_ms={wait_ms}"), &body);
-        if self.send_write(operation, max_attempt_count, start).await.is_err() {
+        // Without a key, only the incarnation check keeps a server's own retry from running after a delete.
+        let reply = if self.scenario.suite == Suite::Deletes && max_attempt_count == 1 {
+            self.send_keyless_write(operation, start).await
+        } else {
+            self.send_write(operation, max_attempt_count, start).await
+        };
+        if reply.is_err() {
             return;
         }
         if needs_signal {
