@@ -5,13 +5,10 @@
 //! to it what the others have published. A process that stops publishes what it knows of every shard.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use object_store::path::Path;
-use parking_lot::Mutex;
 use quirelog_format::{ClusterIdentity, ShardId};
 use quirelog_protocol::ReceiptPublisher;
 use quirelog_protocol::shard::{KnownHistory, Query, Receipt};
@@ -19,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::marker::{Bucket, BucketError};
+use super::receipt_objects::ReceiptObjects;
 use super::{History, Status};
 
 pub(super) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
@@ -69,33 +67,16 @@ impl History {
         }
     }
 
-    /// For the receipts that the receipt file cannot take in time. There can be hundreds of objects a second, so each one
-    /// replaces its predecessor. A reader that misses both lists again; the last object of a process stays.
+    /// For the receipts that the receipt file cannot take in time.
     pub(super) fn create_publisher(&self, identity: ClusterIdentity) -> ReceiptPublisher {
-        let bucket = Arc::new(Bucket { store: self.bucket.store.clone(), cluster: self.bucket.cluster });
+        let objects = ReceiptObjects::new(Bucket { store: self.bucket.store.clone(), cluster: self.bucket.cluster });
         let (gate, status) = (self.gate.clone(), self.status.subscribe());
-        let (next_index, newest_object) = (AtomicU64::new(0), Arc::new(Mutex::new(None)));
         Box::new(move |histories| {
+            if gate.check().is_err() {
+                return Box::pin(std::future::ready(false));
+            }
             let shards = select_evidence((0..).map(ShardId).zip(histories.iter().copied()), &status.borrow());
-            let (bucket, is_verified) = (bucket.clone(), gate.check().is_ok());
-            let (index, newest_object) = (next_index.fetch_add(1, Ordering::Relaxed), newest_object.clone());
-            Box::pin(async move {
-                if !is_verified {
-                    return false;
-                }
-                let Ok(path) = bucket.write_indexed_evidence(&Evidence { identity, shards }, index).await else {
-                    return false;
-                };
-                let (mut newest, mut implied) = (newest_object.lock(), Some((index, path)));
-                if implied > *newest {
-                    std::mem::swap(&mut implied, &mut *newest);
-                }
-                if let Some((_, path)) = implied {
-                    // After a failure, the owner of slot 0 deletes the object.
-                    tokio::spawn(async move { bucket.delete_objects(vec![path]).await });
-                }
-                true
-            })
+            Box::pin(objects.publish_evidence(Evidence { identity, shards }))
         })
     }
 

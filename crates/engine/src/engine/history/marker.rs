@@ -146,10 +146,14 @@ impl Bucket {
     }
 
     /// The name has `index`, so that deleting this object removes no other write of the same contents.
+    pub fn get_indexed_evidence_path(&self, evidence: &Evidence, index: u64) -> Path {
+        let hash = xxh3_64(encode_object(evidence).as_bytes());
+        self.get_metadata_path(&format!("{EVIDENCE_DIRECTORY}/{hash:016x}-{index}"))
+    }
+
     pub async fn write_indexed_evidence(&self, evidence: &Evidence, index: u64) -> Result<Path, BucketError> {
-        let text = encode_object(evidence);
-        let path = self.get_metadata_path(&format!("{EVIDENCE_DIRECTORY}/{:016x}-{index}", xxh3_64(text.as_bytes())));
-        send_request(&path, self.store.put(&path, text.into())).await.map(|_| path)
+        let path = self.get_indexed_evidence_path(evidence, index);
+        send_request(&path, self.store.put(&path, encode_object(evidence).into())).await.map(|_| path)
     }
 
     pub async fn list_evidence(&self) -> Result<BTreeSet<Path>, BucketError> {

@@ -15,6 +15,7 @@ mod location;
 mod marker;
 mod monitor;
 mod quiet_period;
+mod receipt_objects;
 mod replacement;
 
 use std::collections::BTreeSet;
