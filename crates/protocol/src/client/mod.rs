@@ -29,8 +29,8 @@ use self::history::Histories;
 use crate::control::{ClusterMap, ControlReply, ControlRequest, NodeId};
 use crate::envelope::{RequestBody, ResponseBody};
 use crate::net::Transport;
-use crate::shard::{Command, KnownHistory, Query, Receipt, Rejection, Reply};
-use crate::version::{BASE_VERSION, submit_next_release_commands};
+use crate::shard::{Command, KnownHistory, Query, Receipt, Reply};
+use crate::version::submit_next_release_commands;
 use crate::{ReceiptPublisher, Store, StoreError, StoreFuture};
 
 #[derive(Clone, Debug)]
@@ -158,10 +158,8 @@ impl StoreClient {
 impl Store for StoreClient {
     fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
         // An older replica would stop at the entry. The cluster version only rises, so a stale map is safe.
-        let required_version = command.get_required_version();
-        if required_version > BASE_VERSION && required_version > self.map.borrow().cluster_version {
-            let detail = format!("the operation requires cluster version {required_version}; finish the upgrade");
-            return Box::pin(std::future::ready(Err(Rejection::Invalid(detail).into())));
+        if let Err(rejection) = command.check_cluster_version(|| self.map.borrow().cluster_version) {
+            return Box::pin(std::future::ready(Err(rejection.into())));
         }
         if let Command::Open(request) = &command {
             self.histories.record_server(request.server);

@@ -7,7 +7,7 @@ use quirelog_format::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ArchiveCommand, BulkCommand, CreditClass, EnsembleCommand, KnownHistory, LocationVersion, Precondition,
+    ArchiveCommand, BulkCommand, CreditClass, EnsembleCommand, KnownHistory, LocationVersion, Precondition, Rejection,
     RestoreCommand, ShardSequence, WriterId,
 };
 use crate::control::ServerId;
@@ -190,6 +190,17 @@ impl Command {
             | Self::Ensemble(_)
             | Self::Archive(_) => BASE_VERSION,
         }
+    }
+
+    /// Fails if the cluster version does not allow the command yet.
+    #[inline]
+    pub fn check_cluster_version(&self, get_cluster_version: impl FnOnce() -> u32) -> Result<(), Rejection> {
+        let required_version = self.get_required_version();
+        if required_version > BASE_VERSION && required_version > get_cluster_version() {
+            let detail = format!("the operation requires cluster version {required_version}; finish the upgrade");
+            return Err(Rejection::Invalid(detail));
+        }
+        Ok(())
     }
 
     /// Whether `Store` keeps the command in call order with the others.

@@ -16,7 +16,7 @@ use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{ArchiveCommand, Cut, Query, Reply, RestoreCommand};
 use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
-use quirelog_state::MemoryStore;
+use quirelog_state::{MemoryStore, ShardMachine};
 use tokio::task::unconstrained;
 
 use crate::backup_fixture::{BackupCluster, DAY_MS};
@@ -55,8 +55,10 @@ async fn wait_for_retention_records(backup: &BackupCluster) {
 
 /// Deletes what an expiry does in a full bucket, which refuses the expiry record.
 async fn delete_first_period(backup: &BackupCluster) {
-    wait_for_retention_records(backup).await;
-    backup.cluster.bulk.delete(&backup.list_paths("retained").await[0]).await.unwrap();
+    if backup.cluster.cluster_version >= 4 {
+        wait_for_retention_records(backup).await;
+        backup.cluster.bulk.delete(&backup.list_paths("retained").await[0]).await.unwrap();
+    }
     for path in list_first_period(backup).await {
         backup.cluster.bulk.delete(&path).await.unwrap();
     }
@@ -76,44 +78,50 @@ async fn purge_during_a_verification_is_no_damage() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn segments_that_expire_after_the_listing_are_not_missing() {
-    let backup = start_with_old_period(PROTOCOL_VERSION).await;
-    let plan = backup.plan_restore(u64::MAX).await.unwrap();
-    // The first poll lists the objects, and stops before it reads one.
-    backup.cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_millis(50));
-    let mut verification = pin!(unconstrained(plan.verify(HISTORY_OPTIONS, &|_| {})));
-    assert!(poll!(&mut verification).is_pending());
-    backup.cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
-    delete_first_period(&backup).await;
-    assert_eq!(verification.await.unwrap().problems, [] as [String; 0]);
+    for cluster_version in [BASE_VERSION, PROTOCOL_VERSION] {
+        let backup = start_with_old_period(cluster_version).await;
+        let plan = backup.plan_restore(u64::MAX).await.unwrap();
+        // The first poll lists the objects, and stops before it reads one.
+        backup.cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::from_millis(50));
+        let mut verification = pin!(unconstrained(plan.verify(HISTORY_OPTIONS, &|_| {})));
+        assert!(poll!(&mut verification).is_pending());
+        backup.cluster.bulk.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
+        delete_first_period(&backup).await;
+        assert_eq!(verification.await.unwrap().problems, [] as [String; 0]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn packs_that_expire_before_their_catalog_are_not_missing() {
-    let backup = start_with_old_period(PROTOCOL_VERSION).await;
-    for path in backup.list_all_paths().await {
-        if path.as_ref().parse::<ObjectKey>().is_ok() {
-            backup.cluster.bulk.delete(&path).await.unwrap();
+    for cluster_version in [BASE_VERSION, PROTOCOL_VERSION] {
+        let backup = start_with_old_period(cluster_version).await;
+        for path in backup.list_all_paths().await {
+            if path.as_ref().parse::<ObjectKey>().is_ok() {
+                backup.cluster.bulk.delete(&path).await.unwrap();
+            }
         }
+        let plan = backup.plan_restore(u64::MAX).await.unwrap();
+        // The bucket answers at once, so the first poll runs until the verification waits for the catalog.
+        let mut verification = pin!(unconstrained(plan.verify(HISTORY_OPTIONS, &|_| {})));
+        let first_result = poll!(&mut verification);
+        assert!(first_result.is_pending(), "{first_result:?}");
+        delete_first_period(&backup).await;
+        assert_eq!(verification.await.unwrap().problems, [] as [String; 0]);
     }
-    let plan = backup.plan_restore(u64::MAX).await.unwrap();
-    // The bucket answers at once, so the first poll runs until the verification waits for the catalog.
-    let mut verification = pin!(unconstrained(plan.verify(HISTORY_OPTIONS, &|_| {})));
-    let first_result = poll!(&mut verification);
-    assert!(first_result.is_pending(), "{first_result:?}");
-    delete_first_period(&backup).await;
-    assert_eq!(verification.await.unwrap().problems, [] as [String; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cut_that_expires_during_its_verification_is_refused() {
-    let backup = BackupCluster::start().await;
-    backup.insert_values(&["1"]).await;
-    backup.wait_for_backup().await;
-    let plan = backup.plan_restore(u64::MAX).await.unwrap();
-    backup.advance_to_next_base(5 * DAY_MS / 2).await;
-    delete_first_period(&backup).await;
-    let error = plan.verify(VerifyOptions::default(), &|_| {}).await.unwrap_err();
-    assert!(error.to_string().contains("expired during the verification"), "{error}");
+    for cluster_version in [BASE_VERSION, PROTOCOL_VERSION] {
+        let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
+        backup.insert_values(&["1"]).await;
+        backup.wait_for_backup().await;
+        let plan = backup.plan_restore(u64::MAX).await.unwrap();
+        backup.advance_to_next_base(5 * DAY_MS / 2).await;
+        delete_first_period(&backup).await;
+        let error = plan.verify(VerifyOptions::default(), &|_| {}).await.unwrap_err();
+        assert!(error.to_string().contains("expired during the verification"), "{error}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -470,4 +478,20 @@ async fn loss_of_the_last_segment_before_a_gap_is_reported() {
     assert_eq!(backup.list_problems().await, [format!("the segment {path} is missing")]);
     backup.set_retention(0).await;
     wait_until(async || backup.list_paths("gaps").await.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shards_of_the_fixture_have_its_cluster_version() {
+    let mut backup = BackupCluster::start_at_version(BASE_VERSION, |_| {}).await;
+    backup.insert_values(&["1"]).await;
+    // It submits a command of version 4, which the store must refuse.
+    backup.api.run_maintenance("a", "promote").await;
+    backup.delete_session().await;
+    let read_version = |backup: &BackupCluster| {
+        ShardMachine::load(&backup.cluster.store.copy_shard(backup.shard)).unwrap().unwrap().get_protocol_version()
+    };
+    assert_eq!(read_version(&backup), BASE_VERSION);
+    backup.cluster.set_version(PROTOCOL_VERSION).await;
+    backup.wait_for_backup().await;
+    assert_eq!(read_version(&backup), PROTOCOL_VERSION);
 }

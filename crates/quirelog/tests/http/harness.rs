@@ -223,12 +223,19 @@ impl Cluster {
         configure: impl Fn(&mut EngineConfig),
     ) -> Self {
         let bulk = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
-        let mut cluster =
-            Self { nodes: Vec::new(), store: Arc::default(), bulk, clock: Arc::default(), cluster_version };
+        let store = Arc::new(MemoryStore::create_at_version(MemoryStore::DEFAULT_SETTINGS, cluster_version));
+        let mut cluster = Self { nodes: Vec::new(), store, bulk, clock: Arc::default(), cluster_version };
         for index in 0..server_count {
             cluster.add_node(&format!("server-{index}"), create_app(), &configure).await;
         }
         cluster
+    }
+
+    /// Raises the version of the store and of the nodes that are added later.
+    pub async fn set_version(&mut self, cluster_version: u32) {
+        let command = ControlCommand::SetClusterVersion(cluster_version);
+        self.store.call_control(ControlRequest::Change(command)).await.unwrap();
+        self.cluster_version = cluster_version;
     }
 
     /// Returns once every node knows the new one.

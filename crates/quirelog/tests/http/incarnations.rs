@@ -539,7 +539,7 @@ async fn key_of_a_start_from_before_set_version_is_refused_after_a_later_delete(
         async |api: &Api| api.send("PUT", "/v1/sessions/a/workflows/w", Some("start"), body.clone()).await;
     cluster.api(0).transact_with_key("a", "key", &[CREATE, INSERT]).await.expect_ok();
     start_workflow(&cluster.api(0)).await.expect_ok();
-    cluster.cluster_version = PROTOCOL_VERSION;
+    cluster.set_version(PROTOCOL_VERSION).await;
     cluster.add_node("upgraded", App::new(), |_| {}).await;
     cluster.move_session("a", 1).await;
     let api = cluster.api(1);

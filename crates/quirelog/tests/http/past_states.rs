@@ -361,7 +361,7 @@ async fn lsn_of_a_session_that_lived_only_in_a_gap_selects_no_older_one_before_s
     backup.delete_session().await;
     assert_eq!(backup.list_values_at_lsn(1).await, "newest");
 
-    backup.cluster.cluster_version = PROTOCOL_VERSION;
+    backup.cluster.set_version(PROTOCOL_VERSION).await;
     backup.cluster.add_node("upgraded", App::new(), |config| config.backup_interval = Duration::from_millis(25)).await;
     backup.insert_values(&["live"]).await;
     backup.cluster.move_session("a", 1).await;
