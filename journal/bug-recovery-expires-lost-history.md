@@ -11,9 +11,15 @@
 That span can now outlast the cutoff of a shortened retention, which purges the sessions that were deleted before it. The purge of a delete that the recovery undid would release packs that the new generation's
 backup names. So a delete of an earlier generation is purged only if it is still the session's tombstone in the shard.
 
-**What remains.** A survivor that has no span, because it lacks the backup's start or its first complete cut, does not know that the bucket has a history. That history expires once the recovered shard starts its own backup.
-The expected failure is `lost_history_stays_after_a_recovery_from_a_survivor_without_a_backup`. No fix was tried, for lack of time. The archiver would have to report the lost bases to the shard before it writes its first expiry record.
+A survivor that lacks the backup's start or its first complete cut has no span, so the lost history expired as soon as the recovered shard had one. The recovery now gives such a shard a placeholder span
+(`lost_backup.rs`), which expires by the same rule. The first base after it writes no expiry record, which would make a verification skip the lost history.
 
-**Tests.** `lost_history_stays_for_the_retention_after_a_recovery_from_a_lagging_survivor` and `shorter_retention_purges_no_session_whose_delete_a_recovery_undid` in `crates/quirelog/tests/http/erasure.rs`.
+A pack that died before the first cut of the new generation was retained only up to the survivor's position. A snapshot of a lost state has a later base, and so did not keep that pack. It is now retained up to the start of the generation.
+
+**What remains.** At cluster version 3 a shard must expire as the previous release does. The expected failure is `lost_history_stays_after_a_recovery_before_set_version`.
+
+**Tests.** `lost_history_stays_for_the_retention_after_a_recovery_from_a_lagging_survivor`, `lost_history_stays_after_a_recovery_from_a_survivor_without_a_backup` and
+`shorter_retention_purges_no_session_whose_delete_a_recovery_undid` in `crates/quirelog/tests/http/erasure.rs`, and
+`snapshot_of_a_lost_state_keeps_a_pack_that_died_before_the_first_cut_after_the_recovery` in `crates/state/tests/state/history.rs`.
 
 **Cost.** The survivor's last period and the lost history, with their deleted sessions, stay for one retention after the recovery. After a shortened retention, one query for each expired delete of an earlier generation.

@@ -62,6 +62,8 @@ pub struct CleanupState {
     are_lost_packs_swept: bool,
     /// The bases that have a retention record.
     recorded_positions: Vec<u64>,
+    /// The generation in which the bucket had a base of a lost history.
+    lost_backup_generation: Option<u64>,
 }
 
 impl CleanupState {
@@ -69,6 +71,7 @@ impl CleanupState {
     pub fn request_sweep(&mut self) {
         (self.deleted_position, self.is_erased, self.are_lost_packs_swept) = (0, false, false);
         self.recorded_positions.clear();
+        self.lost_backup_generation = None;
     }
 }
 
@@ -78,7 +81,7 @@ impl Archiver {
     }
 
     /// Uploads one segment, if there are events. Returns the time from the start of this call to the next.
-    pub async fn archive_events(&self) -> Result<Duration> {
+    pub async fn archive_events(&self, cluster_version: u32) -> Result<Duration> {
         let now = Instant::now();
         let period = now - std::mem::replace(&mut *self.polled_at.lock().unwrap_or_else(PoisonError::into_inner), now);
         let status = fetch_status(&*self.store, self.shard).await?;
@@ -86,7 +89,7 @@ impl Archiver {
         if start == status.end_position {
             return Ok(self.interval);
         }
-        let (builder, end) = match self.build_segment(&status).await {
+        let (builder, end) = match self.build_segment(&status, cluster_version).await {
             // The shard ignores this if it has moved on.
             Err(Error::Store(StoreError::Rejected(Rejection::NotFound | Rejection::PinExpired))) => {
                 self.submit(ArchiveCommand::Abandon { start_position: start }).await?;
@@ -128,7 +131,7 @@ impl Archiver {
     }
 
     /// Reads about the events that `status` lists, and returns the position after the last one. A base starts a segment.
-    async fn build_segment(&self, status: &ArchiveStatus) -> Result<(SegmentBuilder, u64)> {
+    async fn build_segment(&self, status: &ArchiveStatus, cluster_version: u32) -> Result<(SegmentBuilder, u64)> {
         let (start, limit) = (status.start_position, status.end_position);
         let (mut builder, mut position) = (SegmentBuilder::default(), start);
         while position < limit {
@@ -150,8 +153,10 @@ impl Archiver {
                         let path = self.archive.layout.get_base_path(BaseKey { position, time_ms: catalog.time_ms });
                         self.archive.bucket.put_object(&path, encode_checked(&catalog, position).into()).await?;
                         self.archive.write_upload_record(CATALOG_RECORD_NAME, &path).await?;
+                        let is_first = status.ranges_ms.is_empty()
+                            && !(cluster_version >= 4 && self.fetch_retention().await?.may_have_lost_backup);
                         // The backup starts here, so earlier objects belong to one that was turned off.
-                        if status.ranges_ms.is_empty() {
+                        if is_first {
                             self.archive.write_expiry_record(position).await?;
                         } else {
                             self.archive.write_gap_record(position).await?;
@@ -238,6 +243,16 @@ impl Archiver {
         }
         let can_detach = cluster_version >= 4;
         let mut retention = if can_detach { self.fetch_retention().await? } else { RetentionStatus::default() };
+        if retention.may_have_lost_backup
+            && status.retention_ms == 0
+            && state.lost_backup_generation != Some(status.generation)
+        {
+            if self.archive.has_base_from(retention.needed_position).await? {
+                state.lost_backup_generation = Some(status.generation);
+            } else {
+                self.submit(ArchiveCommand::ForgetLostBackup { generation: status.generation }).await?;
+            }
+        }
         retention.attached_holds.retain(|(_, hold)| hold.base_position < retention.needed_position);
         if !retention.attached_holds.is_empty() {
             // A state that cannot be read must not keep a purge from running.

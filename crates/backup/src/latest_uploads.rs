@@ -58,6 +58,19 @@ impl ShardArchive {
         Ok(is_lost.then(|| format!("the segment {} is missing", self.layout.get_segment_path(key))))
     }
 
+    /// Whether the bucket has a catalog at or after `position`. The record covers a listing that lags.
+    pub(crate) async fn has_base_from(&self, position: u64) -> Result<bool> {
+        if self.list_bases().await?.last().is_some_and(|base| base.position >= position) {
+            return Ok(true);
+        }
+        let base = self.read_upload_record(CATALOG_RECORD_NAME).await?.as_ref().and_then(parse_base_key);
+        let Some(base) = base.filter(|base| base.position >= position) else { return Ok(false) };
+        match self.bucket.get_object_size(&self.layout.get_base_path(base)).await {
+            Err(Error::Missing(_)) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
     pub(crate) async fn read_latest_base_position(&self) -> Result<Option<u64>> {
         let name = self.read_upload_record(CATALOG_RECORD_NAME).await?;
         Ok(name.as_ref().and_then(parse_base_key).map(|base| base.position))

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{PackInfo, SessionId, SessionUid, Tier};
 use quirelog_pages::ImageVerifier;
 use quirelog_protocol::codec::decode_message;
-use quirelog_protocol::shard::{CutMark, SessionImage};
+use quirelog_protocol::shard::{CutMark, SessionImage, get_first_position, get_position_generation};
 use tokio::time::{Instant, sleep};
 
 use crate::chain::Chain;
@@ -323,10 +323,11 @@ impl ShardPlan {
 }
 
 /// Whether `base` follows earlier events, judged by the first `mark` after it, which is at `location`: a segment's start
-/// and an entry's index. A new recording has no complete base, or starts with the cut whose time its base has. A
-/// continuing base has the time of the previous cut, and no cut's number is below its time.
+/// and an entry's index. A new recording has no complete base, starts a generation, or starts with the cut whose time its
+/// base has. A continuing base has the time of the previous cut, and no cut's number is below its time.
 fn continues_recording(base: &BaseKey, location: (u64, usize), mark: &CutMark) -> bool {
     mark.base_position.is_some()
+        && base.position != get_first_position(get_position_generation(base.position))
         && base.time_ms <= mark.previous_number
         && (location, mark.cut.time_ms) != ((base.position, 0), base.time_ms)
 }

@@ -139,6 +139,11 @@ pub enum ArchiveCommand {
     ExtendRetention(Vec<PackId>),
     /// The bucket has a copy of the held state, so the hold keeps only its session's bulk packs from now on.
     DetachHold(PinId),
+    /// The bucket has no base of the history that the forced recovery into `generation` lost. It has no effect in another
+    /// generation, or if the backup is on.
+    ForgetLostBackup {
+        generation: u64,
+    },
 }
 
 /// Fills an empty shard from a backup. Applying any of them twice is safe, so an interrupted restore can be repeated.
@@ -268,6 +273,9 @@ pub struct RetentionStatus {
     /// The position of each base from which a retained cut is restored, oldest first, with the time in milliseconds at which
     /// it expires once its predecessors have. That is `u64::MAX` for the newest.
     pub retained_bases: Vec<(u64, u64)>,
+    /// Whether the shard retains a backup that only a history that a forced recovery lost can have started. Any base of it
+    /// is at or after `needed_position`, and is not in `retained_bases`.
+    pub may_have_lost_backup: bool,
 }
 
 /// The incarnations of an id that had a predecessor and were deleted in a gap.

@@ -169,6 +169,7 @@ impl Command {
             Self::Archive(ArchiveCommand::Restore(RestoreCommand::AddDeletedKeys { .. })) => 4,
             Self::Leader(LeaderCommand::SetProtocolVersion(version)) => (*version).max(4),
             Self::Archive(ArchiveCommand::ExtendRetention(_) | ArchiveCommand::DetachHold(_)) => 4,
+            Self::Archive(ArchiveCommand::ForgetLostBackup { .. }) => 4,
             Self::Open(_)
             | Self::Close(_)
             | Self::Commit(_)

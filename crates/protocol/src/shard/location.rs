@@ -31,7 +31,8 @@ impl Command {
             Self::Archive(
                 command @ (ArchiveCommand::Acknowledge { .. }
                 | ArchiveCommand::FinishPurge { .. }
-                | ArchiveCommand::DetachHold(_)),
+                | ArchiveCommand::DetachHold(_)
+                | ArchiveCommand::ForgetLostBackup { .. }),
             ) => BulkCommand::Archive(command),
             command => return command,
         };

@@ -439,7 +439,7 @@ async fn start_with_killed_archiver() -> BackupCluster {
         for command in [ArchiveCommand::AnnounceCut(cut), ArchiveCommand::MarkCut(cut)] {
             submit_command(&*store, backup.shard, command).await.unwrap();
         }
-        archiver.archive_events().await.unwrap();
+        archiver.archive_events(PROTOCOL_VERSION).await.unwrap();
     }
     assert_eq!(backup.list_problems().await, [] as [String; 0]);
     backup

@@ -6,12 +6,13 @@ use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use quirelog::App;
-use quirelog_backup::submit_command;
+use quirelog_backup::{fetch_retention, submit_command};
 use quirelog_engine::clock::format_time;
 use quirelog_format::{ClusterId, SessionId};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{ArchiveCommand, Purge, Query, Rejection, Reply};
+use quirelog_protocol::version::BASE_VERSION;
 use quirelog_state::MemoryStore;
 use serde_json::{Value, json};
 
@@ -450,11 +451,7 @@ async fn lost_history_stays_for_the_retention_after_a_recovery_from_a_lagging_su
     wait_until(async || backup.fetch_status().await.expired_position > lost_position).await;
 }
 
-/// A known issue: see journal/bug-recovery-expires-lost-history.md.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the lost history has expired early")]
-async fn lost_history_stays_after_a_recovery_from_a_survivor_without_a_backup() {
-    let backup = BackupCluster::start().await;
+async fn assert_lost_history_stays_after_a_recovery_without_a_backup(backup: &BackupCluster) {
     let time_ms = backup.recover_from_survivor_without_backup().await;
     backup.set_retention(8 * DAY_MS).await;
     backup.wait_for_expiry().await;
@@ -463,6 +460,29 @@ async fn lost_history_stays_after_a_recovery_from_a_survivor_without_a_backup() 
         let values = backup.list_values_at_time(time_ms).await;
         assert_eq!(values, format!("{SECRET},2"), "the lost history has expired early");
     }
+    backup.plan_restore(time_ms).await.unwrap().check_retention().await.unwrap();
+    assert_eq!(backup.list_problems().await, [] as [String; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_history_stays_after_a_recovery_from_a_survivor_without_a_backup() {
+    let backup = BackupCluster::start().await;
+    assert_lost_history_stays_after_a_recovery_without_a_backup(&backup).await;
+    let lost_base_path = backup.list_paths("bases").await.remove(0);
+    backup.advance_to_next_base(7 * DAY_MS).await;
+    backup.wait_for_expiry().await;
+    assert!(backup.list_paths("bases").await.contains(&lost_base_path));
+    backup.advance_to_next_base(3 * DAY_MS).await;
+    wait_until(async || !backup.list_paths("bases").await.contains(&lost_base_path)).await;
+    assert_eq!(backup.list_problems().await, [] as [String; 0]);
+}
+
+/// A known issue: see journal/bug-recovery-expires-lost-history.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the lost history has expired early")]
+async fn lost_history_stays_after_a_recovery_before_set_version() {
+    let backup = BackupCluster::start_at_version(BASE_VERSION, |_| {}).await;
+    assert_lost_history_stays_after_a_recovery_without_a_backup(&backup).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -538,15 +558,56 @@ async fn late_purge_of_a_lost_history_keeps_retained_packs() {
     BackupCluster::start().await.assert_late_purge_keeps_retained_packs().await;
 }
 
-/// A known issue: see journal/bug-recovery-without-backup-deletes-packs.md.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the pack of the lost backup is not retained")]
-async fn packs_of_a_lost_backup_stay_after_a_recovery_that_leaves_the_backup_off() {
-    let backup = BackupCluster::start().await;
+async fn assert_packs_of_a_lost_backup_stay_while_the_backup_is_off(backup: &BackupCluster) {
     backup.insert_values(&["1"]).await;
     backup.api.run_maintenance("a", "promote").await;
-    backup.recover_from_survivor_without_backup().await;
+    let time_ms = backup.recover_from_survivor_without_backup().await;
     assert!(backup.count_bulk_packs().await > 0);
     backup.delete_session().await;
     assert!(backup.fetch_status().await.retained_bytes > 0, "the pack of the lost backup is not retained");
+    // A complete purge shows that the cleanup and the garbage collector have run.
+    let shard_count = backup.cluster.store.get_settings().shard_count;
+    let is_in_shard = |id: &String| SessionId::new(id).unwrap().slot().shard(shard_count) == backup.shard;
+    let other_id = (0..).map(|index| format!("other-{index}")).find(is_in_shard).unwrap();
+    backup.api.transact(&other_id, &["CREATE TABLE items(value)"]).await.expect_ok();
+    backup.api.send("DELETE", &format!("/v1/sessions/{other_id}"), None, "").await.expect_ok();
+    backup.api.send("POST", &format!("/v1/sessions/{other_id}/purge"), None, "").await.expect_ok();
+    wait_until(async || backup.fetch_pending_purge_count().await == 0).await;
+    let verification = backup.plan_restore(time_ms).await.unwrap().verify(Default::default(), &|_| {}).await;
+    assert_eq!(verification.unwrap().problems, [] as [String; 0]);
+    assert!(backup.count_bulk_packs().await > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn packs_of_a_lost_backup_stay_after_a_recovery_that_leaves_the_backup_off() {
+    let check_release = async |is_purged| {
+        let backup = BackupCluster::start().await;
+        assert_packs_of_a_lost_backup_stay_while_the_backup_is_off(&backup).await;
+        if is_purged {
+            backup.purge_session().await
+        } else {
+            backup.set_retention(0).await
+        }
+        wait_until(async || backup.count_bulk_packs().await == 0).await;
+    };
+    tokio::join!(check_release(false), check_release(true));
+}
+
+/// A known issue: see journal/bug-recovery-without-backup-deletes-packs.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the pack of the lost backup is not retained")]
+async fn packs_of_a_lost_backup_stay_after_a_recovery_before_set_version() {
+    let backup = BackupCluster::start_at_version(BASE_VERSION, |_| {}).await;
+    assert_packs_of_a_lost_backup_stay_while_the_backup_is_off(&backup).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_of_a_shard_without_any_backup_retains_no_pack() {
+    let backup = BackupCluster::start().await;
+    backup.set_retention(0).await;
+    backup.insert_values(&["1"]).await;
+    backup.api.run_maintenance("a", "promote").await;
+    backup.delete_session_with_lost_pack().await;
+    wait_until(async || backup.fetch_status().await.retained_bytes == 0).await;
+    assert!(!fetch_retention(&*backup.cluster.store, backup.shard).await.unwrap().may_have_lost_backup);
 }

@@ -11,6 +11,7 @@ use quirelog_backup::{Archiver, Bucket, ShardArchive, fetch_status, submit_comma
 use quirelog_format::SessionId;
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::ArchiveCommand;
+use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_state::MemoryStore;
 use serde_json::json;
 
@@ -38,9 +39,9 @@ async fn archiver_polls_sooner_after_a_segment_that_would_soon_fill_the_shard() 
     let archiver = Archiver::new(cluster.store.clone(), archive, INTERVAL);
 
     api.transact("a", &["CREATE TABLE items(value)"]).await.expect_ok();
-    assert_eq!(archiver.archive_events().await.unwrap(), INTERVAL);
+    assert_eq!(archiver.archive_events(PROTOCOL_VERSION).await.unwrap(), INTERVAL);
     api.transact("a", &["INSERT INTO items VALUES (randomblob(500000))"]).await.expect_ok();
-    assert_eq!(archiver.archive_events().await.unwrap(), INTERVAL / 16);
+    assert_eq!(archiver.archive_events(PROTOCOL_VERSION).await.unwrap(), INTERVAL / 16);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,6 @@
 //! A shard notices that it lacks a batch that it once acknowledged.
 
-use quirelog_format::{SessionId, ShardId};
+use quirelog_format::{Lsn, SessionId, ShardId};
 use quirelog_protocol::shard::*;
 use quirelog_state::{MemoryStorage, ShardMachine};
 
@@ -119,4 +119,41 @@ fn late_purge_of_a_lost_history_keeps_retained_packs_before_set_version() {
     assert_eq!(shard.get_pack_status(pack), PackStatus::Retained);
     shard.apply(Command::Archive(ArchiveCommand::FinishPurge { purge, uids: vec![uid] })).unwrap();
     assert_eq!(shard.get_pack_status(pack), PackStatus::Retained, "the late purge released the retained pack");
+}
+
+#[test]
+fn report_of_an_earlier_generation_releases_no_pack_of_a_lost_backup() {
+    let mut shard = Shard::new();
+    let mut owner = shard.create_session("a", 1);
+    let lost_pack = shard.promote_session(&mut owner).unwrap();
+    shard.machine.start_generation();
+    shard.machine.start_generation();
+    let (owner, mut new_owner) = (shard.open_session("a", 1), shard.create_session("b", 1));
+    let new_pack = shard.promote_session(&mut new_owner).unwrap();
+    for ownership in [owner.ownership, new_owner.ownership] {
+        shard.apply(Command::Delete(ownership)).unwrap();
+    }
+    shard.flush();
+    shard.restart();
+    shard.apply(Command::Archive(ArchiveCommand::ForgetLostBackup { generation: 1 })).unwrap();
+    assert_eq!(shard.list_garbage(), [new_pack]);
+    shard.apply(Command::Archive(ArchiveCommand::ForgetLostBackup { generation: 2 })).unwrap();
+    assert_eq!(shard.list_garbage(), [lost_pack, new_pack]);
+}
+
+#[test]
+fn snapshot_of_a_lost_state_keeps_a_pack_that_died_before_the_first_cut_after_the_recovery() {
+    let mut shard = Shard::new();
+    let mut owner = shard.create_session("a", 1);
+    let pack = shard.promote_session(&mut owner).unwrap();
+    shard.machine.configure_archive(60_000, 1);
+    shard.machine.start_generation();
+    let owner = shard.open_session("a", 1);
+    let (session, uid) = (SessionId::new("a").unwrap(), owner.ownership.uid);
+    shard.apply(Command::Delete(owner.ownership)).unwrap();
+    // The lost history has started a base above the survivor's positions.
+    let hold = ArchiveHold { session, uid, lsn: Lsn(1), base_position: 1 << 40, ttl_ms: 60_000 };
+    shard.apply(Command::Archive(ArchiveCommand::Hold(hold))).unwrap();
+    shard.machine.configure_archive(0, 2);
+    assert_eq!(shard.get_pack_status(pack), PackStatus::Retained);
 }

@@ -274,7 +274,8 @@ async fn archive_shard(engine: Arc<Engine>, shard: ShardId) {
     loop {
         engine.wait_for_first_slot(shard).await;
         let started_at = Instant::now();
-        let delay = archiver.archive_events().await.unwrap_or_else(|error| {
+        let cluster_version = engine.membership.get_routes().map.cluster_version;
+        let delay = archiver.archive_events(cluster_version).await.unwrap_or_else(|error| {
             tracing::warn!(%shard, %error, "cannot archive the shard");
             interval
         });

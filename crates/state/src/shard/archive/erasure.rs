@@ -86,6 +86,7 @@ impl Archive {
             unarchived_deletes: self.erasure.unarchived_deletes.list_dropped(),
             expired_uids,
             retained_bases: self.state.list_retained_bases(protocol_version),
+            may_have_lost_backup: self.state.may_have_lost_backup(),
         }
     }
 }
@@ -156,7 +157,8 @@ impl ShardMachine {
 
     /// Call it before packs of `session` die.
     pub(in crate::shard) fn note_deleted_session(&mut self, session: &Session) {
-        let Archive { erasure, retained_packs, state, .. } = &mut self.archive;
+        let position = self.get_max_retained_position();
+        let Archive { erasure, retained_packs, .. } = &mut self.archive;
         if self.protocol_version < 4 || !session.is_deleted || erasure.deleted_sessions.contains_key(&session.uid) {
             return;
         }
@@ -171,7 +173,7 @@ impl ShardMachine {
                 .deleted_sessions
                 .retain(|uid, _| uids.contains(uid) || self.sessions.contains_key(uid) || is_recovered(uid));
         }
-        erasure.deleted_sessions.insert(session.uid, (session.id.clone(), state.end_position));
+        erasure.deleted_sessions.insert(session.uid, (session.id.clone(), position));
     }
 
     pub(super) fn keep_purge_until_deletion(&mut self, purge: &Purge, mut uids: BTreeSet<SessionUid>) {

@@ -4,6 +4,7 @@
 //! The queue takes only room that nothing else uses: when that runs out, the shard drops it, and so records a gap.
 
 mod erasure;
+mod lost_backup;
 mod queue;
 mod recording;
 mod restore;
@@ -86,7 +87,7 @@ struct ImagePin {
     mark_count: u64,
 }
 
-/// Consecutive archived cuts that are restored from one base.
+/// Consecutive archived cuts that are restored from one base, or the placeholder of `lost_backup.rs`.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Span {
     base_position: u64,
@@ -159,6 +160,7 @@ impl ShardMachine {
             ArchiveCommand::FinishPurge { purge, uids } => self.finish_purge(&purge, &uids),
             ArchiveCommand::ExtendRetention(packs) => self.archive.extend_retention(&packs),
             ArchiveCommand::DetachHold(pin) => self.detach_hold(pin),
+            ArchiveCommand::ForgetLostBackup { generation } => self.forget_lost_backup(generation),
             ArchiveCommand::Restore(command) => self.apply_restore_command(command)?,
         }
         Ok(Reply::Done)

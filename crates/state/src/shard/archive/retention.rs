@@ -30,7 +30,7 @@ impl ArchiveState {
 
     pub(super) fn list_ranges_ms(&self) -> Vec<(u64, u64)> {
         let mut ranges: Vec<(u64, u64)> = Vec::new();
-        for span in &self.spans {
+        for span in self.spans.iter().filter(|span| !span.is_placeholder()) {
             match ranges.last_mut().filter(|_| !span.follows_gap) {
                 Some(range) => range.1 = span.last.time_ms,
                 None => ranges.push((span.first_ms, span.last.time_ms)),
@@ -50,7 +50,7 @@ impl ArchiveState {
 
     /// See `RetentionStatus::retained_bases`.
     pub(super) fn list_retained_bases(&self, protocol_version: u32) -> Vec<(u64, u64)> {
-        let spans = self.spans.iter().enumerate();
+        let spans = self.spans.iter().enumerate().filter(|(_, span)| !span.is_placeholder());
         spans
             .map(|(index, span)| (span.base_position, self.get_expiry_ms(index, protocol_version).unwrap_or(u64::MAX)))
             .collect()
@@ -90,15 +90,17 @@ impl Archive {
 impl ShardMachine {
     /// Returns false if no archived state can name the pack.
     pub(in crate::shard) fn retain_pack(&mut self, pack: PackId, uid: SessionUid, size_bytes: u64) -> bool {
+        let (may_be_in_lost_backup, max_position) =
+            (self.may_lost_backup_name_pack(pack), self.get_max_retained_position());
         let archive = &mut self.archive;
         let delete_position = archive.erasure.get_delete_position(uid);
-        let is_archived = archive.state.retention_ms > 0
+        let is_archived = (archive.state.retention_ms > 0 || may_be_in_lost_backup)
             && delete_position.is_none_or(|position| position > archive.state.expired_position);
         let is_held = || archive.state.holds.values().any(|(hold, _)| hold.uid == uid || self.protocol_version < 4);
         if !(is_archived || is_held()) || has_defect(Defect::CleanupIgnoresArchive) {
             return false;
         }
-        let position = delete_position.unwrap_or(archive.state.end_position);
+        let position = delete_position.unwrap_or(max_position);
         archive.retained_packs.insert(pack, RetainedPack { uid, size_bytes, position });
         archive.retained_bytes += size_bytes;
         archive.changed_packs.insert(pack);
