@@ -8,10 +8,16 @@
 
 **Fix.** At that version a shard's archiver waits for the check of the shard, for up to 15 s in which the bucket is usable.
 
-**What remains.** A check that takes longer still accepts the copy. With the backup off, so does one that follows a promotion, and a pack that is promoted before a refusal is only in the copy.
-A wait without a limit, or one that holds promotions too, was not built: a slow or failing listing would then stop the backup or fill the hot tier of every upgraded cluster.
-The expected failure is `stale_copy_is_refused_after_a_long_delay_of_its_check_before_set_version`.
+A longer check, or one that followed a promotion, still accepted the copy. So a process whose check is pending now writes `meta/unchecked-since` before it uses the bucket, unless that exists. A check takes only
+objects with an earlier modification time for the newest ones, and requires every pack and segment after them. Both times are the bucket's, and the record outlasts a restart. A check that passes deletes it.
 
-**Test.** `compatibility::stale_copy_is_refused_after_a_start_in_an_outage_before_set_version`.
+**Rejected.** A wait without a limit, or one that holds promotions too: a slow or failing listing would then stop the backup or fill the hot tier of every upgraded cluster.
 
-**Cost.** At cluster version 3, the first upload of a process that could not finish the check at its start comes up to 15 s later.
+**Limits.** What is uploaded before a refusal is only in the copy. The archiver waits for the record, but a promotion does not, because the same gate admits reads, which a full bucket must not stop.
+So a pack can precede the record if the bucket fails that PUT and takes the pack's before the next attempt, 2 s later.
+
+**Tests.** In `durability/compatibility.rs`: `stale_copy_is_refused_after_a_start_in_an_outage_before_set_version`, `stale_copy_is_refused_after_a_long_delay_of_its_check_before_set_version`,
+`stale_copy_is_refused_after_a_promotion_that_precedes_its_check_before_set_version` and `original_that_lacks_an_old_segment_is_accepted_after_a_long_delay_of_its_check_before_set_version`.
+
+**Cost.** At cluster version 3, the first upload of a process that could not finish the check at its start comes up to 15 s later, and each start takes one more request.
+While the record exists, a refusal takes 5 s longer, for a listing that lags, and a lost object that is newer than the record needs the operator's `accept-missing-objects`.

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::segment::take_event;
 use crate::{Error, Result, ShardArchive};
 
-const MAX_LISTING_LAG: Duration = Duration::from_secs(5);
+pub const MAX_LISTING_LAG: Duration = Duration::from_secs(5);
 const LISTING_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl ShardArchive {
@@ -32,6 +32,13 @@ impl ShardArchive {
             ends.remove(&status.start_position);
         }
         Ok(ends)
+    }
+
+    /// Returns the highest end of a segment that was last modified before `end_seconds`, or 0.
+    pub async fn find_end_position_before(&self, end_seconds: i64) -> Result<u64> {
+        let segments = self.list_segment_objects(0..u64::MAX).await?.into_iter();
+        let earlier_segments = segments.filter(|(_, object)| object.last_modified.timestamp() < end_seconds);
+        Ok(earlier_segments.map(|(key, _)| key.end).max().unwrap_or_default())
     }
 
     /// Returns whether the listing has a segment that ends at or after `position` within `MAX_LISTING_LAG`.

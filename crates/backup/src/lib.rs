@@ -32,6 +32,7 @@ mod verify;
 pub use archiver::{Archiver, CleanupState};
 pub use bucket::Bucket;
 pub use chain::ShardArchive;
+pub use completeness::MAX_LISTING_LAG;
 pub use completion::{finish_remaining_shards, is_restore_incomplete};
 pub use cutoff::get_cutoff_ms;
 pub use cuts::CutClock;

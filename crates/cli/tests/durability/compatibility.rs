@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quirelog_client::{Method, Outcome, PastPoint, Request, Session, Statement};
+use quirelog_format::SessionId;
 use quirelog_protocol::version::PROTOCOL_VERSION;
 use quirelog_testkit::{BucketGateway, Node, Role, Signal, TestCluster, build_s3_error, wait_until};
 use serde_json::{Value, json};
@@ -203,21 +204,68 @@ async fn stale_copy_is_refused_after_a_start_in_an_outage_before_set_version() {
     assert_stale_copy_is_refused(&mut cluster).await;
 }
 
-/// A known issue: see journal/bug-upload-hides-stale-copy.md.
-#[tokio::test]
-#[should_panic(expected = "the stale copy was accepted")]
-async fn stale_copy_is_refused_after_a_long_delay_of_its_check_before_set_version() {
-    let mut cluster = load_fixture_with_stale_copy().await;
+/// Starts `server-0` behind a gateway that fails the first request of its check of the bucket.
+async fn resume_with_failing_check(cluster: &mut TestCluster) -> BucketGateway {
     let gateway = BucketGateway::start(&cluster.find_node("s3").unwrap().url).await.unwrap();
     gateway.set_interceptor(|request| {
         request.uri.path().contains("copy-time").then(|| build_s3_error(500, "InternalError"))
     });
-    set_option(&mut cluster, "server-0", "bulk-endpoint", Some(&gateway.url));
-    resume_cluster(&mut cluster).await;
+    set_option(cluster, "server-0", "bulk-endpoint", Some(&gateway.url));
+    resume_cluster(cluster).await;
+    gateway
+}
+
+#[tokio::test]
+async fn stale_copy_is_refused_after_a_long_delay_of_its_check_before_set_version() {
+    let mut cluster = load_fixture_with_stale_copy().await;
+    let gateway = resume_with_failing_check(&mut cluster).await;
     cluster.wait_for_backup().await;
     stop_node(&mut cluster, "server-0").await;
     gateway.set_interceptor(|_| None);
     assert_stale_copy_is_refused(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn stale_copy_is_refused_after_a_promotion_that_precedes_its_check_before_set_version() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    copy_objects(&cluster, PREFIX).await;
+    resume_cluster(&mut cluster).await;
+    let disable_backup = async || cluster.client.set_backup_retention(Duration::ZERO).await.ok();
+    wait_until("the backup is off", disable_backup).await;
+    let ledger = Ledger::create(&cluster.client, "late", 20).await;
+    ledger.promote_packs().await;
+    // Sessions of one slot are in one shard.
+    let get_slot = |id: &str| SessionId::new(id).unwrap().slot();
+    let other_id = (0..).map(|index| format!("other-{index}")).find(|id| get_slot(id) == get_slot("late")).unwrap();
+    stop_node(&mut cluster, "server-0").await;
+    set_option(&mut cluster, "server-0", "bulk-prefix", Some(PREFIX));
+    let gateway = resume_with_failing_check(&mut cluster).await;
+    Ledger::create(&cluster.client, &other_id, 20).await.promote_packs().await;
+    stop_node(&mut cluster, "server-0").await;
+    gateway.set_interceptor(|_| None);
+    assert_stale_copy_is_refused(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn original_that_lacks_an_old_segment_is_accepted_after_a_long_delay_of_its_check_before_set_version() {
+    let mut cluster = load_fixture("v5", &STORED_NODES).await;
+    resume_cluster(&mut cluster).await;
+    let ledger = Ledger::create(&cluster.client, "late", 2).await;
+    cluster.wait_for_backup().await;
+    let old_keys = list_all_keys(&cluster).await;
+    let lost_key = old_keys.iter().filter(|key| key.contains("/segments/")).max().unwrap().clone();
+    // Modification times have whole seconds, and a marker is written every 2 s.
+    cluster.wait_for_backup().await;
+    wait_for_marker_updates(&cluster).await;
+    stop_node(&mut cluster, "server-0").await;
+    delete_objects(&cluster, &lost_key).await;
+    let gateway = resume_with_failing_check(&mut cluster).await;
+    cluster.wait_for_backup().await;
+    let has_record = async || list_all_keys(&cluster).await.iter().any(|key| key.ends_with("/meta/unchecked-since"));
+    assert!(has_record().await);
+    gateway.set_interceptor(|_| None);
+    wait_until("the check has passed", async || (!has_record().await).then_some(())).await;
+    ledger.assert_intact().await;
 }
 
 #[tokio::test]

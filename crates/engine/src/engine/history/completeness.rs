@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use object_store::path::Path;
-use quirelog_backup::{ShardArchive, fetch_status};
+use quirelog_backup::{MAX_LISTING_LAG, ShardArchive, fetch_status};
 use quirelog_format::{ObjectKey, PackId, ShardId, Tier, get_generation};
 use quirelog_protocol::control::RecordedLocation;
 use quirelog_protocol::shard::{
     ArchiveStatus, BulkObject, Command, LocationVersion, PackStatus, Query, Reply, SessionFilter,
 };
+use tokio::time::sleep;
 
 use super::identity::describe_store_failure;
 use super::marker::{BucketError, Marker};
@@ -24,7 +25,8 @@ pub(super) enum ComparisonScope {
     All,
     /// Before `MIN_CHECK_VERSION` it omits the packs that no current manifest names.
     Named,
-    /// The last backup segment, and the named packs of the shard's generation that are newer than every listed one.
+    /// The last backup segment, and the named packs of the shard's generation that are newer than every listed one. After
+    /// a use of the bucket before its check, the packs and segments that are newer than every one from before that use.
     Newest,
 }
 
@@ -123,6 +125,10 @@ impl History {
     ) -> Result<Vec<String>, BucketError> {
         let mut missing_objects = self.compare_listing(shard, scope).await?;
         if !missing_objects.is_empty() {
+            // A listing that lags can have holes among the segments that other processes are uploading.
+            if scope == ComparisonScope::Newest && self.read_unchecked_since_seconds().await?.is_some() {
+                sleep(MAX_LISTING_LAG).await;
+            }
             let confirmed_objects: BTreeSet<_> = self.compare_listing(shard, scope).await?.into_iter().collect();
             missing_objects.retain(|object| confirmed_objects.contains(object));
         }
@@ -144,31 +150,39 @@ impl History {
         let (cluster, bucket) = (self.bucket.cluster, quirelog_backup::Bucket::new(self.bucket.store.clone()));
         let prefix = Path::from(ObjectKey::format_shard_prefix(cluster, shard));
         let listing = bucket.list_objects(&prefix, prefix.clone(), |_| true).await.map_err(describe_error)?;
-        let sizes: BTreeMap<_, _> = listing.into_iter().map(|object| (object.location, object.size)).collect();
+        let sizes: BTreeMap<_, _> = listing.iter().map(|object| (object.location.clone(), object.size)).collect();
         let status = fetch_status(&*self.store, shard).await.map_err(describe_error)?;
-        let mut missing_objects = if self.fetch_map().await?.cluster_version >= MIN_CHECK_VERSION
-            && scope != ComparisonScope::Newest
-        {
-            self.list_missing_packs(shard, &sizes).await?
-        } else if self.has_all_pack_bytes(shard, &sizes, &status).await? {
-            Vec::new()
-        } else if scope == ComparisonScope::All {
-            vec![format!("a pack of shard {shard}")]
-        } else {
-            let last_pack = sizes.keys().filter_map(|path| Some(path.as_ref().parse::<ObjectKey>().ok()?.pack)).max();
-            let is_included = |pack: PackId| {
-                scope == ComparisonScope::Named
-                    || (Some(pack) > last_pack && get_generation(pack.sequence()) == status.generation)
+        let mut missing_objects =
+            if self.fetch_map().await?.cluster_version >= MIN_CHECK_VERSION && scope != ComparisonScope::Newest {
+                self.list_missing_packs(shard, &sizes).await?
+            } else if self.has_all_pack_bytes(shard, &sizes, &status).await? {
+                Vec::new()
+            } else if scope == ComparisonScope::All {
+                vec![format!("a pack of shard {shard}")]
+            } else {
+                let end_seconds = self.read_unchecked_since_seconds().await?.unwrap_or(i64::MAX);
+                let earlier_objects = listing.iter().filter(|object| object.last_modified.timestamp() < end_seconds);
+                let last_pack = earlier_objects
+                    .filter_map(|object| Some(object.location.as_ref().parse::<ObjectKey>().ok()?.pack))
+                    .max();
+                let is_included = |pack: PackId| {
+                    scope == ComparisonScope::Named
+                        || (Some(pack) > last_pack && get_generation(pack.sequence()) == status.generation)
+                };
+                self.list_missing_manifest_packs(shard, &sizes, is_included).await?
             };
-            self.list_missing_manifest_packs(shard, &sizes, is_included).await?
-        };
         let archive = ShardArchive::new(bucket, cluster, shard);
-        let positions = archive.list_missing_segment_ends(&*self.store, &status).await.map_err(describe_error)?;
+        let mut positions = archive.list_missing_segment_ends(&*self.store, &status).await.map_err(describe_error)?;
         if scope == ComparisonScope::Newest {
             // Its position changes between two comparisons if the original is in use.
             let is_missing = positions.contains(&status.start_position);
             missing_objects.extend(is_missing.then(|| describe_last_segment(shard)));
-            return Ok(missing_objects);
+            if positions.is_empty() {
+                return Ok(missing_objects);
+            }
+            let Some(end_seconds) = self.read_unchecked_since_seconds().await? else { return Ok(missing_objects) };
+            let checked_position = archive.find_end_position_before(end_seconds).await.map_err(describe_error)?;
+            positions.retain(|position| *position > checked_position);
         }
         missing_objects
             .extend(positions.iter().map(|end| format!("the backup segment of shard {shard} that ends at {end:016x}")));

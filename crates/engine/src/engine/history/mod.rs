@@ -65,6 +65,7 @@ pub struct History {
     confirmed_version: Arc<Mutex<Option<LocationVersion>>>,
     /// The shards that `check_replacement` has yet to compare. `None` once it has passed.
     unchecked_shards: Mutex<Option<BTreeSet<ShardId>>>,
+    has_recorded_unchecked_use: AtomicBool,
     /// The shards whose poll is overdue.
     silent_shards: watch::Sender<BTreeSet<ShardId>>,
     /// As of the last listing.
@@ -143,6 +144,7 @@ impl History {
             location_status: Default::default(),
             confirmed_version: Default::default(),
             unchecked_shards: Mutex::new(Some((0..shard_count).map(ShardId).collect())),
+            has_recorded_unchecked_use: AtomicBool::new(false),
             silent_shards: Default::default(),
             evidence: Default::default(),
             hold_evidence: Default::default(),
@@ -233,7 +235,13 @@ impl History {
         let check = async {
             self.refusal.get().cloned().map_or(Ok(()), Err)?;
             let marker = marker?;
-            self.check_location(&marker).await.map(|()| marker)
+            self.check_location(&marker).await?;
+            if self.has_started.load(Ordering::Relaxed) {
+                self.record_unchecked_use().await;
+                // The background check may have refused the bucket meanwhile.
+                self.refusal.get().cloned().map_or(Ok(()), Err)?;
+            }
+            Ok(marker)
         };
         let marker = check.await;
         match &marker {

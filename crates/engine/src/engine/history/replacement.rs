@@ -2,8 +2,10 @@
 //!
 //! The claim is written once, so another modification time means that the objects were copied. Before `MIN_CHECK_VERSION`
 //! nothing records the endpoint or the end of a location's use, so a shard's newest objects must be present too. Any other
-//! absent object concerns only its session.
+//! absent object concerns only its session. A process that uses the bucket before that check has ended first writes a
+//! record, so that no check takes its uploads for those newest objects.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -23,6 +25,7 @@ use crate::engine::Membership;
 const START_CHECK_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 const CHECK_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const UNCHECKED_RECORD_NAME: &str = "unchecked-since";
 
 impl History {
     /// Fails only for an incomplete copy. A shard or a bucket that is down must not prevent the start.
@@ -35,7 +38,51 @@ impl History {
             _ = async { futures::join!(watch_shards, self.exchange_evidence(), self.watch_holds()) } => Ok(Ok(())),
         };
         self.silent_shards.send_modify(|shards| shards.clear());
-        if let Ok(Err(error @ BucketError::Mismatch(_))) = result { Err(error) } else { Ok(()) }
+        if let Ok(Err(error @ BucketError::Mismatch(_))) = result {
+            return Err(error);
+        }
+        if self.gate.check().is_ok() {
+            self.record_unchecked_use().await;
+        }
+        Ok(())
+    }
+
+    /// Call it before this process can upload. A failure must not prevent reads, so the next read of the marker repeats it.
+    pub(super) async fn record_unchecked_use(&self) {
+        let is_pending = self.location.is_some() && self.unchecked_shards.lock().is_some();
+        if !is_pending || self.has_recorded_unchecked_use.load(Ordering::Relaxed) {
+            return;
+        }
+        let write_record = async {
+            // An existing record keeps its time, which precedes the uploads of an earlier process.
+            if self.fetch_map().await?.cluster_version < MIN_CHECK_VERSION
+                && self.read_unchecked_since_seconds().await?.is_none()
+            {
+                let path = self.bucket.get_metadata_path(UNCHECKED_RECORD_NAME);
+                let reply = send_request(&path, self.bucket.store.put(&path, "\n".into())).await?;
+                reply.ok_or_else(|| BucketError::Unavailable(format!("the upload of {path} returned NotFound")))?;
+            }
+            Ok::<_, BucketError>(())
+        };
+        match write_record.await {
+            Ok(()) => self.has_recorded_unchecked_use.store(true, Ordering::Relaxed),
+            Err(error) => tracing::warn!(%error, "cannot record that the bucket is used before its check"),
+        }
+    }
+
+    /// Returns the time, by the bucket's clock, from which objects may have been uploaded to a stale copy. Call it after
+    /// the listing to which it applies.
+    pub(super) async fn read_unchecked_since_seconds(&self) -> Result<Option<i64>, BucketError> {
+        let path = self.bucket.get_metadata_path(UNCHECKED_RECORD_NAME);
+        Ok(send_request(&path, self.bucket.store.head(&path)).await?.map(|record| record.last_modified.timestamp()))
+    }
+
+    async fn delete_unchecked_record(&self) -> Result<(), BucketError> {
+        if self.read_unchecked_since_seconds().await?.is_some() {
+            let path = self.bucket.get_metadata_path(UNCHECKED_RECORD_NAME);
+            send_request(&path, self.bucket.store.delete(&path)).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn finish_replacement_check(&self) {
@@ -45,8 +92,8 @@ impl History {
         }
     }
 
-    /// A new segment of `shard` would hide the absence of the last one from `ComparisonScope::Newest`. A check that keeps
-    /// failing must not stop the backup, so the wait ends once the gate has been open for `START_CHECK_TIMEOUT`.
+    /// A segment that is uploaded to a stale copy is missing from the original. A check that keeps failing must not stop
+    /// the backup, so the wait ends once the gate has been open for `START_CHECK_TIMEOUT` and the unchecked use is recorded.
     pub async fn wait_for_replacement_check(&self, shard: ShardId, membership: &Membership) {
         let is_pending = || {
             self.location.is_some()
@@ -54,7 +101,9 @@ impl History {
                 && self.unchecked_shards.lock().as_ref().is_some_and(|shards| shards.contains(&shard))
         };
         let mut open_duration = Duration::ZERO;
-        while is_pending() && open_duration < START_CHECK_TIMEOUT {
+        while is_pending()
+            && (open_duration < START_CHECK_TIMEOUT || !self.has_recorded_unchecked_use.load(Ordering::Relaxed))
+        {
             sleep(CHECK_POLL_INTERVAL).await;
             if self.gate.check().is_ok() {
                 open_duration += CHECK_POLL_INTERVAL;
@@ -84,9 +133,15 @@ impl History {
             let scope = if copy_time.is_some() { ComparisonScope::Named } else { ComparisonScope::Newest };
             let check_shard = async |shard: ShardId| {
                 if self.check_shard(shard).is_ok() && !self.is_copy_of_lost_history(shard, &marker).await? {
+                    let had_record = self.has_recorded_unchecked_use.load(Ordering::Relaxed);
                     let missing_objects = self.list_missing_objects(shard, scope).await?;
                     if !missing_objects.is_empty() {
                         return Ok(missing_objects);
+                    }
+                    if had_record != self.has_recorded_unchecked_use.load(Ordering::Relaxed) {
+                        return Err(BucketError::Unavailable(format!(
+                            "uploads began during the check of shard {shard}"
+                        )));
                     }
                 }
                 self.unchecked_shards.lock().iter_mut().for_each(|shards| _ = shards.remove(&shard));
@@ -99,6 +154,10 @@ impl History {
             let decision_id = copy_time.cloned().unwrap_or_else(|| format!("{object_hash:016x}"));
             self.check_missing_objects(&recorded, &missing_objects, &decision_id).await?;
             results.into_iter().try_for_each(|result| result.map(drop))?;
+            // A record that stays only makes the next check require more objects.
+            if let Err(error) = self.delete_unchecked_record().await {
+                tracing::warn!(%error, "cannot delete the record of the bucket's use before its check");
+            }
         }
         if let Some(time) = new_time {
             send_request(&record_path, self.bucket.store.put(&record_path, time.into())).await?;
