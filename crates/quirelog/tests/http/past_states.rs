@@ -6,7 +6,7 @@ use std::time::Duration;
 use object_store::ObjectStoreExt;
 use quirelog::App;
 use quirelog_backup::{Bucket, Listing, Lookup, ShardArchive, fetch_retention, fetch_status, submit_command};
-use quirelog_engine::clock::parse_time;
+use quirelog_engine::clock::{format_time, parse_time};
 use quirelog_format::{Lsn, SessionId, ShardId};
 use quirelog_protocol::Store;
 use quirelog_protocol::shard::{
@@ -491,6 +491,41 @@ async fn time_between_distant_cuts_selects_only_the_session_that_existed() {
         backup.cluster.nodes[0].link.reject_query.send_replace(|_| None);
         backup.wait_for_backup().await;
         assert_eq!(backup.list_values_at_time(time_ms).await, expected_value, "{actions:?} at {cluster_version}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn vacuum_between_distant_cuts_changes_no_row_or_rowid_of_a_past_state() {
+    let backup = BackupCluster::start().await;
+    let schema = [
+        "CREATE TABLE items(value)",
+        "CREATE TABLE indexed_items(value UNIQUE CHECK (value > 0), doubled AS (2 * value) STORED)",
+        "CREATE TABLE child_items(value INTEGER REFERENCES indexed_items(value)) STRICT",
+        "CREATE TRIGGER copy_item AFTER INSERT ON items BEGIN
+             INSERT INTO indexed_items VALUES (new.value); INSERT INTO child_items VALUES (new.value);
+         END",
+        "INSERT INTO items VALUES (1), (2), (3)",
+    ];
+    backup.api.transact("a", &schema).await.expect_ok();
+    let tables = ["child_items", "indexed_items", "items"];
+    let deletes = tables.map(|table| format!("DELETE FROM {table} WHERE value = 1"));
+    let lsn = backup.api.transact("a", &deletes.each_ref().map(String::as_str)).await.expect_ok()["lsn"].take();
+    backup.stop_cuts().await;
+    let advance_clocks = || backup.cluster.clock.offset_ms.fetch_add(10_000, Ordering::Relaxed);
+    advance_clocks();
+    let at = format_time(backup.take_time_ms().await);
+    advance_clocks();
+    let vacuum_lsn = backup.api.run_maintenance("a", "vacuum").await["lsn"].take();
+    assert_ne!(vacuum_lsn, lsn);
+    backup.api.transact("a", &["INSERT INTO items VALUES (4)"]).await.expect_ok();
+    advance_clocks();
+    backup.cluster.nodes[0].link.reject_query.send_replace(|_| None);
+    backup.wait_for_backup().await;
+    for point in [json!({"at": at}), json!({"lsn": lsn}), json!({"lsn": vacuum_lsn})] {
+        for table in tables {
+            let sql = format!("SELECT group_concat(rowid || ':' || value) FROM {table}");
+            assert_eq!(backup.query_past_value(point.clone(), &sql).await, "2:2,3:3", "{table} at {point}");
+        }
     }
 }
 
