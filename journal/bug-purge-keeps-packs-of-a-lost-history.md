@@ -11,7 +11,8 @@ shard, which now remembers every deleted session of an earlier generation, so th
 
 Without a purge, a sweep deletes them once the session has a tombstone, its history has expired, and the shard has no snapshot or pack of it left. By then the garbage collector has deleted its other objects too.
 
-**What remains.** The objects of a session that lives on stay until it is deleted, and so do those of a session that existed only in the lost history, which cannot be purged.
+**What remains.** The objects of a session that lives on stay until it is deleted, and so do those of a session that existed only in the lost history, unless a successor with its id is purged while the segments still name its uid
+(`purge_of_a_successor_erases_a_session_that_only_a_retained_lost_history_knew`).
 The expected failure is `packs_of_a_session_that_only_a_lost_history_knew_expire`.
 
 **Failed attempt.** Sweeping every unknown pack of an earlier generation once all history from before the recovery had expired and no snapshot was left. That test then passed, but a second recovery from a newer disk

@@ -401,6 +401,21 @@ async fn packs_of_a_session_that_only_a_lost_history_knew_expire() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn purge_of_a_successor_erases_a_session_that_only_a_retained_lost_history_knew() {
+    let backup = BackupCluster::start().await;
+    let survivor = backup.cluster.store.copy_shard(backup.shard);
+    backup.insert_values(&[SECRET]).await;
+    backup.api.run_maintenance("a", "promote").await;
+    backup.wait_for_backup().await;
+    backup.cluster.store.recover_shard(backup.shard, survivor);
+    wait_until(async || backup.api.transact("a", &["CREATE TABLE other(value)"]).await.status == 200).await;
+    backup.delete_session().await;
+    assert!(backup.count_bulk_packs().await > 0);
+    backup.purge_session().await;
+    assert_eq!((backup.count_bulk_packs().await, backup.find_secret_objects().await.len()), (0, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn second_recovery_from_a_newer_disk_finds_the_packs_that_the_first_had_lost() {
     let mut backup = BackupCluster::start_with(|config| config.sweep_interval = Duration::from_millis(25)).await;
     let older_disk = backup.cluster.store.copy_shard(backup.shard);
