@@ -13,8 +13,26 @@ compiles while the schema is writable.
 
 **Cost.** The authorizer reads two flags for each action other than a read or a function call.
 
-**Open.** Both need deliberate Rust code in the serving process.
+## Blob handles and defensive mode
 
-- A blob handle can write an engine table (`blob_handle_cannot_write_an_engine_table`). Only the pre-update hook reports that write, and a default build of SQLite lacks it. No fix was tried.
-- With `SQLITE_DBCONFIG_DEFENSIVE` off, a closure can write the shadow tables of its virtual tables (`db_config_cannot_make_a_shadow_table_writable`). Denying every statement while that flag is off
-  failed six tests, because SQLite itself turns it off during the savepoint of a virtual table.
+A blob handle could still write an engine table, a shadow table or `sqlite_schema`, and a statement could write a shadow table with `SQLITE_DBCONFIG_DEFENSIVE` off.
+A model developer found two more cases: a handle wrote a child key while enforcement was off, and `SQLITE_DBCONFIG_RESET_DATABASE` emptied the database in a way that a savepoint did not undo.
+
+**Fix.** Each of these fails the step and rolls back its whole transaction. The child key is checked like any other write without enforcement.
+
+- The two flags are read at the start of each top-level statement and at the end of the step. SQLite turns defensive mode off only for nested statements.
+- SQLite traces the opening of a handle as a row of a statement without text, and does not name the table. The sandbox then evicts all pages that no cursor holds, and reads each protected table.
+  A root page that is not read from the file belongs to a table with an open cursor. If a later SQLite evicts less, steps are refused and a test fails.
+- Page 1 is never evicted, so the rows of `sqlite_schema` are compared before the next statement after DDL and at the end of the step.
+
+Rejected or failed:
+
+- Denying every statement while defensive mode is off failed six tests.
+- The pre-update hook, which a default build of SQLite lacks.
+- Refusing all writable handles, which would break programs that stream attachments.
+
+**Tests.** `blob_handle_cannot_write_an_engine_table`, `child_key_that_a_blob_handle_writes_is_checked`, `db_config_cannot_make_a_shadow_table_writable` and `db_config_cannot_reset_the_database`.
+`blob_handle_can_write_a_user_table_and_read_an_engine_table` guards ordinary use.
+
+**Cost.** A callback for each result row of a step and two flag reads for each statement; not measured. Opening a writable handle reads the schema and empties the page cache. It is refused while
+any cursor is open on a protected table, such as the one that an R*Tree keeps from a write to the next savepoint. DDL is refused while such a handle is open.

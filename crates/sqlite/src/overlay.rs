@@ -98,6 +98,7 @@ impl Overlay {
             return Ok(buffer.len());
         }
         let number = (offset / u64::from(self.page_size)) as u32 + 1;
+        context.sandbox.blob_handles.observe_page_read(number);
         let start = (offset % u64::from(self.page_size)) as usize;
         let range = start..start + buffer.len();
         if range.end > self.page_size as usize {

@@ -3,6 +3,7 @@
 //! The authorizer sees each action when a statement is compiled, including the actions of triggers, views and foreign
 //! keys. It is not told the new name in a rename or the parent of a foreign key, so the schema is checked after DDL.
 
+mod blob_handles;
 mod enforcement;
 mod foreign_keys;
 mod nested_writes;
@@ -100,6 +101,9 @@ pub(crate) struct Sandbox {
     /// The tables that the triggers compiled since the last `check_trigger_targets` write.
     trigger_targets: RefCell<BTreeSet<String>>,
     pub denial_reason: Cell<Option<String>>,
+    /// The first forbidden operation of this step that SQLite could not be made to deny. It fails the step.
+    pub violation: RefCell<Option<rusqlite::Error>>,
+    pub blob_handles: blob_handles::BlobHandles,
     pub enforcement: RefCell<enforcement::Enforcement>,
     /// Of the schema that the connection opened with.
     pub may_have_nested_writes: Cell<bool>,
@@ -109,6 +113,12 @@ pub(crate) struct Sandbox {
 impl Sandbox {
     pub fn should_track_writes(&self) -> bool {
         self.may_have_nested_writes.get() || self.has_compiled_ddl.get()
+    }
+
+    pub fn record_violation(&self, result: rusqlite::Result<()>) {
+        if let Err(error) = result {
+            self.violation.borrow_mut().get_or_insert(error);
+        }
     }
 
     /// `action`, `first` and `second` are the arguments of SQLite's authorizer callback.

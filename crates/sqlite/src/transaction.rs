@@ -128,6 +128,8 @@ impl<'a> Transaction<'a> {
         let result = body(self.handle.user()).and_then(|value| Ok(self.flush_virtual_tables().map(|()| value)?));
         self.handle.context().sandbox.is_active.set(false);
         self.handle.set_max_value_size(u32::MAX);
+        let bypass_check = self.check_violation();
+        let result = result.and_then(|value| Ok(bypass_check.map(|()| value)?));
         let targets = std::mem::take(&mut self.handle.context().sandbox.enforcement.borrow_mut().compiled_targets);
         let unchecked_changes = self.handle.context().sandbox.enforcement.borrow_mut().take_changes();
         if unchecked_changes.is_some() {
@@ -141,6 +143,15 @@ impl<'a> Transaction<'a> {
         result.and_then(|value| {
             Ok(self.check_user_changes(reserved_object_count, unchecked_changes, &targets).map(|()| value)?)
         })
+    }
+
+    /// Fails if user code has bypassed the authorizer, through `blob_open` or `set_db_config`.
+    fn check_violation(&self) -> rusqlite::Result<()> {
+        let sandbox = &self.handle.context().sandbox;
+        sandbox.record_violation(self.handle.restore_required_options());
+        sandbox.record_violation(sandbox.blob_handles.finish_step(self.engine()));
+        // A savepoint does not undo `SQLITE_DBCONFIG_RESET_DATABASE`.
+        sandbox.violation.take().map_or(Ok(()), Err).inspect_err(|_| self.handle.context().is_rolled_back.set(true))
     }
 
     /// FTS tables buffer their writes until the next savepoint or the commit, and writing them can fire triggers.

@@ -19,8 +19,12 @@ use super::random_blob::install_random_blob;
 use super::text_functions::{install_pattern_functions, install_text_functions};
 use super::vfs::Vfs;
 use crate::context::Context;
+use crate::error::create_sql_error;
 
 const STATEMENT_CACHE_CAPACITY: usize = 128;
+/// With the other value, SQL could write a shadow table, or would see an empty database and overwrite it.
+const REQUIRED_OPTIONS: [(DbConfig, bool); 2] =
+    [(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true), (DbConfig::SQLITE_DBCONFIG_RESET_DATABASE, false)];
 
 pub(crate) struct Handle {
     // Fields drop in this order, and cached statements must be finalized before the owner closes the connection.
@@ -129,6 +133,15 @@ impl Handle {
         unsafe { ffi::sqlite3_txn_state(self.owner.raw, ptr::null()) == ffi::SQLITE_TXN_WRITE }
     }
 
+    pub fn has_writable_blob_handle(&self) -> bool {
+        // SAFETY: the connection is open, and each statement in its list is live.
+        unsafe {
+            let get_next = |raw| Some(ffi::sqlite3_next_stmt(self.owner.raw, raw)).filter(|next| !next.is_null());
+            std::iter::successors(get_next(ptr::null_mut()), |raw| get_next(*raw))
+                .any(|raw| is_writable_blob_handle(raw))
+        }
+    }
+
     pub fn reset_last_insert_rowid(&self) {
         // SAFETY: the connection is open.
         unsafe { ffi::sqlite3_set_last_insert_rowid(self.owner.raw, 0) };
@@ -141,10 +154,26 @@ impl Handle {
         unsafe { ffi::sqlite3_limit(self.owner.raw, ffi::SQLITE_LIMIT_LENGTH, size_bytes) };
     }
 
-    /// Reports statements to the sandbox's `write_tracker`, until user code installs a trace callback of its own.
+    /// Reports statements and blob handles to the sandbox, until user code installs a trace callback of its own. The
+    /// handle must not move before `remove_trace_callbacks`.
     pub fn install_trace_callback(&self) {
-        // SAFETY: the connection is open, and the owner frees the context after it.
-        unsafe { install_trace_callback(self.owner.raw, self.owner.context) };
+        // SAFETY: the connection is open, and the transaction that borrows `self` removes the callback or closes it.
+        unsafe { install_trace_callback(self.owner.raw, self) };
+    }
+
+    /// Fails if user code has changed one of `REQUIRED_OPTIONS`, and restores it.
+    pub fn restore_required_options(&self) -> rusqlite::Result<()> {
+        let mut result = Ok(());
+        for (option, expected) in REQUIRED_OPTIONS {
+            // SAFETY: the connection is open, and the option is a flag. rusqlite's methods would panic if a virtual table
+            // started this check during a `prepare` of the engine.
+            if unsafe { is_option_enabled(self.owner.raw, option as c_int) } != expected {
+                // SAFETY: as above.
+                unsafe { set_option(self.owner.raw, option as c_int, expected) };
+                result = Err(create_sql_error(ffi::SQLITE_AUTH, format!("{option:?} cannot be set to {}", !expected)));
+            }
+        }
+        result
     }
 
     /// Removes the only callbacks that rusqlite lets a holder of `&Connection` install.
@@ -172,14 +201,33 @@ pub(super) unsafe fn is_option_enabled(database: *mut ffi::sqlite3, option: c_in
     value != 0
 }
 
+/// A blob handle is a running statement without text.
+///
+/// # Safety
+/// `statement` must be live.
+pub(super) unsafe fn is_writable_blob_handle(statement: *mut ffi::sqlite3_stmt) -> bool {
+    // SAFETY: guaranteed by the caller.
+    unsafe {
+        ffi::sqlite3_sql(statement).is_null()
+            && ffi::sqlite3_stmt_busy(statement) != 0
+            && ffi::sqlite3_stmt_readonly(statement) == 0
+    }
+}
+
 /// Unlike `PRAGMA foreign_keys`, it also works inside a transaction.
 ///
 /// # Safety
 /// `database` must be open.
 pub(super) unsafe fn set_foreign_key_enforcement(database: *mut ffi::sqlite3, is_enabled: bool) {
-    let (option, no_output) = (ffi::SQLITE_DBCONFIG_ENABLE_FKEY, ptr::null_mut::<c_int>());
-    // SAFETY: guaranteed by the caller; the option takes an integer and a nullable pointer.
-    unsafe { ffi::sqlite3_db_config(database, option, c_int::from(is_enabled), no_output) };
+    // SAFETY: guaranteed by the caller.
+    unsafe { set_option(database, ffi::SQLITE_DBCONFIG_ENABLE_FKEY, is_enabled) };
+}
+
+/// # Safety
+/// `database` must be open, and `option` must be a `SQLITE_DBCONFIG_*` flag.
+unsafe fn set_option(database: *mut ffi::sqlite3, option: c_int, is_enabled: bool) {
+    // SAFETY: guaranteed by the caller; a flag takes an integer and a nullable pointer.
+    unsafe { ffi::sqlite3_db_config(database, option, c_int::from(is_enabled), ptr::null_mut::<c_int>()) };
 }
 
 impl Owner {

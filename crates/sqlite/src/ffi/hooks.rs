@@ -7,9 +7,9 @@ use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use rusqlite::ffi;
 
 use super::check_result_code;
-use super::handle::{get_status, is_option_enabled, set_foreign_key_enforcement};
+use super::handle::{Handle, get_status, is_option_enabled, is_writable_blob_handle, set_foreign_key_enforcement};
 use crate::context::Context;
-use crate::sandbox::is_reserved_name;
+use crate::sandbox::{Sandbox, is_reserved_name};
 
 /// Virtual machine instructions between two reads of the clock: roughly 20 us.
 const PROGRESS_INTERVAL: c_int = 1000;
@@ -38,27 +38,61 @@ pub(super) unsafe fn install_hooks(database: *mut ffi::sqlite3, context: *const 
 }
 
 /// # Safety
-/// `database` must be open, and `context` must outlive it.
-pub(super) unsafe fn install_trace_callback(database: *mut ffi::sqlite3, context: *const Context) {
+/// `database` must be the open connection of `handle`, which must be valid whenever a statement runs under this callback.
+pub(super) unsafe fn install_trace_callback(database: *mut ffi::sqlite3, handle: *const Handle) {
+    let events = ffi::SQLITE_TRACE_STMT | ffi::SQLITE_TRACE_ROW;
     // SAFETY: guaranteed by the caller.
-    unsafe {
-        ffi::sqlite3_trace_v2(database, ffi::SQLITE_TRACE_STMT, Some(record_statement), context.cast_mut().cast())
-    };
+    unsafe { ffi::sqlite3_trace_v2(database, events, Some(observe_trace_event), handle.cast_mut().cast()) };
 }
 
-/// SQLite calls this at the start of a statement, a trigger, a trigger's statement and a foreign key action.
-unsafe extern "C" fn record_statement(
-    _: c_uint,
-    context: *mut c_void,
+unsafe extern "C" fn observe_trace_event(
+    event: c_uint,
+    handle: *mut c_void,
     statement: *mut c_void,
     text: *mut c_void,
 ) -> c_int {
-    // SAFETY: `install_trace_callback` registered a live context.
-    let sandbox = &unsafe { &*context.cast::<Context>() }.sandbox;
-    if !sandbox.is_active.get() || !sandbox.should_track_writes() {
+    // SAFETY: `install_trace_callback` registered a live handle.
+    let handle = unsafe { &*handle.cast::<Handle>() };
+    let sandbox = &handle.context().sandbox;
+    if !sandbox.is_active.get() {
         return 0;
     }
     let (statement, text) = (statement.cast::<ffi::sqlite3_stmt>(), text.cast_const().cast::<c_char>());
+    if event == ffi::SQLITE_TRACE_ROW {
+        // A blob handle returns a row when it is opened.
+        // SAFETY: the statement is running.
+        if unsafe { is_writable_blob_handle(statement) } {
+            sandbox.record_violation(sandbox.blob_handles.check_new_handle(handle.engine()));
+            sandbox.enforcement.borrow_mut().observe_blob_handle();
+        }
+        return 0;
+    }
+    // SQLite could not allocate the text of a nested statement, and fails it.
+    if text.is_null() {
+        return 0;
+    }
+    // A trigger and a nested statement have another text. SQLite itself turns defensive mode off for some of those.
+    // SAFETY: the statement is running.
+    if text == unsafe { ffi::sqlite3_sql(statement) } {
+        sandbox.record_violation(handle.restore_required_options());
+        if sandbox.has_compiled_ddl.get() {
+            sandbox.record_violation(
+                sandbox.blob_handles.check_schema(handle.engine(), || handle.has_writable_blob_handle()),
+            );
+        }
+    }
+    if sandbox.should_track_writes() {
+        // SAFETY: these are the arguments of a `SQLITE_TRACE_STMT` event.
+        unsafe { record_statement(sandbox, statement, text) };
+    }
+    0
+}
+
+/// Takes the start of a statement, a trigger, a trigger's statement or a foreign key action.
+///
+/// # Safety
+/// `statement` must be running, and `text` must be the C string that SQLite traces for it.
+unsafe fn record_statement(sandbox: &Sandbox, statement: *mut ffi::sqlite3_stmt, text: *const c_char) {
     // SAFETY: the statement is running, and this only reads a counter.
     let get_counter = |counter| unsafe { ffi::sqlite3_stmt_status(statement, counter, 0) };
     // SAFETY: `text` is a C string that is valid during this call.
@@ -83,7 +117,6 @@ unsafe extern "C" fn record_statement(
         // A virtual table's own statement has fired a trigger.
         tracker.record_unknown_writes();
     }
-    0
 }
 
 unsafe extern "C" fn record_row(

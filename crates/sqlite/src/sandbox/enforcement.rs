@@ -172,6 +172,13 @@ impl Enforcement {
         }
     }
 
+    /// SQLite opens a writable blob handle on a child key only while enforcement is off.
+    pub fn observe_blob_handle(&mut self) {
+        if !self.is_enabled() {
+            self.start_recording(true);
+        }
+    }
+
     /// Ends the step. After `Some`, the caller must enable enforcement again.
     pub fn take_changes(&mut self) -> Option<UncheckedChanges> {
         std::mem::take(self).changes

@@ -223,26 +223,95 @@ fn db_config_cannot_make_the_schema_writable() {
     database.execute("INSERT INTO item VALUES (1)").unwrap();
 }
 
-/// See `journal/bug-rusqlite-methods-bypass-the-sandbox.md`.
+const BLOB_SCHEMA: &str = "CREATE TABLE _quirelog_state (a); INSERT INTO _quirelog_state VALUES ('old');
+    CREATE VIRTUAL TABLE memo USING fts5(body); INSERT INTO memo VALUES ('old');
+    CREATE TABLE file (a); INSERT INTO file VALUES ('old');
+    CREATE TABLE parent (id PRIMARY KEY); CREATE TABLE child (id REFERENCES parent);
+    INSERT INTO parent VALUES ('old'); INSERT INTO child VALUES ('old')";
+
 #[test]
-#[should_panic(expected = "the step wrote an engine table")]
 fn blob_handle_cannot_write_an_engine_table() {
-    let schema = "CREATE TABLE _quirelog_state (a); INSERT INTO _quirelog_state VALUES ('old')";
-    let mut database = TestDatabase::create(&create_pool(), schema);
-    _ = database.run_step(|db| db.blob_open("main", "_quirelog_state", "a", 1, false)?.write_at(b"new", 0));
-    assert_eq!(database.query::<String>("SELECT a FROM _quirelog_state"), "old", "the step wrote an engine table");
+    for (table, column) in [("_Quirelog_State", "a"), ("memo_content", "c0"), ("sqlite_master", "tbl_name")] {
+        for (prefix, suffix) in [("", ""), ("INSERT INTO file VALUES (1)", "CREATE TABLE other (a)")] {
+            let mut database = TestDatabase::create(&create_pool(), BLOB_SCHEMA);
+            let checksum = database.snapshot.state.checksum;
+            // The transaction commits, as it does when the engine journals a failed step.
+            let result = database.write(|transaction| {
+                Ok(transaction.user(|db| {
+                    db.execute_batch(prefix)?;
+                    db.blob_open("main", table, column, 1, false)?.write_at(b"new", 0)?;
+                    db.execute_batch(suffix)
+                }))
+            });
+            expect_sql_error(result.unwrap().map_err(Error::Body), "a writable blob handle is not allowed on table");
+            assert_eq!(database.snapshot.state.checksum, checksum, "the step wrote {table}");
+        }
+    }
 }
 
-/// See `journal/bug-rusqlite-methods-bypass-the-sandbox.md`.
 #[test]
-#[should_panic(expected = "the step wrote a shadow table")]
+fn blob_handle_can_write_a_user_table_and_read_an_engine_table() {
+    for pool in [create_pool(), create_tiny_pool(512)] {
+        let mut database = TestDatabase::create(&pool, BLOB_SCHEMA);
+        let result = database.write(|transaction| {
+            transaction.engine().execute_batch("INSERT INTO _quirelog_state VALUES ('dirty')")?;
+            transaction.user(|db| {
+                assert_eq!(db.blob_open("main", "_quirelog_state", "a", 2, true)?.len(), 5);
+                db.execute_batch("INSERT INTO memo VALUES ('rent'); INSERT INTO file VALUES (zeroblob(100000))")?;
+                assert_eq!(query_value::<i64>(db, "SELECT count(*) FROM memo ('rent')")?, 1);
+                let mut blob = db.blob_open("main", "file", "a", 2, false)?;
+                blob.write_at(b"new", 99_997)?;
+                blob.reopen(1)?;
+                blob.write_at(b"new", 0)?;
+                drop(blob);
+                db.execute_batch("CREATE VIEW version AS SELECT 1")?;
+                db.blob_open("main", "file", "a", 1, false)?.write_at(b"f", 0)
+            })
+        });
+        result.unwrap();
+        assert_eq!(database.query::<String>("SELECT group_concat(substr(a, -3)) FROM file"), "few,new");
+        assert_eq!(database.snapshot.dump_as_file(), database.read(dump_database).unwrap());
+    }
+}
+
+#[test]
+fn child_key_that_a_blob_handle_writes_is_checked() {
+    let result = TestDatabase::create(&create_pool(), BLOB_SCHEMA).run_step(|db| {
+        db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
+        db.blob_open("main", "child", "id", 1, false)?.write_at(b"new", 0)
+    });
+    expect_sql_error(result, "child(id) = (new)");
+}
+
+#[test]
 fn db_config_cannot_make_a_shadow_table_writable() {
     let mut database = TestDatabase::create(&create_pool(), "CREATE VIRTUAL TABLE memo USING fts5(body)");
     let result = database.run_step(|db| {
         db.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, false)?;
-        db.execute_batch("INSERT INTO memo_content VALUES (1, 'rent')")
+        _ = db.execute_batch("INSERT INTO memo_content VALUES (1, 'rent')");
+        db.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)
     });
-    assert!(result.is_err(), "the step wrote a shadow table");
+    expect_sql_error(result, "SQLITE_DBCONFIG_DEFENSIVE cannot be set to false");
+}
+
+#[test]
+fn db_config_cannot_reset_the_database() {
+    for (opens_blob, sql) in
+        [(false, ""), (false, "PRAGMA user_version = 1"), (false, "CREATE TABLE t (a)"), (true, "")]
+    {
+        let mut database = TestDatabase::create(&create_pool(), BLOB_SCHEMA);
+        let checksum = database.snapshot.state.checksum;
+        let result = database.write(|transaction| {
+            Ok(transaction.user(|db| {
+                db.set_db_config(DbConfig::SQLITE_DBCONFIG_RESET_DATABASE, true)?;
+                _ = opens_blob.then(|| db.blob_open("main", "file", "a", 1, false));
+                _ = db.execute_batch(sql);
+                Ok(())
+            }))
+        });
+        assert_eq!(database.snapshot.state.checksum, checksum, "{sql}");
+        expect_sql_error(result.unwrap().map_err(Error::Body), "SQLITE_DBCONFIG_RESET_DATABASE cannot be set to true");
+    }
 }
 
 /// See `journal/bug-closure-ignores-interruption.md`.
@@ -261,4 +330,50 @@ fn closure_that_ignores_every_error_stops_after_an_interruption() {
         Ok(())
     });
     assert!(attempt_count < MAX_ATTEMPT_COUNT, "the closure was not stopped");
+}
+
+#[test]
+fn blob_handle_can_write_a_user_table_after_writes_to_virtual_tables() {
+    for (module, values) in [("rtree (id, low, high)", "1, 2, 3"), ("fts4 (a)", "'rent'"), ("fts5 (a)", "'rent'")] {
+        let schema = format!("{BLOB_SCHEMA}; CREATE VIRTUAL TABLE v USING {module}");
+        let result = TestDatabase::create(&create_pool(), &schema).run_step(|db| {
+            db.execute_batch(&format!("INSERT INTO v VALUES ({values}); SELECT * FROM v"))?;
+            if module.starts_with("rtree") {
+                // That closes the read-only handle that an R*Tree keeps on its shadow table after a write.
+                db.execute_batch("SAVEPOINT s; RELEASE s")?;
+            }
+            db.blob_open("main", "file", "a", 1, false)?.write_at(b"new", 0)
+        });
+        result.unwrap_or_else(|error| panic!("{module}: {error}"));
+    }
+}
+
+#[test]
+fn blob_handle_that_is_held_across_ddl_cannot_write_the_schema() {
+    let result = TestDatabase::create(&create_pool(), BLOB_SCHEMA).run_step(|db| {
+        let mut blob = db.blob_open("main", "sqlite_master", "tbl_name", 1, false)?;
+        db.execute_batch("CREATE TABLE other (a)")?;
+        blob.write_at(b"new", 0)
+    });
+    expect_sql_error(result, "blob handle");
+}
+
+/// SQLite turns defensive mode off while a virtual table flushes.
+#[test]
+fn virtual_table_can_flush_during_an_unfinished_statement() {
+    let schema = "CREATE TABLE entry (memo); CREATE VIRTUAL TABLE search USING fts5(body);
+        CREATE TRIGGER t AFTER INSERT ON entry BEGIN INSERT INTO search VALUES (new.memo); END";
+    for prefix in ["", "CREATE TABLE other (a)"] {
+        let mut database = TestDatabase::create(&create_pool(), schema);
+        let result = database.run_step(|db| {
+            db.execute_batch(prefix)?;
+            let sql = "INSERT INTO entry VALUES ('rent'), ('fee') RETURNING rowid";
+            let mut statement = db.prepare(sql)?;
+            let mut rows = statement.query([])?;
+            rows.next()?;
+            db.execute("INSERT INTO entry VALUES ('tax'), ('tip')", [])
+        });
+        assert_eq!(result.unwrap(), 2);
+        assert_eq!(database.query::<i64>("SELECT count(*) FROM search ('rent')"), 1);
+    }
 }
