@@ -13,6 +13,7 @@ use quirelog_format::{Page, PageNumber, PageReadError, PageSource};
 
 use crate::error::Failure;
 use crate::execution_timer::ExecutionTimer;
+use crate::failure_mode::{FailedStatementCounter, FailureMode};
 use crate::ffi::{postpone_allocation_check, take_long_pattern_flag};
 use crate::memory_budget::get_exceeded_memory_limit;
 use crate::overlay::Overlay;
@@ -41,6 +42,7 @@ pub(crate) struct Context {
     pub source_panic: Cell<Option<Box<dyn Any + Send>>>,
     /// The file that `VACUUM INTO` writes, while it runs.
     pub vacuum_output: RefCell<Option<Overlay>>,
+    pub failed_statements: FailedStatementCounter,
     source: RefCell<Option<Arc<dyn PageSource>>>,
     overlay: RefCell<Overlay>,
     failure: RefCell<Option<Failure>>,
@@ -62,6 +64,7 @@ impl Context {
             fixed_time_ms: Cell::new(None),
             source_panic: Cell::new(None),
             vacuum_output: RefCell::new(None),
+            failed_statements: FailedStatementCounter::default(),
             source: RefCell::new(None),
             overlay: RefCell::default(),
             failure: RefCell::new(None),
@@ -76,6 +79,7 @@ impl Context {
         self.limits.set(*limits);
         self.fixed_time_ms.take();
         self.failure.take();
+        self.failed_statements.reset();
         self.is_rolled_back.set(false);
         self.timer.replace(ExecutionTimer::start(limits));
     }
@@ -119,7 +123,9 @@ impl Context {
     pub fn read_source_page(&self, number: PageNumber) -> Result<Page, Failure> {
         let fetch_failure = PageReadError::FetchFailed(number);
         let source = self.source.borrow();
-        let Some(source) = source.as_ref().filter(|_| !self.has_failed()) else {
+        let Some(source) =
+            source.as_ref().filter(|_| !self.has_failed() || self.get_failure_mode() != FailureMode::Fail)
+        else {
             return Err(Failure::Page(fetch_failure));
         };
         // An inline transaction's source never blocks, so the step path does not read the clock per page.
@@ -156,6 +162,11 @@ impl Context {
             self.record_failure(Failure::LongPattern);
         }
         self.failure.borrow().is_some()
+    }
+
+    /// `Fail` for the engine's statements, and for a transaction that has not failed.
+    pub fn get_failure_mode(&self) -> FailureMode {
+        if self.sandbox.is_active.get() { self.failed_statements.get_mode() } else { FailureMode::Fail }
     }
 
     pub fn take_failure(&self) -> Option<Failure> {

@@ -11,6 +11,7 @@ mod database;
 mod error;
 mod excerpt;
 mod execution_timer;
+mod failure_mode;
 #[allow(unsafe_code)]
 mod ffi;
 mod import;

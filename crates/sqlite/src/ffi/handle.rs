@@ -223,6 +223,17 @@ pub(super) unsafe fn set_foreign_key_enforcement(database: *mut ffi::sqlite3, is
     unsafe { set_option(database, ffi::SQLITE_DBCONFIG_ENABLE_FKEY, is_enabled) };
 }
 
+/// Makes each prepared statement pass the authorizer again. That counts as a change of settings.
+///
+/// # Safety
+/// `database` must be open.
+pub(super) unsafe fn expire_statements(database: *mut ffi::sqlite3) {
+    for is_enabled in [true, false] {
+        // SAFETY: guaranteed by the caller. The flag affects only EXPLAIN QUERY PLAN.
+        unsafe { set_option(database, ffi::SQLITE_DBCONFIG_TRIGGER_EQP, is_enabled) };
+    }
+}
+
 /// # Safety
 /// `database` must be open, and `option` must be a `SQLITE_DBCONFIG_*` flag.
 unsafe fn set_option(database: *mut ffi::sqlite3, option: c_int, is_enabled: bool) {

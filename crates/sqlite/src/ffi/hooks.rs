@@ -7,8 +7,11 @@ use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use rusqlite::ffi;
 
 use super::check_result_code;
-use super::handle::{Handle, get_status, is_option_enabled, is_writable_blob_handle, set_foreign_key_enforcement};
+use super::handle::{
+    Handle, expire_statements, get_status, is_option_enabled, is_writable_blob_handle, set_foreign_key_enforcement,
+};
 use crate::context::Context;
+use crate::failure_mode::FailureMode;
 use crate::sandbox::{Sandbox, is_reserved_name};
 
 /// Virtual machine instructions between two reads of the clock: roughly 20 us.
@@ -74,6 +77,10 @@ unsafe extern "C" fn observe_trace_event(
     // A trigger and a nested statement have another text. SQLite itself turns defensive mode off for some of those.
     // SAFETY: the statement is running.
     if text == unsafe { ffi::sqlite3_sql(statement) } {
+        if handle.context().has_failed() {
+            // SAFETY: the statement is running.
+            unsafe { count_failed_statement(ffi::sqlite3_db_handle(statement), handle.context()) };
+        }
         sandbox.record_violation(handle.restore_required_options());
         if sandbox.has_compiled_ddl.get() {
             sandbox.record_violation(
@@ -86,6 +93,15 @@ unsafe extern "C" fn observe_trace_event(
         unsafe { record_statement(sandbox, statement, text) };
     }
     0
+}
+
+/// # Safety
+/// `database` must be open.
+unsafe fn count_failed_statement(database: *mut ffi::sqlite3, context: &Context) {
+    if context.sandbox.is_active.get() && context.failed_statements.count_statement() {
+        // SAFETY: guaranteed by the caller.
+        unsafe { expire_statements(database) };
+    }
 }
 
 /// Takes the start of a statement, a trigger, a trigger's statement or a foreign key action.
@@ -146,7 +162,8 @@ unsafe extern "C" fn check_progress(context: *mut c_void) -> c_int {
 
 unsafe extern "C" fn veto_commit(context: *mut c_void) -> c_int {
     // SAFETY: `install_hooks` registered a live context.
-    (!unsafe { &*context.cast::<Context>() }.may_commit.get()).into()
+    let context = unsafe { &*context.cast::<Context>() };
+    (!context.may_commit.get() && context.get_failure_mode() == FailureMode::Fail).into()
 }
 
 unsafe extern "C" fn record_rollback(context: *mut c_void) {
@@ -178,8 +195,20 @@ unsafe extern "C" fn authorize_action(
     // COMMIT runs in the sandbox, because virtual tables then run statements of their own.
     let is_engine_commit = action == ffi::SQLITE_TRANSACTION && context.may_commit.get();
     let is_restricted = (sandbox.is_active.get() && !is_engine_commit) || !trigger_name.is_null();
-    if (starts_statement && context.should_interrupt()) || !sandbox.authorize(action, first, second, is_restricted) {
+    let failure_mode = context.get_failure_mode();
+    if starts_statement && context.should_interrupt() && failure_mode == FailureMode::Fail {
+        // SAFETY: the connection is open.
+        unsafe { count_failed_statement(database, context) };
         return ffi::SQLITE_DENY;
+    }
+    if !sandbox.authorize(action, first, second, is_restricted) {
+        return ffi::SQLITE_DENY;
+    }
+    if failure_mode == FailureMode::Skip
+        && matches!(action, ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_READ)
+        && !first.starts_with("sqlite_")
+    {
+        return ffi::SQLITE_IGNORE;
     }
     if !trigger_name.is_null() {
         sandbox.observe_trigger_action(action, first);

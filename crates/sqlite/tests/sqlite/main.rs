@@ -12,5 +12,6 @@ mod orphan_rows;
 mod random_blob;
 mod random_foreign_keys;
 mod random_sql;
+mod retry_loops;
 mod sandbox;
 mod text_functions;

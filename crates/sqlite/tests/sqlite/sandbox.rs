@@ -314,24 +314,6 @@ fn db_config_cannot_reset_the_database() {
     }
 }
 
-/// See `journal/bug-closure-ignores-interruption.md`.
-#[test]
-#[should_panic(expected = "the closure was not stopped")]
-fn closure_that_ignores_every_error_stops_after_an_interruption() {
-    const MAX_ATTEMPT_COUNT: i64 = 100_000;
-    let mut database = TestDatabase::create(&create_pool(), "CREATE TABLE item (id INTEGER PRIMARY KEY)");
-    let root_page = database.query("SELECT rootpage FROM sqlite_schema");
-    database.snapshot.missing_numbers.insert(root_page);
-    let mut attempt_count = 0;
-    _ = TestDatabase::open(&create_pool(), database.snapshot).run_step(|db| {
-        while attempt_count < MAX_ATTEMPT_COUNT && db.execute("INSERT INTO item VALUES (?)", [attempt_count]).is_err() {
-            attempt_count += 1;
-        }
-        Ok(())
-    });
-    assert!(attempt_count < MAX_ATTEMPT_COUNT, "the closure was not stopped");
-}
-
 #[test]
 fn blob_handle_can_write_a_user_table_after_writes_to_virtual_tables() {
     for (module, values) in [("rtree (id, low, high)", "1, 2, 3"), ("fts4 (a)", "'rent'"), ("fts5 (a)", "'rent'")] {
