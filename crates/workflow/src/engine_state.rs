@@ -45,7 +45,7 @@ fn find_live_state(db: &Connection) -> Option<&'static str> {
         (
             "idempotency keys",
             &["_quirelog_journal"][..],
-            "SELECT 1 FROM _quirelog_journal WHERE request_hash IS NOT NULL",
+            "SELECT 1 FROM _quirelog_journal WHERE request_hash IS NOT NULL OR reply IS NOT NULL",
         ),
         ("unfinished workflows", &["_quirelog_workflows", "_quirelog_workflow_outbox"], restore::UNFINISHED_WORK_SQL),
     ];

@@ -12,6 +12,7 @@ mod erasure;
 mod failover;
 mod harness;
 mod hot_budget;
+mod import_choice;
 mod incarnations;
 mod isolation;
 mod key_filters;
