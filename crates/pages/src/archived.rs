@@ -18,7 +18,7 @@ use crate::read::{PackStore, ReadConfig};
 use crate::view::{Retention, Snapshot};
 use crate::{Result, View};
 
-/// The hot blobs of this process's archived views. A read that the shard answers with `PackMissing` looks here.
+/// The hot blobs of this process's archived views. A read that the shard cannot serve looks here.
 #[derive(Default)]
 pub(crate) struct ArchivedBlobs(Mutex<FxHashMap<PackId, Weak<Bytes>>>);
 

@@ -20,7 +20,7 @@ use crate::open_pacer::OpenPacer;
 use crate::pin::{PinLease, SharedViews};
 use crate::read::PackStore;
 use crate::session::{ReplyQueues, Session};
-use crate::{OwnedSession, PagesConfig, Result, View, archived, pin};
+use crate::{Error, OwnedSession, PagesConfig, Result, View, archived, pin};
 
 /// The page layer of one serving process. Clones share it.
 #[derive(Clone)]
@@ -117,8 +117,18 @@ impl Pages {
 
     /// Renews the hold `pin` on a past state, and returns the lease that keeps renewing it.
     pub async fn lease_hold(&self, pin: PinId) -> Result<PinLease> {
-        expect_reply!(Reply::PinRenewed { ttl_ms } = self.0.store.submit(pin.shard(), Command::RenewPin(pin)).await?);
-        Ok(PinLease::start(self.0.store.clone(), pin, ttl_ms))
+        Ok(PinLease::start(self.0.store.clone(), pin, pin::renew_pin(&self.0, pin).await?))
+    }
+
+    /// As `open_pin`, for the hold `pin` of `session`. `load_image` returns its state as `open_archived_image` needs it, and
+    /// must limit its own concurrency.
+    pub async fn open_hold<E: From<Error> + Clone + Send + 'static, F: Future<Output = Result<SessionImage, E>>>(
+        &self,
+        session: &SessionId,
+        pin: PinId,
+        load_image: impl Fn() -> F,
+    ) -> Result<View, E> {
+        pin::open_hold(&self.0, session, pin, load_image).await
     }
 
     /// Returns a view of `image`, which is from the backup and has all of its hot blobs.

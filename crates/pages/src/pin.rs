@@ -1,5 +1,6 @@
 //! Pinned views, which any process can read whoever owns the session. A pin is renewed while a view of it lives.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -16,7 +17,7 @@ use crate::error::expect_reply;
 use crate::memory::MemoryCharge;
 use crate::pages::Services;
 use crate::view::{Retention, Snapshot};
-use crate::{Error, Result, View};
+use crate::{Error, Result, View, archived};
 
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
@@ -77,42 +78,65 @@ pub(crate) async fn open_pin(services: &Services, session: &SessionId, pin: PinI
         return Err(Error::PinExpired);
     }
     // Every reader renews, which also tells it whether the pin still exists.
-    expect_reply!(Reply::PinRenewed { ttl_ms } = services.store.submit(shard, Command::RenewPin(pin)).await?);
+    let ttl_ms = renew_pin(services, pin).await?;
     let _lease = PinLease::start(services.store.clone(), pin, ttl_ms);
-    let (entry, requested_at) = (services.shared_views.get_entry(session, pin), Instant::now());
-    let mut entry = entry.lock().await;
-    if let Some(snapshot) = entry.snapshot.upgrade() {
-        return Ok(View(snapshot));
-    }
-    if let Some((_, error)) = entry.failure.as_ref().filter(|(failed_at, _)| *failed_at > requested_at) {
-        return Err(error.clone());
-    }
-    let result = load_pin(services, session, pin, ttl_ms).await;
-    match &result {
-        Ok(view) => entry.snapshot = Arc::downgrade(&view.0),
-        Err(error) => entry.failure = Some((Instant::now(), error.clone())),
-    }
-    result
+    services.shared_views.open_view(session, pin, load_pin(services, session, pin, ttl_ms)).await
 }
 
-/// The size is known only after the load. If there is no room for it then, the view is dropped and loaded again after the wait.
+/// `load_image` must limit its own concurrency. The caller has checked that `pin` belongs to `session`.
+pub(crate) async fn open_hold<E: From<Error> + Clone + Send + 'static, F: Future<Output = Result<SessionImage, E>>>(
+    services: &Services,
+    session: &SessionId,
+    pin: PinId,
+    load_image: impl Fn() -> F,
+) -> Result<View, E> {
+    let ttl_ms = renew_pin(services, pin).await?;
+    let start_lease = || PinLease::start(services.store.clone(), pin, ttl_ms);
+    let _lease = start_lease();
+    let load_view = || async {
+        let image = load_image().await?;
+        Ok::<_, E>((count_blob_bytes(&image), archived::create_view(&services.pack_store, image, Some(start_lease()))?))
+    };
+    services.shared_views.open_view(session, pin, load_within_budget(services, None, load_view)).await
+}
+
+/// Returns the pin's time to live in milliseconds.
+pub(crate) async fn renew_pin(services: &Services, pin: PinId) -> Result<u64> {
+    expect_reply!(Reply::PinRenewed { ttl_ms } = services.store.submit(pin.shard(), Command::RenewPin(pin)).await?);
+    Ok(ttl_ms)
+}
+
+fn count_blob_bytes(image: &SessionImage) -> u64 {
+    image.blobs.iter().map(|(_, blob)| blob.len() as u64).sum()
+}
+
 async fn load_pin(services: &Services, session: &SessionId, pin: PinId, ttl_ms: u64) -> Result<View> {
     let (pools, preload_bytes) = (&services.memory_pools, services.config.preload_bytes);
-    let load_view = async || {
+    let load_view = || async {
         let load = services.store.query(pin.shard(), Query::LoadPin { pin, preload_bytes });
         expect_reply!(Reply::Image(image) = load.await?);
         if image.session != *session {
             return Err(Error::PinExpired);
         }
-        let blob_bytes: u64 = image.blobs.iter().map(|(_, blob)| blob.len() as u64).sum();
-        let view = create_view(services, PinLease::start(services.store.clone(), pin, ttl_ms), *image)?;
-        Ok((blob_bytes + view.0.tail.memory_bytes(), view))
+        let lease = PinLease::start(services.store.clone(), pin, ttl_ms);
+        Ok((count_blob_bytes(&image), create_view(services, lease, *image)?))
     };
     let estimated_bytes = services.config.max_checkpoint_tail_bytes.saturating_add(preload_bytes.into());
     let load_reservation =
         pools.snapshot_loads.reserve(estimated_bytes.min(services.config.tail_memory_bytes / 8)).await?;
-    let (size_bytes, view) = load_view().await?;
-    let pool = pools.get_snapshot_pool(size_bytes);
+    load_within_budget(services, Some(load_reservation), load_view).await
+}
+
+/// `load_view` returns the size of the view's blobs too. The size is known only after the load. If there is no room for it
+/// then, the view is dropped and loaded again after the wait.
+async fn load_within_budget<E: From<Error>, F: Future<Output = Result<(u64, View), E>>>(
+    services: &Services,
+    load_reservation: Option<OwnedSemaphorePermit>,
+    load_view: impl Fn() -> F,
+) -> Result<View, E> {
+    let (blob_bytes, view) = load_view().await?;
+    let size_bytes = blob_bytes + view.0.tail.memory_bytes();
+    let pool = services.memory_pools.get_snapshot_pool(size_bytes);
     let (reservation, view) = match pool.try_reserve(size_bytes) {
         Some(reservation) => (reservation, view),
         None => {
@@ -120,7 +144,7 @@ async fn load_pin(services: &Services, session: &SessionId, pin: PinId, ttl_ms: 
             (pool.reserve(size_bytes).await?, load_view().await?.1)
         }
     };
-    if let Retention::Pin(lease) = &*view.0.retention {
+    if let Retention::Pin(lease) | Retention::Archive { lease: Some(lease), .. } = &*view.0.retention {
         lease.view_memory.get_or_init(|| (reservation, services.memory.create_charge(size_bytes)));
     }
     Ok(view)
@@ -139,10 +163,34 @@ type SharedEntry = Arc<AsyncMutex<SharedView>>;
 #[derive(Default)]
 struct SharedView {
     snapshot: Weak<Snapshot>,
-    failure: Option<(Instant, Error)>,
+    /// The error has the type of the load that failed.
+    failure: Option<(Instant, Box<dyn Any + Send>)>,
 }
 
 impl SharedViews {
+    async fn open_view<E: Clone + Send + 'static>(
+        &self,
+        session: &SessionId,
+        pin: PinId,
+        load: impl Future<Output = Result<View, E>>,
+    ) -> Result<View, E> {
+        let (entry, requested_at) = (self.get_entry(session, pin), Instant::now());
+        let mut entry = entry.lock().await;
+        if let Some(snapshot) = entry.snapshot.upgrade() {
+            return Ok(View(snapshot));
+        }
+        let failure = entry.failure.as_ref().filter(|(failed_at, _)| *failed_at > requested_at);
+        if let Some(error) = failure.and_then(|(_, error)| error.downcast_ref::<E>()) {
+            return Err(error.clone());
+        }
+        let result = load.await;
+        match &result {
+            Ok(view) => entry.snapshot = Arc::downgrade(&view.0),
+            Err(error) => entry.failure = Some((Instant::now(), Box::new(error.clone()))),
+        }
+        result
+    }
+
     fn get_entry(&self, session: &SessionId, pin: PinId) -> SharedEntry {
         let (mut entries, key) = (self.0.lock(), (session.clone(), pin));
         if !entries.contains_key(&key) {

@@ -125,9 +125,8 @@ impl PackStore {
             let bytes = match self.0.store.query(pack.shard(), Query::ReadBlob { pack, offset, size_bytes }).await {
                 Ok(Reply::Blob(bytes)) => bytes,
                 Ok(_) => return Err(PackError::StoreUnavailable("reply to ReadBlob is not Blob".into())),
-                Err(StoreError::Rejected(Rejection::PackMissing(_))) => {
-                    self.0.archived_blobs.read_range(pack, offset, size_bytes).ok_or(PackError::Missing(pack))?
-                }
+                Err(_) if let Some(bytes) = self.0.archived_blobs.read_range(pack, offset, size_bytes) => bytes,
+                Err(StoreError::Rejected(Rejection::PackMissing(_))) => return Err(PackError::Missing(pack)),
                 Err(StoreError::Rejected(Rejection::ValueLost)) => {
                     return Err(PackError::Corrupt(Damage::from_lost_value(Some(pack))));
                 }

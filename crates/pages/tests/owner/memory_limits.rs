@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use quirelog_format::{PageNumber, PageSource};
+use quirelog_format::{PageNumber, PageSource, PinId};
 use quirelog_pages::{Error, Outcome, PagesConfig};
-use quirelog_protocol::shard::Command;
+use quirelog_protocol::Store;
+use quirelog_protocol::shard::{Command, Query, Reply};
 
 use crate::faulty_store::Delivery;
 use crate::fixture::*;
@@ -52,6 +53,37 @@ async fn tails_of_open_snapshots_stay_within_the_tail_memory() {
     views.clear();
     assert_eq!(pages.get_tail_memory_bytes(), 0);
     assert_eq!(pages.open_pin(&id, refused_pin).await.unwrap().read_page(PageNumber(40)), Ok(model.pages[39].clone()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_past_snapshots_are_shared_and_stay_within_the_tail_memory() {
+    let (cluster, id, tail_memory_bytes) = (Cluster::new(), create_id("a"), 256 << 10);
+    let (session, mut model) = (cluster.start_server(create_manual_config()).open_session("a").await, Model::new(1));
+    model.resize(&session, 40).await;
+    let pages = cluster.start_server(PagesConfig { tail_memory_bytes, ..create_config() }).pages;
+    let open_hold = async |pin: PinId| {
+        let load_image = || async {
+            match cluster.store.query(pin.shard(), Query::LoadPin { pin, preload_bytes: u32::MAX }).await? {
+                Reply::Image(image) => Ok::<_, Error>(*image),
+                reply => panic!("{reply:?}"),
+            }
+        };
+        pages.open_hold(&id, pin, load_image).await
+    };
+    let mut views = Vec::new();
+    let (refused_pin, error) = loop {
+        let (pin, _) = pages.create_snapshot(id.clone(), TTL).await.unwrap();
+        match open_hold(pin).await {
+            Ok(view) => views.push(view),
+            Err(error) => break (pin, error),
+        }
+        assert!(Arc::ptr_eq(&open_hold(pin).await.unwrap().to_source(), &views.last().unwrap().to_source()));
+        assert!(views.len() as u64 * cluster.get_status("a").await.tail_bytes <= tail_memory_bytes);
+    };
+    assert!(matches!(error, Error::MemoryExhausted(_)) && views.len() > 2, "{error} after {} views", views.len());
+    views.clear();
+    assert_eq!(pages.get_tail_memory_bytes(), 0);
+    model.assert_matches(&open_hold(refused_pin).await.unwrap()).await;
 }
 
 #[tokio::test(start_paused = true)]

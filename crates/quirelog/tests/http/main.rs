@@ -20,6 +20,7 @@ mod message_delivery;
 mod openapi;
 mod other_cluster;
 mod overload;
+mod past_state_faults;
 mod past_states;
 mod released_workflows;
 mod request_copies;

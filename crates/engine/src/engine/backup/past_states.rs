@@ -111,17 +111,31 @@ impl Engine {
     /// Renews the hold `pin` and returns its state. `SnapshotExpired` if it is gone or belongs to another session.
     pub async fn open_past_snapshot(&self, session: &SessionId, pin: PinId) -> Result<View> {
         let hold = self.fetch_hold(session, pin).await?;
-        let lease = self.pages.lease_hold(pin).await?;
-        let image = match self.backup.images.find_image(pin) {
-            Some(image) => image,
-            None => {
-                let _permit = self.backup.images.search_permits.acquire().await;
-                let image = self.get_shard_archive(pin.shard()).load_held_state(pin, &hold).await?;
-                self.backup.images.insert_image(pin, image.clone());
-                image
+        let load_image = || async {
+            if let Some(image) = self.backup.images.find_image(pin) {
+                return Ok(image);
             }
+            let _permit = self.backup.images.search_permits.acquire().await;
+            let image =
+                self.check_load(session, pin, self.get_shard_archive(pin.shard()).load_held_state(pin, &hold).await);
+            let image = image.await?;
+            self.backup.images.insert_image(pin, image.clone());
+            Ok(image)
         };
-        Ok(self.pages.open_archived_image(image, lease)?)
+        self.pages.open_hold(session, pin, load_image).await
+    }
+
+    /// A purge ends the hold `pin` and then rewrites its segments. A load that fails in between has found no damage.
+    async fn check_load(
+        &self,
+        session: &SessionId,
+        pin: PinId,
+        load: quirelog_backup::Result<SessionImage>,
+    ) -> Result<SessionImage> {
+        if load.is_err() {
+            self.fetch_hold(session, pin).await?;
+        }
+        Ok(load?)
     }
 
     pub async fn fetch_hold(&self, session: &SessionId, pin: PinId) -> Result<ArchiveHold> {
@@ -235,7 +249,12 @@ impl Search<'_> {
                 return Err(self.describe_absence(&format!("LSN {lsn}"), "").await);
             }
             let lease = engine.pages.lease_hold(pin).await?;
-            let image = self.archive.load_state(state).await?;
+            let image = match engine.check_load(self.session, pin, self.archive.load_state(state).await).await {
+                Err(Error { code: ErrorCode::SnapshotExpired, .. }) => {
+                    return Err(self.describe_absence(&format!("LSN {lsn}"), "").await);
+                }
+                result => result?,
+            };
             engine.backup.images.insert_image(pin, image.clone());
             Ok((pin, engine.pages.open_archived_image(image, lease)?))
         };
