@@ -12,11 +12,12 @@ generation that grows exponentially. The connection is then closed.
 **Open.** Operations that allocate nothing, such as `length` of a text or a comparison, give no callback at all. The time is their number times the value's size. I considered:
 
 - A lower `SQLITE_LIMIT_VDBE_OP`. A limit that allows a multi-row INSERT still allows hours.
-- Replacing `length`. That loses SQLite's shortcut for blobs, and leaves comparisons and casts.
+- Replacing `length`. In a prototype, 1,000 calls on a text of 8 MB stopped after 0.11 s instead of 3.0 s, with a timeout of 0.1 s. But `length` of a blob then reads the blob, which took 5.9 ms instead of 1.8 ms
+  for 8 MB in memory and would fetch every page of a cold one. Comparisons and casts remain too. It was not kept.
 - Lowering the length limit from the watchdog's signal. It stops reading a column, but not reusing a register.
 - Abandoning the SQL stack from a signal handler, which could leave the allocator's state inconsistent.
 
-A fix needs a check per function call and comparison inside SQLite, so a patched build. The watchdog gives such a statement only spare CPU time, so other sessions continue.
+A fix needs a check per function call and comparison inside SQLite, so a patched build: in 3.55, only a debug or test build runs any hook for each instruction. The watchdog gives such a statement only spare CPU time, so other sessions continue.
 
 **Tests.** `statement_without_a_loop_times_out`. `statement_without_a_loop_or_an_allocation_times_out` is expected to fail.
 

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::error::Failure;
 use crate::ffi::{Handle, mark_non_utf8_schema, run_with_allocation_check};
 use crate::memory_budget::{MemoryBudget, get_exceeded_memory_limit};
-use crate::sandbox::{count_reserved_objects, has_orphan_table, may_have_nested_writes};
+use crate::sandbox::{contains_keyword, count_reserved_objects, has_orphan_table, may_have_nested_writes};
 use crate::schema::SchemaFingerprint;
 use crate::transaction::{execute_cached, reset_changes, roll_back_if_open, run_restricted};
 use crate::{Error, Limits, PoolOptions, Transaction};
@@ -246,6 +246,7 @@ fn configure_connection(handle: &mut Handle) -> rusqlite::Result<SchemaPropertie
     let (is_bound_to_state, is_utf8) = handle.engine().query_row(sql, [], |row| {
         let schema_sql = row.get_ref(1)?;
         handle.context().sandbox.may_have_nested_writes.set(may_have_nested_writes(schema_sql.as_bytes()?));
+        handle.context().sandbox.may_have_deferred_key.set(contains_keyword(schema_sql.as_bytes()?, "deferrable"));
         Ok((row.get(0)?, schema_sql.as_str().is_ok()))
     })?;
     if !is_utf8 {

@@ -10,6 +10,7 @@ mod nested_writes;
 mod orphan_rows;
 mod parent_key;
 mod write_graph;
+mod written_rows;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -18,10 +19,11 @@ use std::sync::LazyLock;
 
 pub(crate) use enforcement::UncheckedChanges;
 pub(crate) use foreign_keys::check_foreign_keys;
-pub(crate) use nested_writes::{NestedWrites, may_have_nested_writes};
+pub(crate) use nested_writes::{NestedWrites, contains_keyword, may_have_nested_writes};
 pub use orphan_rows::ORPHAN_TABLE;
 pub(crate) use orphan_rows::{StepChanges, find_outdated_keys, has_orphan_table, record_orphan_rows};
 use rusqlite::{Connection, Row, ffi};
+pub(crate) use written_rows::{RowLog, find_suspect_tables};
 
 use crate::error::create_sql_error;
 use crate::schema::is_statistics_table;
@@ -108,11 +110,18 @@ pub(crate) struct Sandbox {
     /// Of the schema that the connection opened with.
     pub may_have_nested_writes: Cell<bool>,
     pub write_tracker: RefCell<nested_writes::WriteTracker>,
+    /// Of the schema that the connection opened with.
+    pub may_have_deferred_key: Cell<bool>,
+    pub row_log: RefCell<RowLog>,
 }
 
 impl Sandbox {
     pub fn should_track_writes(&self) -> bool {
         self.may_have_nested_writes.get() || self.has_compiled_ddl.get()
+    }
+
+    pub fn may_defer_violations(&self) -> bool {
+        self.may_have_deferred_key.get() || self.has_set_pragma.get() || self.has_compiled_ddl.get()
     }
 
     pub fn record_violation(&self, result: rusqlite::Result<()>) {

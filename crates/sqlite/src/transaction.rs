@@ -9,8 +9,8 @@ use crate::connection::SchemaProperties;
 use crate::error::{Failure, create_sql_error};
 use crate::ffi::{Handle, RESET_CHANGES_SQL};
 use crate::sandbox::{
-    NestedWrites, StepChanges, UncheckedChanges, check_foreign_keys, check_user_schema, count_reserved_objects,
-    find_outdated_keys, has_orphan_table, record_orphan_rows,
+    NestedWrites, RowLog, StepChanges, UncheckedChanges, check_foreign_keys, check_user_schema, count_reserved_objects,
+    find_outdated_keys, find_suspect_tables, has_orphan_table, record_orphan_rows,
 };
 
 /// The borrow rules keep the two connections apart: no engine statement is reachable while user code runs.
@@ -131,6 +131,7 @@ impl<'a> Transaction<'a> {
         let bypass_check = self.check_violation();
         let result = result.and_then(|value| Ok(bypass_check.map(|()| value)?));
         let targets = std::mem::take(&mut self.handle.context().sandbox.enforcement.borrow_mut().compiled_targets);
+        let row_log = self.handle.context().sandbox.row_log.take();
         let unchecked_changes = self.handle.context().sandbox.enforcement.borrow_mut().take_changes();
         if unchecked_changes.is_some() {
             self.handle.restore_foreign_keys();
@@ -141,7 +142,7 @@ impl<'a> Transaction<'a> {
         };
         let result = result.and_then(|value| Ok(target_check.map(|()| value)?));
         result.and_then(|value| {
-            Ok(self.check_user_changes(reserved_object_count, unchecked_changes, &targets).map(|()| value)?)
+            Ok(self.check_user_changes(reserved_object_count, unchecked_changes, &targets, &row_log).map(|()| value)?)
         })
     }
 
@@ -204,6 +205,7 @@ impl<'a> Transaction<'a> {
         reserved_object_count: i64,
         mut unchecked_changes: Option<UncheckedChanges>,
         targets: &BTreeSet<String>,
+        row_log: &RowLog,
     ) -> rusqlite::Result<()> {
         self.check_alive()?;
         // SQLite takes no lock on the TEMP database, so the VFS cannot refuse that write.
@@ -219,6 +221,12 @@ impl<'a> Transaction<'a> {
             };
         if outdated_keys.is_some() {
             unchecked_changes.get_or_insert_default().has_changed_orphan_rows = true;
+        }
+        let suspect_tables = self.find_hidden_orphans(row_log)?;
+        if !suspect_tables.is_empty() {
+            let changes = unchecked_changes.get_or_insert_default();
+            changes.has_changed_orphan_rows = true;
+            changes.changed_tables.extend(suspect_tables);
         }
         // Without another unchecked change, a count other than zero fails the step at no cost.
         if (unchecked_changes.is_some() || !self.handle.has_deferred_violations())
@@ -246,6 +254,18 @@ impl<'a> Transaction<'a> {
         outdated_keys.map_or(Ok(()), |keys| keys.update_list(self.engine(), targets))
     }
 
+    /// Returns the tables in which the repair of an unlisted violation may have hidden a new one.
+    fn find_hidden_orphans(&self, row_log: &RowLog) -> rusqlite::Result<BTreeSet<String>> {
+        if !row_log.had_violations || self.properties.has_orphan_table || self.handle.has_deferred_violations() {
+            return Ok(BTreeSet::new());
+        }
+        let candidates = row_log.find_candidates(self.engine())?;
+        if candidates.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        self.read_base_state(|base| find_suspect_tables(base, self.engine(), &candidates))
+    }
+
     fn find_nested_writes(&self, changes: Option<&UncheckedChanges>) -> rusqlite::Result<Option<NestedWrites>> {
         let sandbox = &self.handle.context().sandbox;
         if !sandbox.should_track_writes() || !self.handle.has_written() {
@@ -271,7 +291,10 @@ impl<'a> Transaction<'a> {
     }
 
     /// Runs `body` on a second connection, which sees the state that this transaction started from.
-    fn read_base_state(&self, body: impl FnOnce(&Connection) -> rusqlite::Result<()>) -> rusqlite::Result<()> {
+    fn read_base_state<T: Default>(
+        &self,
+        body: impl FnOnce(&Connection) -> rusqlite::Result<T>,
+    ) -> rusqlite::Result<T> {
         let context = self.handle.context();
         let result = Handle::open(context.create_base_context()).and_then(|base| {
             let result = body(base.engine());
@@ -284,7 +307,7 @@ impl<'a> Transaction<'a> {
             Ok(result) => result,
             Err(failure) => {
                 context.record_failure(failure);
-                self.check_alive()
+                self.check_alive().map(|()| T::default())
             }
         }
     }

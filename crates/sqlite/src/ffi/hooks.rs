@@ -17,7 +17,7 @@ use crate::sandbox::{Sandbox, is_reserved_name};
 /// Virtual machine instructions between two reads of the clock: roughly 20 us.
 const PROGRESS_INTERVAL: c_int = 1000;
 
-/// The authorizer's user data.
+/// The user data of the authorizer and the update hook.
 struct Authorizer {
     database: *mut ffi::sqlite3,
     context: *const Context,
@@ -33,7 +33,7 @@ pub(super) unsafe fn install_hooks(database: *mut ffi::sqlite3, context: *const 
         ffi::sqlite3_progress_handler(database, PROGRESS_INTERVAL, Some(check_progress), context);
         ffi::sqlite3_commit_hook(database, Some(veto_commit), context);
         ffi::sqlite3_rollback_hook(database, Some(record_rollback), context);
-        ffi::sqlite3_update_hook(database, Some(record_row), context);
+        ffi::sqlite3_update_hook(database, Some(record_row), authorizer);
         let name = c"quirelog_authorizer".as_ptr();
         check_result_code(ffi::sqlite3_set_clientdata(database, name, authorizer, Some(free_authorizer)))?;
         check_result_code(ffi::sqlite3_set_authorizer(database, Some(authorize_action), authorizer))
@@ -136,17 +136,30 @@ unsafe fn record_statement(sandbox: &Sandbox, statement: *mut ffi::sqlite3_stmt,
 }
 
 unsafe extern "C" fn record_row(
-    context: *mut c_void,
+    authorizer: *mut c_void,
     action: c_int,
     _: *const c_char,
     table: *const c_char,
     rowid: i64,
 ) {
-    // SAFETY: `install_hooks` registered a live context.
-    let sandbox = &unsafe { &*context.cast::<Context>() }.sandbox;
-    if sandbox.is_active.get() && sandbox.should_track_writes() {
-        // SAFETY: `table` is a C string that is valid during this call.
-        sandbox.write_tracker.borrow_mut().observe_row(action, unsafe { CStr::from_ptr(table) }.to_bytes(), rowid);
+    // SAFETY: `install_hooks` registered a live authorizer and context.
+    let (database, sandbox) = unsafe {
+        let authorizer = &*authorizer.cast::<Authorizer>();
+        (authorizer.database, &(*authorizer.context).sandbox)
+    };
+    if !sandbox.is_active.get() {
+        return;
+    }
+    // SAFETY: `table` is a C string that is valid during this call.
+    let get_table = || unsafe { CStr::from_ptr(table) }.to_bytes();
+    if sandbox.should_track_writes() {
+        sandbox.write_tracker.borrow_mut().observe_row(action, get_table(), rowid);
+    }
+    if sandbox.may_defer_violations() {
+        let mut row_log = sandbox.row_log.borrow_mut();
+        row_log.observe_row(action, get_table(), rowid);
+        // SAFETY: the connection is open, and this only reads two counters.
+        row_log.had_violations |= unsafe { get_status(database, ffi::SQLITE_DBSTATUS_DEFERRED_FKS) } != 0;
     }
 }
 

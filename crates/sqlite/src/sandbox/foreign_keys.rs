@@ -142,7 +142,7 @@ impl<'a> Comparison<'a> {
 }
 
 /// All names are in lower case.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(super) struct ForeignKey {
     pub child: String,
     pub parent: String,
@@ -277,7 +277,7 @@ impl<'a> Schema<'a> {
         Ok(matches!(self.resolve_parent_key(key)?, ParentKey::Indexed(_)))
     }
 
-    fn resolve_parent_key(&self, key: &ForeignKey) -> rusqlite::Result<ParentKey> {
+    pub fn resolve_parent_key(&self, key: &ForeignKey) -> rusqlite::Result<ParentKey> {
         match self.tables.contains(&key.parent) {
             true => resolve_parent_key(self.connection, key),
             false => Ok(ParentKey::Missing),

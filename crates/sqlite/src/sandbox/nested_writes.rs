@@ -154,7 +154,7 @@ pub(crate) fn may_have_nested_writes(schema_sql: &[u8]) -> bool {
 }
 
 /// Also matches in a literal or a comment, but not a part of a name, nor a function call. `keyword` is in lower case.
-pub(super) fn contains_keyword(sql: &[u8], keyword: &str) -> bool {
+pub(crate) fn contains_keyword(sql: &[u8], keyword: &str) -> bool {
     let (keyword, is_name_part) = (keyword.as_bytes(), |byte: &u8| byte.is_ascii_alphabetic() || *byte == b'_');
     memchr::memchr2_iter(keyword[0], keyword[0].to_ascii_uppercase(), sql).any(|start| {
         let end = start + keyword.len();
@@ -208,7 +208,7 @@ fn may_have_replace_clause(sql: &[u8]) -> bool {
         && ([b"--", b"/*"].iter().any(|marker| memchr::memmem::find(sql, *marker).is_some()) || words.any(ends_clause))
 }
 
-fn normalize_name(name: &[u8]) -> String {
+pub(super) fn normalize_name(name: &[u8]) -> String {
     String::from_utf8_lossy(name).to_ascii_lowercase()
 }
 

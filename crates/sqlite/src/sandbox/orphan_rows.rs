@@ -71,7 +71,7 @@ fn record_selected_keys(
 }
 
 /// An import does not check the pages of user tables, and no step can repair a row that it cannot read.
-fn skip_unreadable<T>(result: rusqlite::Result<T>) -> rusqlite::Result<Option<T>> {
+pub(super) fn skip_unreadable<T>(result: rusqlite::Result<T>) -> rusqlite::Result<Option<T>> {
     match result {
         Err(error) if matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::Unknown)) => {
             Ok(None)

@@ -4,6 +4,7 @@ use quirelog_sqlite::Limits;
 
 use crate::fixture::*;
 use crate::import::{create_file, import_file};
+use crate::orphan_rows::remove_root_page;
 
 const OFF: &str = "PRAGMA foreign_keys=OFF;";
 const ON: &str = "PRAGMA foreign_keys=ON;";
@@ -272,12 +273,66 @@ fn imported_violations_are_tracked_across_renames_until_the_last_is_repaired() {
 }
 
 /// Earlier releases listed no violations at an import.
+fn import_ledger_without_list(action: &str, table_option: &str) -> TestDatabase {
+    let mut database = import_ledger_with_orphans(action, table_option);
+    database.write(|transaction| transaction.engine().execute_batch("DROP TABLE _quirelog_orphan_rows")).unwrap();
+    database
+}
+
+#[test]
+fn repair_of_an_unlisted_violation_does_not_hide_a_new_one() {
+    for (action, prefix) in [(DEFERRED, ""), ("", "PRAGMA defer_foreign_keys = ON;")] {
+        for new_violation in [
+            "INSERT INTO line VALUES (9, 90)",
+            "UPDATE line SET invoice = 90 WHERE id = 1",
+            "DELETE FROM invoice",
+            "UPDATE invoice SET code = 'b'",
+            "INSERT INTO invoice (id) VALUES (2); INSERT INTO line VALUES (9, 2); DELETE FROM invoice WHERE id = 2",
+            "INSERT INTO line VALUES (9, 90); ALTER TABLE invoice ADD memo DEFAULT 1",
+        ] {
+            for repair in ["DELETE FROM line WHERE id = 2", "INSERT INTO invoice (id) VALUES (70)"] {
+                let script = format!("{prefix} {new_violation}; {repair}");
+                println!("{script}");
+                let mut database = import_ledger_without_list(action, "");
+                let schema = format!(
+                    "ALTER TABLE invoice ADD code; UPDATE invoice SET code = 'a';
+                     CREATE UNIQUE INDEX invoice_code ON invoice (code);
+                     CREATE TABLE payment (code REFERENCES invoice (code) {action}); INSERT INTO payment VALUES ('a')"
+                );
+                database.execute(if new_violation.contains("code") { &schema } else { "" }).unwrap();
+                expect_sql_error(database.execute(&script), "FOREIGN KEY");
+            }
+        }
+    }
+}
+
+#[test]
+fn valid_step_with_a_deferred_violation_causes_no_scan_beside_unlisted_ones() {
+    for sql in [
+        "UPDATE line SET memo = 'sent'",
+        "UPDATE invoice SET memo = 'paid'",
+        "DELETE FROM line WHERE id = 2",
+        "DELETE FROM invoice WHERE id = 1; DELETE FROM line WHERE id = 1",
+        "CREATE TABLE note (id INTEGER PRIMARY KEY, parent REFERENCES note); INSERT INTO note VALUES (1, 1); DELETE FROM note",
+    ] {
+        let mut database = import_ledger_without_list(DEFERRED, "");
+        let schema = "ALTER TABLE invoice ADD memo; ALTER TABLE line ADD memo;
+            CREATE TABLE label (id PRIMARY KEY); CREATE TABLE tag (label REFERENCES label)";
+        database.execute(schema).unwrap();
+        remove_root_page(&mut database, "tag");
+        let script = format!(
+            "INSERT INTO label VALUES (1); INSERT INTO line VALUES (9, 90, ''); INSERT INTO invoice (id) VALUES (90); {sql}"
+        );
+        database.execute(&script).unwrap_or_else(|error| panic!("{sql}: {error}"));
+    }
+}
+
+/// See `journal/bug-imported-violation-hides-new-orphan.md`.
 #[test]
 #[should_panic(expected = "the new orphan row was committed")]
-fn repair_of_an_unlisted_violation_does_not_hide_a_new_one() {
-    let mut database = import_ledger_with_orphans(DEFERRED, "");
-    database.write(|transaction| transaction.engine().execute_batch("DROP TABLE _quirelog_orphan_rows")).unwrap();
-    let result = database.execute("INSERT INTO line VALUES (9, 90); DELETE FROM line WHERE id = 2");
+fn repair_of_an_unlisted_violation_does_not_hide_a_new_one_of_an_immediate_key() {
+    let result =
+        import_ledger_without_list("", "").execute("UPDATE line SET invoice = iif(id = 1, 90, 1) WHERE id < 3");
     assert!(result.is_err(), "the new orphan row was committed");
 }
 

@@ -1,0 +1,171 @@
+//! Looks for new orphans among the rows that a step wrote, in a database whose old violations are not listed.
+//!
+//! An earlier release imported files without the list of `orphan_rows.rs`. The repair of such a violation can cancel a
+//! new one only while SQLite's count is above zero, so only a step in which the deferred count was is examined.
+//! The update hook reports neither WITHOUT ROWID tables nor the deletes of REPLACE.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::c_int;
+
+use rusqlite::types::Value;
+use rusqlite::{Connection, OptionalExtension, ffi, params_from_iter};
+
+use super::foreign_keys::{ForeignKey, Schema};
+use super::nested_writes::normalize_name;
+use super::orphan_rows::skip_unreadable;
+use super::parent_key::{IndexedColumn, ParentKey};
+use super::quote_identifier;
+
+/// Bounds the memory of a step. Its later writes are not examined.
+const MAX_WRITE_COUNT: usize = 1_000_000;
+
+#[derive(Default)]
+struct Rowids {
+    inserted_or_updated: Vec<i64>,
+    updated_or_deleted: Vec<i64>,
+}
+
+#[derive(Default)]
+pub(crate) struct RowLog {
+    rowids_by_table: BTreeMap<Vec<u8>, Rowids>,
+    write_count: usize,
+    /// SQLite's count of deferred violations was above zero at one of the writes.
+    pub had_violations: bool,
+}
+
+/// The rows of one key that only the state before the step can clear of suspicion.
+pub(crate) struct Candidates {
+    key: ForeignKey,
+    /// The rowid and the key values of each written child row that has no parent.
+    orphans: Vec<(i64, Vec<u8>)>,
+    parent_columns: Vec<IndexedColumn>,
+    parent_rowids: BTreeSet<i64>,
+}
+
+impl RowLog {
+    /// Takes the update hook's arguments.
+    pub fn observe_row(&mut self, action: c_int, table: &[u8], rowid: i64) {
+        if self.write_count == MAX_WRITE_COUNT {
+            return;
+        }
+        self.write_count += 1;
+        let rowids = match self.rowids_by_table.get_mut(table) {
+            Some(rowids) => rowids,
+            None => self.rowids_by_table.entry(table.to_vec()).or_default(),
+        };
+        rowids.inserted_or_updated.extend((action != ffi::SQLITE_DELETE).then_some(rowid));
+        rowids.updated_or_deleted.extend((action != ffi::SQLITE_INSERT).then_some(rowid));
+    }
+
+    /// `after` has the step's result.
+    pub fn find_candidates(&self, after: &Connection) -> rusqlite::Result<Vec<Candidates>> {
+        let tables: BTreeMap<_, _> =
+            self.rowids_by_table.iter().map(|(table, rowids)| (normalize_name(table), rowids)).collect();
+        let may_have_removed_parent = tables.values().any(|rowids| !rowids.updated_or_deleted.is_empty());
+        let schema = Schema::read_keys_of(after, |table| may_have_removed_parent || tables.contains_key(table))?;
+        let mut all_candidates = Vec::new();
+        for key in schema.keys.iter().filter(|key| tables.contains_key(&key.child) || tables.contains_key(&key.parent))
+        {
+            let Some(ParentKey::Indexed(parent_columns)) = skip_unreadable(schema.resolve_parent_key(key))? else {
+                continue;
+            };
+            let child_rowids = tables.get(&key.child).map_or(&[][..], |rowids| &rowids.inserted_or_updated);
+            let parent_rowids = tables.get(&key.parent).map_or(&[][..], |rowids| &rowids.updated_or_deleted);
+            let candidates = Candidates {
+                key: key.clone(),
+                orphans: skip_unreadable(find_orphans(after, key, &schema, child_rowids))?.unwrap_or_default(),
+                parent_columns,
+                parent_rowids: parent_rowids.iter().copied().collect(),
+            };
+            if !candidates.orphans.is_empty() || !candidates.parent_rowids.is_empty() {
+                all_candidates.push(candidates);
+            }
+        }
+        Ok(all_candidates)
+    }
+}
+
+/// Returns the child tables that probably have a new orphan. `check_foreign_keys` decides.
+pub(crate) fn find_suspect_tables(
+    before: &Connection,
+    after: &Connection,
+    all_candidates: &[Candidates],
+) -> rusqlite::Result<BTreeSet<String>> {
+    let [old_schema, new_schema] = [before, after].map(|connection| Schema::read_keys_of(connection, |_| false));
+    let (old_schema, new_schema, mut tables) = (old_schema?, new_schema?, BTreeSet::new());
+    for candidates in all_candidates {
+        let Candidates { key, orphans, .. } = candidates;
+        let rowids: Vec<_> = orphans.iter().map(|(rowid, _)| *rowid).collect();
+        // After DDL, `before` may lack a table or a column of the key.
+        if skip_unreadable(find_orphans(before, key, &old_schema, &rowids))?.unwrap_or_default() != *orphans
+            || skip_unreadable(has_removed_parent(before, after, &new_schema, candidates))? == Some(true)
+        {
+            tables.insert(key.child.clone());
+        }
+    }
+    Ok(tables)
+}
+
+/// Returns those of the child rows `rowids` that violate `key`, in ascending order and with their key values.
+fn find_orphans(
+    connection: &Connection,
+    key: &ForeignKey,
+    schema: &Schema,
+    rowids: &[i64],
+) -> rusqlite::Result<Vec<(i64, Vec<u8>)>> {
+    let mut orphans = Vec::new();
+    if !rowids.is_empty() {
+        let sql = format!("{} AND child._rowid_ = ?", schema.build_violation_query(key, "NULL")?);
+        let mut statement = connection.prepare(&sql)?;
+        for rowid in rowids.iter().collect::<BTreeSet<_>>() {
+            let values =
+                statement.query_row([rowid], |row| Ok(row.get_ref(0)?.as_bytes().unwrap_or_default().to_vec()));
+            orphans.extend(values.optional()?.map(|values| (*rowid, values)));
+        }
+    }
+    Ok(orphans)
+}
+
+/// Whether an orphan in `after` has the key that one of the written parent rows had in `before`.
+fn has_removed_parent(
+    before: &Connection,
+    after: &Connection,
+    new_schema: &Schema,
+    candidates: &Candidates,
+) -> rusqlite::Result<bool> {
+    let Candidates { key, parent_columns, parent_rowids, .. } = candidates;
+    let names: Vec<_> =
+        parent_columns.iter().map(|column| format!("parent.{}", quote_identifier(&column.name))).collect();
+    let sql = format!(
+        "SELECT {} FROM main.{} AS parent WHERE parent._rowid_ = ?",
+        names.join(", "),
+        quote_identifier(&key.parent)
+    );
+    let mut key_queries = [before.prepare(&sql)?, after.prepare(&sql)?];
+    let conditions: Vec<_> = (key.child_columns.iter().zip(parent_columns))
+        .map(|(name, parent)| {
+            format!("child.{} = ? COLLATE {}", quote_identifier(name), quote_identifier(&parent.collation))
+        })
+        .collect();
+    let mut orphan_query = after.prepare(&format!(
+        "{} AND {}",
+        new_schema.build_violation_query(key, "NULL")?,
+        conditions.join(" AND ")
+    ))?;
+    for rowid in parent_rowids {
+        // Text that is not UTF-8 is read as NULL, which matches no row.
+        let [old_key, new_key] = key_queries.each_mut().map(|query| {
+            let read_key = |row: &rusqlite::Row<'_>| {
+                Ok((0..conditions.len()).map(|index| row.get(index).unwrap_or(Value::Null)).collect::<Vec<_>>())
+            };
+            query.query_row([rowid], read_key).optional()
+        });
+        if let Some(old_key) = old_key?
+            && new_key?.as_ref() != Some(&old_key)
+            && orphan_query.exists(params_from_iter(old_key))?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
