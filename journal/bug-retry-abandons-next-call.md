@@ -1,32 +1,41 @@
-# A past deadline abandoned the call after a retried step (partly open)
+# A past deadline abandoned the call after a retried step
 
-**Found by** an independent model tester of the [delay of past deadlines](bug-retry-misses-conditional-deadline.md).
+**Found by** independent model testers of the [delay of past deadlines](bug-retry-misses-conditional-deadline.md), in three variants.
 
-**Symptom.** `select` raced a debit and a following call with a timer, after which a transaction decided to refund. The debit failed and was retried after the deadline. The workflow refunded, and the callee credited.
-Release acb5a70 only refunded. Both effects also followed if the call itself was retried, and another step then failed and was retried before the reply.
+**Symptom.** `select` raced a debit and a following `call` or `send` with a timer, after which a transaction decided to refund. The debit failed and was retried after the deadline. The workflow refunded, and the
+callee credited. Release acb5a70 only refunded.
 
-**Cause.** The timer waited only for the steps of the last retry. The call was sent as soon as the debit ended, and the timer expired next. A second retry replaced the stored steps.
+**Cause.** The retry let the retried steps run ahead of an overdue timer, and had to guess when they had ended.
 
-**Fix.** The timer also waits for the steps that a retried step's result starts, and for theirs, except waits for signals and timers. A retry adds its steps to the stored ones.
+## Fix
 
-**Tests.** In `retry.rs`: `past_deadline_waits_for_the_call_that_follows_a_retried_step` and `past_deadline_waits_for_the_call_of_an_earlier_retry`.
+The dry run expires the overdue timers, and the retry is refused if that starts or ends a step, leaves one unpolled, or shows nothing because the timer is not polled (`find_interfering_timer`). It uses recorded results only.
+The check applies while any work is pending, so also to a call that fixed code is about to send. A workflow that waits only for timers and for signals that have not arrived may time out.
 
-**Cost.** An overdue timer that is only joined with the retried branch waits for more of its steps, within the same time limit.
+No timer is delayed any more. The delay, the placeholder results and the paths of races are deleted. A stored delay is ignored.
 
-## A wait before the call
+No finer rule is sound. Under `try_join`, a branch that sleeps and then takes a transaction is a reminder or a timeout, depending on that transaction's result (the shape `joined_timeout`).
 
-**Found by** an independent model tester of that fix.
+| Failed attempt | What it missed |
+| --- | --- |
+| Run the timer's branch on placeholder results | A timeout that applies under a condition |
+| Delay the timer until the retried steps end | The call that follows them |
+| Delay it for their successors too | A wait before the call |
+| Delay it for every later call | A `send` with a confirming signal, and [later deadlines](bug-retry-delays-later-deadline.md) |
 
-**Symptom.** The workflow still refunded while the callee credited, if a buffered signal or a timer with an earlier deadline ended between the debit and the call. Release acb5a70 only refunded.
+## Tests
 
-**Cause.** The successors ended at the first wait, although such a wait ends before the overdue timer.
+In `retry.rs`: `retry_is_refused_if_a_past_deadline_would_start_or_end_a_step` has nine shapes, and `retry_before_the_deadline_continues_the_transfer` is its control.
+Also `retry_of_fixed_code_is_refused_if_its_next_call_races_with_a_past_deadline`, `wait_for_a_signal_ends_with_its_past_deadline_unless_a_signal_is_buffered` and
+`refused_retry_is_accepted_once_the_deployed_code_ignores_the_deadline`. They replace the tests of the delay.
 
-**Fix.** Once a retried step has ended, the timer also waits for every call that begins later. Following the successors through their waits would miss a timer that is joined with the debit.
+## Cost
 
-**Test.** `past_deadline_waits_for_the_call_after_a_buffered_signal_or_an_earlier_timer`.
+A retry after the deadline of a harmless reminder is refused, which acb5a70 accepted (`retry_is_accepted_after_the_deadline_of_a_reminder` is expected to fail). It needs a deployment that ignores the timer.
 
-**Cost.** An overdue timer also waits for the calls of other branches, within the same time limit. After a second such retry that includes the calls that began between the two, so one of them can win against
-a deadline that passed while the workflow was failed.
+Retries in `random_programs.rs`, one run each, with the fixes for [consumers](bug-retry-changes-captured-variable.md) and [shared steps](bug-retry-misses-shared-step.md). Most refusals are of compensated or dropped steps.
 
-**Still open.** If the debit is followed by a `send` and a wait for a confirming signal, the message is sent and the timer expires next, so both effects follow (`past_deadline_does_not_expire_right_after_a_send`).
-Release acb5a70 only refunded. No fix was tried: the engine cannot tell a confirmation from a signal that has missed its deadline.
+| | Accepted | Refused for a deadline | Refused otherwise | Refused |
+| --- | --- | --- | --- | --- |
+| Before | 314 | 19 | 387 | 56% |
+| After | 284 | 37 | 390 | 60% |

@@ -1,4 +1,4 @@
-# A retry delayed a deadline that had not passed (partly open)
+# A retry delayed a deadline that had not passed
 
 **Found by** an independent model tester of the [delay of past deadlines](bug-retry-misses-conditional-deadline.md).
 
@@ -6,11 +6,10 @@
 
 **Cause.** One past deadline delayed all timers of the workflow.
 
-**Fix.** The first deadline after the retry ends the delay, whether its timer began before or after the retry. The timers then expire in order.
+**Failed attempt.** The first deadline after the retry ended the delay. An unrelated timer then ended it too, and the retried call lost against a past deadline while its callee continued.
 
-**Still open.** An unrelated timer ends the delay too. A retried call that is still running then loses against a past deadline that applies under a condition, as in acb5a70, although its callee continues.
-Only real results show whether a timer is unrelated. Expiring the later timer alone would run its branch before that of the earlier deadline.
+**Fix.** No timer is delayed. [The retry is refused](bug-retry-abandons-next-call.md) if a past deadline would start or end a step.
 
-**Tests.** In `retry.rs`: `deadline_after_a_retry_expires_on_time_beside_a_past_one`. `past_deadline_waits_for_a_retried_call_beyond_an_unrelated_timer` is expected to fail; it passes if all timers are delayed.
+**Tests.** In `retry.rs`: `deadline_after_a_retry_expires_on_time`, and the shape `conditional_with_later_timer` of `retry_is_refused_if_a_past_deadline_would_start_or_end_a_step`.
 
-**Cost.** One more lookup in the queue of timers for each wait.
+**Cost.** That of the refusal.

@@ -10,17 +10,15 @@ It took either a `FuturesUnordered` or a `join_all` of over 30 steps inside the 
 ## Fix
 
 A waiting branch continues only after a wake-up. A `Shared` that completes wakes all its branches, including the one that is polling it, and that reaches the function's waker through any nesting.
-So an entry counts as shared if the code causes a wake-up while it takes the result (`sharing.rs`). Three cases are not counted:
+So an entry counts as shared if the code causes a wake-up while it takes the result (`sharing.rs`). Two cases are not counted:
 
 | Case | Why |
 | --- | --- |
 | The step had the function's own waker | No `Shared` is around it |
 | A step that is still pending was polled with the same waker | The result has not left the innermost `Shared` or stream item |
-| The wake-up is a yield: it uses `wake_by_ref`, or follows the poll of a step that is still pending | `FuturesUnordered` yields once all its items wait. The entry counts nevertheless if a new step is polled twice |
 
-**Still open.** The third case is not exact. `flatten_unordered`, or a `Shared` that polls another `Shared` as it ends, makes the wake-up resemble a yield. The repeated poll or a repeated wake-up at the delivery then shows it,
-unless further `FuturesUnordered`s merge both. Counting every yield would close that, but would refuse the retries of ordinary buffered streams.
-`replay_order::retry_exchanges_no_results_of_streams_after_a_shared_stream_within_flatten_unordered` is expected to fail.
+A `FuturesUnordered` yields once all its items wait, which is a wake-up too. A first version exempted those, but `flatten_unordered`, or a `Shared` that polls another `Shared` as it ends, makes the wake-up
+of a `Shared` resemble a yield, and results were still exchanged. A retry now counts every wake-up. Only the [replay of earlier journals](bug-poll-count-swaps-steps.md) still exempts yields.
 
 A retry removes no failure that precedes a shared entry, if a step that started after that entry has a result. The exception is an entry that started several steps, after which no kind and name repeats:
 the dry run compares their order. If one consumer took all of those, it is the case of [a captured variable](bug-retry-changes-captured-variable.md).
@@ -35,4 +33,5 @@ In `replay_order.rs`, the tests whose names begin with `retry_exchanges_no_resul
 ## Cost
 
 For 1,200 random programs without `Shared`, 424 retries were accepted, against 423 before; the count varies by a few between runs. For 1,800 from the generators that use it, 415 were, against 452.
-A `Shared` that only one branch awaits counts too, and so can streams that are nested in each other.
+A `Shared` that only one branch awaits counts too, and so can streams that are nested in each other. Counting the yields has [a further cost](bug-retry-abandons-next-call.md#cost):
+`retry_is_accepted_for_buffered_streams_whose_items_have_wide_joins` is expected to fail.

@@ -16,7 +16,7 @@ use super::concurrency::{Winner, race};
 use super::entry::{Defect, EntryKind, encode_result, encode_value};
 use super::message::{self, Binding, Caller, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
 use super::operations::{Exit, Operations, Request};
-use super::step::{CancellationDeferral, PendingStep, exit_workflow, parse_result};
+use super::step::{CancellationDeferral, PendingStep, exit_workflow};
 use super::{Error, Result, Runtime, Schedule};
 
 /// A workflow's access to its session and to the outside world. Each async method is a journaled step.
@@ -106,7 +106,7 @@ impl Context {
         let step = self.register(EntryKind::Signal, name, Request::Receive { inbox_name });
         let step_id = step.get_step_id();
         let payload: Box<RawValue> = step.wait().await?;
-        parse_result(&self.shared.operations, payload.get()).map_err(|error| {
+        serde_json::from_str(payload.get()).map_err(|error| {
             self.shared.operations.lock().rejected_signals.insert(step_id);
             Error::new(format!("signal {name:?} has an invalid payload: {error}"))
         })

@@ -14,7 +14,6 @@ mod markers;
 mod message;
 mod null_markers;
 mod operations;
-mod placeholder;
 mod registry;
 mod request_hash;
 mod requests;
@@ -26,7 +25,6 @@ mod sql_script;
 mod status;
 mod step;
 mod tables;
-mod timer_delay;
 mod wake;
 
 pub use concurrency::{Winner, join, join_all, race};

@@ -12,13 +12,11 @@ use std::task::Waker;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Error;
-use super::concurrency::RacePath;
 use super::entry::{Defect, Entry, EntryKind, Outcome, StepId, TrialPoll};
 use super::markers::{MarkerMode, Markers, UNRECORDED_VERSION};
 use super::message::OutgoingMessage;
 use super::sharing::{Delivery, SharingTracker};
 use super::status::{Wait, WaitKind};
-use super::timer_delay::TimerDelay;
 use super::wake::WakeFlag;
 
 /// For each queue, so that a wide fan-out does not enlarge the workflow's row.
@@ -80,7 +78,6 @@ pub struct Operation {
     /// `None` from a wake-up until the next poll of the step's future.
     pub waker: Option<Waker>,
     pub origin: Origin,
-    pub race_path: RacePath,
     is_suspended: bool,
 }
 
@@ -127,12 +124,9 @@ pub struct Operations {
     trial_poll_indexes: FxHashMap<OperationId, usize>,
     /// Whether the code must not be polled before the next completion. See `poll_until_idle`.
     pub is_poll_deferred: bool,
-    /// Whether a result that does not decode is replaced by a placeholder. Only a dry run sets it.
-    pub uses_placeholders: bool,
     /// Whether two steps of one kind and name have been pending at once.
     pub has_name_collision: bool,
     pub sharing: SharingTracker,
-    pub timer_delay: TimerDelay,
     /// While it is set, it receives the id of each pending operation that is polled.
     pub poll_log: Option<Vec<OperationId>>,
 }
@@ -181,15 +175,7 @@ impl Operations {
         if kind != EntryKind::Version || !self.markers.is_unrecorded(&step) {
             self.sharing.record_registration(id, &step, origin);
         }
-        self.timer_delay.record_registration(&step);
-        let operation = Operation {
-            step: step.clone(),
-            request,
-            waker: None,
-            origin,
-            race_path: RacePath::get_current(),
-            is_suspended: false,
-        };
+        let operation = Operation { step: step.clone(), request, waker: None, origin, is_suspended: false };
         self.queues.insert(operation.get_queue_key(id));
         self.ids_by_step.insert(step.clone(), id);
         self.pending.insert(id, operation);
@@ -245,9 +231,15 @@ impl Operations {
         self.next_id
     }
 
-    /// The oldest pending operation whose id is at least `min_id`.
-    pub fn find_first_pending(&self, min_id: OperationId) -> Option<(OperationId, &Operation)> {
-        self.pending.range(min_id..).next().map(|(&id, operation)| (id, operation))
+    /// The pending timers whose deadlines are at most `now_ms`, earliest first. It includes the suspended ones.
+    pub fn list_overdue_timers(&self, now_ms: u64) -> Vec<OperationId> {
+        let timers = self.pending.iter().map(|(&id, operation)| operation.get_queue_key(id));
+        let timers = timers.filter(|&(queue, deadline_ms, _)| queue == Queue::Sleep && deadline_ms <= now_ms);
+        BTreeSet::from_iter(timers).into_iter().map(|(_, _, id)| id).collect()
+    }
+
+    pub fn count_pending(&self) -> usize {
+        self.pending.len()
     }
 
     pub fn list_pending_steps(&self) -> impl Iterator<Item = &StepId> {
@@ -262,23 +254,6 @@ impl Operations {
     /// The first operation of `queue` that is due at `now_ms`.
     pub fn find_due(&self, queue: Queue, now_ms: u64) -> Option<OperationId> {
         self.list_queue(queue).next().filter(|&(due_ms, _)| due_ms <= now_ms).map(|(_, id)| id)
-    }
-
-    /// The timer with the earliest deadline, and the time at which it expires.
-    pub fn find_next_timer(&self) -> Option<(u64, OperationId)> {
-        let (deadline_ms, id) = self.list_queue(Queue::Sleep).next()?;
-        let mut retried_operations = self.timer_delay.steps.iter().filter_map(|step| self.get(self.find(step)?));
-        let is_delayed = retried_operations.any(|operation| !operation.is_suspended);
-        Some((if is_delayed { deadline_ms.max(self.find_timer_delay_end()) } else { deadline_ms }, id))
-    }
-
-    /// The first deadline after the retry ends `timer_delay`, so that it expires on time and the timers keep their order.
-    pub fn find_timer_delay_end(&self) -> u64 {
-        let TimerDelay { retried_at_ms, until_ms, .. } = self.timer_delay;
-        match self.queues.range((Queue::Sleep, retried_at_ms.saturating_add(1), 0)..).next() {
-            Some(&(Queue::Sleep, deadline_ms, _)) => deadline_ms.min(until_ms),
-            _ => until_ms,
-        }
     }
 
     /// What the function waits for, and the last error of the `run` step that is retried next.
@@ -381,11 +356,7 @@ impl Operations {
         let is_marker = |step: &StepId| step.kind == EntryKind::Version && !self.markers.is_unrecorded(step);
         match self.pending.get_mut(&id) {
             Some(operation) if is_marker(&operation.step) => operation.waker = None,
-            _ => {
-                if let Some(operation) = self.remove(id) {
-                    self.timer_delay.steps.remove(&operation.step);
-                }
-            }
+            _ => drop(self.remove(id)),
         }
     }
 
@@ -412,13 +383,14 @@ impl Operations {
             {
                 self.markers.set_version(&operation.step, current_version, version);
             }
-            self.timer_delay.record_completion(&operation.step);
             self.completed.insert(id, outcome);
             let wake_up_count = self.wake_flag.get_wake_up_count();
+            let total_wake_up_count = self.wake_flag.get_total_wake_up_count();
             operation.wake();
             if let Some(delivery) = &mut self.sharing.delivery {
                 let added_count = self.wake_flag.get_wake_up_count() - wake_up_count;
                 delivery.expected_wake_up_count += added_count;
+                delivery.expected_total_wake_up_count += self.wake_flag.get_total_wake_up_count() - total_wake_up_count;
                 delivery.has_several_receivers |= added_count > 1;
             }
         }
@@ -429,14 +401,13 @@ impl Operations {
         let Some(operation) = self.find(step).and_then(|id| self.pending.get(&id)) else { return };
         self.sharing.record_entry(operation.origin);
         if !operation.waker.as_ref().is_some_and(|waker| self.wake_flag.is_target_of(waker)) {
-            self.sharing.delivery =
-                Some(Delivery::new(index, operation.waker.clone(), self.wake_flag.get_wake_up_count()));
+            self.sharing.delivery = Some(Delivery::new(index, operation.waker.clone(), &self.wake_flag));
         }
     }
 
     /// Call it once the code waits again, and before any trial poll.
     pub fn finish_delivery(&mut self) {
-        self.sharing.finish_delivery(self.wake_flag.get_wake_up_count(), |id| self.pending.contains_key(id));
+        self.sharing.finish_delivery(&self.wake_flag, |id| self.pending.contains_key(id));
     }
 
     pub fn cancel_pending(&mut self) {

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::entry::{EntryKind, StepId};
 use super::operations::{OperationId, Origin};
+use super::wake::WakeFlag;
 
 /// The reason of the pause of a workflow whose branches may have resumed in another order than in its replay.
 pub const UNKNOWN_POLL_COUNT_REASON: &str = "several branches may have awaited one `Shared` step before cluster version 4, \
@@ -27,6 +28,8 @@ pub struct Delivery {
     waker: Option<Waker>,
     /// The value of `WakeFlag::get_wake_up_count` for as long as the code has caused no wake-up.
     pub expected_wake_up_count: u64,
+    /// The same for `WakeFlag::get_total_wake_up_count`.
+    pub expected_total_wake_up_count: u64,
     /// The operations that have been polled with `waker`.
     sibling_ids: Vec<OperationId>,
     /// For each operation that has been registered, the number of its polls with a combinator's waker.
@@ -42,6 +45,8 @@ struct SharedEntry {
     index: u32,
     /// The number of operations that the entry's delivery registered.
     successor_count: usize,
+    /// Whether the only evidence is a wake-up that resembles the yield of a stream.
+    is_yield: bool,
 }
 
 #[derive(Default)]
@@ -59,8 +64,10 @@ pub struct SharingTracker {
 }
 
 impl Delivery {
-    pub fn new(index: u32, waker: Option<Waker>, expected_wake_up_count: u64) -> Self {
-        Self { index, waker, expected_wake_up_count, ..Self::default() }
+    pub fn new(index: u32, waker: Option<Waker>, wake_flag: &WakeFlag) -> Self {
+        let expected_wake_up_count = wake_flag.get_wake_up_count();
+        let expected_total_wake_up_count = wake_flag.get_total_wake_up_count();
+        Self { index, waker, expected_wake_up_count, expected_total_wake_up_count, ..Self::default() }
     }
 
     /// `waker` must be a combinator's.
@@ -74,16 +81,23 @@ impl Delivery {
         self.successor_poll_counts.entry(id).and_modify(|poll_count| *poll_count += 1);
     }
 
-    fn may_be_shared(&self, wake_up_count: u64, is_pending: impl Fn(&OperationId) -> bool) -> bool {
+    fn build_shared_entry(
+        &self,
+        wake_flag: &WakeFlag,
+        is_pending: impl Fn(&OperationId) -> bool,
+    ) -> Option<SharedEntry> {
         // The future that owns `waker` has not completed, so the result has not left it.
         if self.sibling_ids.iter().any(&is_pending) {
-            return false;
+            return None;
         }
         // A nested `FuturesUnordered` causes a wake-up too, but only after its branches have begun to wait.
-        let is_yield = !self.has_several_receivers && self.early_poll_ids.iter().any(&is_pending);
+        let is_nested_yield = !self.has_several_receivers && self.early_poll_ids.iter().any(&is_pending);
         // `flatten_unordered` turns a wake-up into a yield, after which it polls the woken branch again.
-        (wake_up_count != self.expected_wake_up_count && !is_yield)
-            || self.successor_poll_counts.values().any(|&poll_count| poll_count > 1)
+        let is_shared = (wake_flag.get_wake_up_count() != self.expected_wake_up_count && !is_nested_yield)
+            || self.successor_poll_counts.values().any(|&poll_count| poll_count > 1);
+        let has_wake_up = wake_flag.get_total_wake_up_count() != self.expected_total_wake_up_count;
+        let successor_count = self.successor_poll_counts.len();
+        (is_shared || has_wake_up).then_some(SharedEntry { index: self.index, successor_count, is_yield: !is_shared })
     }
 }
 
@@ -102,13 +116,9 @@ impl SharingTracker {
         self.last_followed_index = self.last_followed_index.max(origin.entry_index);
     }
 
-    pub fn finish_delivery(&mut self, wake_up_count: u64, is_pending: impl Fn(&OperationId) -> bool) {
-        if let Some(delivery) =
-            self.delivery.take().filter(|delivery| delivery.may_be_shared(wake_up_count, is_pending))
-        {
-            let successor_count = delivery.successor_poll_counts.len();
-            self.shared_entries.push(SharedEntry { index: delivery.index, successor_count });
-        }
+    pub fn finish_delivery(&mut self, wake_flag: &WakeFlag, is_pending: impl Fn(&OperationId) -> bool) {
+        let entry = self.delivery.take().and_then(|delivery| delivery.build_shared_entry(wake_flag, is_pending));
+        self.shared_entries.extend(entry);
     }
 
     /// The shared entries since whose delivery the code has registered a step that has an entry.
@@ -116,9 +126,13 @@ impl SharingTracker {
         self.shared_entries.iter().filter(|entry| Some(entry.index) <= self.last_followed_index)
     }
 
-    /// The indexes of the shared entries that precede two steps of one kind and name, in ascending order.
+    /// The indexes of the shared entries that precede two steps of one kind and name, in ascending order. It omits the
+    /// yields, because they would pause the workflows of earlier releases that only use streams.
     pub fn list_collision_indexes(&self) -> impl Iterator<Item = u32> {
-        self.list_followed_entries().map(|entry| entry.index).filter(|&index| Some(index) <= self.collision_index)
+        self.list_followed_entries()
+            .filter(|entry| !entry.is_yield)
+            .map(|entry| entry.index)
+            .filter(|&index| Some(index) <= self.collision_index)
     }
 
     /// The index of the last shared entry after which the names of the steps do not show the order of the branches.

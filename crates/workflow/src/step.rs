@@ -13,7 +13,6 @@ use super::Result;
 use super::entry::{Defect, EntryKind, Outcome, StepId};
 use super::null_markers::decode_with_markers;
 use super::operations::{Exit, OperationId, Operations, Request};
-use super::placeholder::build_placeholder;
 
 // The executor holds the transaction and polls the workflow inside it. Passing the connection this way lets a step's
 // closure borrow the workflow's local variables.
@@ -108,7 +107,7 @@ impl<'a> PendingStep<'a> {
         {
             return Ok(value);
         }
-        let defect = match parse_result(self.operations, &json) {
+        let defect = match serde_json::from_str(&json) {
             Ok(value) => return Ok(value),
             Err(error) => Defect(format!("recorded value is not a valid {}: {error}", std::any::type_name::<T>())),
         };
@@ -142,14 +141,6 @@ impl Drop for CancellationDeferral<'_> {
         operations.cancellation_deferral_count -= 1;
         operations.has_new_receiver = true;
     }
-}
-
-/// Parses a step's result or a signal's payload. A dry run may get a placeholder instead.
-pub fn parse_result<T: DeserializeOwned>(operations: &Mutex<Operations>, json: &str) -> serde_json::Result<T> {
-    serde_json::from_str(json).or_else(|error| {
-        let uses_placeholders = operations.lock().uses_placeholders;
-        uses_placeholders.then(build_placeholder).flatten().ok_or(error)
-    })
 }
 
 /// Stops the workflow function from inside a step. The executor drops the function, so this never returns.

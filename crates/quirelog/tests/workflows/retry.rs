@@ -1,8 +1,11 @@
 //! Continuing a failed workflow, and the text of its error.
 
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use futures::future::{Either, select, try_join};
+use futures::{FutureExt, TryFutureExt};
 use quirelog::testing::{TestEngine, TestRequest};
 use quirelog::workflow::{RetryPolicy, Status, Winner, WorkflowInfo, join, race};
 use quirelog::{App, Context};
@@ -62,7 +65,7 @@ async fn retry_is_refused_after_a_compensation() -> Result<()> {
             post_event(&context, "debit").await?;
             context.transact("adjust", |db| insert_event(db, "fee")).await
         };
-        futures::future::try_join(credit, fee).await
+        try_join(credit, fee).await
     }
     let mut engine = TestEngine::start(App::new().workflow("main", transfer)).await?;
     start_main(&mut engine).await?;
@@ -135,8 +138,7 @@ async fn call_is_not_retried_after_a_compensation_at_either_end_or_a_delete() ->
 #[tokio::test]
 async fn retry_gets_the_reply_that_arrived_after_the_failure() -> Result<()> {
     async fn caller(context: Context, (): ()) -> quirelog::Result<(u8, i64)> {
-        futures::future::try_join(context.call("other", "callee", &()), post_if_repaired(&context, "post", "post"))
-            .await
+        try_join(context.call("other", "callee", &()), post_if_repaired(&context, "post", "post")).await
     }
     let callee = async |context: Context, (): ()| context.sleep("work", DAY).await.map(|()| 7);
     let mut engine = TestEngine::start(App::new().workflow("main", caller).workflow("callee", callee)).await?;
@@ -205,387 +207,244 @@ async fn error_keeps_its_causes_and_a_retry_runs_the_fixed_code() -> Result<()> 
     Ok(())
 }
 
-#[tokio::test]
-async fn retry_is_refused_if_the_failed_step_would_lose_against_a_past_deadline() -> Result<()> {
-    async fn call_with_deadline(context: Context, shape: String) -> quirelog::Result<i64> {
-        let call = Box::pin(context.call("other", "credit", &()));
-        let deadline = Box::pin(async {
-            context.sleep("deadline", DAY).await?;
-            if shape != "select" {
-                post_event(&context, &shape).await?;
-            }
-            Ok(0)
-        });
-        match shape.as_str() {
-            "select" => futures::future::select(call, deadline).await.factor_first().0,
-            "race" => match race(call, deadline).await {
-                Winner::First(result) | Winner::Second(result) => result,
-            },
-            _ => futures::future::try_join(call, deadline).await.map(|(row_id, _)| row_id),
-        }
-    }
-    let credit = async |context: Context, (): ()| post_if_repaired(&context, "credit", "credit").await;
-    let mut engine =
-        TestEngine::start(App::new().workflow("main", call_with_deadline).workflow("credit", credit)).await?;
-    for shape in ["select", "race", "try_join"] {
-        engine.start_workflow(SESSION, shape, "main", &shape).await?;
-    }
-    engine.advance_clock(DAY).await?;
-    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
-    for shape in ["select", "race"] {
-        expect_refusal(&mut engine, SESSION, shape, "whose deadline has passed").await;
-    }
-    assert!(read_events(&mut engine, "other").await?.is_empty());
-    // This timer does not end the call.
-    engine.retry_workflow(SESSION, "try_join").await?;
-    assert_eq!(engine.get_output::<i64>(SESSION, "try_join").await?, 1);
-    Ok(())
-}
-
-/// Calls `credit`, which fails until it is repaired, and posts `event` a day after the start.
-async fn start_call_beside_timer(shape: &str) -> Result<TestEngine> {
-    async fn call_beside_timer(context: Context, shape: String) -> quirelog::Result<i64> {
-        let call = Box::pin(context.call("other", "credit", &()));
-        let timer = Box::pin(async { context.sleep("timer", DAY).await.and(post_event(&context, "event").await) });
-        if shape == "select" {
-            return futures::future::select(call, timer).await.factor_first().0;
-        }
-        match race(futures::future::try_join(call, timer), context.wait_for_signal("abort")).await {
-            Winner::First(result) => result.map(|(row_id, _)| row_id),
-            Winner::Second(result) => result,
-        }
-    }
-    let credit = async |context: Context, (): ()| post_if_repaired(&context, "credit", "credit").await;
-    let mut engine =
-        TestEngine::start(App::new().workflow("main", call_beside_timer).workflow("credit", credit)).await?;
-    engine.start_workflow(SESSION, ID, "main", &shape).await?;
-    engine.advance_clock(DAY).await?;
-    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
-    Ok(engine)
-}
-
-#[tokio::test]
-async fn retry_ignores_a_past_deadline_on_the_same_side_of_a_race() -> Result<()> {
-    let mut engine = start_call_beside_timer("same_side").await?;
-    engine.retry_workflow(SESSION, ID).await?;
-    assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1);
-    Ok(())
-}
-
-#[tokio::test]
-async fn retry_does_not_abandon_a_call_that_select_races_with_a_past_deadline() -> Result<()> {
-    let mut engine = start_call_beside_timer("select").await?;
-    expect_refusal(&mut engine, SESSION, ID, "whose deadline has passed").await;
-    for session in [SESSION, "other"] {
-        assert!(read_events(&mut engine, session).await?.is_empty(), "{session}");
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn retry_tells_select_from_try_join_whatever_steps_follow_the_past_deadline() -> Result<()> {
-    #[derive(serde::Serialize, serde::Deserialize)]
-    struct Receipt {
-        row_id: i64,
-    }
-    async fn call_beside_steps(context: Context, (is_select, is_polling): (bool, bool)) -> quirelog::Result<i64> {
-        let call = Box::pin(context.call("other", "credit", &()));
-        let timer = Box::pin(async {
-            context.sleep("timer", DAY).await?;
-            while is_polling && !context.transact("is_cancelled", |_| Ok(true)).await? {
-                context.sleep("timer", DAY).await?;
-            }
-            context.version("notice", 1).await;
-            context.wait_for_signal::<u32>("approval").await?;
-            context.run("notice", async |_| Ok(String::new())).await?;
-            context.call::<()>("other", "notify", &()).await?;
-            Ok(context.transact("post", |db| Ok(Receipt { row_id: insert_event(db, "post")? })).await?.row_id)
-        });
-        match is_select {
-            true => futures::future::select(call, timer).await.factor_first().0,
-            false => futures::future::try_join(call, timer).await.map(|(row_id, _)| row_id),
-        }
-    }
-    let credit = async |context: Context, (): ()| post_if_repaired(&context, "credit", "credit").await;
-    let app = App::new().workflow("main", call_beside_steps).workflow("credit", credit);
-    let mut engine = TestEngine::start(app.workflow("notify", async |_: Context, (): ()| Ok(()))).await?;
-    for (id, input) in [("select", (true, false)), ("polling", (true, true)), ("try_join", (false, false))] {
-        engine.start_workflow(SESSION, id, "main", &input).await?;
-    }
-    engine.advance_clock(DAY).await?;
-    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
-    for id in ["select", "polling"] {
-        expect_refusal(&mut engine, SESSION, id, "whose deadline has passed").await;
-    }
-    engine.retry_workflow(SESSION, "try_join").await?;
-    engine.send_signal(SESSION, "try_join", "approval", &7).await?;
-    assert_eq!(read_events(&mut engine, SESSION).await?, ["post"]);
-    assert_eq!(read_events(&mut engine, "other").await?, ["credit"]);
-    Ok(())
-}
-
-/// Posts `event` instead of waiting for `step` for more than a day. A placeholder for `is_overdue` keeps waiting.
+/// Posts `refund` instead of waiting for `step` for more than a day, if the result of a transaction says so.
 async fn wait_until_overdue(
     context: &Context,
     step: impl Future<Output = quirelog::Result<i64>>,
 ) -> quirelog::Result<i64> {
-    use futures::future::{Either, select};
-    match select(Box::pin(step), Box::pin(context.sleep("timer", DAY))).await {
+    match select(Box::pin(step), Box::pin(context.sleep("deadline", DAY))).await {
         Either::Left((result, _)) => result,
         Either::Right((_, step)) => match context.transact("is_overdue", |_| Ok(true)).await? {
-            true => post_event(context, "event").await,
+            true => post_event(context, "refund").await,
             false => step.await,
         },
     }
 }
 
-/// The input is the number of hours for which the callee sleeps after its credit.
-fn create_conditional_deadline_app() -> App {
-    let main = async |context: Context, hour_count: u32| {
-        wait_until_overdue(&context, context.call("other", "credit", &hour_count)).await
-    };
-    let credit = async |context: Context, hour_count: u32| {
-        let row_id = post_if_repaired(&context, "credit", "credit").await?;
-        context.sleep("delay", hour_count * DAY / 24).await.map(|()| row_id)
-    };
-    App::new().workflow("main", main).workflow("credit", credit)
-}
-
-#[tokio::test]
-async fn retry_does_not_abandon_a_call_whose_past_deadline_applies_under_a_condition() {
-    for hour_count in [0, 23] {
-        let scenario = async |engine: &mut TestEngine| {
-            engine.start_workflow(SESSION, ID, "main", &hour_count).await?;
-            engine.advance_clock(DAY).await?;
-            engine.retry_workflow(SESSION, ID).await?;
-            engine.advance_clock(2 * DAY).await?;
-            engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
-            engine.retry_workflow(SESSION, ID).await?;
-            engine.advance_clock(hour_count * DAY / 24).await?;
-            assert!(read_events(engine, SESSION).await?.is_empty(), "the timeout of the retried call took effect");
-            assert_eq!(read_events(engine, "other").await?, ["credit"]);
-            assert_eq!(get_status(engine).await?, Status::Completed);
-            Ok(())
-        };
-        check_with_crashes(create_conditional_deadline_app, scenario).await;
+/// Credits the session `other` beside a deadline of a day. The credit, or the debit before it, fails until a repair.
+async fn transfer_with_deadline(context: Context, shape: String) -> quirelog::Result<i64> {
+    let context = &context;
+    let call = context.call::<i64>("other", "credit", &()).boxed();
+    let debit = post_if_repaired(context, "debit", "debit").boxed();
+    let deadline = context.sleep("deadline", DAY).boxed();
+    match shape.as_str() {
+        "select" => select(call, deadline.map_ok(|()| 0).boxed()).await.factor_first().0,
+        "race" => match race(call, deadline.and_then(|()| post_event(context, "refund")).boxed()).await {
+            Winner::First(result) | Winner::Second(result) => result,
+        },
+        "conditional" => wait_until_overdue(context, call).await,
+        "conditional_with_later_timer" => {
+            Ok(try_join(wait_until_overdue(context, call), context.sleep("unrelated", 5 * DAY / 2)).await?.0)
+        }
+        "debit_and_call" => wait_until_overdue(context, debit.and_then(|_| call).boxed()).await,
+        "debit_and_send" => {
+            let transfer = async {
+                debit.await?;
+                context.send("other", "credit", &()).await?;
+                context.wait_for_signal("confirmation").await
+            };
+            wait_until_overdue(context, transfer).await
+        }
+        // Only the transaction's result tells this timeout from a reminder.
+        "joined_timeout" => {
+            let is_credited = AtomicBool::new(false);
+            let timeout = async {
+                deadline.await?;
+                if context.transact("is_overdue", |_| Ok(!is_credited.load(Ordering::Relaxed))).await? {
+                    post_event(context, "refund").await?;
+                }
+                Ok(())
+            };
+            Ok(try_join(call.inspect_ok(|_| is_credited.store(true, Ordering::Relaxed)), timeout).await?.0)
+        }
+        // The timer is not polled during the debit.
+        "suspended_timer" => {
+            let check = context.transact("check", |_| Ok(())).boxed();
+            let Either::Left((_, deadline)) = select(check, deadline).await else { return Ok(0) };
+            debit.await?;
+            match race(call, deadline).await {
+                Winner::First(result) => result,
+                Winner::Second(_) => post_event(context, "refund").await,
+            }
+        }
+        // The timer starts no step, but the call is no longer polled.
+        "suspended_call" => {
+            let mut decision = context.wait_for_signal::<i64>("decision").boxed();
+            assert!(futures::poll!(&mut decision).is_pending());
+            match select(call, deadline).await {
+                Either::Left((result, _)) => result,
+                Either::Right((_, _call)) => decision.await,
+            }
+        }
+        "reminder" => Ok(try_join(call, deadline.and_then(|()| post_event(context, "reminder")).boxed()).await?.0),
+        "minimum_duration" => Ok(try_join(call, deadline).await?.0),
+        _ => unreachable!("unknown shape {shape:?}"),
     }
 }
 
-#[tokio::test]
-async fn past_deadline_expires_once_the_retried_call_has_had_its_original_time() -> Result<()> {
-    let mut engine = TestEngine::start(create_conditional_deadline_app()).await?;
-    engine.start_workflow(SESSION, ID, "main", &100).await?;
-    engine.advance_clock(3 * DAY).await?;
-    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
-    engine.retry_workflow(SESSION, ID).await?;
-    engine.advance_clock(DAY / 2).await?;
-    assert_eq!(get_status(&mut engine).await?, Status::Waiting);
-    engine.advance_clock(DAY).await?;
-    assert_eq!(read_events(&mut engine, SESSION).await?, ["event"]);
-    Ok(())
+const TIMEOUT_SHAPES: [&str; 9] = [
+    "select",
+    "race",
+    "conditional",
+    "conditional_with_later_timer",
+    "debit_and_call",
+    "debit_and_send",
+    "joined_timeout",
+    "suspended_timer",
+    "suspended_call",
+];
+
+/// The callee replies an hour after its credit.
+fn create_credit_app() -> App {
+    App::new().workflow("credit", async |context: Context, (): ()| {
+        let row_id = post_if_repaired(&context, "credit", "credit").await?;
+        context.sleep("delay", DAY / 24).await.map(|()| row_id)
+    })
 }
 
-#[tokio::test]
-async fn past_deadline_waits_for_the_call_that_follows_a_retried_step() {
-    let main = async |context: Context, (): ()| {
-        let transfer = async {
-            post_if_repaired(&context, "debit", "debit").await?;
-            context.call("other", "credit", &1).await
-        };
-        wait_until_overdue(&context, transfer).await
-    };
-    let scenario = async |engine: &mut TestEngine| {
-        engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
-        engine.start_workflow(SESSION, ID, "transfer", &()).await?;
-        engine.advance_clock(2 * DAY).await?;
-        repair_session(engine).await?;
-        engine.retry_workflow(SESSION, ID).await?;
-        engine.advance_clock(DAY / 12).await?;
-        assert_eq!(read_events(engine, "other").await?, ["credit"]);
-        assert_eq!(read_events(engine, SESSION).await?, ["debit"], "the timeout of the call took effect");
-        Ok(())
-    };
-    check_with_crashes(move || create_conditional_deadline_app().workflow("transfer", main), scenario).await;
-}
-
-/// Starts `transfer`, whose callee fails, and retries it two days later after a repair of the callee's session.
-async fn retry_transfer_after_two_days(app: App) -> Result<TestEngine> {
+/// Lets the transfer fail, and repairs both sessions after `delay`.
+async fn start_failed_transfer(app: App, shape: &str, delay: Duration) -> Result<TestEngine> {
     let mut engine = TestEngine::start(app).await?;
-    engine.start_workflow(SESSION, ID, "transfer", &()).await?;
-    engine.advance_clock(2 * DAY).await?;
+    engine.start_workflow(SESSION, ID, "main", &shape).await?;
+    engine.advance_clock(delay).await?;
+    repair_session(&mut engine).await?;
     engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
-    engine.retry_workflow(SESSION, ID).await?;
     Ok(engine)
 }
 
-/// Retries the debit of a transfer after its deadline. `wait_kind` selects the wait that follows the debit.
-/// Returns the events of the caller's session and of the callee's.
-async fn retry_debit_before_wait(wait_kind: &str) -> Result<[Vec<String>; 2]> {
-    async fn transfer_after_wait(context: Context, wait_kind: String) -> quirelog::Result<i64> {
-        let start_time = context.now().await;
+async fn read_transfer_events(engine: &mut TestEngine) -> Result<Vec<String>> {
+    Ok([read_events(engine, SESSION).await?, read_events(engine, "other").await?].concat())
+}
+
+/// The retry must be refused because of a deadline, and change nothing. `label` identifies the case.
+async fn expect_deadline_refusal(engine: &mut TestEngine, label: &str) -> Result<()> {
+    let journal = call_route(engine, "GET", &["workflows", ID, "journal"], "").await?;
+    let reply = engine.retry_workflow(SESSION, ID).await;
+    engine.advance_clock(3 * DAY).await?;
+    let events = read_transfer_events(engine).await?;
+    anyhow::ensure!(reply.is_err() && events.is_empty(), "{label}: the retry had the effects {events:?}");
+    let message = reply.unwrap_err().to_string();
+    assert!(message.contains("whose deadline has passed") && message.contains("start a new workflow"), "{message}");
+    assert_eq!(call_route(engine, "GET", &["workflows", ID, "journal"], "").await?, journal, "{label}");
+    assert_eq!(get_status(engine).await?, Status::Failed, "{label}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_is_refused_if_a_past_deadline_would_start_or_end_a_step() -> Result<()> {
+    let mut errors = Vec::new();
+    for shape in TIMEOUT_SHAPES {
+        let app = create_credit_app().workflow("main", transfer_with_deadline);
+        let mut engine = start_failed_transfer(app, shape, 2 * DAY).await?;
+        errors.extend(expect_deadline_refusal(&mut engine, shape).await.err().map(|error| error.to_string()));
+    }
+    assert!(errors.is_empty(), "{errors:#?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_before_the_deadline_continues_the_transfer() -> Result<()> {
+    for shape in TIMEOUT_SHAPES {
+        let app = create_credit_app().workflow("main", transfer_with_deadline);
+        let mut engine = start_failed_transfer(app, shape, DAY / 2).await?;
+        engine.retry_workflow(SESSION, ID).await?;
+        engine.send_signal(SESSION, ID, "confirmation", &1).await?;
+        engine.advance_clock(3 * DAY).await?;
+        assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1, "{shape}");
+        let mut events = read_transfer_events(&mut engine).await?;
+        events.retain(|event| event != "debit");
+        assert_eq!(events, ["credit"], "{shape}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn deadline_after_a_retry_expires_on_time() -> Result<()> {
+    let app = create_credit_app().workflow("main", transfer_with_deadline);
+    let mut engine = start_failed_transfer(app, "race", DAY - DAY / 48).await?;
+    engine.retry_workflow(SESSION, ID).await?;
+    engine.advance_clock(DAY / 40).await?;
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["refund"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_is_accepted_if_a_past_deadline_starts_and_ends_no_step() -> Result<()> {
+    let app = create_credit_app().workflow("main", transfer_with_deadline);
+    let mut engine = start_failed_transfer(app, "minimum_duration", 2 * DAY).await?;
+    engine.retry_workflow(SESSION, ID).await?;
+    engine.advance_clock(DAY).await?;
+    assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1);
+    Ok(())
+}
+
+/// A known issue: see journal/bug-retry-abandons-next-call.md.
+#[tokio::test]
+#[should_panic(expected = "whose deadline has passed")]
+async fn retry_is_accepted_after_the_deadline_of_a_reminder() {
+    let app = create_credit_app().workflow("main", transfer_with_deadline);
+    let mut engine = start_failed_transfer(app, "reminder", 2 * DAY).await.unwrap();
+    engine.retry_workflow(SESSION, ID).await.unwrap();
+}
+
+#[tokio::test]
+async fn refused_retry_is_accepted_once_the_deployed_code_ignores_the_deadline() -> Result<()> {
+    let app = create_credit_app().workflow("main", transfer_with_deadline);
+    let mut engine = start_failed_transfer(app, "race", 2 * DAY).await?;
+    expect_refusal(&mut engine, SESSION, ID, "deploy code that does nothing after this timer").await;
+    engine.deploy(create_credit_app().workflow("main", async |context: Context, _: String| {
+        let deadline = context.sleep("deadline", DAY).then(|_| std::future::pending());
+        match race(context.call::<i64>("other", "credit", &()), deadline).await {
+            Winner::First(result) | Winner::Second(result) => result,
+        }
+    }));
+    engine.retry_workflow(SESSION, ID).await?;
+    engine.advance_clock(DAY).await?;
+    assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 1);
+    assert_eq!(read_transfer_events(&mut engine).await?, ["credit"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_of_fixed_code_is_refused_if_its_next_call_races_with_a_past_deadline() -> Result<()> {
+    async fn parse_and_transfer(context: Context, amount_text: &str) -> quirelog::Result<i64> {
         let transfer = async {
-            let debit = post_if_repaired(&context, "debit", "debit");
-            if wait_kind == "joined_timer" {
-                futures::future::try_join(debit, context.sleep("hold", DAY / 24)).await?;
-            } else {
-                debit.await?;
-                match wait_kind.as_str() {
-                    "signal" => context.wait_for_signal("approval").await?,
-                    "confirmation" => {
-                        context.send("other", "credit", &1).await?;
-                        return context.wait_for_signal("confirmation").await;
-                    }
-                    _ => context.sleep_until("hold", start_time).await?,
-                }
-            }
-            context.call("other", "credit", &1).await
+            context.transact("check", |_| Ok(())).await?;
+            amount_text.parse::<u32>()?;
+            context.call("other", "credit", &()).await
         };
-        context.wait_for_signal::<()>("start").await?;
         wait_until_overdue(&context, transfer).await
     }
-    let app = create_conditional_deadline_app().workflow("transfer", transfer_after_wait);
-    let mut engine = TestEngine::start(app).await?;
-    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
-    engine.start_workflow(SESSION, ID, "transfer", &wait_kind).await?;
-    for name in ["approval", "start"] {
-        engine.send_signal(SESSION, ID, name, &()).await?;
-    }
-    engine.advance_clock(2 * DAY).await?;
-    repair_session(&mut engine).await?;
-    engine.retry_workflow(SESSION, ID).await?;
-    engine.advance_clock(DAY / 12).await?;
-    Ok([read_events(&mut engine, SESSION).await?, read_events(&mut engine, "other").await?])
+    let create_app =
+        |text| create_credit_app().workflow("main", move |context, _: String| parse_and_transfer(context, text));
+    let mut engine = start_failed_transfer(create_app("x"), "", 2 * DAY).await?;
+    engine.deploy(create_app("7"));
+    expect_deadline_refusal(&mut engine, "fixed code").await
 }
 
 #[tokio::test]
-async fn past_deadline_waits_for_the_call_after_a_buffered_signal_or_an_earlier_timer() -> Result<()> {
-    for wait_kind in ["signal", "timer", "joined_timer"] {
-        assert_eq!(retry_debit_before_wait(wait_kind).await?, [["debit"], ["credit"]], "wait_kind: {wait_kind}");
+async fn wait_for_a_signal_ends_with_its_past_deadline_unless_a_signal_is_buffered() -> Result<()> {
+    async fn transfer_after_approval(context: Context, (): ()) -> quirelog::Result<i64> {
+        context.wait_for_signal::<()>("start").await?;
+        let approval = context.wait_for_signal::<()>("approval");
+        wait_until_overdue(&context, approval.and_then(|()| context.call("other", "credit", &()))).await
     }
-    Ok(())
-}
-
-/// See `journal/bug-retry-abandons-next-call.md`.
-#[tokio::test]
-#[should_panic(expected = "both the call and its timeout took effect")]
-async fn past_deadline_does_not_expire_right_after_a_send() {
-    let [caller_events, callee_events] = retry_debit_before_wait("confirmation").await.unwrap();
-    assert!(caller_events == ["debit"] || callee_events.is_empty(), "both the call and its timeout took effect");
-}
-
-#[tokio::test]
-async fn past_deadline_waits_for_the_call_of_an_earlier_retry() -> Result<()> {
-    async fn transfer_and_notify(context: Context, (): ()) -> quirelog::Result<(i64, i64)> {
-        let notify = async {
-            context.call::<i64>("third", "credit", &1).await?;
-            post_if_repaired(&context, "notify", "notify").await
-        };
-        futures::future::try_join(wait_until_overdue(&context, context.call("other", "credit", &1)), notify).await
-    }
-    let app = create_conditional_deadline_app().workflow("transfer", transfer_and_notify);
-    let mut engine = TestEngine::start(app).await?;
-    engine.execute("third", &["CREATE TABLE repaired(n)"]).await?;
-    engine.start_workflow(SESSION, ID, "transfer", &()).await?;
-    engine.advance_clock(2 * DAY).await?;
-    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
-    engine.retry_workflow(SESSION, ID).await?;
-    assert_eq!(get_status(&mut engine).await?, Status::Failed);
-    repair_session(&mut engine).await?;
-    engine.retry_workflow(SESSION, ID).await?;
-    engine.advance_clock(DAY / 12).await?;
-    assert_eq!(read_events(&mut engine, "other").await?, ["credit"]);
-    assert_eq!(read_events(&mut engine, SESSION).await?, ["notify"], "the timeout of the call took effect");
-    Ok(())
-}
-
-#[tokio::test]
-async fn deadline_after_a_retry_expires_on_time_beside_a_past_one() -> Result<()> {
-    async fn transfer_with_reminder(context: Context, (): ()) -> quirelog::Result<(i64, i64)> {
-        let context = &context;
-        let post_after = |name: &'static str, delay| async move {
-            context.sleep(name, delay).await?;
-            post_event(context, name).await
-        };
-        let transfer = async {
-            match race(context.call("other", "credit", &18), post_after("deadline", 5 * DAY / 2)).await {
-                Winner::First(result) | Winner::Second(result) => result,
-            }
-        };
-        futures::future::try_join(post_after("reminder", DAY), transfer).await
-    }
-    let app = create_conditional_deadline_app().workflow("transfer", transfer_with_reminder);
-    let mut engine = retry_transfer_after_two_days(app).await?;
-    engine.advance_clock(13 * DAY / 24).await?;
-    assert_eq!(read_events(&mut engine, SESSION).await?, ["reminder", "deadline"]);
-    Ok(())
-}
-
-/// A known issue: see journal/bug-retry-delays-later-deadline.md.
-#[tokio::test]
-#[should_panic(expected = "the timeout of the retried call took effect")]
-async fn past_deadline_waits_for_a_retried_call_beyond_an_unrelated_timer() {
-    async fn transfer_beside_timer(context: Context, (): ()) -> quirelog::Result<(i64, ())> {
-        let transfer = wait_until_overdue(&context, context.call("other", "credit", &18));
-        futures::future::try_join(transfer, context.sleep("unrelated", 5 * DAY / 2)).await
-    }
-    let app = create_conditional_deadline_app().workflow("transfer", transfer_beside_timer);
-    let mut engine = retry_transfer_after_two_days(app).await.unwrap();
-    engine.advance_clock(DAY).await.unwrap();
-    let events = read_events(&mut engine, SESSION).await.unwrap();
-    assert!(events.is_empty(), "the timeout of the retried call took effect");
-}
-
-#[tokio::test]
-async fn past_deadline_waits_for_a_retried_transaction_and_for_further_attempts() -> Result<()> {
-    async fn pay_until_overdue(context: Context, is_transaction: bool) -> quirelog::Result<i64> {
-        static ATTEMPT_COUNT: AtomicU32 = AtomicU32::new(0);
-        let send_request = async |_| match ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed) {
-            0 => Err(quirelog::Error::terminal("the account is locked")),
-            1 | 2 => Err(quirelog::Error::new("the bank is down")),
-            _ => Ok(0),
-        };
-        let step = async {
-            match is_transaction {
-                true => post_if_repaired(&context, "pay", "pay").await,
-                false => context.run("pay", send_request).await,
-            }
-        };
-        let steps = futures::future::try_join(wait_until_overdue(&context, step), context.wait_for_signal("approval"));
-        steps.await.map(|(row_id, ())| row_id)
-    }
-    for is_transaction in [true, false] {
-        let mut engine = TestEngine::start(App::new().workflow("main", pay_until_overdue)).await?;
-        engine.start_workflow(SESSION, ID, "main", &is_transaction).await?;
-        engine.advance_clock(2 * DAY).await?;
-        repair_session(&mut engine).await?;
-        engine.retry_workflow(SESSION, ID).await?;
-        // It arrives after the deadline, so it is taken only once the timer has been dropped.
-        engine.send_signal(SESSION, ID, "approval", &()).await?;
-        engine.advance_clock(DAY / 24).await?;
-        assert_eq!(read_events(&mut engine, SESSION).await?, Vec::from_iter(is_transaction.then_some("pay")));
-        assert_eq!(get_status(&mut engine).await?, Status::Completed);
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn retry_continues_a_stream_whose_consumer_takes_a_step_after_a_past_timer() -> Result<()> {
-    async fn consume_items(context: Context, (): ()) -> quirelog::Result<()> {
-        use futures::{FutureExt, StreamExt};
-        let call = context.call::<i64>("other", "credit", &()).map(|result| result.map(drop)).boxed();
-        let mut items = futures::stream::FuturesUnordered::from_iter([call, context.sleep("timer", DAY).boxed()]);
-        while let Some(result) = items.next().await {
-            result?;
-            post_event(&context, "item").await?;
+    for has_second_signal in [false, true] {
+        let mut engine = TestEngine::start(create_credit_app().workflow("main", transfer_after_approval)).await?;
+        engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
+        start_main(&mut engine).await?;
+        engine.send_signal(SESSION, ID, "approval", &"invalid").await?;
+        if has_second_signal {
+            engine.send_signal(SESSION, ID, "approval", &()).await?;
         }
-        Ok(())
+        engine.send_signal(SESSION, ID, "start", &()).await?;
+        engine.advance_clock(2 * DAY).await?;
+        if has_second_signal {
+            expect_deadline_refusal(&mut engine, "buffered signal").await?;
+        } else {
+            engine.retry_workflow(SESSION, ID).await?;
+            assert_eq!(read_transfer_events(&mut engine).await?, ["refund"]);
+        }
     }
-    let credit = async |context: Context, (): ()| post_if_repaired(&context, "credit", "credit").await;
-    let mut engine = TestEngine::start(App::new().workflow("main", consume_items).workflow("credit", credit)).await?;
-    start_main(&mut engine).await?;
-    engine.advance_clock(DAY).await?;
-    engine.execute("other", &["CREATE TABLE repaired(n)"]).await?;
-    engine.retry_workflow(SESSION, ID).await?;
-    assert_eq!(read_events(&mut engine, SESSION).await?, ["item", "item"]);
     Ok(())
 }

@@ -2,6 +2,7 @@
 //! Replay runs no transaction and no external call, so a dry run has no effect.
 
 use std::sync::Arc;
+use std::task::Waker;
 
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::Session;
@@ -13,13 +14,10 @@ use crate::EntryKind;
 use crate::entry::{Entry, StepId};
 use crate::instance::Instance;
 use crate::markers::MarkerMode;
-use crate::operations::{Exit, FailedCalls, OperationId, Origin, Queue};
+use crate::operations::{Exit, FailedCalls, Origin, Queue, Request};
 use crate::tables::journal::{self, StoredEntry};
 use crate::tables::lifecycle::{self, WorkflowRow};
 use crate::tables::progress;
-
-/// A branch that takes more steps in `find_abandoned_step` counts as one that may end with any of them.
-const MAX_PROBED_STEP_COUNT: usize = 20_000;
 
 /// An entry's index and step.
 pub type IndexedStep = (u32, StepId);
@@ -36,15 +34,62 @@ pub struct DryRun {
     /// The entries that may be the failure of a step, by ascending index.
     possible_failures: Vec<IndexedStep>,
     withheld_entries: Vec<Entry>,
+    consumer_probe: Option<ConsumerProbe>,
+}
+
+/// Finds a step that began after a withheld failure, and during which the code does not poll the failed step. So does
+/// the consumer of a stream. It has received the error before that step, whose arguments may therefore depend on it.
+#[derive(Default)]
+struct ConsumerProbe {
+    /// By entry index, the waker of its step.
+    wakers: Vec<Option<Waker>>,
+    /// By ascending index.
+    failures: Vec<IndexedStep>,
+    /// The addresses of the wakers of `failures`.
+    failure_waker_addresses: FxHashSet<usize>,
+    has_found_consumer: bool,
+}
+
+impl ConsumerProbe {
+    /// Call it while the code waits for `step`, for each entry. It adds polls, which may change the order of branches.
+    fn probe_entry(&mut self, instance: &mut dyn Instance, index: u32, step: &StepId, is_withheld: bool) {
+        let operations = instance.lock_operations();
+        let waker = operations.find(step).and_then(|id| operations.get(id)?.waker.clone());
+        let origin_index = operations.find_origin(step).and_then(|origin| origin.entry_index);
+        drop(operations);
+        if is_withheld {
+            self.failures.push((index, step.clone()));
+            self.failure_waker_addresses.extend(waker.as_ref().map(|waker| waker.data().addr()));
+        } else if let Some(origin_index) = origin_index
+            && !self.has_found_consumer
+            && !waker.as_ref().is_some_and(|waker| self.is_other_item(instance, waker, origin_index))
+        {
+            let mut earlier_failures = self.failures.iter().take_while(|&&(index, _)| index <= origin_index);
+            self.has_found_consumer = earlier_failures.any(|(_, failed_step)| {
+                let id = instance.lock_operations().find(failed_step);
+                id.is_some_and(|id| !instance.check_polled(id))
+            });
+        }
+        self.wakers.push(waker);
+    }
+
+    /// Whether the step with `waker` continues the stream item of the entry at `origin_index`, and that item has no
+    /// failure. Probing such steps would take quadratic time in a wide `join_all`.
+    fn is_other_item(&self, instance: &dyn Instance, waker: &Waker, origin_index: u32) -> bool {
+        let origin_waker = self.wakers.get(origin_index as usize).and_then(Option::as_ref);
+        origin_waker.is_some_and(|origin_waker| origin_waker.data() == waker.data())
+            && !instance.get_wake_flag().is_target_of(waker)
+            && !self.failure_waker_addresses.contains(&waker.data().addr())
+    }
 }
 
 /// Replays the whole journal, as the loader does.
 pub async fn replay_journal(runtime: &Arc<Runtime>, session: &Arc<Session>, row: &WorkflowRow) -> Result<DryRun> {
-    let dry_run = replay_entries(runtime, session, row, MarkerMode::Skip, &[]).await?;
+    let dry_run = replay_entries(runtime, session, row, MarkerMode::Skip, &[], None).await?;
     if !dry_run.is_mismatch || !dry_run.instance.lock_operations().markers.has_skipped {
         return Ok(dry_run);
     }
-    let second_run = replay_entries(runtime, session, row, MarkerMode::Suspend, &[]).await?;
+    let second_run = replay_entries(runtime, session, row, MarkerMode::Suspend, &[], None).await?;
     Ok(if second_run.is_mismatch { dry_run } else { second_run })
 }
 
@@ -55,6 +100,7 @@ async fn replay_entries(
     row: &WorkflowRow,
     marker_mode: MarkerMode,
     withheld_steps: &[IndexedStep],
+    consumer_probe: Option<ConsumerProbe>,
 ) -> Result<DryRun> {
     let read = session.read_ungated(|step| {
         let db = step.engine();
@@ -68,8 +114,16 @@ async fn replay_entries(
     let _permit = pool.acquire(session.get_key(), (source.input.len() + journal_bytes).min(pool.capacity() / 4)).await;
     let instance = start_instance(runtime, session, row.key, definition, source, marker_mode);
     let (origins, possible_failures, withheld_entries) = Default::default();
-    let mut dry_run =
-        DryRun { exit: None, instance, marker_mode, is_mismatch: false, origins, possible_failures, withheld_entries };
+    let mut dry_run = DryRun {
+        exit: None,
+        instance,
+        marker_mode,
+        is_mismatch: false,
+        origins,
+        possible_failures,
+        withheld_entries,
+        consumer_probe,
+    };
     let mut next_index = 0;
     loop {
         let read = session.read_ungated(|step| {
@@ -95,6 +149,10 @@ impl DryRun {
     fn replay_entry(&mut self, StoredEntry { index, entry, .. }: StoredEntry, is_withheld: bool) {
         if may_be_failure(&entry) {
             self.possible_failures.push((index, entry.step.clone()));
+        }
+        if let Some(probe) = self.consumer_probe.as_mut().filter(|_| self.exit.is_none()) {
+            self.exit = self.instance.advance_replay((!is_withheld).then_some(&entry.step));
+            probe.probe_entry(&mut *self.instance, index, &entry.step, is_withheld);
         }
         if self.exit.is_some() {
             self.is_mismatch |= !is_withheld;
@@ -139,7 +197,28 @@ impl DryRun {
         row: &WorkflowRow,
         steps: &[IndexedStep],
     ) -> Result<Self> {
-        replay_entries(runtime, session, row, self.marker_mode, steps).await
+        replay_entries(runtime, session, row, self.marker_mode, steps, None).await
+    }
+
+    /// Whether the other entries are independent of the failures `steps`.
+    pub async fn can_withhold(
+        &mut self,
+        runtime: &Arc<Runtime>,
+        session: &Arc<Session>,
+        row: &WorkflowRow,
+        steps: &[IndexedStep],
+    ) -> Result<bool> {
+        let dry_run = self.replay_without(runtime, session, row, steps).await?;
+        if !self.is_equivalent_to(dry_run, steps) {
+            return Ok(false);
+        }
+        let first_index = steps.first().map(|&(index, _)| index);
+        if self.origins.iter().flatten().all(|origin| origin.entry_index < first_index) {
+            return Ok(true);
+        }
+        let probe = Some(ConsumerProbe::default());
+        let dry_run = replay_entries(runtime, session, row, self.marker_mode, steps, probe).await?;
+        Ok(!dry_run.is_mismatch && dry_run.consumer_probe.is_some_and(|probe| !probe.has_found_consumer))
     }
 
     /// Whether `dry_run`, which withheld `steps`, waits for those and gave every other entry to the same step as this run.
@@ -148,7 +227,7 @@ impl DryRun {
     /// occurrence to another branch. So each step must have the same origin too, and the withheld entries, delivered
     /// last, must end the workflow: a branch whose entry was taken would wait for it. The branches that await a shared
     /// step may resume in another order once an earlier failure is withheld, which only steps of different names show.
-    pub fn is_equivalent_to(&self, mut dry_run: Self, steps: &[IndexedStep]) -> bool {
+    fn is_equivalent_to(&self, mut dry_run: Self, steps: &[IndexedStep]) -> bool {
         // Code that was deployed after the failure need not have the failed steps, but it must have all the others.
         let matched_count = self.origins.len();
         let (matched_steps, unmatched_steps) =
@@ -171,72 +250,46 @@ impl DryRun {
         })
     }
 
-    /// The latest deadline of the timers that are due at `now_ms`.
-    pub fn find_last_past_deadline(&self, now_ms: u64) -> Option<u64> {
+    /// The names of the inbox rows that the code waits for.
+    pub fn list_inbox_names(&self) -> Vec<Arc<str>> {
         let operations = self.instance.lock_operations();
-        let deadlines_ms = operations.list_queue(Queue::Sleep).map(|(deadline_ms, _)| deadline_ms);
-        deadlines_ms.take_while(|&deadline_ms| deadline_ms <= now_ms).last()
+        let get_inbox_name = |(_, id)| match &operations.get(id)?.request {
+            Request::Receive { inbox_name } => Some(inbox_name.clone()),
+            _ => None,
+        };
+        operations.list_queue(Queue::Receive).filter_map(get_inbox_name).collect()
     }
 
-    /// The index of the entry after which the code registered the pending `step`, or 0 if no entry precedes that.
-    pub fn find_origin_index(&self, step: &StepId) -> Option<u32> {
-        Some(self.instance.lock_operations().find_origin(step)?.entry_index.unwrap_or(0))
-    }
-
-    /// Returns a timer that is due at `now_ms`, and one of `steps` that may lose against it. Expires the due timers.
-    pub fn find_timed_out_step(&mut self, steps: &[IndexedStep], now_ms: u64) -> Option<(StepId, StepId)> {
-        // A wait for a signal starts nothing, so it may end with its timeout.
-        let mut steps: Vec<_> =
-            steps.iter().map(|(_, step)| step).filter(|step| step.kind != EntryKind::Signal).collect();
-        steps.retain(|step| self.instance.lock_operations().find(step).is_some());
-        let (first_new_id, mut first_timer) = (self.instance.lock_operations().get_next_id(), None);
-        loop {
+    /// Expires the timers that are overdue at `now_ms`, and returns one that starts or ends a step while other work is in
+    /// progress. Only real results would show whether its branch is a reminder or a timeout of that work.
+    ///
+    /// A wait for a timer or a signal is no such work, unless `has_buffered_event`: it may end with its timeout.
+    pub fn find_interfering_timer(&mut self, now_ms: u64, has_buffered_event: bool) -> Option<StepId> {
+        let is_work = |step: &StepId| has_buffered_event || !matches!(step.kind, EntryKind::Signal | EntryKind::Sleep);
+        let timer_ids = self.instance.lock_operations().list_overdue_timers(now_ms);
+        let mut last_concurrent_timer = None;
+        for id in timer_ids {
             let mut operations = self.instance.lock_operations();
-            let Some(id) = operations.find_due(Queue::Sleep, now_ms) else { break };
-            let (timer, race_path) = operations.get(id).map(|timer| (timer.step.clone(), timer.race_path.clone()))?;
+            let Some(timer) = operations.get(id).map(|timer| timer.step.clone()) else { continue };
+            let has_work = operations.list_pending_steps().any(is_work);
+            let expected_state = (operations.get_progress(), operations.count_pending() - 1);
             operations.complete(id, Ok("null".into()));
             drop(operations);
-            self.instance.advance();
+            let has_exit = self.instance.advance().is_some();
             let operations = self.instance.lock_operations();
-            // The timer's side of a `race` may take further steps before it wins.
-            let may_lose = |step: &StepId| {
-                let operation = operations.find(step).and_then(|id| operations.get(id));
-                operation.is_none_or(|operation| race_path.competes_with(&operation.race_path))
-            };
-            if let Some(&step) = steps.iter().find(|step| may_lose(step)) {
-                return Some((timer, step.clone()));
+            // The progress differs too if the code holds the timer without polling it, so that its effect is unknown.
+            if has_work && (has_exit || (operations.get_progress(), operations.count_pending()) != expected_state) {
+                return Some(timer);
             }
-            first_timer.get_or_insert(timer);
+            last_concurrent_timer = has_work.then_some(timer);
         }
-        Some((first_timer?, self.find_abandoned_step(&steps, first_new_id)?.clone()))
-    }
-
-    /// Runs the other branches to their ends on placeholder results, and returns one of `steps` unless the code then
-    /// still waits for all of them. Only that tells `select` from `try_join`. The waits for signals and later deadlines
-    /// whose ids are below `first_new_id` stay pending, since no due timer has led to them.
-    fn find_abandoned_step<'a>(&mut self, steps: &[&'a StepId], first_new_id: OperationId) -> Option<&'a StepId> {
-        let (first_step, step_set) = (*steps.first()?, FxHashSet::from_iter(steps.iter().copied()));
-        self.instance.lock_operations().uses_placeholders = true;
-        let mut min_id = 0;
-        for _ in 0..MAX_PROBED_STEP_COUNT {
-            let mut operations = self.instance.lock_operations();
-            let Some((id, operation)) = operations.find_first_pending(min_id) else {
-                return steps.iter().copied().find(|step| operations.find(step).is_none());
-            };
-            min_id = id + 1;
-            let is_earlier_wait =
-                id < first_new_id && matches!(operation.step.kind, EntryKind::Signal | EntryKind::Sleep);
-            if is_earlier_wait || step_set.contains(&operation.step) {
-                continue;
-            }
-            let outcome = operations.take_record(id).map_or_else(|| Ok("null".into()), |(entry, _)| entry.outcome);
-            operations.complete(id, outcome);
-            drop(operations);
-            if self.instance.advance().is_some() {
-                break;
-            }
-        }
-        Some(first_step)
+        // After a timer, `select` may hold a step without polling it, and drop it later.
+        let timer = last_concurrent_timer?;
+        let operations = self.instance.lock_operations();
+        let work = operations.list_pending_steps().filter(|step| is_work(step));
+        let work_ids = Vec::from_iter(work.filter_map(|step| operations.find(step)));
+        drop(operations);
+        work_ids.into_iter().any(|id| !self.instance.check_polled(id)).then_some(timer)
     }
 }
 

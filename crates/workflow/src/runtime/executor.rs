@@ -156,7 +156,7 @@ impl Executor<'_> {
             Action::Exit(Exit::Paused(Defect("the code awaits a future that is not a step".into())))
         } else if self.has_unread_events {
             Action::Synchronize
-        } else if let Some((_, id)) = operations.find_next_timer().filter(|&(expiry_ms, _)| expiry_ms <= now_ms) {
+        } else if let Some(id) = find_due(Queue::Sleep) {
             Action::ExpireTimer(id)
         } else if find_due(Queue::StartAttempt).is_some() {
             Action::StartAttempts
@@ -171,7 +171,7 @@ impl Executor<'_> {
 
     fn deliver(&mut self, entry: Entry) -> Progress {
         STEP_COUNTER.increment(1);
-        // The result of a retried step may drop the timer for which the late events wait.
+        // An entry may drop the timer for which the late events wait.
         self.has_unread_events |= std::mem::take(&mut self.has_late_events);
         self.is_synchronized = false;
         // A cancellation completes several operations at once, and combinators see them in an order that depends on
@@ -287,12 +287,10 @@ impl Executor<'_> {
         let next_timer = self.instance.lock_operations().list_queue(Queue::Sleep).next();
         let due_deadline_ms =
             next_timer.map(|(deadline_ms, _)| deadline_ms).filter(|&deadline_ms| deadline_ms <= now_ms);
-        let delayed_until_ms = self.instance.lock_operations().find_timer_delay_end();
         let (instance, has_late_events) = (&mut *self.instance, &mut self.has_late_events);
-        let mut is_late = |sequence, is_retried: bool| {
+        let mut is_late = |sequence| {
             let arrival_ms = inbox::extract_arrival_ms(sequence);
-            let is_late = due_deadline_ms.is_some_and(|deadline_ms| deadline_ms < arrival_ms)
-                && (!is_retried || delayed_until_ms < arrival_ms);
+            let is_late = due_deadline_ms.is_some_and(|deadline_ms| deadline_ms < arrival_ms);
             *has_late_events |= is_late;
             is_late
         };
@@ -343,7 +341,7 @@ impl Executor<'_> {
 
     fn find_next_deadline(&self) -> Option<u64> {
         let operations = self.instance.lock_operations();
-        let first_operations = [operations.find_next_timer(), operations.list_queue(Queue::StartAttempt).next()];
+        let first_operations = [Queue::Sleep, Queue::StartAttempt].map(|queue| operations.list_queue(queue).next());
         first_operations.into_iter().flatten().map(|(deadline_ms, _)| deadline_ms).min()
     }
 
@@ -437,7 +435,7 @@ fn take_inbox_row(
     transaction: &mut Transaction<'_, '_>,
     instance: &mut dyn Instance,
     receivers: &[(OperationId, StepId, Arc<str>)],
-    mut is_late: impl FnMut(i64, bool) -> bool,
+    mut is_late: impl FnMut(i64) -> bool,
 ) -> Result<Option<Entry>> {
     let mut oldest: Option<(i64, &StepId)> = None;
     for (id, step, inbox_name) in receivers {
@@ -446,8 +444,7 @@ fn take_inbox_row(
             continue;
         };
         if oldest.is_none_or(|(oldest_sequence, _)| sequence < oldest_sequence) {
-            let is_retried = instance.lock_operations().timer_delay.steps.contains(step);
-            if is_late(sequence, is_retried) || !instance.check_polled(*id) {
+            if is_late(sequence) || !instance.check_polled(*id) {
                 continue;
             }
             oldest = Some((sequence, step));

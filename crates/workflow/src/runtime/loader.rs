@@ -162,7 +162,6 @@ async fn replay_workflow(
 
     let (input_bytes, mut entry_bytes, is_copy) = (source.input.len(), 0, source.is_copy);
     let mut instance = start_instance(runtime, session, key, definition, source, marker_mode);
-    instance.lock_operations().timer_delay = overrides.timer_delay;
     let (mut next_index, mut is_mismatch, mut probe_results) = (0, false, Vec::new());
     let mut first_exact_index = if is_exact { 0 } else { entry_count };
     'replay: while next_index < entry_count {

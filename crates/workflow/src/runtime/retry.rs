@@ -3,26 +3,29 @@
 //! It removes only failures that no later entry depends on. So a committed step never runs again, and neither does a
 //! failed step that the workflow has compensated for. A failed call is not made again: the caller waits for it once
 //! more, and a message retries the called workflow in the same way.
+//!
+//! A retried step ends late: after the entries that followed its failure, and after the deadlines that have passed since.
+//! The retry is refused unless a dry run on recorded results shows that the code does not react to either.
 
 use std::sync::Arc;
 
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::session::{Session, Step};
 use quirelog_format::SessionId;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::binding::fetch_binding;
 use super::dry_run::replay_journal;
 use super::{Runtime, Task, WorkflowSession};
 use crate::Status;
-use crate::entry::{Defect, EntryKind, StepId};
+use crate::entry::Defect;
 use crate::message::{Binding, Caller, Message, OutgoingMessage};
 use crate::operations::Exit;
 use crate::tables::lifecycle::{self, WorkflowRow};
-use crate::tables::{self, journal, ordering, outbox, progress};
+use crate::tables::{self, inbox, journal, outbox, progress};
 
-/// Covers the replays and messages of the retry itself, if the retried steps had little time left.
-const MIN_TIMER_DELAY_MS: u64 = 60_000;
+const REFUSAL_ADVICE: &str =
+    "read the workflow's journal and start a new workflow for the steps that have not committed";
 
 /// Valid only for the failure that it was made for, so `SessionState::retry_lock` is held until it is applied.
 pub struct RetryPlan {
@@ -30,10 +33,6 @@ pub struct RetryPlan {
     /// In ascending order.
     removed_indexes: Vec<u32>,
     callee_retries: Vec<OutgoingMessage>,
-    /// The retried steps, without the waits for signals, which start nothing and so may end with their timeouts.
-    continued_steps: FxHashSet<StepId>,
-    /// If any deadline has passed, the time from the start of the first of `continued_steps` to the last such deadline.
-    timer_delay_ms: Option<u64>,
 }
 
 /// By workflow id, the plan or the reason why there is none.
@@ -48,8 +47,7 @@ impl Runtime {
         // of them first, and then bisects.
         let (mut range, mut first_index) = (0..failures.len(), 0);
         while !range.is_empty() {
-            let dry_run = original.replay_without(self, session, row, &failures[first_index..]).await?;
-            match original.is_equivalent_to(dry_run, &failures[first_index..]) {
+            match original.can_withhold(self, session, row, &failures[first_index..]).await? {
                 true => range.end = first_index,
                 false => range.start = first_index + 1,
             }
@@ -69,25 +67,19 @@ impl Runtime {
             Some(Exit::Returned(Err(error))) => {
                 return Err(Error::invalid_request(format!(
                     "a retry would fail again with {:?}, because the error came from the code or from a call that cannot \
-                     continue, or the workflow took further steps after it; deploy a fix or start a new workflow",
+                     continue, or the workflow took further steps after it; deploy a fix and retry, or {REFUSAL_ADVICE}",
                     error.message()
                 )));
             }
             _ => {}
         }
-        let now_ms = self.engine.clock.now_ms();
-        let continued_steps: FxHashSet<_> =
-            removed_steps.iter().map(|(_, step)| step.clone()).filter(|step| step.kind != EntryKind::Signal).collect();
-        let start_index = continued_steps.iter().filter_map(|step| dry_run.find_origin_index(step)).min();
-        let mut timer_delay_ms = None;
-        if let Some((index, deadline_ms)) = start_index.zip(dry_run.find_last_past_deadline(now_ms)) {
-            let read = session.read_ungated(|step| journal::read_entries(step.engine(), row.journal_key, index, 1));
-            let start = session.run_workflow_transaction(read).await?.pop();
-            timer_delay_ms = start.map(|start| deadline_ms.saturating_sub(start.committed_at_ms));
-        }
-        if let Some((timer, step)) = dry_run.find_timed_out_step(removed_steps, now_ms) {
+        let inbox_names = dry_run.list_inbox_names();
+        let read = session.read_ungated(|step| inbox::has_any_row(step.engine(), row.key, &inbox_names));
+        let has_buffered_event = session.run_workflow_transaction(read).await?;
+        if let Some(timer) = dry_run.find_interfering_timer(self.engine.clock.now_ms(), has_buffered_event) {
             return Err(Error::invalid_request(format!(
-                "{step} cannot be retried, because it may race with {timer}, whose deadline has passed; start a new workflow"
+                "the retried steps may race with {timer}, whose deadline has passed, so both they and its timeout could \
+                 take effect; deploy code that does nothing after this timer and retry, or {REFUSAL_ADVICE}"
             )));
         }
         let mut callee_retries = Vec::new();
@@ -95,7 +87,7 @@ impl Runtime {
             callee_retries.push(self.build_callee_retry(session, row, target, callee_id).await?);
         }
         let removed_indexes = removed_steps.iter().map(|&(index, _)| index).collect();
-        Ok(RetryPlan { key: row.key, removed_indexes, callee_retries, continued_steps, timer_delay_ms })
+        Ok(RetryPlan { key: row.key, removed_indexes, callee_retries })
     }
 
     async fn build_callee_retry(
@@ -148,11 +140,6 @@ impl RetryPlan {
         journal::remove_entries(step.engine(), row.journal_key, &self.removed_indexes)?;
         if !self.removed_indexes.is_empty() {
             progress::mark_end_passed(step.engine(), row)?;
-        }
-        if let Some(delay_ms) = self.timer_delay_ms {
-            ordering::update_overrides(step.engine(), row.journal_key, |overrides| {
-                overrides.timer_delay.add_retry(step.now_ms(), delay_ms.max(MIN_TIMER_DELAY_MS), &self.continued_steps)
-            })?;
         }
         row.mark_running(step.engine(), step.now_ms())?;
         let mut tasks = vec![Task::Execute(row.key)];

@@ -3,6 +3,8 @@
 //! The high bits of a row's sequence number are its arrival time, unless an earlier row's is later. A row that an earlier
 //! release inserted has the time of the row before it, or 0.
 
+use std::sync::Arc;
+
 use quirelog_engine::error::Result;
 use rusqlite::{Connection, OptionalExtension};
 
@@ -28,6 +30,10 @@ pub fn extract_arrival_ms(sequence: i64) -> u64 {
 pub fn find_oldest_row(db: &Connection, key: i64, name: &str) -> Result<Option<i64>> {
     let sql = "SELECT sequence FROM _quirelog_workflow_inbox WHERE key = ?1 AND name = ?2 ORDER BY sequence LIMIT 1";
     Ok(db.prepare_cached(sql)?.query_row((key, name), |row| row.get(0)).optional()?)
+}
+
+pub fn has_any_row(db: &Connection, key: i64, names: &[Arc<str>]) -> Result<bool> {
+    names.iter().try_fold(false, |has_row, name| Ok(has_row || find_oldest_row(db, key, name)?.is_some()))
 }
 
 pub fn take_row(db: &Connection, sequence: i64) -> Result<Outcome> {

@@ -17,16 +17,14 @@ use serde::{Deserialize, Serialize};
 use super::journal::{MAX_ENTRY_COUNT, compute_position};
 use super::{Json, execute};
 use crate::entry::{Entry, EntryKind, StepId, TrialPoll};
-use crate::timer_delay::TimerDelay;
 
 const FIRST_KEY: i64 = -(1 << 48);
 const EXACT_JOURNAL: &str = r#""exact""#;
 
-/// What a retry or a pause has decided for the later runs of a journal.
+/// What a pause has decided for the later runs of a journal.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Overrides {
-    pub timer_delay: TimerDelay,
     /// The number of entries at the last pause with `UNKNOWN_POLL_COUNT_REASON`. A `resume` accepts their replay order.
     pub confirmed_entry_count: u32,
 }
