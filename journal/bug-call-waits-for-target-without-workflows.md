@@ -7,7 +7,7 @@
 **Cause.** A session without workflow tables ignored `ResendReply`, and a lost session has no tombstone.
 
 **Fix.** A target that exists creates the tables and answers that the outcome is unknown. For an absent target the caller decides the same, once the call was delivered and is a minute old.
-An imported workflow keeps waiting instead, because its target may be imported later. Any write that creates the target ends that wait at the next check.
+An imported workflow keeps waiting instead [until it has found its target](bug-imported-call-outwaits-lost-target.md), which may be imported later. Any write that creates the target ends that wait at the next check.
 
 **Tests.** `imported_call_ends_once_its_target_is_imported_without_workflows` and `delivered_call_ends_if_the_shard_has_lost_the_creation_of_its_target`.
 

@@ -132,6 +132,36 @@ async fn old_imported_call_gets_its_reply_soon_after_the_import_of_its_target() 
     assert_eq!(wait_for_output(&api).await, json!({"Err": true}));
 }
 
+/// After a forced recovery, the shard has neither the session nor a tombstone.
+fn hide_target(cluster: &Cluster) {
+    cluster.nodes[0].link.reject_query.send_replace(|query| {
+        matches!(query, Query::GetSession(id) if id.as_str() == "target").then_some(Rejection::NotFound)
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn imported_call_ends_if_the_shard_has_lost_the_import_of_its_target() {
+    let (sender_file, target_file) = export_waiting_call().await;
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    import_session(&api, "target", KEEP, target_file).await.expect_ok();
+    import_session(&api, "a", KEEP, sender_file).await.expect_ok();
+    let is_checked_sql = format!("SELECT last_sequence > 1 AND ({OUTBOX_COUNT_SQL}) = 0 FROM _quirelog_workflow_state");
+    wait_until(async || api.query_value("a", &is_checked_sql).await == 1).await;
+    let checked_sender_file = export_session(&api, "a").await;
+    hide_target(&cluster);
+    cluster.clock.offset_ms.store(3_600_000, Ordering::Relaxed);
+    assert_eq!(wait_for_output(&api).await, json!({"Err": true}));
+
+    // In a further cluster, the target has not existed yet.
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    import_session(&api, "a", KEEP, checked_sender_file).await.expect_ok();
+    let is_checked_sql = is_checked_sql.replace("> 1", "> 2");
+    wait_until(async || api.query_value("a", &is_checked_sql).await == 1).await;
+    assert_eq!(api.get("/v1/sessions/a/workflows/w").await.expect_ok()["status"], "waiting");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn delivered_call_ends_if_the_shard_has_lost_the_creation_of_its_target() {
     let cluster = Cluster::start_app(1, create_app, |_| {}).await;
@@ -140,10 +170,7 @@ async fn delivered_call_ends_if_the_shard_has_lost_the_creation_of_its_target() 
     wait_until(async || api.get("/v1/sessions/target").await.status == 200).await;
     wait_until(async || api.query_value("a", OUTBOX_COUNT_SQL).await == 0).await;
 
-    // After a forced recovery, the shard has neither the session nor a tombstone.
-    cluster.nodes[0].link.reject_query.send_replace(|query| {
-        matches!(query, Query::GetSession(id) if id.as_str() == "target").then_some(Rejection::NotFound)
-    });
+    hide_target(&cluster);
     cluster.clock.offset_ms.store(3_600_000, Ordering::Relaxed);
     assert_eq!(wait_for_output(&api).await, json!({"Err": true}));
 }

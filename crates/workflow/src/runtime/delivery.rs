@@ -41,7 +41,15 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
                 check_restored_target(runtime, target, &batch).await?;
             }
             send_batch(runtime, session.id(), target, &batch).await?;
-            write_tables(session, |step| outbox::delete_messages(step.engine(), target, last_sequence)).await?;
+            let has_call =
+                batch.messages.iter().any(|(_, message)| matches!(message, Message::Start { caller: Some(_), .. }));
+            let acknowledge = write_tables(session, |step| {
+                if has_call {
+                    calls::mark_target_found(step.engine(), target)?;
+                }
+                outbox::delete_messages(step.engine(), target, last_sequence)
+            });
+            acknowledge.await?;
             metrics::counter!("quirelog_workflow_messages_total").increment(batch.messages.len() as u64);
         } else {
             return Ok(());
@@ -106,12 +114,14 @@ async fn check_calls(
     // A start creates `target` or waits for its import, so the messages behind it find a session.
     let has_start = batch.messages.iter().any(|(_, message)| message.get_binding().is_some());
     // A forced recovery that loses the creation of `target` leaves no tombstone.
-    let is_absent = !has_start
-        && calls.iter().any(|call| call.needs_existence_check)
-        && !runtime.engine.fetch_existence(target).await?;
+    let checks_existence = !has_start && calls.iter().any(|call| call.needs_existence_check);
+    let is_absent = checks_existence && !runtime.engine.fetch_existence(target).await?;
     let current = fetch_binding(&runtime.engine, session, target).await?;
     let check = write_tables(session, |step| {
         let (db, now_ms) = (step.engine(), step.now_ms());
+        if checks_existence && !is_absent {
+            calls::mark_target_found(db, target)?;
+        }
         let mut tasks = Vec::new();
         for call in calls {
             let error = match call.binding {

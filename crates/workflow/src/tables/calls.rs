@@ -32,7 +32,7 @@ pub struct Call {
     pub binding: Binding,
     /// False for a young call.
     pub needs_existence_check: bool,
-    /// The target of an imported workflow may be imported later.
+    /// Whether the workflow was imported, and its target has not been found since. That may be imported later.
     pub is_imported: bool,
     created_at_ms: u64,
 }
@@ -109,6 +109,14 @@ pub fn postpone_check(
     execute(db, sql, (call.workflow_key, &call.callee_id, Millis(now_ms + delay_ms))).map(drop)
 }
 
+/// Records in an imported session that `target` has existed in this cluster, so that its absence means a loss. The row is
+/// among the senders, and the next import deletes it.
+pub fn mark_target_found(db: &Connection, target: &SessionId) -> Result<()> {
+    let sql = "INSERT OR IGNORE INTO _quirelog_workflow_senders SELECT 'target:' || ?1, 0 \
+        WHERE EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*')";
+    execute(db, sql, [target.as_str()]).map(drop)
+}
+
 /// Makes every call due, and old enough to ask for its reply again. The table must exist.
 pub(super) fn request_replies(db: &Connection, now_ms: u64) -> Result<()> {
     let sql = "UPDATE _quirelog_workflow_calls SET check_at_ms = ?1, created_at_ms = min(created_at_ms, ?2)";
@@ -134,6 +142,7 @@ pub fn list_due_calls(db: &Connection, target: &SessionId, now_ms: u64) -> Resul
     }
     let sql = "SELECT key, callee_id, binding, created_at_ms, \
         EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*' AND sequence >= key) \
+        AND NOT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin = 'target:' || ?2) \
         FROM _quirelog_workflow_calls WHERE check_at_ms <= ?1 AND target = ?2 LIMIT ?3";
     query_page(db, sql, (Millis(now_ms), target.as_str(), MAX_CHECKED_CALL_COUNT), |row| {
         let (workflow_key, callee_id, Json(binding), Millis(created_at_ms), is_imported): (_, _, _, _, bool) =

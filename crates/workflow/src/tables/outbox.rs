@@ -82,8 +82,8 @@ pub(super) fn replace_origin(db: &Connection) -> Result<()> {
     let sql = "INSERT INTO _quirelog_workflow_senders SELECT 'keys:' || origin, last_key FROM _quirelog_workflow_state \
         WHERE NOT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin GLOB 'keys:*' AND sequence >= last_key)";
     execute(db, sql, [])?;
-    // The source's shard has other generations.
-    execute(db, "DELETE FROM _quirelog_workflow_senders WHERE origin = 'generation:'", [])?;
+    // The source's shard has other generations, and its cluster may have had other sessions.
+    execute(db, "DELETE FROM _quirelog_workflow_senders WHERE origin = 'generation:' OR origin GLOB 'target:*'", [])?;
     execute(db, "UPDATE _quirelog_workflow_state SET origin = ?1", [generate_origin()]).map(drop)
 }
 
