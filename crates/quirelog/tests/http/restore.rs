@@ -535,6 +535,25 @@ async fn post_after_shared_step(context: Context, combinator: String) -> quirelo
             stream::select(first, second).then(consume_item).collect().boxed().await
         }
         "join_all" => join_all([first, second]).await,
+        // In both, one result wakes another item of a stream, whose `tokio::join!` then starts two steps.
+        "semaphore" | "shared_stream" => {
+            let semaphore = tokio::sync::Semaphore::new(1);
+            let open = context.transact("open", |_| Ok(())).map(drop).boxed();
+            let (opening, posts) = if combinator == "semaphore" {
+                let permit = semaphore.try_acquire()?;
+                let posts = async {
+                    let _permit = semaphore.acquire().await;
+                    tokio::join!(post(1), post(2))
+                };
+                (open.map(|()| drop(permit)).boxed(), posts.boxed())
+            } else {
+                let opening = stream::FuturesUnordered::from_iter([open]).collect::<()>().boxed().shared();
+                let [first, second] = [1, 2].map(|index| opening.clone().then(move |()| post(index)).boxed());
+                (opening.boxed(), async { tokio::join!(first, second) }.boxed())
+            };
+            let items = [opening.map(|()| Vec::new()).boxed(), posts.map(|posts| <[_; 2]>::from(posts).into()).boxed()];
+            stream::FuturesUnordered::from_iter(items).concat().await
+        }
         _ => stream::FuturesUnordered::from_iter([first, second]).collect().await,
     };
     context.wait_for_signal::<()>("finish").await?;
@@ -566,7 +585,7 @@ async fn check_replay_without_poll_counts(combinator: &str, stripped_signal: &st
         assert!(workflow["error"].as_str().unwrap().contains("before cluster version 4"), "{workflow}");
         assert_eq!(continue_workflow(&api, source, "w", "resume").await, "completed");
     }
-    assert_eq!(workflow["status"], expected_status, "{combinator}: {workflow}");
+    assert_eq!(workflow["status"], expected_status, "{combinator}: unexpected status in {workflow}");
 }
 
 const ROTATING_COMBINATORS: [&str; 3] = ["tokio_join", "select", "select_with_consumer"];
@@ -590,6 +609,18 @@ async fn rotating_join_that_ran_before_version_4_pauses_until_resumed() {
 #[should_panic(expected = "the steps exchanged their results")]
 async fn rotating_stream_with_a_joining_consumer_that_ran_before_version_4_pauses() {
     check_replay_without_poll_counts("select_with_joining_consumer", "finish", "paused").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotating_join_of_a_shared_stream_that_ran_before_version_4_pauses_until_resumed() {
+    check_replay_without_poll_counts("shared_stream", "finish", "paused").await;
+}
+
+/// A known issue: see journal/bug-semaphore-pauses-earlier-workflow.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "semaphore: unexpected status")]
+async fn join_after_a_semaphore_that_ran_before_version_4_replays_without_a_pause() {
+    check_replay_without_poll_counts("semaphore", "finish", "completed").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
