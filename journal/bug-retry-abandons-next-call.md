@@ -33,7 +33,7 @@ Also `retry_of_fixed_code_is_refused_if_its_next_call_races_with_a_past_deadline
 
 A retry after the deadline of a harmless reminder is refused, which acb5a70 accepted (`retry_is_accepted_after_the_deadline_of_a_reminder` is expected to fail). It needs a deployment that ignores the timer.
 
-Retries in `random_programs.rs`, one run each, with the fixes for [consumers](bug-retry-changes-captured-variable.md) and [shared steps](bug-retry-misses-shared-step.md). Most refusals are of compensated or dropped steps.
+Retries in `random_programs.rs`, one run each, with the fixes for [consumers](bug-retry-changes-captured-variable.md) and [shared steps](bug-retry-misses-shared-step.md).
 
 | | Accepted | Refused for a deadline | Refused otherwise | Refused |
 | --- | --- | --- | --- | --- |

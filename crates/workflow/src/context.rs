@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
 use super::concurrency::{Winner, race};
-use super::entry::{Defect, EntryKind, encode_result, encode_value};
+use super::entry::{Defect, EntryKind, check_plain_json, encode_plain_value, encode_result, encode_value};
 use super::message::{self, Binding, Caller, MAX_PAYLOAD_BYTES, Message, MessageSeed, OutgoingMessage};
 use super::operations::{Exit, Operations, Request};
 use super::step::{CancellationDeferral, PendingStep, exit_workflow};
@@ -168,11 +168,17 @@ impl Context {
     ) -> Result<String> {
         let target = SessionId::new(session)?;
         super::check_name("workflow name", name)?;
-        let input = self.unwrap_or_pause(encode_value(input)).await?;
+        let (value, input) = (input, self.unwrap_or_pause(encode_value(input)).await?);
         if input.len() > MAX_PAYLOAD_BYTES {
             return Err(Error::new(format!("input has {} bytes, over the limit of {MAX_PAYLOAD_BYTES}", input.len())));
         }
         let step = self.shared.operations.lock().get_next_step_id(kind, name);
+        if input.contains("null")
+            && let Err(reason) = check_plain_json("the input", value)
+        {
+            // An earlier release may have sent it, so only the executor pauses the workflow.
+            return self.register(kind, name, Request::Pause(Defect(format!("{step}: {reason}")))).wait().await;
+        }
         let workflow_id = self.shared.message_seed.derive_callee_id(&self.shared.session_id, &step, &target, &input);
         let outcome = Ok(format!("\"{workflow_id}\""));
         let message = Message::Start { workflow_id, name: name.into(), input, caller, binding: Binding::Unresolved };
@@ -222,7 +228,7 @@ impl Context {
     ///
     /// It returns only if `input` exceeds the size limit.
     pub async fn continue_as_new<T>(&self, input: &impl Serialize) -> Result<T> {
-        let input = self.unwrap_or_pause(encode_value(input)).await?;
+        let input = self.unwrap_or_pause(encode_plain_value("the input of continue_as_new", input)).await?;
         exit_workflow(&self.shared.operations, Exit::ContinuedAsNew { input }).await
     }
 

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Error;
-use super::null_markers::encode_with_markers;
+use super::null_markers::{encode_with_markers, find_null_part};
 
 /// The limit on the JSON text of a step's result and of a workflow's input or output.
 pub const MAX_VALUE_BYTES: usize = 16 << 20;
@@ -134,9 +134,28 @@ pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Result<Outcome, Defect>
     })
 }
 
+/// Fails if `value`, an input or an output, has a part that JSON stores as `null`. Clients read and write those as plain
+/// JSON, so they have no markers. `description` names the value in the error.
+pub fn check_plain_json<T: Serialize + ?Sized>(description: &str, value: &T) -> Result<(), String> {
+    find_null_part(value).map_or(Ok(()), |part| {
+        Err(format!(
+            "{description} contains {part}, which would become null in JSON; use a `bool`, an enum or a string for it"
+        ))
+    })
+}
+
+/// Encodes a workflow's input or output.
+pub fn encode_plain_value<T: Serialize + ?Sized>(description: &str, value: &T) -> Result<Outcome, Defect> {
+    let outcome = encode_value(value)?;
+    if outcome.as_ref().is_ok_and(|json| json.contains("null")) {
+        check_plain_json(description, value).map_err(Defect)?;
+    }
+    Ok(outcome)
+}
+
 /// Encodes a step's result, and rejects a value that could never be read back, such as a NaN outside an `Option`.
 ///
-/// If `is_rollback_possible`, it adds no markers, because an earlier release would replay another value.
+/// If `is_rollback_possible`, it also rejects a value that needs markers, because an earlier release would replay another value.
 pub fn encode_result<T: Serialize + DeserializeOwned>(
     result: Result<T, Error>,
     is_rollback_possible: impl FnOnce() -> bool,
@@ -149,11 +168,22 @@ pub fn encode_result<T: Serialize + DeserializeOwned>(
     if let Ok(json) = &outcome {
         let decoded_value = serde_json::from_str::<T>(json)
             .map_err(|error| Defect(format!("result does not survive a JSON round trip: {error}")))?;
-        if json.contains("null")
-            && let Some(marked_json) = encode_with_markers(&value, &decoded_value)
-            && !is_rollback_possible()
-        {
-            return Ok(Ok(marked_json));
+        let build_defect = |advice: &str| {
+            let part = find_null_part(&value).unwrap_or("a value");
+            Defect(format!("result contains {part}, which would become null in JSON {advice}"))
+        };
+        let marked_json = if json.contains("null") { encode_with_markers(&value, &decoded_value) } else { Ok(None) };
+        match marked_json {
+            Ok(None) => {}
+            Ok(Some(_)) if is_rollback_possible() => {
+                return Err(build_defect(
+                    "before cluster version 4; run `cluster set-version 4` and resume the workflow",
+                ));
+            }
+            Ok(Some(marked_json)) => return Ok(Ok(marked_json)),
+            Err(_) => {
+                return Err(build_defect("beside its custom `Deserialize`; use a `bool`, an enum or a string for it"));
+            }
         }
     }
     Ok(outcome)
@@ -165,15 +195,11 @@ mod tests {
     use crate::null_markers::decode_with_markers;
 
     #[test]
-    fn result_has_no_markers_while_a_rollback_is_possible() {
-        assert_eq!(encode_result(Ok(Some(())), || true).unwrap().unwrap(), "null");
-    }
-
-    /// See `journal/bug-step-result-becomes-null.md`.
-    #[test]
-    #[should_panic(expected = "the result became None")]
-    fn nested_option_is_preserved_before_cluster_version_4() {
-        let json = encode_result(Ok(Some(())), || true).unwrap().unwrap();
-        assert_eq!(decode_with_markers(&json), Some(Some(())), "the result became None");
+    fn result_that_needs_markers_is_rejected_before_cluster_version_4() {
+        let Defect(reason) = encode_result(Ok(Some(())), || true).unwrap_err();
+        assert!(reason.contains("set-version 4"), "{reason}");
+        assert_eq!(encode_result(Ok(None::<()>), || true).unwrap().unwrap(), "null");
+        let json = encode_result(Ok(Some(())), || false).unwrap().unwrap();
+        assert_eq!(decode_with_markers(&json), Some(Some(())));
     }
 }

@@ -31,7 +31,7 @@ pub use concurrency::{Winner, join, join_all, race};
 pub use context::Context;
 pub use context::{convert_to_ms, convert_to_timestamp};
 pub use engine_state::{EngineState, import_engine_state};
-pub use entry::EntryKind;
+pub use entry::{EntryKind, check_plain_json};
 pub use error::{Error, Result};
 pub use message::{MAX_BATCH_BYTES, MessageBatch};
 pub use registry::{Registry, Release};

@@ -21,13 +21,39 @@ const INFINITY: Marker = *b"\t \t\t";
 const NEGATIVE_INFINITY: Marker = *b"\t\t \t";
 const NAN: Marker = *b"\t  \t";
 
+/// Describes a part of `value` that its plain JSON text has as `null`.
+pub fn find_null_part<T: Serialize + ?Sized>(value: &T) -> Option<&'static str> {
+    serialize_with_markers(&value).ok()?.1.first().map(|marker| match *marker {
+        SOME => "`Some` of `None`, `()`, `Value::Null`, an infinity or a NaN",
+        _ => "an infinity or a NaN",
+    })
+}
+
+/// Neither the plain text of a value nor that with markers decodes to it.
+#[derive(Debug)]
+pub struct LossyEncoding;
+
 /// Returns the JSON text of `value` with markers, if only that text decodes to it. `decoded_value` is what the text without
 /// markers decodes to. A custom `Deserialize` may restore a `Some` by itself, and would then add a second one.
-pub fn encode_with_markers<T: Serialize + DeserializeOwned>(value: &T, decoded_value: &T) -> Option<String> {
-    let (json, markers) = serialize_with_markers(value).ok()?;
-    let has_same_markers = |other: &T| serialize_with_markers(other).is_ok_and(|(_, other)| other == markers);
-    let is_needed = !markers.is_empty() && !has_same_markers(decoded_value);
-    (is_needed && has_same_markers(&deserialize_with_markers(&json).ok()?)).then_some(json)
+pub fn encode_with_markers<T: Serialize + DeserializeOwned>(
+    value: &T,
+    decoded_value: &T,
+) -> Result<Option<String>, LossyEncoding> {
+    let list_markers = |value: &T| serialize_with_markers(value).map(|(_, markers)| markers).map_err(|_| LossyEncoding);
+    let (json, markers) = serialize_with_markers(value).map_err(|_| LossyEncoding)?;
+    if markers.is_empty() {
+        return Ok(None);
+    }
+    let plain_markers = list_markers(decoded_value)?;
+    if plain_markers == markers {
+        return Ok(None);
+    }
+    match list_markers(&deserialize_with_markers(&json).map_err(|_| LossyEncoding)?)? {
+        restored_markers if restored_markers == markers => Ok(Some(json)),
+        // The type itself discards the marked parts, as `skip_deserializing` does.
+        restored_markers if restored_markers == plain_markers => Ok(None),
+        _ => Err(LossyEncoding),
+    }
 }
 
 /// Returns `None` if `json` has no markers or they do not fit `T`, which a deployment may have changed.
@@ -50,7 +76,7 @@ mod tests {
     fn check_round_trip<T: Serialize + DeserializeOwned + Debug>(value: T) {
         let plain_json = serde_json::to_string(&value).unwrap();
         let mut decoded_value: T = serde_json::from_str(&plain_json).unwrap();
-        if let Some(json) = encode_with_markers(&value, &decoded_value) {
+        if let Some(json) = encode_with_markers(&value, &decoded_value).unwrap() {
             assert_eq!(json.replace(['\t', ' '], ""), plain_json);
             decoded_value = decode_with_markers(&json).unwrap();
         }
@@ -99,6 +125,19 @@ mod tests {
             Variant::Untagged(Ratio(Some(f64::INFINITY))),
         ]);
         check_round_trip([Ok(Some(Ratio(None))), Err(Ratio(Some(f64::INFINITY)))]);
+    }
+
+    #[test]
+    fn skipped_field_needs_no_markers_and_hides_no_loss() {
+        #[derive(Serialize, Deserialize)]
+        struct Report {
+            #[serde(skip_deserializing)]
+            ratio: f64,
+            row: Option<()>,
+        }
+        let decoded_value = Report { ratio: 0.0, row: None };
+        assert_eq!(encode_with_markers(&Report { ratio: f64::NAN, row: None }, &decoded_value).unwrap(), None);
+        assert!(encode_with_markers(&Report { ratio: f64::NAN, row: Some(()) }, &decoded_value).is_err());
     }
 
     #[test]

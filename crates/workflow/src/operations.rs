@@ -33,6 +33,8 @@ pub type OperationId = u64;
 pub enum Request {
     /// Record a result that is already known, and with it a message for the outbox.
     Record(Outcome, Option<OutgoingMessage>),
+    /// Pause the workflow instead of recording a result.
+    Pause(Defect),
     /// Run the step's closure in a transaction.
     Transact,
     Sleep {
@@ -135,7 +137,7 @@ impl Operation {
     fn get_queue_key(&self, id: OperationId) -> (Queue, u64, OperationId) {
         match self.request {
             Request::Record(..) if self.step.kind == EntryKind::Version => (Queue::Version, 0, id),
-            Request::Record(..) => (Queue::Record, 0, id),
+            Request::Record(..) | Request::Pause(_) => (Queue::Record, 0, id),
             Request::Transact => (Queue::Transact, 0, id),
             Request::Sleep { until_ms } => (Queue::Sleep, until_ms, id),
             Request::StartAttempt { not_before_ms, .. } => (Queue::StartAttempt, not_before_ms, id),

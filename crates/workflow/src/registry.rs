@@ -8,7 +8,7 @@ use quirelog_engine::session::Migrations;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::entry::{Defect, Outcome, encode_value};
+use super::entry::{Defect, Outcome, encode_plain_value};
 use super::instance::{FutureInstance, Instance};
 use super::runtime::HangGuard;
 use super::{Context, Error, Result, sql_script};
@@ -92,7 +92,7 @@ impl Definition {
                 drop(input);
                 function(context, parsed_input).await.map_or_else(
                     |error| Ok(Err(error)),
-                    |output| Ok(encode_value(&output)?.map_err(Error::mark_outcome_unknown)),
+                    |output| Ok(encode_plain_value("the output", &output)?.map_err(Error::mark_outcome_unknown)),
                 )
             });
             Box::new(FutureInstance::new(shared_context, future, hang_guard))

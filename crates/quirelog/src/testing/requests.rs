@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use http::Method;
 use quirelog_format::SessionId;
 use quirelog_http::{SessionRequest, check_query_names};
-use quirelog_workflow::{JournalEntry, JournalPage, Status, WorkflowInfo, WorkflowPage};
+use quirelog_workflow::{JournalEntry, JournalPage, Status, WorkflowInfo, WorkflowPage, check_plain_json};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -87,6 +87,7 @@ impl TestEngine {
         name: &str,
         input: &impl Serialize,
     ) -> Result<WorkflowInfo> {
+        check_plain_json("the input", input).map_err(anyhow::Error::msg)?;
         self.call_route(session, "PUT", &["workflows", id], serde_json::to_string(&StartBody { name, input })?).await
     }
 
@@ -98,6 +99,7 @@ impl TestEngine {
         name: &str,
         payload: &impl Serialize,
     ) -> Result<WorkflowInfo> {
+        check_plain_json("the payload", payload).map_err(anyhow::Error::msg)?;
         self.call_route(session, "POST", &["workflows", id, "signals", name], serde_json::to_string(payload)?).await
     }
 

@@ -2,6 +2,8 @@ use anyhow::Result;
 use quirelog::testing::TestEngine;
 use quirelog::workflow::{EntryKind, Status};
 use quirelog::{App, Context, Error};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use crate::fixtures::*;
 
@@ -181,14 +183,94 @@ async fn nested_options_and_infinities_in_step_results_are_preserved() {
     .await;
 }
 
-/// See `journal/bug-step-result-becomes-null.md`.
+/// Passes `value` to `destination`. Returns the error of the pause, or `None` if the workflow continued.
+async fn pass_value<T: Serialize + Copy + Send + Sync + 'static>(
+    value: T,
+    destination: &str,
+) -> Result<Option<String>> {
+    let main = move |context: Context, destination: Value| async move {
+        match destination.as_str() {
+            Some("output") => return Ok(vec![value]),
+            Some("send") => drop(context.send("other", "callee", &[value]).await?),
+            Some("call") => context.call("other", "callee", &[value]).await?,
+            Some("continue_as_new") => context.continue_as_new(&[value]).await?,
+            _ => {}
+        }
+        Ok(Vec::new())
+    };
+    let app = App::new().workflow("main", main).workflow("callee", async |_: Context, _: Value| Ok(()));
+    let mut engine = TestEngine::start(app).await?;
+    engine.start_workflow(SESSION, ID, "main", &destination).await?;
+    let workflow = engine.get_workflow(SESSION, ID).await?;
+    if workflow.status == Status::Paused {
+        assert!(engine.get_journal(SESSION, ID).await?.is_empty(), "{destination}");
+    }
+    Ok(workflow.error.filter(|_| workflow.status == Status::Paused))
+}
+
 #[tokio::test]
-#[should_panic(expected = "the output became null")]
-async fn infinite_output_does_not_become_null() {
-    let return_infinity = async |_: Context, (): ()| Ok(f64::INFINITY);
-    let mut engine = TestEngine::start(App::new().workflow("main", return_infinity)).await.unwrap();
-    start_main(&mut engine).await.unwrap();
-    engine.run_until_idle().await.unwrap();
-    let workflow = call_route(&mut engine, "GET", &["workflows", ID], "").await.unwrap();
-    assert!(workflow["status"] != "completed" || !workflow["output"].is_null(), "the output became null");
+async fn input_or_output_that_would_become_null_pauses_the_workflow() -> Result<()> {
+    for destination in ["output", "send", "call", "continue_as_new"] {
+        let errors = [
+            pass_value(f64::INFINITY, destination).await?,
+            pass_value(Some(f32::NAN), destination).await?,
+            pass_value(Some(None::<u8>), destination).await?,
+            pass_value(Some(()), destination).await?,
+        ];
+        for error in errors {
+            assert!(error.is_some_and(|error| error.contains("would become null")), "{destination}");
+        }
+        assert_eq!(pass_value((None::<()>, (), Some(Some(1.5)), Some("null")), destination).await?, None);
+    }
+    Ok(())
+}
+
+/// Release 0.2.0 sent such an input as `null`, as the first deployment does here.
+#[tokio::test]
+async fn recorded_message_whose_input_became_null_still_replays() -> Result<()> {
+    async fn send_ratio(context: Context, ratio: Option<f64>) -> quirelog::Result<()> {
+        context.send("other", "callee", &ratio).await?;
+        context.sleep("wait", DAY).await
+    }
+    let create_app = |ratio| {
+        let app = App::new().workflow("main", move |context, (): ()| send_ratio(context, ratio));
+        app.workflow("callee", async |_: Context, _: Option<f64>| Ok(()))
+    };
+    let mut engine = TestEngine::start(create_app(None)).await?;
+    start_main(&mut engine).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Waiting);
+    engine.deploy(create_app(Some(f64::NAN)));
+    engine.advance_clock(DAY).await?;
+    engine.get_output(SESSION, ID).await
+}
+
+#[tokio::test]
+async fn result_that_a_custom_deserializer_keeps_from_being_preserved_pauses_the_workflow() -> Result<()> {
+    fn deserialize_some<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<Option<u8>>, D::Error> {
+        Option::deserialize(deserializer).map(Some)
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Patch(#[serde(deserialize_with = "deserialize_some")] Option<Option<u8>>);
+    let main = async |context: Context, (): ()| {
+        let step = context.transact("read", |db| insert_event(db, "read").map(|_| (Patch(Some(None)), Some(()))));
+        Ok(step.await?.1.is_some())
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", main)).await?;
+    start_main(&mut engine).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Paused);
+    assert!(get_error_message(&mut engine).await?.contains("would become null"));
+    assert!(read_events(&mut engine, SESSION).await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn test_engine_refuses_an_input_or_signal_that_would_become_null() -> Result<()> {
+    let main = async |context: Context, _: Option<f64>| context.wait_for_signal::<Option<f64>>("ratio").await;
+    let mut engine = TestEngine::start(App::new().workflow("main", main)).await?;
+    let error = engine.start_workflow(SESSION, ID, "main", &f64::NAN).await.expect_err("the start is refused");
+    assert!(error.to_string().contains("would become null"), "{error}");
+    engine.start_workflow(SESSION, ID, "main", &1.5).await?;
+    let error = engine.send_signal(SESSION, ID, "ratio", &f64::NAN).await.expect_err("the signal is refused");
+    assert!(error.to_string().contains("would become null"), "{error}");
+    Ok(())
 }

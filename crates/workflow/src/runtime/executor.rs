@@ -151,7 +151,10 @@ impl Executor<'_> {
         self.has_unread_events |= take_notification(self.notify) | std::mem::take(&mut operations.has_new_receiver);
         let find_due = |queue| operations.find_due(queue, now_ms);
         if let Some(id) = operations.find_unrecorded() {
-            Action::Record(id)
+            match operations.get(id).map(|operation| &operation.request) {
+                Some(Request::Pause(defect)) => Action::Exit(Exit::Paused(defect.clone())),
+                _ => Action::Record(id),
+            }
         } else if !operations.has_queued_operations() {
             Action::Exit(Exit::Paused(Defect("the code awaits a future that is not a step".into())))
         } else if self.has_unread_events {
