@@ -3,6 +3,7 @@
 mod credentials;
 mod operator;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -47,7 +48,17 @@ enum Command {
     Token(credentials::TokenCommand),
 }
 
-fn main() -> ExitCode {
+/// Ends without the destructors of C libraries. Background tasks may still run, and a TLS handshake that starts after the
+/// destructor of aws-lc aborts the process.
+#[expect(unsafe_code)]
+fn main() {
+    let status = i32::from(run_command() != ExitCode::SUCCESS);
+    _ = std::io::stdout().flush();
+    // SAFETY: `_exit` has no precondition.
+    unsafe { libc::_exit(status) }
+}
+
+fn run_command() -> ExitCode {
     match parse_options::<Cli>().command {
         Command::Dev(options) => run_async(run_dev_cluster(options)),
         Command::InitStore(options) => report_exit(initialize_store(options)),

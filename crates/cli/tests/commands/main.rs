@@ -2,6 +2,7 @@
 
 mod cli;
 mod cluster;
+mod exit;
 mod partial_failures;
 mod security;
 mod session;
