@@ -40,8 +40,11 @@ The shard first kept 256 claims, and a later copy still created a snapshot. It n
 So if the lowest pin is not, the shard has their claim if there is one. Otherwise it refuses the request with a new sequence, with which the clients repeat it if no attempt can have run. `GET /sequence` now returns a recent value, so that this is rare.
 The tests are `late_copy_of_a_snapshot_request_creates_no_second_snapshot`, `copy_of_a_snapshot_request_creates_no_second_snapshot_after_many_others` and `copy_of_a_snapshot_request_is_refused_after_its_claim_was_removed`.
 
-Still open: if the store client repeats the command that creates a pin, the first pin has no claim, and expires unused. No answer is wrong. A fix would put an id into each command that creates a pin or a hold, and was not built.
-The expected failure is `repeated_snapshot_command_creates_no_second_snapshot`.
+If the store client repeated the command that creates a pin, or its reply was lost, the first pin had no claim. A snapshot of the current state is now created and claimed by one command, `ClaimedSnapshot`, which also saves the round trip.
+The tests are `repeated_snapshot_command_creates_no_second_snapshot` and `retry_after_a_lost_store_reply_creates_no_second_snapshot`.
+
+Still open: a search for a past state creates several holds, and can claim only the one that it has loaded. The copy of such a command leaves a hold that expires unused, as does that of `Snapshot` before cluster version 4. No answer is wrong.
+The expected failure is `repeated_hold_command_creates_no_second_snapshot`.
 
 **Tests.** The two `late_copy_of_a_write` tests in `crates/quirelog/tests/http/write_routes.rs` replay both the Rust client's request and the process's commands for every write route of the OpenAPI
 document. `test_late_copy_of_any_write_is_refused_by_a_later_incarnation` covers every write method of both Python clients.

@@ -53,6 +53,18 @@ pub async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Resul
     if request.bound_sequence.get_fixed().is_some() {
         check_last_delete(engine, request).await?;
     }
+    let request_id = request.id.as_ref().and_then(|id| id.get_text()).unwrap_or_default();
+    let sequence = request.bound_sequence.get_fixed().map(ShardSequence);
+    let build_response = |(pin, lsn): (PinId, Lsn)| {
+        build_json_response(&json!({"snapshot_id": format_snapshot_id(pin, point.is_some()), "lsn": lsn}))
+    };
+    if point.is_none() {
+        let result =
+            engine.create_claimed_snapshot(&request.session, request_id, &request.body, sequence, ttl_ms).await;
+        if let Some(snapshot) = result.map_err(|error| convert_creation_error(error, &request.session))? {
+            return Ok(build_response(snapshot));
+        }
+    }
     let snapshot = match point {
         Some(point) => {
             let (pin, view) = engine.create_past_snapshot(&request.session, point, ttl_ms).await?;
@@ -61,14 +73,11 @@ pub async fn create_snapshot(engine: &Engine, request: &SessionRequest) -> Resul
         None => (engine.pages.create_snapshot(request.session.clone(), Duration::from_millis(ttl_ms)).await)
             .map_err(|error| convert_creation_error(error, &request.session))?,
     };
-    let request_id = request.id.as_ref().and_then(|id| id.get_text()).unwrap_or_default();
-    let sequence = request.bound_sequence.get_fixed().map(ShardSequence);
     let claim = engine.claim_snapshot(&request.session, request_id, &request.body, sequence, snapshot).await;
-    let (pin, lsn) = claim.map_err(|error| match error.code {
+    claim.map(build_response).map_err(|error| match error.code {
         ErrorCode::Superseded => error,
         _ => error.with_outcome(Outcome::Unknown),
-    })?;
-    Ok(build_json_response(&json!({"snapshot_id": format_snapshot_id(pin, point.is_some()), "lsn": lsn})))
+    })
 }
 
 /// Includes the pins of running exports and clones. An id that has none gets an empty list, whether or not it exists.

@@ -11,6 +11,32 @@ use crate::error::{Error, ErrorCode, Result};
 const REQUIRED_CLUSTER_VERSION: u32 = 4;
 
 impl Engine {
+    /// Creates a snapshot of the current state and claims it in one command, so that no copy of the command or of the
+    /// request leaves a second one. Returns `None`, and creates none, if the cluster version is too low or `claim_snapshot`
+    /// would refuse `sequence`.
+    pub async fn create_claimed_snapshot(
+        &self,
+        session: &SessionId,
+        request_id: &str,
+        body: &[u8],
+        sequence: Option<ShardSequence>,
+        ttl_ms: u64,
+    ) -> quirelog_pages::Result<Option<(PinId, Lsn)>> {
+        if !self.supports_snapshot_claims() {
+            return Ok(None);
+        }
+        let (request_hash, sequence) = match hash_request(session, request_id, body) {
+            Some(request_hash) => (request_hash, sequence),
+            None => (quirelog_random::draw_value(), None),
+        };
+        let command = Command::ClaimedSnapshot { session: session.clone(), ttl_ms, request_hash, sequence };
+        match self.store.submit(self.find_shard(session), command).await? {
+            Reply::SnapshotCreated { pin, lsn } => Ok(Some((pin, lsn))),
+            Reply::Done => Ok(None),
+            reply => Err(quirelog_pages::Error::Internal(format!("unexpected reply to ClaimedSnapshot: {reply:?}"))),
+        }
+    }
+
     /// Returns the snapshot of an earlier copy of the request, if there is one, and then releases `pin`. Only a
     /// `request_id` that is a UUID identifies copies. `sequence` is the one that the client has bound them to.
     pub async fn claim_snapshot(
@@ -21,9 +47,8 @@ impl Engine {
         sequence: Option<ShardSequence>,
         (pin, lsn): (PinId, Lsn),
     ) -> Result<(PinId, Lsn)> {
-        let is_supported = self.membership.get_routes().map.cluster_version >= REQUIRED_CLUSTER_VERSION;
-        let Some(id) = Uuid::try_parse(request_id).ok().filter(|_| is_supported) else { return Ok((pin, lsn)) };
-        let request_hash = xxh3_64(&[id.as_bytes(), session.as_str().as_bytes(), body].concat());
+        let request_hash = hash_request(session, request_id, body).filter(|_| self.supports_snapshot_claims());
+        let Some(request_hash) = request_hash else { return Ok((pin, lsn)) };
         match self.store.submit(pin.shard(), Command::ClaimBoundSnapshot { request_hash, pin, lsn, sequence }).await? {
             Reply::SnapshotCreated { pin, lsn } => Ok((pin, lsn)),
             Reply::Done => {
@@ -37,4 +62,13 @@ impl Engine {
             _ => Err(Error::from_unexpected_reply("ClaimBoundSnapshot")),
         }
     }
+
+    fn supports_snapshot_claims(&self) -> bool {
+        self.membership.get_routes().map.cluster_version >= REQUIRED_CLUSTER_VERSION
+    }
+}
+
+fn hash_request(session: &SessionId, request_id: &str, body: &[u8]) -> Option<u64> {
+    let id = Uuid::try_parse(request_id).ok()?;
+    Some(xxh3_64(&[id.as_bytes(), session.as_str().as_bytes(), body].concat()))
 }

@@ -145,7 +145,11 @@ impl Caller {
 
     pub fn submit(&self, shard: ShardId, command: Command) -> StoreFuture<Reply> {
         match command {
-            Command::Open(_) | Command::Delete(_) | Command::Pin { .. } | Command::Snapshot { .. } => {
+            Command::Open(_)
+            | Command::Delete(_)
+            | Command::Pin { .. }
+            | Command::Snapshot { .. }
+            | Command::ClaimedSnapshot { .. } => {
                 self.retry_until_ready(move |caller| caller.send_command(shard, &command))
             }
             _ => self.send_command(shard, &command),

@@ -151,6 +151,13 @@ pub enum Command {
         lsn: Lsn,
         sequence: Option<ShardSequence>,
     },
+    /// As `Snapshot` and `ClaimBoundSnapshot` in one step, so that a copy creates no pin.
+    ClaimedSnapshot {
+        session: SessionId,
+        ttl_ms: u64,
+        request_hash: u64,
+        sequence: Option<ShardSequence>,
+    },
 }
 
 impl Command {
@@ -162,6 +169,7 @@ impl Command {
             Self::ConditionalArchive { .. } | Self::RecordDeletedKeys { .. } | Self::KeepInBulk(_) => 4,
             Self::ClaimSnapshot { .. }
             | Self::ClaimBoundSnapshot { .. }
+            | Self::ClaimedSnapshot { .. }
             | Self::RecordRefusal { .. }
             | Self::FenceLocation(_)
             | Self::AtLocation { .. } => 4,
@@ -216,6 +224,7 @@ impl Command {
             | Self::Edit(_)
             | Self::Pin { .. }
             | Self::Snapshot { .. }
+            | Self::ClaimedSnapshot { .. }
             | Self::RequestCredit { .. }
             | Self::DeleteWithoutTombstone(_) => true,
             Self::Archive(command) | Self::ConditionalArchive { command, .. } => {

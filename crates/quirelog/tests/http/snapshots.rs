@@ -1,6 +1,8 @@
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use quirelog::App;
+use quirelog_client::Client;
 use quirelog_protocol::shard::{Query, Rejection};
 use serde_json::json;
 
@@ -128,4 +130,22 @@ async fn shard_that_a_forced_recovery_may_have_replaced_serves_no_export_or_snap
         assert!(reply.json()["detail"].as_str().unwrap().contains("only the marker can show"), "{reply:?}");
     };
     futures::future::join_all(requests.map(assert_refused)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_after_a_lost_store_reply_creates_no_second_snapshot() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_ledger("a", 0).await;
+    let (api, link) = (cluster.api(0), &cluster.nodes[0].link);
+    let count_snapshots =
+        async || api.get("/v1/sessions/a/snapshots").await.expect_ok()["snapshots"].as_array().unwrap().len();
+    let session = Client::new([&api.url]).unwrap().session("a");
+    link.are_replies_lost.store(true, Ordering::Relaxed);
+    let end_fault = async {
+        wait_until(async || count_snapshots().await > 0).await;
+        link.are_replies_lost.store(false, Ordering::Relaxed);
+    };
+    let (snapshot, ()) = tokio::join!(session.create_snapshot(Duration::from_secs(600)), end_fault);
+    let _snapshot = snapshot.unwrap();
+    assert_eq!(count_snapshots().await, 1);
 }

@@ -205,7 +205,9 @@ impl ShardMachine {
                 return Err(Rejection::Fenced { last_lsn: None });
             }
             Command::AtLocation { command, .. } => return self.apply_command((*command).into()),
-            Command::Open(_) | Command::Pin { .. } | Command::Snapshot { .. } if self.is_restoring() => {
+            Command::Open(_) | Command::Pin { .. } | Command::Snapshot { .. } | Command::ClaimedSnapshot { .. }
+                if self.is_restoring() =>
+            {
                 return Err(Rejection::Restoring);
             }
             Command::Archive(command) => return self.apply_archive_command(command).map(Answer::Ready),
@@ -241,6 +243,9 @@ impl ShardMachine {
             Command::KeepInBulk(ownership) => self.keep_in_bulk(ownership)?,
             Command::Pin { session, ttl_ms } => return self.create_pin(&session, ttl_ms),
             Command::Snapshot { session, ttl_ms } => return self.create_snapshot(&session, ttl_ms),
+            Command::ClaimedSnapshot { session, ttl_ms, request_hash, sequence } => {
+                return self.create_claimed_snapshot(&session, ttl_ms, request_hash, sequence);
+            }
             Command::RenewPin(pin) => return Ok(Answer::Ready(Reply::PinRenewed { ttl_ms: self.renew_pin(pin)? })),
             Command::ClaimSnapshot { request_hash, pin, lsn } => {
                 return Ok(self.claim_snapshot(request_hash, pin, lsn));

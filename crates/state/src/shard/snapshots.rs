@@ -54,10 +54,7 @@ impl ShardMachine {
     }
 
     pub(super) fn claim_bound_snapshot(&mut self, claim: SnapshotClaim, sequence: Option<ShardSequence>) -> Answer {
-        let earlier_claims: Vec<_> = self.claim_table.list_claims(claim.request_hash).collect();
-        // After an expiry, unlike a release, the client may still wait for its first reply.
-        let mut shared_claim =
-            earlier_claims.into_iter().find(|claim| claim.is_released || self.renew_pin(claim.pin).is_ok());
+        let mut shared_claim = self.renew_claim(claim.request_hash);
         if shared_claim.is_none() && sequence.is_none_or(|sequence| self.claim_table.is_complete_after(sequence)) {
             self.claim_table.insert(claim);
             shared_claim = Some(claim);
@@ -68,6 +65,33 @@ impl ShardMachine {
         Answer::Ready(
             shared_claim.map_or(Reply::Done, |claim| Reply::SnapshotCreated { pin: claim.pin, lsn: claim.lsn }),
         )
+    }
+
+    pub(super) fn create_claimed_snapshot(
+        &mut self,
+        id: &SessionId,
+        ttl_ms: u64,
+        request_hash: u64,
+        sequence: Option<ShardSequence>,
+    ) -> Result<Answer, Rejection> {
+        if let Some(SnapshotClaim { pin, lsn, .. }) = self.renew_claim(request_hash) {
+            return Ok(Answer::Ready(Reply::SnapshotCreated { pin, lsn }));
+        }
+        if sequence.is_some_and(|sequence| !self.claim_table.is_complete_after(sequence)) {
+            return Ok(Answer::Ready(Reply::Done));
+        }
+        let answer = self.create_snapshot(id, ttl_ms)?;
+        if let Answer::Ready(Reply::SnapshotCreated { pin, lsn }) = answer {
+            self.claim_table.insert(SnapshotClaim { request_hash, pin, lsn, is_released: false });
+        }
+        Ok(answer)
+    }
+
+    /// Returns the claim that all copies of a request share, and renews its pin.
+    fn renew_claim(&mut self, request_hash: u64) -> Option<SnapshotClaim> {
+        let claims: Vec<_> = self.claim_table.list_claims(request_hash).collect();
+        // After an expiry, unlike a release, the client may still wait for its first reply.
+        claims.into_iter().find(|claim| claim.is_released || self.renew_pin(claim.pin).is_ok())
     }
 
     pub(super) fn release_snapshot(&mut self, pin: PinId) {

@@ -1,10 +1,10 @@
 //! An operator's commands that arrive again after later ones, and after a restart.
 
-use quirelog_format::{ClusterId, Lsn, PinId, SlotId};
+use quirelog_format::{ClusterId, Lsn, PinId, SessionUid, SlotId};
 use quirelog_protocol::control::{ChangeSubject, ClusterSettings, ControlCommand, ServerId, ServerInfo};
 use quirelog_protocol::shard::{
-    ArchiveCommand, ArchiveEvent, ArchiveQuery, Command, Cut, LeaderCommand, PackStatus, Precondition, Query,
-    Rejection, Reply, RestoreCommand, RestorePoint, RetentionChange, SessionImage, ShardSequence,
+    ArchiveCommand, ArchiveEvent, ArchiveHold, ArchiveQuery, Command, Cut, LeaderCommand, PackStatus, Precondition,
+    Query, Rejection, Reply, RestoreCommand, RestorePoint, RetentionChange, SessionImage, ShardSequence,
 };
 use quirelog_state::{ControlMachine, MemoryStorage, ShardMachine};
 
@@ -231,14 +231,31 @@ fn copies_of_a_snapshot_request_share_one_snapshot_unless_it_has_expired() {
     });
 }
 
-/// A known issue: see journal/bug-late-copy-of-a-write.md.
 #[test]
-#[should_panic(expected = "the repeated command created a second snapshot")]
 fn repeated_snapshot_command_creates_no_second_snapshot() {
     let mut shard = Shard::new();
     shard.create_session("a", SMALL_PAGE_COUNT);
-    let [first, copy] =
-        [(); 2].map(|()| shard.apply(Command::Snapshot { session: parse_id("a"), ttl_ms: 2_000 }).unwrap());
+    let create_snapshot = |shard: &mut Shard, request_hash| {
+        let command = Command::ClaimedSnapshot { session: parse_id("a"), ttl_ms: 2_000, request_hash, sequence: None };
+        let pin = expect_reply!(shard.apply(command), Reply::SnapshotCreated { pin, .. } => pin);
+        shard.restart();
+        pin
+    };
+    let [first, copy, other] = [1, 1, 2].map(|request_hash| create_snapshot(&mut shard, request_hash));
+    assert_eq!(first, copy, "the repeated command created a second snapshot");
+    shard.apply(Command::Unpin(first)).unwrap();
+    assert_eq!(create_snapshot(&mut shard, 1), first);
+    let list = expect_reply!(shard.query(Query::ListPins(parse_id("a"))), Reply::Pins(list) => list);
+    assert_eq!(list.pins.iter().map(|status| status.pin).collect::<Vec<_>>(), [other]);
+}
+
+/// A known issue: see journal/bug-late-copy-of-a-write.md.
+#[test]
+#[should_panic(expected = "the repeated command created a second snapshot")]
+fn repeated_hold_command_creates_no_second_snapshot() {
+    let mut shard = Shard::new();
+    let hold = ArchiveHold { session: parse_id("a"), uid: SessionUid(1), lsn: Lsn(1), base_position: 0, ttl_ms: 2_000 };
+    let [first, copy] = [(); 2].map(|()| shard.apply(Command::Archive(ArchiveCommand::Hold(hold.clone()))).unwrap());
     assert_eq!(first, copy, "the repeated command created a second snapshot");
 }
 

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The protocol version, the directory version and the hash of the commands' schema, oldest first. Never edit a row that
 /// has been released.
 const SCHEMA_HISTORY: &[(u32, u32, u64)] =
-    &[(2, 4, 4497585855658510440), (3, 5, 6399220459056394128), (4, 5, 15469566918182990025)];
+    &[(2, 4, 4497585855658510440), (3, 5, 6399220459056394128), (4, 5, 14192248773952161919)];
 
 /// For each released row of `SCHEMA_HISTORY`, the number of variants of each logged enum that has grown since, or may.
 const RELEASED_VARIANT_COUNTS: [&[(&str, u32)]; 2] = [
