@@ -1,19 +1,22 @@
 # A step right after a suspension was dated before it
 
-**Status.** Fixed. Open for a system clock that jumps forward, until the next clock check.
-
 **Found by** an independent model tester of past states, which stopped a serving process together with its monotonic clock.
 
 **How it showed.** A request that was waiting when the process resumed got a `committed_at` that was early by the whole suspension, and so was the start of its key's retention. A snapshot at a time
-24 s before the request had its row.
+24 s before the request had its row. A later tester found the same for a cut, which made `backup restore --at` restore a later state, and for the timer of a workflow that started then.
 
 **Cause.** [The majority's time](bug-commit-time-from-a-fast-clock.md) advances with the monotonic clock, so it overruled a correct system clock until the next check.
 
-**Fix.** After the system clock has jumped forward, `read_commit_time_ms` is the later of the two clocks until a check has found or confirmed a majority.
+**First fix.** After a forward jump of the system clock, the commit time was the later of the two clocks until a check. But a clock that became fast gives the same readings as a suspension,
+so a step in those 0.1 s got the fast time, and past states omitted it.
 
-**Still open.** Before that check, a clock that became fast gives the same readings as a suspension. The check starts within 0.1 s. A step in between gets the fast time, and a past state omits it
-unless it includes a later step of the session. Only delaying steps until the check could serve both cases; that was not implemented.
+**Fix.** A step and a cut wait for the check that follows a jump, for up to 1 s. If that does not suffice, or the jump falls into the step, they get the later time. The step then also records the earlier one,
+so that a lookup between the two is [refused](bug-commit-time-from-a-fast-clock.md).
 
-**Tests.** In `crates/engine/src/clock/checked.rs`: `commit_time_is_not_early_after_a_suspension`, and the expected failure `commit_time_ignores_an_unchecked_jump_of_the_system_clock`.
+**Still open.** A workflow that is already running, and continues after a `run` closure, reads the clock outside a step. A timer that it starts within 0.1 s of the resumption is early by the suspension.
+Its executor would have to wait for the check before each poll. The expected failure is `running_workflow_waits_for_the_clock_check`.
 
-**Cost.** The open case, and one more reading of the clocks for each step.
+**Tests.** `commit_times::step_after_a_jump_waits_for_the_clock_check`. In `crates/engine/src/clock/checked.rs`: `commit_time_is_not_early_after_a_suspension`, `checked_time_is_not_early_after_a_suspension`,
+`commit_time_after_an_unchecked_jump_includes_the_time_without_the_jump` and `check_is_pending_from_a_jump_until_its_end_even_if_no_node_answers`.
+
+**Cost.** Two more readings of the clocks for each step. With libfaketime, five steps right after a jump took 0.04 to 0.12 s instead of 0.01 to 0.02 s.

@@ -24,6 +24,7 @@ A migration, checkpoint, promotion, compaction, cleanup or verification is harml
 `lost_reply_to_a_start_is_retried_right_after_the_session_was_created_again`, `lost_reply_to_maintenance_is_retried_right_after_the_session_was_created_again` and, for Python, `test_attempts_of_a_start_share_one_key`.
 
 **Limit.** A write still fails this way if the shard [lacks the hashes](bug-recreated-session-refuses-new-keys.md) to rule out its key. It has no effect, and reports `unknown`.
+The hashes would suffice if the unrecorded entries were known to precede the request's sequence. But commits have no sequence, and comparing their times would let a wrong clock run a step twice.
 
 **Tests.** `lost_reply_is_retried_in_a_session_that_was_deleted_and_created_earlier`, for the Rust client and both Python clients.
 

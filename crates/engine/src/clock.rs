@@ -6,10 +6,13 @@ mod corrected;
 use std::time::{Duration, SystemTime};
 
 pub use checked::CheckedClock;
+pub(crate) use checked::TOLERANCE_MS;
 use futures::future::BoxFuture;
 
 /// The longest monotonic sleep between two readings of the wall clock, which bounds the effect of a clock step.
 const MAX_SLEEP_MS: u64 = 1_000;
+const CHECK_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+const CHECK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A clock's time, and how wrong it may be.
 #[derive(Clone, Copy, Debug)]
@@ -52,10 +55,19 @@ pub trait Clock: Send + Sync + 'static {
         now_ms.saturating_add_signed(-lead_ms)
     }
 
-    /// The `committed_at` of a journal entry, which both starts its retention and orders it against the time of a past
-    /// state. It is the later of two clocks only if no majority shows which one is wrong.
+    /// The time of a journal entry. It has a lead only if two clocks disagree and no majority shows which one is wrong.
+    fn read_commit_time(&self) -> ClockReading {
+        ClockReading { now_ms: self.read_checked_ms(), lead_ms: 0 }
+    }
+
+    /// The `committed_at` of a journal entry, which starts its retention and so must not be early.
     fn read_commit_time_ms(&self) -> u64 {
-        self.read_checked_ms()
+        self.read_commit_time().latest_ms()
+    }
+
+    /// Whether the system clock has jumped, and no check has ended that began afterwards.
+    fn is_check_pending(&self) -> bool {
+        false
     }
 
     /// Resolves once `now_ms` is at least `time_ms`.
@@ -76,6 +88,15 @@ impl Clock for SystemClock {
                 tokio::time::sleep(Duration::from_millis(remaining_ms.min(MAX_SLEEP_MS))).await;
             }
         })
+    }
+}
+
+/// Waits up to `CHECK_WAIT_TIMEOUT` for the check that tells a wrong system clock from a suspension of the machine.
+pub async fn wait_for_clock_check(clock: &dyn Clock) {
+    let mut waited_time = Duration::ZERO;
+    while waited_time < CHECK_WAIT_TIMEOUT && clock.is_check_pending() {
+        tokio::time::sleep(CHECK_POLL_INTERVAL).await;
+        waited_time += CHECK_POLL_INTERVAL;
     }
 }
 

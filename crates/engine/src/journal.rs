@@ -4,10 +4,12 @@
 //! points at candidate rows: the journal row decides, so an entry that outlives its row is harmless. A large session
 //! puts `key_filters` in front of the index. The layout is explained in journal/journal-table-layout.md.
 
+mod commit_times;
 mod key_filters;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+pub use commit_times::find_earliest_time_ms;
 use key_filters::{FilterId, Insertion};
 use quirelog_format::Lsn;
 use rusqlite::{Connection, OptionalExtension, params};
@@ -76,6 +78,8 @@ pub enum JournalTask {
 pub struct NewEntry<'a> {
     pub lsn: Lsn,
     pub committed_at_ms: u64,
+    /// A lower bound for the commit time, if `committed_at_ms` may be late. Requires cluster version 4.
+    pub earliest_ms: Option<u64>,
     pub kind: &'a str,
     /// The idempotency key if there is a `record`.
     pub name: &'a str,
@@ -144,6 +148,9 @@ impl Journal {
         connection
             .prepare_cached("INSERT INTO _quirelog_journal VALUES (?1, ?2, ?3, ?4, ?5, ?6)")?
             .execute(params![lsn, entry.committed_at_ms as i64, entry.kind, &*name, request_hash, reply])?;
+        if let Some(earliest_ms) = entry.earliest_ms {
+            commit_times::insert_earliest_time(connection, entry.lsn, earliest_ms)?;
+        }
         let key_task = if entry.record.is_some() { insert_key(connection, &name, lsn)? } else { None };
         for task in key_task.into_iter().chain(should_prune.then_some(JournalTask::Prune { cutoff_ms })) {
             if !defer_task(task) && task != JournalTask::AddFilter {
@@ -201,6 +208,7 @@ impl Journal {
             return Ok(());
         }
         connection.prepare_cached(PRUNE_ROWS_SQL)?.execute([PRUNED_ROW_COUNT, cutoff_ms as i64])?;
+        commit_times::prune_rows(connection)?;
         // Deleting each row's own index entry would touch one random page per row. A run of adjacent entries is swept
         // instead: one at a random position among the hashed keys, and one at the start of the time-ordered keys.
         let mut sweep = connection.prepare_cached(SWEEP_KEYS_SQL)?;
@@ -250,8 +258,13 @@ fn may_have_filter(connection: &Connection, position: i64) -> Result<bool> {
 
 /// The schemas that an imported file must match, given the tables that it has.
 pub fn list_schemas(has_table: impl Fn(&str) -> bool) -> Vec<&'static str> {
-    let schemas = [("_quirelog_journal", SCHEMA), (key_filters::TABLE_NAME, key_filters::SCHEMA)];
-    schemas.into_iter().take_while(|(table, _)| has_table(table)).map(|(_, schema)| schema).collect()
+    let schemas = [
+        ("_quirelog_journal", SCHEMA),
+        (key_filters::TABLE_NAME, key_filters::SCHEMA),
+        (commit_times::TABLE_NAME, commit_times::SCHEMA),
+    ];
+    let has_journal = has_table("_quirelog_journal");
+    schemas.into_iter().filter(|(table, _)| has_journal && has_table(table)).map(|(_, schema)| schema).collect()
 }
 
 /// Fails if an imported file, which matches `list_schemas`, has a malformed key filter.
@@ -309,10 +322,13 @@ pub fn list_recent_keys(connection: &Connection, entry_count: u32) -> Result<Vec
     if !has_schema(connection)? {
         return Ok(Vec::new());
     }
+    // An attached key is UTF-8, whereas a `CAST` would decode it in the encoding of the database.
     let mut statement = connection.prepare_cached(
-        "SELECT iif(request_hash IS NULL, CAST(reply AS TEXT), name) FROM _quirelog_journal ORDER BY lsn DESC LIMIT ?1",
+        "SELECT iif(request_hash IS NULL, reply, name) FROM _quirelog_journal ORDER BY lsn DESC LIMIT ?1",
     )?;
-    let keys = statement.query_map([entry_count], |row| row.get::<_, Option<String>>(0))?;
+    let keys = statement.query_map([entry_count], |row| {
+        Ok(row.get_ref(0)?.as_bytes_or_null()?.map(|key| String::from_utf8_lossy(key).into_owned()))
+    })?;
     Ok(keys.filter_map(Result::transpose).collect::<rusqlite::Result<_>>()?)
 }
 
@@ -435,7 +451,8 @@ mod tests {
 
     fn append_key(connection: &Connection, lsn: u64, cutoff_ms: u64, defer_task: impl FnMut(JournalTask) -> bool) {
         let record = Some(IdempotencyRecord { request_hash: lsn, reply: b"" });
-        let entry = NewEntry { lsn: Lsn(lsn), committed_at_ms: lsn, kind: "", name: &format!("key-{lsn}"), record };
+        let name = &format!("key-{lsn}");
+        let entry = NewEntry { lsn: Lsn(lsn), committed_at_ms: lsn, earliest_ms: None, kind: "", name, record };
         Journal::default().append(connection, &entry, cutoff_ms, defer_task).unwrap();
     }
 
@@ -471,6 +488,41 @@ mod tests {
         let filter_count = query_count("SELECT count(*) FROM _quirelog_key_filters");
         assert!((6..20).contains(&filter_count), "{filter_count} filters for {RETAINED_KEY_COUNT} keys");
         check_key_filters(&connection).unwrap();
+    }
+
+    #[test]
+    fn earliest_time_is_pruned_with_its_entry_and_does_not_shorten_the_retention() {
+        let (connection, journal) = (Connection::open_in_memory().unwrap(), Journal::default());
+        for lsn in 1..=3 {
+            let entry = NewEntry {
+                lsn: Lsn(lsn),
+                committed_at_ms: 10 * lsn,
+                earliest_ms: Some(lsn),
+                kind: "",
+                name: "",
+                record: None,
+            };
+            journal.append(&connection, &entry, 0, |_| false).unwrap();
+        }
+        journal.run_task(&connection, JournalTask::Prune { cutoff_ms: 15 }).unwrap();
+        let earliest_times_ms = [1, 2, 3].map(|lsn| find_earliest_time_ms(&connection, Lsn(lsn)).unwrap());
+        assert_eq!(earliest_times_ms, [None, Some(2), Some(3)]);
+        assert_eq!(list_entries(&connection, 0, 10).unwrap().len(), 2);
+    }
+
+    #[test]
+    fn recent_keys_do_not_depend_on_the_encoding_of_the_database() {
+        for encoding in ["UTF-8", "UTF-16le", "UTF-16be"] {
+            let connection = Connection::open_in_memory().unwrap();
+            connection.pragma_update(None, "encoding", encoding).unwrap();
+            append_key(&connection, 1, 0, |_| false);
+            for lsn in [Lsn(2), Lsn(3)] {
+                let entry = NewEntry { lsn, committed_at_ms: 0, earliest_ms: None, kind: "", name: "", record: None };
+                Journal::default().append(&connection, &entry, 0, |_| false).unwrap();
+            }
+            attach_key(&connection, "start").unwrap();
+            assert_eq!(list_recent_keys(&connection, 3).unwrap(), ["start", "key-1"], "{encoding}");
+        }
     }
 
     #[test]

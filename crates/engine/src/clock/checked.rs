@@ -25,7 +25,7 @@ const INCOMPLETE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_CORRECTING_CHECK_DURATION: Duration = Duration::from_secs(2);
 const MAX_QUERIED_NODE_COUNT: usize = 5;
 /// A smaller difference may be the delay of a node's answer.
-pub(super) const TOLERANCE_MS: i64 = 5_000;
+pub(crate) const TOLERANCE_MS: i64 = 5_000;
 
 pub struct CheckedClock {
     created_at: Instant,
@@ -37,13 +37,13 @@ pub struct CheckedClock {
     is_majority_confirmed: AtomicBool,
     /// The origin of the system clock at the start of the last check that was complete or confirmed the majority.
     checked_system_origin_ms: AtomicI64,
+    /// The origin of the system clock at the start of the last check that has ended, with any result.
+    attempted_system_origin_ms: AtomicI64,
     corrected: CorrectedClock,
 }
 
 struct Check {
     started_at: Instant,
-    /// The origin of the system clock at `started_at`.
-    system_origin_ms: i64,
     /// Whether a majority of the store nodes answered in time, or there is only one.
     is_complete: bool,
 }
@@ -57,6 +57,7 @@ impl CheckedClock {
             has_majority: false.into(),
             is_majority_confirmed: false.into(),
             checked_system_origin_ms: origin_ms.into(),
+            attempted_system_origin_ms: origin_ms.into(),
             corrected: CorrectedClock::new(created_at),
         }
     }
@@ -79,9 +80,8 @@ impl CheckedClock {
     }
 
     fn is_check_due(&self, last_check: &Check) -> bool {
-        let jump_ms = self.compute_origin_ms(SystemClock.now_ms()) - last_check.system_origin_ms;
         let interval = if last_check.is_complete { CHECK_INTERVAL } else { INCOMPLETE_CHECK_INTERVAL };
-        jump_ms.abs() > TOLERANCE_MS || last_check.started_at.elapsed() >= interval
+        self.is_check_pending() || last_check.started_at.elapsed() >= interval
     }
 
     async fn check_against_stores(&self, transport: &dyn Transport, map: &watch::Receiver<Arc<ClusterMap>>) -> Check {
@@ -107,7 +107,8 @@ impl CheckedClock {
         if is_complete || self.is_majority_confirmed.load(Ordering::Relaxed) {
             self.checked_system_origin_ms.store(system_origin_ms, Ordering::Release);
         }
-        Check { started_at, system_origin_ms, is_complete }
+        self.attempted_system_origin_ms.store(system_origin_ms, Ordering::Release);
+        Check { started_at, is_complete }
     }
 
     /// Returns `Check::is_complete`.
@@ -134,6 +135,11 @@ impl CheckedClock {
             tracing::warn!(lead_ms, "the system clock differs from the store nodes' clocks");
         }
         is_complete
+    }
+
+    /// Until it is checked, a forward jump may be a suspension, during which the majority's time stood still.
+    fn may_have_been_suspended(&self, now_ms: u64) -> bool {
+        self.compute_origin_ms(now_ms) - self.checked_system_origin_ms.load(Ordering::Acquire) > TOLERANCE_MS
     }
 
     fn read_system_time(&self) -> ClockReading {
@@ -185,23 +191,27 @@ impl Clock for CheckedClock {
     /// A delayed answer makes the reference time early, so it replaces a later system time only beyond the tolerance.
     fn read_checked_ms(&self) -> u64 {
         let now_ms = SystemClock.now_ms();
+        let has_majority = !self.may_have_been_suspended(now_ms) && self.has_majority.load(Ordering::Relaxed);
         let lead_ms = self.compute_origin_ms(now_ms) - self.origin_ms.load(Ordering::Relaxed);
-        let is_wrong = lead_ms < 0 || (lead_ms > TOLERANCE_MS && self.has_majority.load(Ordering::Relaxed));
+        let is_wrong = lead_ms < 0 || (lead_ms > TOLERANCE_MS && has_majority);
         if is_wrong { now_ms.saturating_add_signed(-lead_ms) } else { now_ms }
     }
 
     /// Unlike `read_checked_ms`, it follows neither a slow check nor a difference within the tolerance.
-    fn read_commit_time_ms(&self) -> u64 {
-        // Until it is checked, a forward jump may be a suspension, during which the majority's time stood still.
-        let checked_origin_ms = self.checked_system_origin_ms.load(Ordering::Acquire);
-        if self.compute_origin_ms(SystemClock.now_ms()) - checked_origin_ms > TOLERANCE_MS {
-            return self.read_system_time().latest_ms();
+    fn read_commit_time(&self) -> ClockReading {
+        if self.may_have_been_suspended(SystemClock.now_ms()) {
+            return self.read_system_time();
         }
         if self.is_majority_confirmed.load(Ordering::Relaxed) {
-            return self.corrected.now_ms();
+            return ClockReading { now_ms: self.corrected.now_ms(), lead_ms: 0 };
         }
-        let latest_ms = self.read_system_time().latest_ms();
-        self.corrected.read_correction().map_or(latest_ms, |reading| reading.now_ms)
+        let correction = self.corrected.read_correction();
+        correction.map_or_else(|| self.read_system_time(), |reading| ClockReading { lead_ms: 0, ..reading })
+    }
+
+    fn is_check_pending(&self) -> bool {
+        let attempted_origin_ms = self.attempted_system_origin_ms.load(Ordering::Acquire);
+        (self.compute_origin_ms(SystemClock.now_ms()) - attempted_origin_ms).abs() > TOLERANCE_MS
     }
 
     fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()> {
@@ -315,36 +325,48 @@ mod tests {
         assert!(create_clock_after_jump().read_commit_time_ms() >= resumed_at_ms);
     }
 
-    /// See journal/bug-commit-time-after-a-suspension.md.
     #[test]
-    #[should_panic(expected = "the commit time follows the jump")]
-    fn commit_time_ignores_an_unchecked_jump_of_the_system_clock() {
-        let jumped_ms = SystemClock.now_ms();
-        assert!(create_clock_after_jump().read_commit_time_ms() < jumped_ms, "the commit time follows the jump");
+    fn checked_time_is_not_early_after_a_suspension() {
+        let resumed_at_ms = SystemClock.now_ms();
+        assert!(create_clock_after_jump().read_checked_ms() >= resumed_at_ms);
+    }
+
+    #[test]
+    fn commit_time_after_an_unchecked_jump_includes_the_time_without_the_jump() {
+        let time = create_clock_after_jump().read_commit_time();
+        assert!(time.earliest_ms() < SystemClock.now_ms() - 7_000_000, "{time:?} follows the jump");
+    }
+
+    #[tokio::test]
+    async fn check_is_pending_from_a_jump_until_its_end_even_if_no_node_answers() {
+        let clock = create_clock_after_jump();
+        assert!(clock.is_check_pending());
+        clock.check_against_nodes(&TcpTransport::new(&Default::default()).unwrap(), &[], Identity::default()).await;
+        assert!(!clock.is_check_pending());
     }
 
     /// Of three store nodes, one is down and one is 2 h fast.
-    fn check_commit_time_without_a_majority(has_earlier_majority: bool) {
+    fn read_commit_time_without_a_majority(has_earlier_majority: bool) -> ClockReading {
         let system_ms = SystemClock.now_ms() as i64;
         let clock = CheckedClock::new(system_ms);
         if has_earlier_majority {
             clock.apply_answers(&[system_ms; 2], 3, Duration::ZERO);
         }
         clock.apply_answers(&[system_ms, system_ms + 7_200_000], 3, Duration::ZERO);
-        let lead_ms = clock.read_commit_time_ms() as i64 - SystemClock.now_ms() as i64;
-        assert!(lead_ms <= TOLERANCE_MS, "the commit time is fast by {lead_ms} ms");
+        clock.read_commit_time()
     }
 
     #[test]
     fn commit_time_ignores_a_fast_store_node_while_another_is_down() {
-        check_commit_time_without_a_majority(true);
+        let lead_ms = read_commit_time_without_a_majority(true).latest_ms() as i64 - SystemClock.now_ms() as i64;
+        assert!(lead_ms <= TOLERANCE_MS, "the commit time is fast by {lead_ms} ms");
     }
 
-    /// See journal/bug-commit-time-from-a-fast-clock.md.
     #[test]
-    #[should_panic(expected = "the commit time is fast")]
-    fn commit_time_ignores_a_fast_store_node_before_the_first_majority() {
-        check_commit_time_without_a_majority(false);
+    fn commit_time_includes_both_clocks_before_the_first_majority() {
+        let time = read_commit_time_without_a_majority(false);
+        assert!(time.earliest_ms() <= SystemClock.now_ms(), "{time:?} excludes the system clock");
+        assert!(time.latest_ms() > SystemClock.now_ms() + 7_000_000, "{time:?} excludes the store node's clock");
     }
 
     #[test]
@@ -371,7 +393,8 @@ mod tests {
         for (lead_hours, has_majority, expected_hours) in [(-1, false, 1), (-1, true, 1), (1, false, 0), (1, true, -1)]
         {
             let now_ms = SystemClock.now_ms() as i64;
-            let clock = CheckedClock::new(now_ms - lead_hours * HOUR_MS);
+            let clock = CheckedClock::new(now_ms);
+            clock.origin_ms.store(now_ms - lead_hours * HOUR_MS, Ordering::Relaxed);
             clock.has_majority.store(has_majority, Ordering::Relaxed);
             assert_eq!((clock.read_checked_ms() as i64 - now_ms + HOUR_MS / 2).div_euclid(HOUR_MS), expected_hours);
         }

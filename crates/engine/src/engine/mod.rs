@@ -27,6 +27,7 @@ use history::History;
 pub use history::{claim_bucket, end_holds};
 pub use incarnation::BoundSession;
 use membership::Membership;
+pub(crate) use membership::Routes;
 use quirelog_backup::Bucket;
 use quirelog_format::{SLOT_COUNT, SessionId, ShardId};
 use quirelog_pages::Pages;
@@ -89,7 +90,8 @@ impl Engine {
         let backup = Backup::new(store.clone(), bucket, settings.shard_count);
         let pages = Pages::new(store.clone(), bulk, settings, membership.server, config.pages.clone())
             .context("cannot create the page cache")?;
-        let runner = Runner::new(ConnectionPool::new(config.pool.clone()), config.limits.clone(), clock.clone());
+        let pool = ConnectionPool::new(config.pool.clone());
+        let runner = Runner::new(pool, config.limits.clone(), clock.clone(), membership.routes.clone());
         let engine = Arc::new(Self {
             config,
             clock,

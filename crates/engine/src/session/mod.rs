@@ -43,6 +43,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use write_lock::ReleasableLock;
 
+use crate::clock::wait_for_clock_check;
 use crate::error::{Error, ErrorCode, Result};
 use crate::task::run_to_completion;
 
@@ -146,6 +147,7 @@ impl Session {
         let mut was_overtaken = false;
         loop {
             let mut lock = self.admit_and_lock().await?;
+            wait_for_clock_check(&*self.executor.runner.clock).await;
             let view = self.get_view().await?;
             timer.end_stage(Stage::SessionLock);
             let attempt;

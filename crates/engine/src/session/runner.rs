@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use metrics::{Counter, counter};
 use quirelog_admission::{Admission, AdmissionLimits, MAX_SESSION_THREAD_COUNT, Permit, Pool, SessionKey};
 use quirelog_format::{Epoch, PageNumber, PageSource, SLOT_COUNT, WorkflowSummary, WriteSet};
@@ -26,7 +27,7 @@ use super::write_lock::ReleasableLock;
 use super::{StartPrefetch, Step};
 use crate::cancellation::prepare_cancellation;
 use crate::clock::Clock;
-use crate::engine::Limits;
+use crate::engine::{Limits, Routes};
 use crate::error::{Error, Result};
 use crate::journal::Journal;
 use tokio_util::task::AbortOnDropHandle;
@@ -48,6 +49,7 @@ pub struct Runner {
     pub clock: Arc<dyn Clock>,
     /// Steps since the last heartbeat, by slot.
     pub step_counts: Box<[AtomicU32]>,
+    pub(super) routes: Arc<ArcSwap<Routes>>,
     pub(super) pool: ConnectionPool,
     pub(super) hung_migrations: HungMigrations,
     /// False on a current-thread runtime.
@@ -59,9 +61,10 @@ pub struct Runner {
 }
 
 impl Runner {
-    pub fn new(pool: ConnectionPool, limits: Limits, clock: Arc<dyn Clock>) -> Self {
+    pub fn new(pool: ConnectionPool, limits: Limits, clock: Arc<dyn Clock>, routes: Arc<ArcSwap<Routes>>) -> Self {
         Self {
             clock,
+            routes,
             step_counts: (0..SLOT_COUNT).map(|_| AtomicU32::new(0)).collect(),
             pool,
             hung_migrations: HungMigrations::default(),

@@ -12,6 +12,11 @@ use crate::error::{Error, Result};
 use crate::journal::{IdempotencyRecord, KeyedStep, NewEntry};
 use crate::sql::{Statement, execute_statements};
 
+/// The cluster version from which a journal may have `NewEntry::earliest_ms`.
+const EARLIEST_TIME_VERSION: u32 = 4;
+/// `ClockReading::lead_ms` is rounded to seconds.
+const MAX_LEAD_ROUNDING_MS: u64 = 500;
+
 /// In a `read`, every write fails.
 pub struct Step<'a> {
     transaction: Transaction<'a>,
@@ -125,8 +130,12 @@ impl<'a> Step<'a> {
     fn append_entry(&mut self, kind: &str, name: &str, record: Option<IdempotencyRecord<'_>>) -> Result<()> {
         assert!(!std::mem::replace(&mut self.is_journaled, true), "a step is journaled once");
         let (time, retention) = (self.read_time(), self.executor.runner.limits.retention);
-        let committed_at_ms = self.executor.runner.clock.read_commit_time_ms();
-        let entry = NewEntry { lsn: self.lsn, committed_at_ms, kind, name, record };
+        let commit_time = self.executor.runner.clock.read_commit_time();
+        let has_earliest_time =
+            commit_time.lead_ms != 0 && self.executor.runner.routes.load().map.cluster_version >= EARLIEST_TIME_VERSION;
+        let earliest_ms = has_earliest_time.then(|| commit_time.earliest_ms().saturating_sub(MAX_LEAD_ROUNDING_MS));
+        let entry =
+            NewEntry { lsn: self.lsn, committed_at_ms: commit_time.latest_ms(), earliest_ms, kind, name, record };
         let cutoff_ms = time.earliest_ms().saturating_sub(retention.as_millis() as u64);
         self.executor
             .journal

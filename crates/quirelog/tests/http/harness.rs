@@ -165,6 +165,10 @@ pub struct OffsetClock {
     pub offset_ms: AtomicU64,
     /// How far this clock is ahead of the store nodes' clocks.
     pub lead_ms: AtomicI64,
+    /// While true, no majority shows whether `lead_ms` is this clock's error.
+    pub lacks_majority: AtomicBool,
+    /// The calls of `is_check_pending` until a check finds a majority.
+    pub remaining_check_poll_count: AtomicU64,
 }
 
 impl Clock for OffsetClock {
@@ -175,6 +179,24 @@ impl Clock for OffsetClock {
     fn read_time(&self) -> ClockReading {
         let (offset_ms, lead_ms) = (self.offset_ms.load(Ordering::Relaxed), self.lead_ms.load(Ordering::Relaxed));
         ClockReading { now_ms: (SystemClock.now_ms() + offset_ms).saturating_add_signed(lead_ms), lead_ms }
+    }
+
+    fn read_checked_ms(&self) -> u64 {
+        self.read_commit_time().latest_ms()
+    }
+
+    fn read_commit_time(&self) -> ClockReading {
+        let time = self.read_time();
+        let corrected_time = ClockReading { now_ms: time.now_ms.saturating_add_signed(-time.lead_ms), lead_ms: 0 };
+        if self.lacks_majority.load(Ordering::Relaxed) { time } else { corrected_time }
+    }
+
+    fn is_check_pending(&self) -> bool {
+        let decrement_count = |count: u64| {
+            self.lacks_majority.fetch_and(count != 1, Ordering::Relaxed);
+            count.checked_sub(1)
+        };
+        self.remaining_check_poll_count.fetch_update(Ordering::AcqRel, Ordering::Acquire, decrement_count).is_ok()
     }
 
     fn sleep_until(&self, time_ms: u64) -> BoxFuture<'static, ()> {

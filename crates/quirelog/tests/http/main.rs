@@ -5,6 +5,7 @@ mod backup_verification;
 mod bad_input;
 mod cluster;
 mod cold_reads;
+mod commit_times;
 mod connections;
 mod databases;
 mod deployments;

@@ -440,9 +440,8 @@ async fn time_after_a_fast_clock_includes_the_steps_that_it_timed() {
     assert_eq!(backup.list_values_at_time(backup.take_time_ms().await).await, "1,2");
 }
 
-/// See journal/bug-commit-time-from-a-fast-clock.md. Without a majority of clocks, steps and cuts get the later time.
+/// Without a majority of clocks, steps and cuts get the later time. The cuts after the fault contradict the step's.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the past state omits an acknowledged step")]
 async fn time_after_an_uncorrected_fast_clock_includes_the_steps_that_it_timed() {
     let backup = BackupCluster::start().await;
     backup.insert_values(&["1"]).await;

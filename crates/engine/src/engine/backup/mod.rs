@@ -234,6 +234,7 @@ async fn create_cuts(engine: Arc<Engine>) {
         engine.backup.images.drop_unused_images();
         if engine.owns_first_slot(ShardId(0)) {
             let statuses = engine.backup.cuts.fetch_statuses().await;
+            crate::clock::wait_for_clock_check(&*engine.clock).await;
             let now_ms = engine.clock.read_checked_ms();
             status::publish_metrics(Some(&age.complete_status(BackupStatus::summarize(&statuses, now_ms), now_ms)));
             engine.backup.cuts.create_cut(&statuses, now_ms).await;

@@ -3,20 +3,25 @@
 //! The cut after the time only tells where to start. An entry gets its time before its step is durable, so the step can
 //! enter the log any number of cuts later, and the search continues until a journal has a later entry.
 
+use std::ops::Range;
+
 use quirelog_backup::{Cursor, CutInterval, Listing, PastState, SessionHistory, fetch_status};
 use quirelog_format::{Epoch, Lsn, PinId, SessionUid, WorkflowSummary};
 use quirelog_pages::View;
-use rusqlite::OptionalExtension;
+use rusqlite::Connection;
 
 use super::Search;
-use crate::clock::format_time;
+use crate::clock::{TOLERANCE_MS, format_time};
 use crate::error::{Error, ErrorCode, Result};
+use crate::journal::find_earliest_time_ms;
 use crate::session::{Executor, Step};
 
 /// The client's clock may be this far ahead.
 const MAX_FUTURE_MS: u64 = 2_000;
 /// A creation or delete without a journal entry is ordered against a time only by a cut that is at most this far from it.
 const MAX_CUT_DISTANCE_MS: u64 = 2_000;
+/// Two clocks that are within the tolerance of the store nodes' time can differ by this much.
+const MAX_SKEW_MS: u64 = 2 * TOLERANCE_MS.unsigned_abs();
 
 enum Selection {
     Found(PastState),
@@ -32,6 +37,8 @@ enum Selection {
 struct Neighbors {
     earlier_lsn: Option<Lsn>,
     later_lsn: Option<Lsn>,
+    /// Whether the entry at `later_lsn` may precede the time, because its `committed_at_ms` may be from a fast clock.
+    is_later_uncertain: bool,
 }
 
 impl Search<'_> {
@@ -87,24 +94,26 @@ impl Search<'_> {
             max_uid = history.find_deleted_uid(&interval, time_ms + 1..=interval.end_ms + MAX_CUT_DISTANCE_MS).await?;
         }
         let deleted_states = cursor.list_deleted_states();
-        let selection = self.search_journals(history, cursor, max_uid, time_ms, live, generation).await?;
+        let selection =
+            self.search_journals(history, cursor, max_uid, time_ms..interval.end_ms, live, generation).await?;
         let Selection::Found(state) = &selection else { return Ok(selection) };
         let uid = state.get_uid();
         let may_be_deleted =
             is_start_distant && Some(uid) != max_uid && deleted_states.contains(&(uid, state.get_lsn()));
         let may_be_created_later = is_end_distant
             && Some(uid) > interval.previous_uid
-            && self.find_neighbors(state, get_max_imported_lsn(state), time_ms).await?.earlier_lsn.is_none();
+            && self.find_neighbors(state, get_max_imported_lsn(state), time_ms, None).await?.earlier_lsn.is_none();
         Ok(if may_be_deleted || may_be_created_later { Selection::Ambiguous(interval) } else { selection })
     }
 
-    /// `max_uid` is an incarnation that was deleted after `time_ms`, so that its successors did not exist yet.
+    /// `max_uid` is an incarnation that was deleted after `time_ms`, so that its successors did not exist yet. `cut_ms` is
+    /// the time of the cut at `cursor`.
     async fn search_journals(
         &self,
         mut history: SessionHistory<'_>,
         mut cursor: Cursor,
         max_uid: Option<SessionUid>,
-        time_ms: u64,
+        Range { start: time_ms, end: cut_ms }: Range<u64>,
         live: Listing,
         generation: u64,
     ) -> Result<Selection> {
@@ -113,7 +122,7 @@ impl Search<'_> {
             if max_uid.is_some_and(|uid| state.get_uid() > uid) {
                 continue;
             }
-            match self.find_neighbors(&state, Lsn(0), time_ms).await?.later_lsn {
+            match self.find_neighbors(&state, Lsn(0), time_ms, Some(cut_ms)).await?.later_lsn {
                 None if index > 0 => return Ok(Selection::Found(state)),
                 None => {
                     selected = Some(state);
@@ -135,7 +144,8 @@ impl Search<'_> {
             };
             let previous_lsn = selected.as_ref().filter(|old| old.get_uid() == state.get_uid()).map(PastState::get_lsn);
             let after_lsn = previous_lsn.unwrap_or(get_max_imported_lsn(&state));
-            let Neighbors { earlier_lsn, later_lsn } = self.find_neighbors(&state, after_lsn, time_ms).await?;
+            let Neighbors { earlier_lsn, later_lsn, .. } =
+                self.find_neighbors(&state, after_lsn, time_ms, None).await?;
             match earlier_lsn {
                 Some(lsn) if later_lsn.is_some() => return find_exact_state(&mut history, &state, lsn).await,
                 Some(lsn) => match find_exact_state(&mut history, &state, lsn).await? {
@@ -149,13 +159,27 @@ impl Search<'_> {
         Ok(selected.map_or(Selection::Absent, Selection::Found))
     }
 
-    /// Considers only the entries above `after_lsn`.
-    async fn find_neighbors(&self, state: &PastState, after_lsn: Lsn, time_ms: u64) -> Result<Neighbors> {
+    /// Considers only the entries above `after_lsn`. `cut_ms` is the time of a cut that includes `state`. Fails if the
+    /// clocks disagree on whether the next entry precedes `time_ms`.
+    async fn find_neighbors(
+        &self,
+        state: &PastState,
+        after_lsn: Lsn,
+        time_ms: u64,
+        cut_ms: Option<u64>,
+    ) -> Result<Neighbors> {
         let (pin, view) = self.hold_state(state).await?;
         let executor = Executor::new(&self.engine.runner, self.session.into(), Epoch::default());
-        let read_journal = |step: &mut Step<'_>| read_neighbors(step, after_lsn, time_ms);
+        let read_journal = |step: &mut Step<'_>| read_neighbors(step.engine(), after_lsn, time_ms, cut_ms);
         let neighbors = executor.read(&view, WorkflowSummary::default(), read_journal, None).await.flatten();
         self.engine.pages.release_pin(pin).await?;
+        if let Ok(Neighbors { later_lsn: Some(lsn), is_later_uncertain: true, .. }) = neighbors {
+            let cause = format!(
+                "The clocks disagreed on whether the step at LSN {lsn} was committed before that time; select the state \
+                 by its LSN. "
+            );
+            return Err(self.describe_absence(&format_time(time_ms), &cause).await);
+        }
         neighbors
     }
 }
@@ -174,15 +198,63 @@ async fn find_exact_state(history: &mut SessionHistory<'_>, later_state: &PastSt
     Ok(state.map_or(Selection::Absent, Selection::Found))
 }
 
-/// Reads backwards, since the entries are among the last.
-fn read_neighbors(step: &Step<'_>, after_lsn: Lsn, time_ms: u64) -> Result<Neighbors> {
-    if !step.engine().table_exists(None, "_quirelog_journal")? {
+/// Reads backwards, since the entries are among the last. An entry that is over `MAX_SKEW_MS` later than `time_ms` is from
+/// a fast clock if an earlier one follows it.
+fn read_neighbors(connection: &Connection, after_lsn: Lsn, time_ms: u64, cut_ms: Option<u64>) -> Result<Neighbors> {
+    if !connection.table_exists(None, "_quirelog_journal")? {
         return Ok(Neighbors::default());
     }
-    let read_lsn = |row: &rusqlite::Row<'_>| row.get::<_, i64>(0).map(|lsn| Lsn(lsn as u64));
-    let sql = "SELECT lsn FROM _quirelog_journal WHERE lsn > ?1 AND committed_at_ms <= ?2 ORDER BY lsn DESC LIMIT 1";
-    let earlier_lsn = step.engine().query_row(sql, [after_lsn.0 as i64, time_ms as i64], read_lsn).optional()?;
-    let sql = "SELECT lsn FROM _quirelog_journal WHERE lsn > ?1 ORDER BY lsn LIMIT 1";
-    let later_lsn = step.engine().query_row(sql, [earlier_lsn.unwrap_or(after_lsn).0 as i64], read_lsn).optional()?;
-    Ok(Neighbors { earlier_lsn, later_lsn })
+    let sql = "SELECT lsn, committed_at_ms FROM _quirelog_journal WHERE lsn > ?1 ORDER BY lsn DESC";
+    let mut statement = connection.prepare(sql)?;
+    let (mut earlier_lsn, mut later_entry) = (None, None);
+    for row in statement.query_map([after_lsn.0 as i64], |row| <(i64, i64)>::try_from(row))? {
+        let (lsn, committed_at_ms) = row.map(|(lsn, time_ms)| (Lsn(lsn as u64), time_ms as u64))?;
+        if committed_at_ms <= time_ms {
+            earlier_lsn.get_or_insert(lsn);
+            if time_ms - committed_at_ms >= MAX_SKEW_MS {
+                break;
+            }
+        } else if earlier_lsn.is_none() || committed_at_ms - time_ms <= MAX_SKEW_MS {
+            (earlier_lsn, later_entry) = (None, Some((lsn, committed_at_ms)));
+        }
+    }
+    let Some((lsn, committed_at_ms)) = later_entry else {
+        return Ok(Neighbors { earlier_lsn, ..Neighbors::default() });
+    };
+    let is_later_uncertain = cut_ms
+        .is_some_and(|cut_ms| committed_at_ms.saturating_sub(cut_ms) > MAX_SKEW_MS + MAX_CUT_DISTANCE_MS)
+        || find_earliest_time_ms(connection, lsn)?.is_some_and(|earliest_ms| earliest_ms <= time_ms);
+    Ok(Neighbors { earlier_lsn, later_lsn: Some(lsn), is_later_uncertain })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::journal::{Journal, NewEntry};
+
+    const TIME_MS: u64 = 10_000_000;
+
+    #[test]
+    fn first_later_entry_counts_although_a_slower_clock_timed_its_successors() {
+        // The commit times from LSN 1 on, in seconds after `TIME_MS`, and the expected earlier and later LSN.
+        let cases: [(&[i64], _, _); 6] = [
+            (&[-60, 3, -1], Some(1), Some(2)),
+            (&[-60, -2, 1, -3, -1, 2, 60], Some(2), Some(3)),
+            (&[3, -1], None, Some(1)),
+            (&[-60, 3_600, -1], Some(3), None),
+            (&[3, -60, -1, 60], Some(3), Some(4)),
+            (&[-1, 0], Some(2), None),
+        ];
+        for (offsets_s, expected_earlier_lsn, expected_later_lsn) in cases {
+            let (connection, journal) = (Connection::open_in_memory().unwrap(), Journal::default());
+            for (lsn, offset_s) in (1..).map(Lsn).zip(offsets_s) {
+                let committed_at_ms = TIME_MS.saturating_add_signed(offset_s * 1_000);
+                let entry = NewEntry { lsn, committed_at_ms, earliest_ms: None, kind: "", name: "", record: None };
+                journal.append(&connection, &entry, 0, |_| false).unwrap();
+            }
+            let Neighbors { earlier_lsn, later_lsn, .. } = read_neighbors(&connection, Lsn(0), TIME_MS, None).unwrap();
+            let expected_lsns = (expected_earlier_lsn.map(Lsn), expected_later_lsn.map(Lsn));
+            assert_eq!((earlier_lsn, later_lsn), expected_lsns, "{offsets_s:?}");
+        }
+    }
 }
