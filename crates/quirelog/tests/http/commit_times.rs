@@ -88,10 +88,8 @@ async fn step_after_a_jump_waits_for_the_clock_check() {
     assert!(committed_at_ms <= SystemClock.now_ms(), "the commit time {committed_at} follows the jump");
 }
 
-/// See journal/bug-commit-time-after-a-suspension.md. On one thread, no other task can end the check before the workflow's
-/// next poll.
+/// On one thread, no other task can end the check before the workflow's next poll.
 #[tokio::test]
-#[should_panic(expected = "the workflow continued before the clock check")]
 async fn running_workflow_waits_for_the_clock_check() {
     static CLOCK: OnceLock<Arc<OffsetClock>> = OnceLock::new();
     async fn count_remaining_polls(context: Context, (): ()) -> quirelog::Result<u64> {

@@ -5,6 +5,7 @@
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 
+use quirelog_engine::clock::wait_for_clock_check;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::{Session, StepError};
 use tokio::sync::Notify;
@@ -111,6 +112,8 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
         is_synchronized: false,
     };
     loop {
+        // The workflow reads the clock for its timers outside a step.
+        wait_for_clock_check(&*runtime.engine.clock).await;
         let progress = match executor.choose_action() {
             Action::Record(id) => executor.record(id).await?,
             Action::Synchronize => executor.synchronize(false).await?,
