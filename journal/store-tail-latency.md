@@ -245,7 +245,7 @@ p99 of 12 to 18 ms, the other after 7 minutes, of which the first five had a p99
 The benchmark used to run all rates on one cluster. Its result then depended on the rates before, and Quirelog reached its
 limit with three times PostgreSQL's rows. Each rate now starts on empty ledgers, for both systems, and
 [figures-of-0.1.0.md](figures-of-0.1.0.md#other-runs) reports a long run beside them. That change is not a gain of the engine: by the
-old method, the build before this round had a p99 of 8.7 ms at 60,000/s and 13.3 at 80,000.
+old method, the earlier build had a p99 of 8.7 ms at 60,000/s and 13.3 at 80,000.
 
 ## The ratio on two machines
 
