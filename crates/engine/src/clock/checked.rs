@@ -2,13 +2,14 @@
 //!
 //! The reference time advances with the monotonic clock between two checks, so a step of the system clock shows at once.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
 use quirelog_protocol::control::ClusterMap;
 use quirelog_protocol::net::{Identity, Transport, fetch_node_time_ms};
 use tokio::sync::watch;
@@ -24,6 +25,8 @@ const INCOMPLETE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// The answers of a slower check may be too old to correct the system clock.
 const MAX_CORRECTING_CHECK_DURATION: Duration = Duration::from_secs(2);
 const MAX_QUERIED_NODE_COUNT: usize = 5;
+const MAX_UNCHECKED_SPREAD_MS: i64 = 100;
+const LATE_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 /// A smaller difference may be the delay of a node's answer.
 pub(crate) const TOLERANCE_MS: i64 = 5_000;
 
@@ -93,16 +96,13 @@ impl CheckedClock {
 
     async fn check_against_nodes(&self, transport: &dyn Transport, addresses: &[&str], identity: Identity) -> Check {
         let (started_at, system_origin_ms) = (Instant::now(), self.compute_origin_ms(SystemClock.now_ms()));
-        let mut fetches: FuturesUnordered<_> =
+        let fetches: FuturesUnordered<_> =
             addresses.iter().map(|address| fetch_node_time_ms(transport, address, identity)).collect();
-        let mut store_origins_ms = Vec::new();
-        while find_majority_time(&store_origins_ms, addresses.len()).is_none()
-            && let Some(result) = fetches.next().await
-        {
-            // A test's offset stands for time that has passed on every machine.
-            let time_ms = result.map(|time_ms| time_ms + quirelog_faults::get_clock_offset_ms());
-            store_origins_ms.extend(time_ms.map(|time_ms| self.compute_origin_ms(time_ms)));
-        }
+        // A test's offset stands for time that has passed on every machine.
+        let answers = fetches.filter_map(|result| {
+            ready(result.ok().map(|time_ms| self.compute_origin_ms(time_ms + quirelog_faults::get_clock_offset_ms())))
+        });
+        let store_origins_ms = collect_answers(answers, addresses.len()).await;
         let is_complete = self.apply_answers(&store_origins_ms, addresses.len(), started_at.elapsed());
         if is_complete || self.is_majority_confirmed.load(Ordering::Relaxed) {
             self.checked_system_origin_ms.store(system_origin_ms, Ordering::Release);
@@ -160,6 +160,21 @@ impl ClockReading {
             if self.lead_ms.abs() <= TOLERANCE_MS { 0 } else { (self.lead_ms + 500).div_euclid(1_000) * 1_000 };
         Self { lead_ms, ..self }
     }
+}
+
+/// Returns the answers up to a majority that agrees. If they differ noticeably, it waits briefly for the others, which
+/// outvote a clock that is wrong by less than the tolerance.
+async fn collect_answers(mut answers: impl Stream<Item = i64> + Unpin, node_count: usize) -> Vec<i64> {
+    let mut times_ms = Vec::new();
+    while find_majority_time(&times_ms, node_count).is_none()
+        && let Some(time_ms) = answers.next().await
+    {
+        times_ms.push(time_ms);
+    }
+    if times_ms.iter().any(|time_ms| times_ms.iter().any(|other_ms| time_ms - other_ms > MAX_UNCHECKED_SPREAD_MS)) {
+        times_ms.extend(answers.take_until(tokio::time::sleep(LATE_ANSWER_TIMEOUT)).collect::<Vec<_>>().await);
+    }
+    times_ms
 }
 
 /// The local clock has no vote, because a store node may share its machine. Without a majority, the answer that differs
@@ -247,6 +262,20 @@ mod tests {
         }
 
         async fn handle_close(&self, _: ConnectionId, _: Option<NodeId>) {}
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn store_node_that_is_wrong_within_the_tolerance_is_outvoted() {
+        for error_ms in [4_000, -4_000] {
+            let times_ms = collect_answers(futures::stream::iter([error_ms, 0, 0]), 3).await;
+            assert_eq!(find_majority_time(&times_ms, 3), Some(0));
+        }
+        for (spread_ms, expected_wait) in [(10, Duration::ZERO), (4_000, LATE_ANSWER_TIMEOUT)] {
+            let answers = futures::stream::iter([spread_ms, 0]).chain(futures::stream::pending());
+            let started_at = tokio::time::Instant::now();
+            assert_eq!(collect_answers(answers, 3).await, [spread_ms, 0]);
+            assert_eq!(started_at.elapsed(), expected_wait);
+        }
     }
 
     #[tokio::test]
