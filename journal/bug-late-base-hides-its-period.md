@@ -12,4 +12,4 @@ time than the requested one, although the following cuts had the right times. A 
 
 **Test.** `base_with_a_late_time_does_not_hide_its_period`.
 
-**Cost.** A restore to a time without a cut reads the indexes of one more period. Neither search was extended to several late bases in a row, and that case was not tested.
+**Cost.** A restore to a time without a cut reads the indexes of one more period. The restore was later [extended to several late bases](bug-restore-trusts-wrong-cut-times.md) in a row.

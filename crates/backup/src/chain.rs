@@ -125,12 +125,19 @@ impl ShardArchive {
 
     /// Oldest first.
     pub(crate) async fn list_bases(&self) -> Result<Vec<BaseKey>> {
+        Ok(self.list_base_uploads().await?.into_iter().map(|(base, _)| base).collect())
+    }
+
+    /// Oldest first, each with the time in milliseconds at which the bucket last modified its catalog.
+    pub(crate) async fn list_base_uploads(&self) -> Result<Vec<(BaseKey, u64)>> {
         let prefix = self.layout.get_base_prefix();
         let objects = self.bucket.list_objects(&prefix, prefix.clone(), |_| true).await?;
         Ok(objects
             .iter()
-            .filter_map(|object| parse_base_key(&object.location))
-            .filter(|base| (self.first_position..=self.last_position).contains(&base.position))
+            .filter_map(|object| {
+                Some((parse_base_key(&object.location)?, object.last_modified.timestamp_millis() as u64))
+            })
+            .filter(|(base, _)| (self.first_position..=self.last_position).contains(&base.position))
             .collect())
     }
 

@@ -1,13 +1,13 @@
 //! Chooses a cut that every shard's archive holds, and locates each session's state at it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use futures::future::try_join_all;
 use quirelog_format::{ClusterId, SessionId, SessionUid, ShardId};
-use quirelog_protocol::shard::{Catalog, Cut, CutMark, Purge, RestorePoint, ShardSequence};
+use quirelog_protocol::shard::{Catalog, Cut, CutMark, Purge, RestorePoint, ShardSequence, get_position_generation};
 
 use crate::chain::{Chain, Period};
+use crate::cut_times::{CutTiming, MAX_CUT_DISTANCE_MS, check_cut_time};
 use crate::layout::{BaseKey, SegmentKey};
 use crate::purge_records::PurgeRecord;
 use crate::segment::{Entry, Extent};
@@ -15,8 +15,6 @@ use crate::{Bucket, Error, Result, ShardArchive};
 
 /// The bytes of sessions that are loaded together. Each batch costs one request for each segment.
 const BATCH_BYTES: u64 = 128 << 20;
-/// A cut that is at most this much older than the requested time ends the search.
-const MAX_CUT_DISTANCE_MS: u64 = 2_000;
 
 pub struct RestorePlan {
     pub point: RestorePoint,
@@ -36,18 +34,42 @@ pub(crate) struct ShardPlan {
     /// The purges by which `tombstones` has a delete from after the cut, oldest first.
     pub later_purges: Vec<Purge>,
     /// The sessions that were damaged on every store node when they were archived.
-    pub omitted_sessions: Vec<SessionId>,
+    pub omitted_sessions: BTreeMap<SessionUid, SessionId>,
+}
+
+/// The marks of consecutive periods, in log order.
+struct MarkHistory {
+    marks: Vec<CutMark>,
+    /// The index of the first of those periods.
+    first_index: usize,
 }
 
 /// Reads a shard's periods from the newest back, as far as a search needs them.
 struct MarkSearch {
     archive: ShardArchive,
     bases: Vec<BaseKey>,
+    /// The time at which the bucket last modified each of `bases`.
+    upload_times_ms: Vec<u64>,
     /// The two that were read last, by index in `bases`.
     periods: BTreeMap<usize, Period>,
+    /// The periods from this index on have no cut within the limit.
+    index_limit: usize,
+}
+
+/// What a mark must satisfy.
+#[derive(Clone, Copy)]
+struct MarkFilter {
+    limit: Cut,
+    /// Whether a mark stands only for its own cut, and not for those that the shard missed before it.
+    is_exact: bool,
 }
 
 impl MarkSearch {
+    async fn start(archive: ShardArchive) -> Result<Self> {
+        let (bases, upload_times_ms): (Vec<_>, _) = archive.list_base_uploads().await?.into_iter().unzip();
+        Ok(Self { archive, index_limit: bases.len(), bases, upload_times_ms, periods: BTreeMap::new() })
+    }
+
     async fn load_period(&mut self, index: usize) -> Result<&Period> {
         if !self.periods.contains_key(&index) {
             let period = self.archive.read_period(&self.bases, index, |_| {}).await?;
@@ -57,42 +79,94 @@ impl MarkSearch {
         Ok(&self.periods[&index])
     }
 
-    /// Returns the last restorable mark that holds a cut up to `limit.number` and is no later than `limit.time_ms`,
-    /// with the index of its period.
-    async fn find_mark(&mut self, limit: Cut, index_limit: usize) -> Result<(CutMark, usize)> {
-        let end = self.bases.iter().rposition(|base| base.time_ms <= limit.time_ms).map_or(0, |index| index + 1);
-        let mut found = self.search_periods(limit, 0..end.min(index_limit)).await?;
-        let is_distant = found.is_none_or(|(mark, _)| limit.time_ms - mark.cut.time_ms > MAX_CUT_DISTANCE_MS);
-        if is_distant && end < index_limit.min(self.bases.len()) {
-            // The next base may have a late time. Damage in its period must not prevent a restore of an earlier cut.
-            found = match self.search_periods(limit, end..end + 1).await {
-                Err(_) if found.is_some() => found,
-                result => result?.or(found),
-            };
-        }
-        let shard = self.archive.layout.shard;
-        found.ok_or_else(|| {
-            Error::Refused(format!("the backup of shard {shard} has no complete state at or before that time"))
-        })
+    /// Whether the period may be the first after a forced recovery.
+    fn starts_generation(&self, index: usize) -> bool {
+        let previous_position = self.bases[..index].last().map_or(0, |base| base.position);
+        get_position_generation(previous_position) < get_position_generation(self.bases[index].position)
     }
 
-    async fn search_periods(&mut self, limit: Cut, indexes: Range<usize>) -> Result<Option<(CutMark, usize)>> {
-        for index in indexes.rev() {
-            let retained_positions: Vec<_> =
-                self.bases[index.saturating_sub(1)..=index].iter().map(|base| base.position).collect();
-            let is_usable = |mark: &CutMark| {
-                mark.previous_number < limit.number
-                    && mark.cut.time_ms <= limit.time_ms
-                    && mark.base_position.is_some_and(|position| retained_positions.contains(&position))
+    /// Returns the last restorable mark that holds a cut up to `limit.number` and is no later than `limit.time_ms`,
+    /// with the index of its period.
+    async fn find_mark(&mut self, filter: MarkFilter) -> Result<(CutMark, usize)> {
+        let limit_ms = filter.limit.time_ms;
+        let find_end = |is_within_limit: &dyn Fn(usize) -> bool| {
+            (0..self.index_limit).rfind(|index| is_within_limit(*index)).map_or(0, |index| index + 1)
+        };
+        let end = find_end(&|index| self.bases[index].time_ms <= limit_ms);
+        let upload_end = find_end(&|index| self.upload_times_ms[index] <= limit_ms);
+        let mut found = None;
+        for index in (0..end).rev() {
+            found = self.search_period(filter, index).await?;
+            if found.is_some() {
+                break;
+            }
+        }
+        // Any of the later bases may have a late time. One that was uploaded by `limit_ms` has.
+        let mut first_error = None;
+        for index in end..self.index_limit {
+            if index >= upload_end && found.is_some_and(|(mark, _)| limit_ms - mark.cut.time_ms <= MAX_CUT_DISTANCE_MS)
+            {
+                break;
+            }
+            match self.search_period(filter, index).await {
+                Ok(later) => found = later.or(found),
+                // Damage in a later period must not prevent a restore of an earlier cut.
+                Err(error @ (Error::Missing(_) | Error::Corrupt(_))) => first_error = first_error.or(Some(error)),
+                Err(error) => return Err(error),
+            }
+        }
+        let shard = self.archive.layout.shard;
+        let refusal =
+            Error::Refused(format!("the backup of shard {shard} has no complete state at or before that time"));
+        let (mark, index) = found.ok_or(first_error.unwrap_or(refusal))?;
+        self.index_limit = index + 1;
+        Ok((mark, index))
+    }
+
+    async fn search_period(&mut self, filter: MarkFilter, index: usize) -> Result<Option<(CutMark, usize)>> {
+        let MarkFilter { limit, is_exact } = filter;
+        let retained_positions: Vec<_> =
+            self.bases[index.saturating_sub(1)..=index].iter().map(|base| base.position).collect();
+        let is_usable = |mark: &CutMark| {
+            (if is_exact { mark.cut.number <= limit.number } else { mark.previous_number < limit.number })
+                && mark.cut.time_ms <= limit.time_ms
+                && mark.base_position.is_some_and(|position| retained_positions.contains(&position))
+        };
+        let marks: Vec<_> = self.load_period(index).await?.iterate_marks().copied().collect();
+        let mut history = MarkHistory { marks: marks.clone(), first_index: index };
+        let starts_generation = self.starts_generation(index);
+        if marks.iter().any(is_usable) && (limit.time_ms < u64::MAX || starts_generation) {
+            self.prepend_period(&mut history).await?;
+        }
+        for (later_count, mark) in marks.iter().rev().enumerate().filter(|(_, mark)| is_usable(mark)) {
+            // A survivor can mark a cut again that the lost history has with another state.
+            let mut earlier_marks = history.marks.iter().rev().skip(marks.len());
+            if starts_generation && earlier_marks.any(|other| other.cut == mark.cut) {
+                continue;
+            }
+            let timing = loop {
+                let timing = check_cut_time(&history.marks[..history.marks.len() - later_count], limit.time_ms);
+                if timing != CutTiming::NeedsEarlierMarks || !self.prepend_period(&mut history).await? {
+                    break timing;
+                }
             };
-            let entries = self.load_period(index).await?.entries.iter().rev();
-            let mut marks =
-                entries.filter_map(|(_, entry)| if let Entry::Cut(mark) = entry { Some(*mark) } else { None });
-            if let Some(mark) = marks.find(is_usable) {
-                return Ok(Some((mark, index)));
+            if timing != CutTiming::MayBeEarly {
+                return Ok(Some((*mark, index)));
             }
         }
         Ok(None)
+    }
+
+    /// Returns false if `history` starts with the first period. A damaged period adds no marks.
+    async fn prepend_period(&mut self, history: &mut MarkHistory) -> Result<bool> {
+        let Some(index) = history.first_index.checked_sub(1) else { return Ok(false) };
+        history.first_index = index;
+        match self.load_period(index).await {
+            Ok(period) => drop(history.marks.splice(..0, period.iterate_marks().copied())),
+            Err(Error::Missing(_) | Error::Corrupt(_)) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(true)
     }
 
     async fn plan_shard(mut self, mark: CutMark, index: usize) -> Result<ShardPlan> {
@@ -128,7 +202,7 @@ impl MarkSearch {
         });
         later_purges.sort_by_key(|purge| (purge.position, purge.tombstone));
         let ShardFold { chains, tombstones, deleted_key_extents, omitted_sessions, .. } = fold;
-        let (chains, omitted_sessions) = (chains.into_values().collect(), omitted_sessions.into_values().collect());
+        let chains = chains.into_values().collect();
         Ok(ShardPlan {
             archive: self.archive,
             mark,
@@ -218,33 +292,33 @@ impl ShardPlan {
 
 impl RestorePlan {
     /// Plans for the last cut within `limit` that all shards of `source` have archived.
-    pub async fn create(bucket: &Bucket, source: ClusterId, mut limit: Cut) -> Result<Self> {
+    pub async fn create(bucket: &Bucket, source: ClusterId, limit: Cut) -> Result<Self> {
         let first_archive = ShardArchive::new(bucket.clone(), source, ShardId(0));
         let Some(&base) = first_archive.list_bases().await?.last() else {
             return Err(Error::Refused(format!("the bucket holds no backup of cluster {:016x}", source.0)));
         };
-        let start_search = async |shard| {
-            let archive = ShardArchive::new(bucket.clone(), source, ShardId(shard));
-            Ok::<_, Error>((
-                MarkSearch { bases: archive.list_bases().await?, archive, periods: BTreeMap::new() },
-                usize::MAX,
-            ))
-        };
+        let start_search = |shard| MarkSearch::start(ShardArchive::new(bucket.clone(), source, ShardId(shard)));
         let mut searches =
             try_join_all((0..first_archive.read_catalog(base).await?.shard_count).map(start_search)).await?;
+        let mut filter = MarkFilter { limit, is_exact: false };
         // A shard that lacks the cut lowers the limit to one that it has, until all have the same.
         let marks = loop {
-            let finds = searches.iter_mut().map(|(search, index_limit)| search.find_mark(limit, *index_limit));
-            let marks = try_join_all(finds).await?;
-            searches.iter_mut().zip(&marks).for_each(|((_, index_limit), (_, index))| *index_limit = index + 1);
-            let lowest_number = marks.iter().map(|(mark, _)| mark.cut.number).fold(limit.number, u64::min);
-            if std::mem::replace(&mut limit.number, lowest_number) == lowest_number {
+            let marks = try_join_all(searches.iter_mut().map(|search| search.find_mark(filter))).await?;
+            let lowest_number = marks.iter().map(|(mark, _)| mark.cut.number).fold(filter.limit.number, u64::min);
+            if std::mem::replace(&mut filter.limit.number, lowest_number) != lowest_number {
+                continue;
+            }
+            // The cuts that a shard seems to have missed around a forced recovery can be those of another history.
+            let is_near_recovery =
+                searches.iter().zip(&marks).any(|(search, (_, index))| search.starts_generation(*index));
+            if !is_near_recovery || marks.iter().all(|(mark, _)| mark.cut.number == lowest_number) {
                 break marks;
             }
+            filter.is_exact = true;
         };
         let time_ms = marks.iter().map(|(mark, _)| mark.cut.time_ms).min().unwrap_or_default();
-        let plans = searches.into_iter().zip(marks).map(|((search, _), (mark, index))| search.plan_shard(mark, index));
-        let point = RestorePoint { source, cut: Cut { number: limit.number, time_ms } };
+        let plans = searches.into_iter().zip(marks).map(|(search, (mark, index))| search.plan_shard(mark, index));
+        let point = RestorePoint { source, cut: Cut { number: filter.limit.number, time_ms } };
         Ok(Self { point, shards: try_join_all(plans).await?, is_for_latest: limit.time_ms == u64::MAX })
     }
 
@@ -259,7 +333,7 @@ impl RestorePlan {
 
     /// One line for each session that the plan lacks.
     pub fn describe_omissions(&self) -> Vec<String> {
-        let sessions = self.shards.iter().flat_map(|shard| &shard.omitted_sessions);
+        let sessions = self.shards.iter().flat_map(|shard| shard.omitted_sessions.values());
         sessions.map(|session| format!("session {:?} was damaged when it was archived", session.as_str())).collect()
     }
 }

@@ -6,14 +6,18 @@ use std::time::{Duration, UNIX_EPOCH};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use quirelog_format::{ClusterId, CommitRecord, ObjectKey, PackInfo, SessionUid, ShardId, Tier, get_generation};
-use quirelog_protocol::Store;
+use quirelog_format::{
+    ClusterId, CommitRecord, ObjectKey, PackInfo, SessionId, SessionUid, ShardId, Tier, get_generation,
+};
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{
-    ArchiveCommand, Cut, DeleteRecord, IncarnationKeys, RestoreCommand, RestoreStage, SessionImage, ShardSequence,
+    ArchiveCommand, Cut, DeleteRecord, IncarnationKeys, Query, Rejection, Reply, RestoreCommand, RestoreStage,
+    SessionImage, ShardSequence,
 };
+use quirelog_protocol::{Store, StoreError};
 use tokio::sync::Semaphore;
 
+use crate::chain::Chain;
 use crate::orphans::delete_orphan_packs;
 use crate::plan::ShardPlan;
 use crate::segment::Entry;
@@ -62,12 +66,14 @@ impl RestorePlan {
         }
         let statuses = try_join_all((0..settings.shard_count).map(|shard| fetch_status(store, ShardId(shard)))).await?;
         let interrupted_point = statuses.iter().find_map(|status| match status.restore_stage {
-            RestoreStage::Restoring(point) => Some(point),
+            RestoreStage::Restoring(point) | RestoreStage::Recovered { point, .. } => Some(point),
             RestoreStage::Running | RestoreStage::Paused(_) | RestoreStage::Awaiting => None,
         });
         let is_available = statuses.iter().all(|status| match status.restore_stage {
             RestoreStage::Running | RestoreStage::Awaiting => status.is_empty,
-            RestoreStage::Restoring(point) | RestoreStage::Paused(point) => Some(point) == interrupted_point,
+            RestoreStage::Restoring(point) | RestoreStage::Recovered { point, .. } | RestoreStage::Paused(point) => {
+                Some(point) == interrupted_point
+            }
         });
         if !is_available {
             let has_finished = statuses.iter().all(|status| matches!(status.restore_stage, RestoreStage::Paused(_)));
@@ -120,33 +126,52 @@ impl RestorePlan {
         cluster_version: u32,
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Vec<String>> {
+        self.restore_and_report_omissions(store, cluster, cluster_version, report_progress, &|_| {}).await
+    }
+
+    /// Like `restore_cluster`. `report_omissions` gets the lines of the shards that this run fills before any of them
+    /// finishes, because a restore that has finished cannot be repeated.
+    pub async fn restore_and_report_omissions(
+        &self,
+        store: &dyn Store,
+        cluster: ClusterId,
+        cluster_version: u32,
+        report_progress: &(dyn Fn(u64) + Sync),
+        report_omissions: &(dyn Fn(Vec<String>) + Sync),
+    ) -> Result<Vec<String>> {
         let target =
             Target { store, cluster, cluster_version, copy_permits: Semaphore::new(COPY_CONCURRENCY), report_progress };
         let statuses = try_join_all(self.shards.iter().map(|shard| fetch_status(store, shard.get_id()))).await?;
-        let shards = self.shards.iter().zip(statuses);
-        let unfinished_shards: Vec<_> = shards
-            .filter_map(|(shard, status)| (status.restore_stage != RestoreStage::Paused(self.point)).then_some(shard))
-            .collect();
-        let mut omissions = Omissions::new();
-        // Otherwise all shards are complete, and a serving process may finish one at any time.
-        if unfinished_shards.len() == self.shards.len() {
-            let begin = |shard: &ShardPlan| {
-                // The tombstone of a purge can be from a generation after the cut.
-                let last_sequence = shard.tombstones.values().copied().fold(shard.mark.last_sequence, Ord::max);
-                let generation = get_generation(last_sequence.0) + 1;
-                target.submit(shard.get_id(), RestoreCommand::Begin { point: self.point, generation })
-            };
-            try_join_all(self.shards.iter().map(begin)).await?;
-            let restores: Vec<_> = self.shards.iter().map(|shard| target.restore_shard(shard)).collect();
-            let restores = stream::iter(restores).buffer_unordered(SHARD_CONCURRENCY);
-            omissions.extend(restores.try_collect::<Vec<_>>().await?.into_iter().flatten());
-        }
+        let get_stage = |shard: &ShardPlan| statuses[usize::from(shard.get_id().0)].restore_stage;
+        let unfinished_shards: Vec<_> =
+            self.shards.iter().filter(|shard| get_stage(shard) != RestoreStage::Paused(self.point)).collect();
+        // Once a shard has finished, those that are `Restoring` are complete, and a serving process may finish one at any time.
+        let (incomplete_shards, complete_shards): (Vec<_>, Vec<_>) = self.shards.iter().partition(|shard| {
+            unfinished_shards.len() == self.shards.len() || matches!(get_stage(shard), RestoreStage::Recovered { .. })
+        });
+        let begin = |shard: &&ShardPlan| {
+            // The tombstone of a purge can be from a generation after the cut.
+            let last_sequence = shard.tombstones.values().copied().fold(shard.mark.last_sequence, Ord::max);
+            let generation = get_generation(last_sequence.0) + 1;
+            target.submit(shard.get_id(), RestoreCommand::Begin { point: self.point, generation })
+        };
+        try_join_all(incomplete_shards.iter().map(begin)).await?;
+        let restores: Vec<_> = incomplete_shards.iter().map(|shard| target.restore_shard(shard)).collect();
+        let restores = stream::iter(restores).buffer_unordered(SHARD_CONCURRENCY);
+        let mut omissions: Omissions = restores.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+        report_omissions(omissions.values().cloned().collect());
         if cluster_version >= 4 {
             try_join_all(unfinished_shards.iter().map(|shard| target.prepare_shard(shard, &omissions))).await?;
         }
         quirelog_faults::reach("restore.copied");
         let finish = |shard: &&ShardPlan| target.submit(shard.get_id(), RestoreCommand::Finish);
         try_join_all(unfinished_shards.iter().map(finish)).await?;
+        for chains in
+            complete_shards.iter().flat_map(|shard| shard.chains.chunks(SESSION_CONCURRENCY)).collect::<Vec<_>>()
+        {
+            let lookups: Vec<_> = chains.iter().map(|chain| target.find_earlier_omission(chain)).collect();
+            omissions.extend(try_join_all(lookups).await?.into_iter().flatten());
+        }
         Ok(omissions.into_values().collect())
     }
 }
@@ -214,10 +239,7 @@ impl Target<'_> {
 
     async fn restore_shard(&self, plan: &ShardPlan) -> Result<Omissions> {
         let mut omissions = Omissions::new();
-        let tombstones: Vec<_> = plan.tombstones.clone().into_iter().collect();
-        for tombstones in tombstones.chunks(MAX_TOMBSTONE_COUNT) {
-            self.submit(plan.archive.layout.shard, RestoreCommand::AddTombstones(tombstones.to_vec())).await?;
-        }
+        self.add_tombstones(plan, plan.tombstones.clone().into_iter().collect()).await?;
         if self.cluster_version >= 4 {
             self.restore_deleted_keys(plan).await?;
         }
@@ -236,7 +258,34 @@ impl Target<'_> {
             restores.buffer_unordered(SESSION_CONCURRENCY).try_collect::<()>().await?;
             (self.report_progress)(chains.iter().map(|chain| chain.get_size_bytes()).sum());
         }
+        let lost_chains = plan.chains.iter().filter(|chain| omissions.contains_key(&chain.uid));
+        let omitted_sessions = lost_chains.map(|chain| (&chain.uid, &chain.session)).chain(&plan.omitted_sessions);
+        let tombstones = omitted_sessions.map(|(uid, session)| (session.clone(), get_omission_tombstone(*uid)));
+        self.add_tombstones(plan, tombstones.collect()).await?;
         Ok(omissions)
+    }
+
+    async fn add_tombstones(&self, plan: &ShardPlan, tombstones: Vec<(SessionId, ShardSequence)>) -> Result<()> {
+        for tombstones in tombstones.chunks(MAX_TOMBSTONE_COUNT) {
+            self.submit(plan.get_id(), RestoreCommand::AddTombstones(tombstones.to_vec())).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the omission of `chain` if an earlier run left it out of a shard that has finished.
+    async fn find_earlier_omission(&self, chain: &Chain) -> Result<Option<(SessionUid, String)>> {
+        let query = |query| self.store.query(chain.uid.shard(), query);
+        match query(Query::GetSession(chain.session.clone())).await {
+            Ok(Reply::Status(status)) if status.uid == chain.uid => return Ok(None),
+            Ok(_) | Err(StoreError::Rejected(Rejection::NotFound)) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let Reply::Tombstone(tombstone) = query(Query::GetTombstone(chain.session.clone())).await? else {
+            return Err(Error::from_unexpected_reply("GetTombstone"));
+        };
+        let is_deleted = tombstone.is_some_and(|tombstone| tombstone.sequence > get_omission_tombstone(chain.uid));
+        let line = format!("session {:?} was left out by an earlier run", chain.session.as_str());
+        Ok((!is_deleted).then_some((chain.uid, line)))
     }
 
     /// Every run for one cut sends the same records in the same order, so the shard can skip those that it has.
@@ -344,6 +393,12 @@ impl Target<'_> {
         }
         Ok(())
     }
+}
+
+/// It keeps messages from creating an omitted session again. A shard needs a distinct sequence for each tombstone, and no
+/// delete has that of a uid.
+fn get_omission_tombstone(uid: SessionUid) -> ShardSequence {
+    ShardSequence(uid.sequence())
 }
 
 pub(crate) fn list_bulk_packs(image: &SessionImage) -> impl Iterator<Item = &PackInfo> {

@@ -270,5 +270,6 @@ async fn lost_bulk_object_costs_only_its_session() {
     let result: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
     assert!(!output.status.success() && result["session_count"] == ledgers.len(), "{output:?}");
     assert!(result["problems"][0].as_str().unwrap().contains("\"large\" was left out"), "{result}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("warning: session \"large\" was left out"), "{output:?}");
     assert_restored(&target, &ledgers).await;
 }

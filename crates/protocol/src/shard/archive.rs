@@ -199,12 +199,18 @@ pub enum RestoreStage {
     Paused(RestorePoint),
     /// The shard was created for a restore that has not begun.
     Awaiting,
+    /// From protocol version 4: a forced recovery may have lost a part of what the restore had added. The shard takes only
+    /// a new `Begin`, which sets `has_begun`. The last `Prepare` after that makes it `Restoring` again.
+    Recovered {
+        point: RestorePoint,
+        has_begun: bool,
+    },
 }
 
 impl RestoreStage {
     /// Whether the shard opens no session.
     pub fn is_incomplete(self) -> bool {
-        matches!(self, Self::Restoring(_) | Self::Awaiting)
+        matches!(self, Self::Restoring(_) | Self::Awaiting | Self::Recovered { .. })
     }
 }
 
@@ -222,7 +228,8 @@ pub struct ArchiveHold {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purge {
     pub session: SessionId,
-    /// The session's last delete. Incarnations with a lower uid are erased.
+    /// The session's last delete, or a later sequence if that is from an earlier generation. Incarnations with a lower uid
+    /// are erased.
     pub tombstone: ShardSequence,
     /// No later event holds data of those incarnations.
     pub position: u64,

@@ -118,6 +118,7 @@ impl ShardMachine {
         let reserved_ids: Vec<_> =
             packs.filter(|(_, pack)| pack.state == PackState::Reserved).map(|(id, _)| *id).collect();
         self.retain_lost_backup();
+        self.require_repeated_restore();
         self.stop_recording();
         self.dissolve_ensemble();
         let owned_sessions = self.sessions.values().filter(|session| session.owner.is_some());

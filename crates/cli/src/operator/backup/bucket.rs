@@ -150,8 +150,20 @@ impl RestoreCommand {
         )?;
         let progress = start_progress("restoring", Some(plan.get_size_bytes()));
         let cluster_version = store.watch_map().borrow().cluster_version;
+        let report_progress = |size_bytes| progress.inc(size_bytes);
+        let report_omissions = |omissions| {
+            for line in [plan.describe_omissions(), omissions].concat() {
+                progress.suspend(|| eprintln!("warning: {line}"));
+            }
+        };
         let result = plan
-            .restore_cluster(&store, settings.cluster_id, cluster_version, &|size_bytes| progress.inc(size_bytes))
+            .restore_and_report_omissions(
+                &store,
+                settings.cluster_id,
+                cluster_version,
+                &report_progress,
+                &report_omissions,
+            )
             .await;
         let omissions = result.context("the restore is incomplete; the same command continues it")?;
         drop(progress);

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use quirelog_format::{
     CommitRecord, Manifest, SessionId, SessionUid, Tier, WorkflowSummary, get_generation, skip_to_next_generation,
 };
-use quirelog_protocol::shard::{CreditClass, Rejection, RestoreCommand, RestorePoint, RestoreStage, get_record_charge};
+use quirelog_protocol::shard::{
+    CreditClass, Rejection, RestoreCommand, RestorePoint, RestoreStage, ShardSequence, get_record_charge,
+};
 
 use crate::shard::budget::Purpose;
 use crate::shard::packs::{Pack, PackState};
@@ -33,10 +35,20 @@ impl ShardMachine {
         self.archive.state.restore_stage != RestoreStage::Running
     }
 
+    /// Call it in a forced recovery. Other shards may have finished, which must not finish this one.
+    pub(in crate::shard) fn require_repeated_restore(&mut self) {
+        let stage = &mut self.archive.state.restore_stage;
+        if self.protocol_version >= 4
+            && let RestoreStage::Restoring(point) | RestoreStage::Recovered { point, .. } = *stage
+        {
+            *stage = RestoreStage::Recovered { point, has_begun: false };
+        }
+    }
+
     pub(super) fn apply_restore_command(&mut self, command: RestoreCommand) -> Result<(), Rejection> {
         match (command, self.archive.state.restore_stage) {
             (RestoreCommand::Begin { point, generation }, _) => self.begin_restore(point, generation)?,
-            (RestoreCommand::ReleaseWorkflows, RestoreStage::Restoring(_) | RestoreStage::Awaiting) => {
+            (RestoreCommand::ReleaseWorkflows, stage) if stage.is_incomplete() => {
                 return Err(Rejection::Restoring);
             }
             (RestoreCommand::ReleaseWorkflows, _) => self.archive.state.restore_stage = RestoreStage::Running,
@@ -44,12 +56,16 @@ impl ShardMachine {
             (_, RestoreStage::Running | RestoreStage::Paused(_) | RestoreStage::Awaiting) => {
                 return Err(Rejection::Invalid("the shard is not being restored".into()));
             }
+            (_, RestoreStage::Recovered { has_begun: false, .. })
+            | (RestoreCommand::Finish, RestoreStage::Recovered { .. }) => {
+                return Err(Rejection::Invalid("a forced recovery has interrupted the restore of the shard".into()));
+            }
             (RestoreCommand::Finish, RestoreStage::Restoring(point)) => {
                 self.check_restored_packs()?;
                 self.archive.state.restore_stage = RestoreStage::Paused(point);
                 self.start_recording(self.archive.state.marked.time_ms);
             }
-            (RestoreCommand::Prepare { after, uids, is_last }, _) => {
+            (RestoreCommand::Prepare { after, uids, is_last }, stage) => {
                 let is_surplus = |uid: &SessionUid| {
                     Some(*uid) > after && (is_last || Some(uid) <= uids.last()) && uids.binary_search(uid).is_err()
                 };
@@ -57,6 +73,9 @@ impl ShardMachine {
                 surplus_uids.into_iter().for_each(|uid| self.remove_session(uid, false));
                 if is_last {
                     self.check_restored_packs()?;
+                    if let RestoreStage::Recovered { point, .. } = stage {
+                        self.archive.state.restore_stage = RestoreStage::Restoring(point);
+                    }
                 }
             }
             (RestoreCommand::AddTombstones(tombstones), _) => {
@@ -95,7 +114,7 @@ impl ShardMachine {
 
     fn begin_restore(&mut self, point: RestorePoint, generation: u64) -> Result<(), Rejection> {
         let stage = self.archive.state.restore_stage;
-        let is_repeated = stage == RestoreStage::Restoring(point);
+        let is_repeated = matches!(stage, RestoreStage::Restoring(other) | RestoreStage::Recovered { point: other, .. } if other == point);
         if is_repeated && self.protocol_version < 4 {
             return Ok(());
         }
@@ -110,6 +129,9 @@ impl ShardMachine {
             // The empty shard's history must not pass for a backup of the restored one.
             state.spans.clear();
             (state.expired_position, state.enabled_at_ms) = (state.end_position, 0);
+        }
+        if let RestoreStage::Recovered { has_begun, .. } = &mut self.archive.state.restore_stage {
+            *has_begun = true;
         }
         // A purge in the source can raise `generation` between two runs of a restore.
         while get_generation(self.header.last_sequence) < generation {
@@ -149,6 +171,12 @@ impl ShardMachine {
         );
         // The shard may have given this uid to a session that it removed without a commit.
         self.archive.erasure.forget_deleted_session(uid);
+        // An earlier run that left the session out has added this tombstone.
+        let tombstone = ShardSequence(uid.sequence());
+        if self.protocol_version >= 4 && self.tombstones.get(&id) == Some(&tombstone) {
+            self.tombstones.remove(&id);
+            self.unflushed.changed_tombstones.insert(tombstone, None);
+        }
         self.uids_by_id.insert(id.clone(), uid);
         self.sessions.insert(uid, Box::new(Session::new(id, uid)));
         self.update_session(uid, |machine, session| {
