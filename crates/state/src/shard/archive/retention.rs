@@ -190,6 +190,15 @@ impl ShardMachine {
         }
         let purge_count = self.archive.list_pending_purges().len();
         ensure_valid!(purge_count < MAX_PURGE_COUNT, "the shard already has {purge_count} pending purges");
+        // A history that a forced recovery lost may have had later incarnations, which lie below the uids of this generation.
+        let generation = get_generation(self.header.last_sequence);
+        if self.protocol_version >= 4 && get_generation(tombstone.0) < generation {
+            match self.uids_by_id.get(&session).map(|uid| uid.sequence()) {
+                None => tombstone.0 = self.header.allocate_sequence(),
+                Some(sequence) if get_generation(sequence) == generation => tombstone.0 = sequence,
+                Some(_) => {}
+            }
+        }
         let snapshots = self.list_pins(&session).pins.into_iter().filter(|status| status.is_session_deleted);
         snapshots.for_each(|status| self.remove_pin(status.pin));
         let state = &mut self.archive.state;
