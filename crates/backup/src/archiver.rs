@@ -34,6 +34,8 @@ const DELETE_CONCURRENCY: usize = 8;
 const MAX_FAILED_DELETE_COUNT: usize = 64;
 /// After a slow upload the archiver waits this multiple of its duration, if promotions need the bandwidth.
 const SLOW_UPLOAD_DELAY_FACTOR: u32 = 4;
+/// Only the next upload shows that the bucket has recovered, so this bounds how long the backup lags after a fault.
+const MAX_SLOW_UPLOAD_DELAY: Duration = Duration::from_secs(8);
 /// What awaits an upload must fit in the shard's free room. So the interval shrinks, by up to the second factor, until
 /// a segment takes one part in the first of that room. A segment below the third value is not worth the query.
 const FREE_ROOM_DIVISOR: f64 = 8.0;
@@ -107,8 +109,8 @@ impl Archiver {
         quirelog_faults::reach("archive.uploaded");
         metrics::counter!("quirelog_backup_bytes_total").increment(size_bytes);
         self.submit(ArchiveCommand::Acknowledge { start_position: start, end_position: end, marks }).await?;
-        Ok(if upload_time > self.interval && status.promotion_backlog_bytes > 0 {
-            upload_time * (1 + SLOW_UPLOAD_DELAY_FACTOR)
+        Ok(if upload_time > self.interval && self.may_pause_for_promotions().await? {
+            now.elapsed() + (upload_time * SLOW_UPLOAD_DELAY_FACTOR).min(MAX_SLOW_UPLOAD_DELAY)
         } else if end < status.end_position {
             Duration::ZERO
         } else if status.lacks_base {
@@ -116,6 +118,19 @@ impl Archiver {
         } else {
             self.choose_interval(size_bytes, period).await
         })
+    }
+
+    /// Whether promotions wait for the bucket, and the queue is too short to overflow during a pause.
+    async fn may_pause_for_promotions(&self) -> Result<bool> {
+        let status = fetch_status(&*self.store, self.shard).await?;
+        let queue_bytes = status.end_position - status.start_position;
+        if status.promotion_backlog_bytes == 0 || queue_bytes >= SEGMENT_TARGET_BYTES / 2 {
+            return Ok(false);
+        }
+        let Reply::Usage(usage) = self.query(Query::GetUsage).await? else {
+            return Err(Error::from_unexpected_reply("GetUsage"));
+        };
+        Ok(queue_bytes as f64 * FREE_ROOM_DIVISOR <= usage.hot_budget_bytes.saturating_sub(usage.hot_bytes) as f64)
     }
 
     /// The shard produced a segment of `size_bytes` within `period`.

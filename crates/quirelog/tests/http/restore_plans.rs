@@ -1,0 +1,231 @@
+//! The cut that a restore chooses after a forced recovery or a wrong clock, and what it leaves out.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use futures::FutureExt;
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
+use quirelog_backup::{
+    Archiver, Bucket, RestorePlan, ShardArchive, fetch_status, finish_remaining_shards, submit_command,
+};
+use quirelog_format::{ClusterId, ObjectKey, SessionId, ShardId};
+use quirelog_protocol::Store;
+use quirelog_protocol::control::ClusterSettings;
+use quirelog_protocol::shard::{ArchiveCommand, Cut, Query, Reply, RestoreCommand, RestoreStage};
+use quirelog_protocol::version::PROTOCOL_VERSION;
+use quirelog_state::MemoryStore;
+
+use crate::backup_fixture::{BackupCluster, DAY_MS};
+use crate::harness::{build_bulk_insert, wait_until};
+
+const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
+const HOUR_SECONDS: u64 = 3_600;
+
+/// Two empty shards, whose cuts the test creates. A base starts 6 hours after the previous one.
+struct CutSource {
+    store: Arc<MemoryStore>,
+    bucket: Bucket,
+    start_ms: u64,
+    last_number: u64,
+}
+
+impl CutSource {
+    async fn start(start_ms: u64) -> Self {
+        let store = Arc::new(MemoryStore::new(MemoryStore::DEFAULT_SETTINGS));
+        for shard in SHARDS {
+            let configure = ArchiveCommand::Configure { retention_ms: DAY_MS, time_ms: start_ms };
+            submit_command(&*store, shard, configure).await.unwrap();
+        }
+        Self { store, bucket: Bucket::new(Arc::new(InMemory::new())), start_ms, last_number: 0 }
+    }
+
+    async fn archive_cut(&self, shards: &[ShardId], cut: Cut) {
+        for &shard in shards {
+            for command in [ArchiveCommand::AnnounceCut(cut), ArchiveCommand::MarkCut(cut)] {
+                submit_command(&*self.store, shard, command).await.unwrap();
+            }
+            let archive = ShardArchive::new(self.bucket.clone(), self.store.get_settings().cluster_id, shard);
+            let archiver = Archiver::new(self.store.clone(), archive, Duration::from_secs(3_600));
+            // A base starts a segment, so the queue can need two.
+            for _ in 0..2 {
+                archiver.archive_events(PROTOCOL_VERSION).await.unwrap();
+            }
+        }
+    }
+
+    /// Archives one cut for each of `seconds`, which count from `start_ms`. Returns the last.
+    async fn create_cuts(&mut self, shards: &[ShardId], seconds: impl IntoIterator<Item = u64>) -> Cut {
+        let mut cut = Cut::default();
+        for second in seconds {
+            self.last_number += 1;
+            cut = Cut { number: self.last_number, time_ms: self.start_ms + second * 1_000 };
+            self.archive_cut(shards, cut).await;
+        }
+        cut
+    }
+
+    async fn find_cut(&self, limit: Cut) -> Cut {
+        RestorePlan::create(&self.bucket, self.store.get_settings().cluster_id, limit).await.unwrap().point.cut
+    }
+
+    async fn assert_restorable(&self, cut: Cut) {
+        assert_eq!(self.find_cut(Cut { number: u64::MAX, time_ms: cut.time_ms + 500 }).await, cut);
+    }
+}
+
+#[tokio::test]
+async fn marks_after_a_forced_recovery_do_not_stand_for_the_cuts_of_the_lost_history() {
+    for repeats_announced_cut in [false, true] {
+        let mut source = CutSource::start(1_000).await;
+        source.create_cuts(&SHARDS, 1..4).await;
+        let survivor = source.store.copy_shard(ShardId(1));
+        let announced_cut = source.create_cuts(&SHARDS, [4]).await;
+        let last_common_cut = source.create_cuts(&SHARDS, 5..8).await;
+        source.create_cuts(&[ShardId(0)], 8..10).await;
+        source.store.recover_shard(ShardId(1), survivor);
+        if repeats_announced_cut {
+            // As a message from a shard whose survivor had announced it does.
+            source.archive_cut(&[ShardId(1)], announced_cut).await;
+        }
+        source.create_cuts(&[ShardId(1)], 60..63).await;
+        assert_eq!(source.find_cut(Cut { number: u64::MAX, time_ms: u64::MAX }).await, last_common_cut);
+        source.assert_restorable(last_common_cut).await;
+    }
+}
+
+#[tokio::test]
+async fn shard_that_missed_a_cut_has_it_at_its_next_mark() {
+    let mut source = CutSource::start(1_000).await;
+    source.create_cuts(&SHARDS, 1..4).await;
+    let missed_cut = source.create_cuts(&[ShardId(0)], [4]).await;
+    source.create_cuts(&[ShardId(1)], [5]).await;
+    assert_eq!(source.find_cut(Cut { number: u64::MAX, time_ms: u64::MAX }).await, missed_cut);
+}
+
+#[tokio::test]
+async fn cuts_after_several_late_bases_are_restorable() {
+    let mut source = CutSource::start(1_000).await;
+    source.create_cuts(&SHARDS, 1..4).await;
+    for hour in [7, 14, 21] {
+        source.create_cuts(&SHARDS, (0..3).map(|second| hour * HOUR_SECONDS + second)).await;
+    }
+    let cut = source.create_cuts(&SHARDS, 13..17).await;
+    source.create_cuts(&SHARDS, 17..20).await;
+    source.assert_restorable(cut).await;
+}
+
+#[tokio::test]
+async fn late_cut_does_not_stand_for_the_time_that_it_claims() {
+    // The bucket dates the bases with the system clock.
+    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    let mut source = CutSource::start(now_ms).await;
+    source.create_cuts(&SHARDS, 1..4).await;
+    for hour in [7, 14] {
+        source.create_cuts(&SHARDS, (0..3).map(|second| hour * HOUR_SECONDS + second)).await;
+    }
+    source.create_cuts(&SHARDS, 10..13).await;
+    let cut = source.create_cuts(&SHARDS, 7 * HOUR_SECONDS - 2..7 * HOUR_SECONDS + 2).await;
+    source.assert_restorable(cut).await;
+}
+
+#[tokio::test]
+async fn cuts_with_early_times_do_not_hide_the_cuts_before_them() {
+    for early_count in [1, 5] {
+        let mut source = CutSource::start(1_000).await;
+        source.create_cuts(&SHARDS, 1..4).await;
+        let cut = source.create_cuts(&SHARDS, 7..10).await;
+        source.create_cuts(&SHARDS, 10..30).await;
+        source.create_cuts(&SHARDS, 4..4 + early_count).await;
+        source.create_cuts(&SHARDS, 35..38).await;
+        source.assert_restorable(cut).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shard_that_was_recovered_during_a_restore_opens_only_once_it_is_filled_again() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
+    let target = MemoryStore::new(settings);
+    let begin = RestoreCommand::Begin { point: plan.point, generation: 1 };
+    submit_command(&target, backup.shard, ArchiveCommand::Restore(begin)).await.unwrap();
+    let survivor = target.copy_shard(backup.shard);
+    plan.restore_cluster(&target, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await.unwrap();
+    target.recover_shard(backup.shard, survivor);
+
+    let statuses = futures::future::join_all(SHARDS.map(|shard| fetch_status(&target, shard))).await;
+    finish_remaining_shards(&target, &statuses.into_iter().map(Result::ok).collect::<Vec<_>>()).await.unwrap();
+    let stage = fetch_status(&target, backup.shard).await.unwrap().restore_stage;
+    assert!(stage.is_incomplete(), "the shard lacks its session, and has the stage {stage:?}");
+
+    let bucket = Bucket::new(backup.cluster.bulk.clone());
+    let plan = RestorePlan::create_for_cluster(&bucket, plan.point.source, None, &target, settings).await.unwrap();
+    let omissions = plan.restore_cluster(&target, settings.cluster_id, PROTOCOL_VERSION, &|_| {}).await;
+    assert_eq!(omissions, Ok(Vec::new()));
+    assert_eq!(fetch_status(&target, backup.shard).await.unwrap().restore_stage, RestoreStage::Paused(plan.point));
+    target.query(backup.shard, Query::GetSession(SessionId::new("a").unwrap())).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn continued_restore_reports_the_omissions_of_a_finished_shard() {
+    let backup = BackupCluster::start().await;
+    backup.api.transact("a", &["CREATE TABLE items(value)", &build_bulk_insert(20_000)]).await.expect_ok();
+    backup.wait_for_backup().await;
+    for path in backup.list_all_paths().await.iter().filter(|path| path.as_ref().parse::<ObjectKey>().is_ok()) {
+        backup.cluster.bulk.delete(path).await.unwrap();
+    }
+    let plan = backup.plan_restore(u64::MAX).await.unwrap();
+    let settings = ClusterSettings { cluster_id: ClusterId(2), ..backup.cluster.store.get_settings() };
+    let target = MemoryStore::new(settings);
+    for run_index in 0..2 {
+        let report_omissions = |omissions: Vec<String>| {
+            if run_index == 0 {
+                let status = fetch_status(&target, backup.shard).now_or_never().unwrap().unwrap();
+                assert_eq!((omissions.len(), status.restore_stage), (1, RestoreStage::Restoring(plan.point)));
+            }
+        };
+        let restore = plan.restore_and_report_omissions(
+            &target,
+            settings.cluster_id,
+            PROTOCOL_VERSION,
+            &|_| {},
+            &report_omissions,
+        );
+        let omissions = restore.await.unwrap();
+        assert!(matches!(&omissions[..], [line] if line.contains("\"a\" was left out")), "{run_index}: {omissions:?}");
+    }
+    let reply = target.query(backup.shard, Query::GetTombstone(SessionId::new("a").unwrap())).await;
+    assert!(matches!(reply, Ok(Reply::Tombstone(Some(_)))), "a message would create the session: {reply:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purge_erases_an_incarnation_that_only_a_lost_history_had() {
+    for is_recreated in [false, true] {
+        let backup = BackupCluster::start().await;
+        backup.insert_values(&["1"]).await;
+        backup.delete_session().await;
+        backup.wait_for_backup().await;
+        let survivor = backup.cluster.store.copy_shard(backup.shard);
+        backup.insert_values(&["2"]).await;
+        backup.wait_for_backup().await;
+        let time_ms = backup.take_time_ms().await;
+        backup.wait_for_backup().await;
+        backup.cluster.store.recover_shard(backup.shard, survivor);
+        if is_recreated {
+            let sql = ["CREATE TABLE IF NOT EXISTS other(value)"];
+            wait_until(async || backup.api.transact("a", &sql).await.status == 200).await;
+        }
+        backup.wait_for_backup().await;
+        assert_eq!(backup.plan_restore(time_ms).await.unwrap().count_sessions(), 1);
+
+        backup.api.send("POST", "/v1/sessions/a/purge", None, "").await.expect_ok();
+        wait_until(async || backup.fetch_status().await.purges.is_empty()).await;
+        assert_eq!(backup.plan_restore(time_ms).await.unwrap().count_sessions(), 0, "{is_recreated}");
+        assert_eq!(backup.list_values_at_time(time_ms).await, "not_found");
+        backup.wait_for_backup().await;
+        assert_eq!(backup.plan_restore(u64::MAX).await.unwrap().count_sessions(), usize::from(is_recreated));
+    }
+}
