@@ -1,15 +1,22 @@
 //! Takes the image of a session that is damaged on every store node from the archive itself, so that the copy there does
 //! not expire with its base.
 
-use quirelog_format::{DatabaseState, PinId, SessionId, SessionUid};
+use bytes::Bytes;
+use object_store::GetRange;
+use quirelog_format::{DatabaseState, PackIndex, PackInfo, PinId, SessionId, SessionUid, Tier};
 use quirelog_protocol::StoreError;
 use quirelog_protocol::shard::{ArchiveCommand, Query, Rejection, Reply, get_position_generation};
 
+use crate::restore::get_pack_path;
 use crate::segment::{Image, SegmentBuilder};
 use crate::{Archiver, Error, Result, fetch_status};
 
+/// A reply leaves out the blobs that the shard has lost, so only a lost tail fails the load.
+const PRELOAD_BYTES: u32 = 1 << 20;
+
 impl Archiver {
-    /// Adds the last intact state of `uid` before `position`, and an omission unless that is the state of `pin`.
+    /// Adds the image of `pin` if other copies complete it. Otherwise it adds the last intact state of `uid` before `position`,
+    /// and an omission unless that is the state of `pin`.
     pub(crate) async fn rebuild_image(
         &self,
         builder: &mut SegmentBuilder,
@@ -25,6 +32,11 @@ impl Archiver {
             }
             result => result?,
         };
+        if let Some(image) = self.repair_image(pin, last_image.as_ref().map(|(image, _)| image)).await? {
+            tracing::warn!(%session, "the backup used another copy of a hot blob that is damaged on every store node");
+            builder.add_image(session, uid, Some(&image));
+            return Ok(());
+        }
         if let Some((image, is_continued)) = last_image {
             let packs = image.manifest.packs.iter().map(|info| info.id).collect();
             match self.submit(ArchiveCommand::ExtendRetention(packs)).await {
@@ -41,6 +53,52 @@ impl Archiver {
         tracing::error!(%session, "the backup omits a session that is damaged on every store node");
         builder.add_image(session, uid, None);
         Ok(())
+    }
+
+    /// Returns the image of `pin` if its tail is intact and each of its hot blobs has a copy: in `last_image`, on the
+    /// shard, or in a bulk object.
+    async fn repair_image(&self, pin: PinId, last_image: Option<&Image>) -> Result<Option<Image>> {
+        let mut image = match self.query(Query::LoadPin { pin, preload_bytes: PRELOAD_BYTES }).await {
+            Ok(Reply::Image(image)) => *image,
+            Ok(_) => return Err(Error::from_unexpected_reply("LoadPin")),
+            Err(Error::Store(StoreError::Rejected(Rejection::ValueLost))) => return Ok(None),
+            Err(error) => return Err(error),
+        };
+        let preloaded_blobs = std::mem::take(&mut image.blobs);
+        for info in &image.manifest.packs {
+            let mut known_blobs = preloaded_blobs.iter().chain(last_image.iter().flat_map(|image| &image.blobs));
+            let blob = match known_blobs.find(|(pack, _)| *pack == info.id) {
+                Some((_, blob)) => Some(blob.clone()),
+                None => self.read_durable_blob(image.uid, info).await?,
+            };
+            let Some(blob) = blob else { return Ok(None) };
+            image.blobs.push((info.id, blob));
+        }
+        Ok(Some(image.into()))
+    }
+
+    /// Returns `None` if every copy is lost.
+    async fn read_durable_blob(&self, uid: SessionUid, info: &PackInfo) -> Result<Option<Bytes>> {
+        match self.query(Query::ReadBlob { pack: info.id, offset: 0, size_bytes: info.hot_size_bytes() as u32 }).await {
+            Ok(Reply::Blob(blob)) => Ok(Some(blob)),
+            Ok(_) => Err(Error::from_unexpected_reply("ReadBlob")),
+            Err(Error::Store(StoreError::Rejected(Rejection::ValueLost))) => match info.tier {
+                Tier::Bulk => self.read_bulk_index(uid, info).await,
+                Tier::Hot => Ok(None),
+            },
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Reads the hot blob of a bulk pack, which is its index, from the end of its object. Returns `None` if that is lost too.
+    async fn read_bulk_index(&self, uid: SessionUid, info: &PackInfo) -> Result<Option<Bytes>> {
+        let (path, size_bytes) = (get_pack_path(self.archive.layout.cluster, uid, info), info.hot_size_bytes());
+        let range = GetRange::Bounded(info.size_bytes.saturating_sub(size_bytes)..info.size_bytes);
+        let verify = |blob: Bytes| PackIndex::decode(info, &blob).map(|_| blob).map_err(|error| error.to_string());
+        match self.archive.bucket.read_object(&path, Some(range), size_bytes, verify).await {
+            Err(Error::Corrupt(_) | Error::Missing(_)) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     /// Also returns whether the archive has every record of the session up to `position`.

@@ -114,13 +114,12 @@ impl Pack {
     }
 
     async fn read_index(&self, source: Tier, priority: Priority) -> Result<PackIndex, PackError> {
-        let end = if source == Tier::Hot { self.info.hot_size_bytes() } else { self.info.size_bytes };
-        let range = end.saturating_sub(self.info.index_size_bytes.into())..end;
-        let decode = |bytes: Bytes| PackIndex::decode(&self.info, &bytes);
-        match source {
-            Tier::Hot => self.store.read_hot_range(self.info.id, range, decode).await,
-            Tier::Bulk => self.store.0.bulk.read_range(self.get_object_key(), range, priority, decode).await,
+        if source == Tier::Bulk {
+            return Ok(self.store.read_bulk_index(self.uid, &self.info, priority).await?.0);
         }
+        let end = self.info.hot_size_bytes();
+        let range = end.saturating_sub(self.info.index_size_bytes.into())..end;
+        self.store.read_hot_range(self.info.id, range, |bytes| PackIndex::decode(&self.info, &bytes)).await
     }
 
     /// Returns page `number`, which the pack holds, if it or its block is in the memory cache.

@@ -18,7 +18,7 @@ use super::merged_reads::MergedReads;
 use super::{PackError, ReadConfig};
 use crate::Damage;
 use crate::archived::ArchivedBlobs;
-use crate::bulk::{BulkScheduler, BulkStore};
+use crate::bulk::{BulkScheduler, BulkStore, Priority};
 use crate::cache::{DiskCache, MemoryCache};
 use crate::task::TaskHandle;
 
@@ -107,6 +107,18 @@ impl PackStore {
             Ok(blob)
         };
         self.read_hot_range(info.id, 0..info.hot_size_bytes(), verify).await
+    }
+
+    /// Reads the index at the end of a bulk pack's object. Also returns its bytes, which equal the pack's hot blob.
+    pub(crate) async fn read_bulk_index(
+        &self,
+        uid: SessionUid,
+        info: &PackInfo,
+        priority: Priority,
+    ) -> Result<(PackIndex, Bytes), PackError> {
+        let range = info.size_bytes.saturating_sub(info.index_size_bytes.into())..info.size_bytes;
+        let decode = |bytes: Bytes| Ok((PackIndex::decode(info, &bytes)?, bytes));
+        self.0.bulk.read_range(self.get_object_key(uid, info.id), range, priority, decode).await
     }
 
     /// Reads `range` of the hot blob of `pack`, again if `verify` rejects the bytes.
