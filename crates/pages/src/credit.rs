@@ -19,6 +19,8 @@ use tokio::time::Instant;
 use crate::{Error, Result};
 
 const VALIDITY: Duration = Duration::from_millis(CREDIT_VALIDITY_MS);
+/// How long a step waits for a shard that is slow but has denied nothing. A commit waits as long for its reply.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Room that the account or its shard must have before a step runs, which covers a typical record. It is not reserved:
 /// in a tiny share, the reservations of all servers would leave none.
 const ADMISSION_BYTES: u64 = 4 << 10;
@@ -169,7 +171,12 @@ impl Account {
 
     /// Delays a step of a large session in proportion to its unpromoted bytes and to the shard's use, unless that is
     /// falling anyway. Then waits for room.
-    pub async fn admit_step(self: &Arc<Self>, unpromoted_bytes: u64, timeout: Duration) -> Result<()> {
+    pub async fn admit_step(
+        self: &Arc<Self>,
+        unpromoted_bytes: u64,
+        timeout: Duration,
+        is_congested: impl Fn() -> bool,
+    ) -> Result<()> {
         let (has_room, usage, is_draining) = {
             let mut balance = self.balance.lock();
             (self.check_room(&mut balance), balance.grant.usage, balance.is_draining)
@@ -183,30 +190,46 @@ impl Account {
         }
         if !has_room {
             let check_room = || self.check_room(&mut self.balance.lock()).then_some(());
-            Box::pin(self.wait_for_credit(check_room, timeout)).await?;
+            Box::pin(self.wait_for_credit(check_room, timeout, is_congested)).await?;
         }
         Ok(())
     }
 
-    pub async fn wait_for_debit(self: &Arc<Self>, size_bytes: u64, timeout: Duration) -> Result<Debit<'_>> {
-        self.wait_for_credit(|| self.try_debit(size_bytes), timeout).await
+    pub async fn wait_for_debit(
+        self: &Arc<Self>,
+        size_bytes: u64,
+        timeout: Duration,
+        is_congested: impl Fn() -> bool,
+    ) -> Result<Debit<'_>> {
+        self.wait_for_credit(|| self.try_debit(size_bytes), timeout, is_congested).await
     }
 
-    /// Repeats `attempt` after each reply from the shard.
-    async fn wait_for_credit<T>(&self, attempt: impl Fn() -> Option<T>, timeout: Duration) -> Result<T> {
-        let deadline = Instant::now() + timeout;
+    /// Repeats `attempt` after each reply from the shard. After each `timeout` it fails if the last request was denied or
+    /// `is_congested` is true, and after `REPLY_TIMEOUT` in any case.
+    async fn wait_for_credit<T>(
+        &self,
+        attempt: impl Fn() -> Option<T>,
+        timeout: Duration,
+        is_congested: impl Fn() -> bool,
+    ) -> Result<T> {
+        let started_at = Instant::now();
+        let mut deadline = started_at + timeout;
         loop {
             let replied = self.replied.notified();
             if let Some(value) = attempt() {
                 return Ok(value);
             }
             if tokio::time::timeout_at(deadline, replied).await.is_err() {
+                let (denial, duration) = (self.balance.lock().denial.clone(), deadline - started_at);
+                if denial.is_none() && !is_congested() && duration < REPLY_TIMEOUT {
+                    deadline += timeout.max(Duration::from_millis(1));
+                    continue;
+                }
                 metrics::counter!("quirelog_credit_timeouts_total").increment(1);
-                let denial = self.balance.lock().denial.clone();
                 if denial == Some(Error::HotTierFull) {
                     metrics::counter!("quirelog_refused_steps_total", "shard" => self.shard.to_string()).increment(1);
                 }
-                return Err(denial.unwrap_or(Error::StoreUnavailable(format!("no credit within {timeout:?}"))));
+                return Err(denial.unwrap_or(Error::StoreUnavailable(format!("no credit within {duration:?}"))));
             }
         }
     }

@@ -53,6 +53,10 @@ impl Backlog {
         self.limit.load(Relaxed)
     }
 
+    pub fn is_congested(&self) -> bool {
+        self.get_limit() != NO_LIMIT
+    }
+
     pub fn add_pending(&self) {
         self.pending_count.fetch_add(1, Relaxed);
     }
@@ -135,7 +139,7 @@ impl Backlog {
     /// A request for credit queues behind the commits, so under congestion its timeout means overload.
     pub fn convert_credit_error(&self, error: Error) -> Error {
         match error {
-            Error::StoreUnavailable(_) if self.get_limit() != NO_LIMIT => self.create_refusal(),
+            Error::StoreUnavailable(_) if self.is_congested() => self.create_refusal(),
             error => error,
         }
     }

@@ -36,7 +36,11 @@ impl Session {
             } else if is_tail_full {
                 Box::pin(self.wait_for_shorter_tail()).await?;
             } else {
-                let admission = self.get_account(&current).admit_step(unpromoted_bytes, config.admission_timeout).await;
+                let is_congested = || self.get_backlog().is_congested();
+                let admission = self
+                    .get_account(&current)
+                    .admit_step(unpromoted_bytes, config.admission_timeout, is_congested)
+                    .await;
                 return admission.map_err(|error| self.get_backlog().convert_credit_error(error));
             }
         }
@@ -126,8 +130,13 @@ impl Session {
             Some(debit) => debit,
             None => {
                 let _reservation = self.get_backlog().create_reservation();
-                let debit =
-                    Box::pin(account.wait_for_debit(charge_bytes, self.services.config.admission_timeout)).await;
+                let is_congested = || self.get_backlog().is_congested();
+                let debit = Box::pin(account.wait_for_debit(
+                    charge_bytes,
+                    self.services.config.admission_timeout,
+                    is_congested,
+                ))
+                .await;
                 debit.map_err(|error| self.get_backlog().convert_credit_error(error))?
             }
         };

@@ -365,3 +365,25 @@ async fn credit_lasts_through_an_election_at_any_steady_rate() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn step_waits_for_late_credit_as_long_as_a_commit_waits_for_its_reply() {
+    for (delay_s, expected_duration_s, should_succeed) in [(3, 3, true), (7, 7, true), (60, 10, false)] {
+        let cluster = Cluster::new();
+        let server = cluster.start_server(create_manual_config());
+        let (session, mut model) = (server.open_session("a").await, Model::new(1));
+        model.resize(&session, 4).await;
+        // The credit expires.
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        server.store.intercept(Delivery::DelayReply, |command| matches!(command, Command::RequestCredit { .. }));
+        let started_at = Instant::now();
+        let admit_step = async { (session.admit_step().await, started_at.elapsed().as_secs()) };
+        let resume_store = async {
+            tokio::time::sleep(Duration::from_secs(delay_s)).await;
+            server.store.resume();
+        };
+        let ((result, duration_s), ()) = tokio::join!(admit_step, resume_store);
+        assert_eq!((result.is_ok(), duration_s), (should_succeed, expected_duration_s), "{result:?}");
+        model.update_pages(&session, [1]).await;
+    }
+}
