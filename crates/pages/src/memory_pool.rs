@@ -6,11 +6,15 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::memory::{MemoryBudget, MemoryCharge};
 use crate::{Error, PagesConfig, Result};
 
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// The unit of the pools that count bytes. A semaphore hands out at most `u32::MAX` permits at once.
 const UNIT_BYTES: u64 = 1 << 10;
+
+/// A share of a pool that also counts against the budget for tails.
+pub(crate) type ChargedReservation = (OwnedSemaphorePermit, MemoryCharge);
 
 pub(crate) struct MemoryPools {
     /// Snapshots whose load is in flight, at an estimate of their size.
@@ -23,6 +27,10 @@ pub(crate) struct MemoryPools {
     pub rebuilt_pages: MemoryPool,
     /// In uploads. Each buffers several parts before it waits for bulk storage.
     pub staged_uploads: MemoryPool,
+    /// The pages and blobs of staged commits to the hot tier, until their edit.
+    pub staged_hot_packs: MemoryPool,
+    /// The tails, indexes and first reads of verifications.
+    pub verifications: MemoryPool,
 }
 
 impl MemoryPools {
@@ -39,6 +47,12 @@ impl MemoryPools {
             max_small_snapshot_bytes: config.tail_memory_bytes / 128,
             rebuilt_pages: create_tail_pool("the checkpoints of loaded tails (--tail-memory)"),
             staged_uploads: MemoryPool::new(config.bulk_job_count as u64, 1, "the uploads of large transactions"),
+            staged_hot_packs: MemoryPool::new(
+                config.tail_memory_bytes / 4,
+                UNIT_BYTES,
+                "the pages of large transactions (--tail-memory)",
+            ),
+            verifications: MemoryPool::new(config.tail_memory_bytes / 4, UNIT_BYTES, "verifications (--tail-memory)"),
         }
     }
 
@@ -69,6 +83,10 @@ impl MemoryPool {
         let permit = self.semaphore.clone().acquire_many_owned(self.count_permits(size));
         let permit = tokio::time::timeout(RESERVATION_TIMEOUT, permit).await.ok().and_then(Result::ok);
         permit.ok_or(Error::MemoryExhausted(self.purpose))
+    }
+
+    pub async fn reserve_and_charge(&self, budget: &MemoryBudget, size_bytes: u64) -> Result<ChargedReservation> {
+        Ok((self.reserve(size_bytes).await?, budget.create_charge(size_bytes)))
     }
 
     pub fn try_reserve(&self, size: u64) -> Option<OwnedSemaphorePermit> {

@@ -13,7 +13,8 @@ pub struct BulkConfig {
     pub max_bytes: u64,
     /// A larger object is uploaded in parts of this size. S3 requires at least 5 MiB.
     pub part_size_bytes: usize,
-    /// An attempt that bulk storage answers with a request to slow down does not count. Only the timeouts below end those.
+    /// An attempt that bulk storage answers with a request to slow down does not count, unless a staged commit of the
+    /// session has made no progress for `demand_timeout`. Otherwise only the timeouts below end those.
     pub max_attempts: u32,
     /// Doubles after each failed attempt, up to `max_retry_delay`.
     pub first_retry_delay: Duration,

@@ -13,6 +13,7 @@ mod response;
 mod retry;
 mod s3_store;
 mod scheduler;
+mod step_waits;
 mod transport;
 mod upload;
 

@@ -23,6 +23,7 @@ use super::admission::Admission;
 use super::hedge::HedgeDelay;
 use super::progress::run_until_idle;
 use super::rate_limit::{RateLimit, is_slow_down};
+use super::step_waits::StepWaits;
 use super::{BulkConfig, BulkStore, PackError, Priority, is_object_missing};
 
 /// Number of reads that must fail their checksum before the stored bytes, not the transfer, are blamed.
@@ -65,6 +66,7 @@ pub struct RequestRunner {
     admission: Arc<Admission>,
     hedge_delay: HedgeDelay,
     rate_limit: RateLimit,
+    pub(super) step_waits: StepWaits,
     /// The `quirelog_bulk_` metrics cover only the requests for packs.
     records_metrics: bool,
 }
@@ -73,7 +75,7 @@ impl RequestRunner {
     pub(super) fn new(store: Arc<dyn BulkStore>, config: BulkConfig, records_metrics: bool) -> Self {
         let (admission, rate_limit) = (Admission::new(&config, records_metrics), RateLimit::new());
         let hedge_delay = HedgeDelay::new(config.hedged_read_share);
-        Self { config, store, admission, hedge_delay, rate_limit, records_metrics }
+        Self { config, store, admission, hedge_delay, rate_limit, step_waits: StepWaits::default(), records_metrics }
     }
 
     /// A runner for objects other than packs, with limits of its own.
@@ -132,6 +134,7 @@ impl RequestRunner {
         let mut attempt_timeout = self.config.attempt_timeout + transfer_time;
         let mut backoff = Backoff::new(self.config.first_retry_delay, self.config.max_retry_delay);
         let (mut attempt_count, mut corrupt_count, mut slow_down_count) = (0, 0, 0);
+        let started_at = Instant::now();
         loop {
             self.config.gate.check()?;
             let permit = self.admission.acquire(request.uid, request.priority, request.size_bytes).await;
@@ -146,6 +149,7 @@ impl RequestRunner {
                     self.rate_limit.record_success();
                     drop(permit);
                     if request.priority == Priority::Maintenance {
+                        self.step_waits.record_success(request.uid);
                         self.config.gate.confirm_write().await?;
                     }
                     return Ok(value);
@@ -184,7 +188,9 @@ impl RequestRunner {
                 }
                 (AttemptError::Store(_) | AttemptError::CopyNotApplied, _) => {}
             }
-            if attempt_count - corrupt_count - slow_down_count >= self.config.max_attempts {
+            let ignored_count =
+                corrupt_count + if self.is_step_stalled(request, started_at) { 0 } else { slow_down_count };
+            if attempt_count - ignored_count >= self.config.max_attempts {
                 return Err(PackError::BulkUnavailable(describe()));
             }
             tracing::debug!(operation = request.operation, attempt_count, %error, "retrying a bulk request");
@@ -193,6 +199,13 @@ impl RequestRunner {
             }
             sleep(backoff.draw_delay()).await;
         }
+    }
+
+    /// Whether steps have waited for `request`, which started at `started_at`, for as long as they would for a read, and no
+    /// other maintenance request of their session has succeeded meanwhile.
+    fn is_step_stalled(&self, request: Request, started_at: Instant) -> bool {
+        request.priority == Priority::Maintenance
+            && self.step_waits.get_stall_duration(request.uid).min(started_at.elapsed()) >= self.config.demand_timeout
     }
 
     /// Sends probes until one is answered. The earlier ones stay in flight, because the latency may exceed their interval.

@@ -13,6 +13,7 @@ use quirelog_format::{FormatError, ObjectKey, SessionUid};
 
 use super::retry::{AttemptError, Request, RequestRunner};
 use super::s3_store::S3Store;
+use super::step_waits::StepWaitGuard;
 use super::{BulkConfig, BulkStore, PackError, Priority, is_object_missing, is_range_missing};
 
 /// The most keys that S3 returns for one request.
@@ -42,6 +43,11 @@ impl Request {
 impl BulkScheduler {
     pub fn new(store: Arc<dyn BulkStore>, config: BulkConfig) -> Arc<Self> {
         Arc::new(Self { runner: RequestRunner::new(store.clone(), config, true), store })
+    }
+
+    /// Until the result is dropped, refusals without progress end the maintenance requests of `uid` after `demand_timeout`.
+    pub fn register_step_wait(&self, uid: SessionUid) -> StepWaitGuard {
+        self.runner.step_waits.register_wait(uid)
     }
 
     /// Reads `range` with one ranged GET, repeated if `verify` rejects the bytes.

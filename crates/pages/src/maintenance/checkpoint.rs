@@ -1,14 +1,13 @@
 //! Checkpoint: the pages that the tail changed become packs, and one edit swaps the tail for them.
 
 use quirelog_format::{Page, Tier};
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::merge::publish_merge;
 use super::record_page_usage;
 use super::runner::JobGuard;
 use crate::bulk::Priority;
 use crate::maintenance::PackBuilder;
-use crate::memory::MemoryCharge;
+use crate::memory_pool::ChargedReservation;
 use crate::session::Session;
 use crate::{Error, Result, View};
 
@@ -20,7 +19,7 @@ pub(super) struct CapturedTail<'a> {
     guard: &'a JobGuard,
     pub view: View,
     record_bytes: u64,
-    _rebuilt_page_memory: Option<(OwnedSemaphorePermit, MemoryCharge)>,
+    _rebuilt_page_memory: Option<ChargedReservation>,
 }
 
 impl<'a> CapturedTail<'a> {
@@ -61,17 +60,13 @@ impl<'a> CapturedTail<'a> {
 
 /// A loaded tail holds only deltas, and the pages that `load_tail_pages` rebuilds from them can be far larger. Few pages
 /// need no reservation, so a small database never waits behind jobs that wait for bulk storage.
-pub(crate) async fn reserve_rebuilt_pages(
-    session: &Session,
-    view: &View,
-) -> Result<Option<(OwnedSemaphorePermit, MemoryCharge)>> {
+pub(crate) async fn reserve_rebuilt_pages(session: &Session, view: &View) -> Result<Option<ChargedReservation>> {
     let services = &session.services;
     let size_bytes = view.0.tail.count_lazy_pages() * u64::from(view.0.state.page_size);
     if size_bytes <= services.settings.promotion_threshold_bytes {
         return Ok(None);
     }
-    let reservation = services.memory_pools.rebuilt_pages.reserve(size_bytes).await?;
-    Ok(Some((reservation, services.memory.create_charge(size_bytes))))
+    services.memory_pools.rebuilt_pages.reserve_and_charge(&services.memory, size_bytes).await.map(Some)
 }
 
 pub(super) async fn write_checkpoint(guard: &JobGuard) -> Result<()> {

@@ -7,7 +7,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quirelog_format::{DatabaseState, Lsn, PackInfo, Tier, WorkflowSummary, WriteSet};
 
 use super::Session;
+use crate::bulk::Priority;
 use crate::maintenance::{BuiltPack, PackBuilder, load_tail_pages, reserve_pack, reserve_rebuilt_pages};
+use crate::read::PackError;
 use crate::{CommitError, Error, Result, View};
 
 const MAX_CONCURRENT_COPIES: usize = 8;
@@ -47,19 +49,27 @@ impl Session {
             let _rebuilt_page_memory = reserve_rebuilt_pages(self, source).await?;
             let tail_pages = load_tail_pages(source).await?;
             packs.extend(PackBuilder::new(self, Tier::Hot, state.page_size).pack_pages(tail_pages).await?);
-            if let Some(write_set) = write_set {
-                packs.extend(self.write_packs(&state, write_set.pages).await?);
-            }
-            Ok(packs)
+            let (written_packs, memory) = match write_set {
+                Some(write_set) => self.write_packs(&state, write_set.pages).await?,
+                None => Default::default(),
+            };
+            packs.extend(written_packs);
+            Ok((packs, memory))
         };
-        let packs = packs.await.map_err(CommitError::not_committed)?;
+        let (packs, _memory) = packs.await.map_err(CommitError::not_committed)?;
         Ok(self.publish_commit(base, state, summary, packs).await?.lsn())
     }
 
     async fn copy_pack(&self, source: &View, info: PackInfo) -> Result<BuiltPack> {
         let pack_store = &self.services.pack_store;
         let hold = reserve_pack(self).await?;
-        let blob = source.check_read(pack_store.read_hot_blob(&info).await).await?;
+        let blob = match pack_store.read_hot_blob(&info).await {
+            Err(PackError::Corrupt(_)) if info.tier == Tier::Bulk => {
+                pack_store.read_bulk_index(source.0.uid, &info, Priority::Maintenance).await.map(|(_, blob)| blob)
+            }
+            result => result,
+        };
+        let blob = source.check_read(blob).await?;
         if info.tier == Tier::Bulk {
             let result = pack_store.copy_bulk_pack((source.0.uid, info.id), (self.ownership.uid, hold.id)).await;
             source.check_read(result).await?;

@@ -9,6 +9,7 @@ use quirelog_protocol::shard::EditKind;
 
 use super::{Gate, Session};
 use crate::maintenance::{BuiltPack, Lane, PackBuilder, WarmSetBuilder, publish_edit, run_requested_job, stage_pack};
+use crate::memory_pool::ChargedReservation;
 use crate::{CommitError, Error, Result};
 
 /// Pages read from a spilled write set at a time.
@@ -26,15 +27,23 @@ impl Session {
             if self.state.lock().current != base {
                 return Err(Error::StaleView);
             }
+            // The session's other steps wait for this one.
+            let _step_wait = self.services.pack_store.0.bulk.register_step_wait(self.ownership.uid);
             run_requested_job(self, Lane::Hot).await?;
             self.write_packs(&state, pages).await
         };
-        let packs = packs.await.map_err(CommitError::not_committed)?;
+        let (packs, _memory) = packs.await.map_err(CommitError::not_committed)?;
         self.publish_commit(base, state, summary, packs).await
     }
 
-    /// Writes `pages` to the hot tier if they are under the promotion threshold, and otherwise to bulk storage.
-    pub(super) async fn write_packs(&self, state: &DatabaseState, pages: WrittenPages) -> Result<Vec<BuiltPack>> {
+    /// Writes `pages` to the hot tier if they are under the promotion threshold, and otherwise to bulk storage. The caller
+    /// keeps the reservation until it has published the packs.
+    pub(super) async fn write_packs(
+        &self,
+        state: &DatabaseState,
+        pages: WrittenPages,
+    ) -> Result<(Vec<BuiltPack>, Option<ChargedReservation>)> {
+        let is_spilled = matches!(pages, WrittenPages::Spilled(_));
         let mut source = match pages {
             WrittenPages::Spilled(source) => source,
             WrittenPages::Memory(writes) => {
@@ -46,6 +55,17 @@ impl Session {
         let is_bulk = size_bytes > usage.promotion_threshold_bytes && state.size_bytes() > usage.max_hot_database_bytes;
         let _reservation =
             if is_bulk { Some(self.services.memory_pools.staged_uploads.reserve(1).await?) } else { None };
+        // Hot packs hold each page twice until their edit: compressed, and for the cache.
+        let memory = match is_spilled && !is_bulk {
+            true => Some(
+                self.services
+                    .memory_pools
+                    .staged_hot_packs
+                    .reserve_and_charge(&self.services.memory, 2 * size_bytes)
+                    .await?,
+            ),
+            false => None,
+        };
         let mut builder = PackBuilder::new(self, if is_bulk { Tier::Bulk } else { Tier::Hot }, state.page_size);
         let mut warm_set = WarmSetBuilder::new(self, state.page_size);
         loop {
@@ -63,7 +83,7 @@ impl Session {
         }
         let mut packs = builder.finish().await?;
         packs.extend(warm_set.build_packs().await?);
-        Ok(packs)
+        Ok((packs, memory))
     }
 
     async fn read_batch(&self, mut source: Box<dyn SpilledPages>) -> io::Result<(Box<dyn SpilledPages>, Vec<Page>)> {

@@ -12,6 +12,9 @@ use crate::maintenance::verify_warm_set;
 use crate::view::Snapshot;
 use crate::{Error, Result, View};
 
+/// An estimate of the requests that a scan holds when the read-ahead budget is exhausted.
+const UNBUDGETED_REQUEST_COUNT: u64 = 4;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verification {
     pub lsn: Lsn,
@@ -21,6 +24,8 @@ pub struct Verification {
 
 impl Session {
     pub(super) async fn verify(self: &Arc<Self>) -> Result<Verification> {
+        let pool = &self.services.memory_pools.verifications;
+        let _memory = pool.reserve_and_charge(&self.services.memory, self.estimate_verification_bytes()).await?;
         let expected = self.state.lock().current;
         self.wait_until_durable(expected.lsn).await.map_err(|error| error.cause)?;
         let (reply, retention) = {
@@ -45,5 +50,13 @@ impl Session {
             Err(Error::Internal(problem)) => Ok(Verification { lsn: stored.lsn, problems: vec![problem] }),
             Err(error) => Err(error),
         }
+    }
+
+    /// The tail and the indexes are in memory both encoded and decoded.
+    fn estimate_verification_bytes(&self) -> u64 {
+        let state = self.state.lock();
+        let index_bytes: u64 = state.manifest.packs.iter().map(|info| u64::from(info.index_size_bytes)).sum();
+        let read_bytes = UNBUDGETED_REQUEST_COUNT * u64::from(self.services.config.read.scan_request_bytes);
+        2 * (state.tail_bytes + index_bytes) + read_bytes.min(state.current.size_bytes())
     }
 }

@@ -31,13 +31,16 @@ type Rule = Box<dyn FnMut(&Command) -> Delivery + Send>;
 pub struct FaultyStore {
     inner: Arc<MemoryStore>,
     pub receipt_delay: Mutex<Duration>,
+    /// Queries that match are answered on `resume`.
+    pub is_query_delayed: Mutex<fn(&Query) -> bool>,
     rule: Mutex<Option<Rule>>,
     delayed: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
 }
 
 impl FaultyStore {
     pub fn new(inner: Arc<MemoryStore>) -> Self {
-        Self { inner, receipt_delay: Mutex::default(), rule: Mutex::default(), delayed: Mutex::default() }
+        let (receipt_delay, rule, delayed) = Default::default();
+        Self { inner, receipt_delay, is_query_delayed: Mutex::new(|_| false), rule, delayed }
     }
 
     pub fn set_rule(&self, rule: impl FnMut(&Command) -> Delivery + Send + 'static) {
@@ -56,6 +59,7 @@ impl FaultyStore {
     /// Removes the rule and delivers what it delayed, in order.
     pub fn resume(&self) {
         *self.rule.lock() = None;
+        *self.is_query_delayed.lock() = |_| false;
         self.deliver_delayed(usize::MAX);
     }
 
@@ -93,7 +97,9 @@ impl Store for FaultyStore {
     }
 
     fn query(&self, shard: ShardId, query: Query) -> StoreFuture<Reply> {
-        self.inner.query(shard, query)
+        let is_delayed = self.is_query_delayed.lock()(&query);
+        let reply = self.inner.query(shard, query);
+        if is_delayed { self.delay(|| reply) } else { reply }
     }
 
     fn get_receipt_delay(&self) -> Duration {

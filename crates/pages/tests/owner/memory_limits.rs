@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use quirelog_format::{PageNumber, PageSource, PinId};
+use quirelog_format::{PageNumber, PageSource, PinId, Tier};
 use quirelog_pages::{Error, Outcome, PagesConfig};
 use quirelog_protocol::Store;
 use quirelog_protocol::shard::{Command, Query, Reply};
 
 use crate::faulty_store::Delivery;
 use crate::fixture::*;
-use crate::model::{Model, spill, start_commit};
+use crate::model::{Model, PAGE_SIZE, spill, start_commit};
 
 const TTL: Duration = Duration::from_secs(3600);
 
@@ -189,5 +189,63 @@ async fn small_snapshot_opens_while_large_ones_fill_their_pool() {
     assert!(
         large_result.is_err() && small_duration.as_ref().is_ok_and(|duration| duration.as_secs() == 0),
         "{small_duration:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn staged_commits_to_the_hot_tier_stay_within_the_tail_memory() {
+    let (cluster, tail_memory_bytes, page_count) = (Cluster::new(), 1 << 20, 60);
+    let server = cluster.start_server(PagesConfig { tail_memory_bytes, ..create_manual_config() });
+    server.store.intercept(Delivery::DelayRequest, |command| matches!(command, Command::Stage { .. }));
+    let run_step = async |index: u64| {
+        let (session, mut model) = (server.open_session(&format!("s{index}")).await, Model::new(index));
+        let result = start_commit(&session, spill(model.create_write_set(page_count, []), None)).await;
+        result.map(|_| (session, model))
+    };
+    let count_packed_steps = async {
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        let usage = (server.store.count_delayed(), server.pages.get_tail_memory_bytes());
+        server.store.resume();
+        usage
+    };
+    let (results, (packed_count, used_bytes)) = tokio::join!(join_all((0..100).map(run_step)), count_packed_steps);
+    let page_bytes = packed_count as u64 * u64::from(page_count * PAGE_SIZE);
+    assert!(page_bytes <= used_bytes && used_bytes <= tail_memory_bytes, "{packed_count} steps are in memory");
+    assert!(packed_count > 1 && results.iter().flatten().count() == packed_count);
+    for result in results {
+        match result {
+            Ok((session, model)) => model.assert_session_matches(&session).await,
+            Err(error) => {
+                assert!(matches!((error.outcome, error.cause), (Outcome::NotCommitted, Error::MemoryExhausted(_))));
+            }
+        }
+    }
+    assert_eq!(server.pages.get_tail_memory_bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_verifications_stay_within_the_tail_memory() {
+    let (cluster, tail_memory_bytes) = (Cluster::new(), 1 << 20);
+    let server = cluster.start_server(PagesConfig { tail_memory_bytes, ..create_manual_config() });
+    let session = server.open_session("a").await;
+    Model::new(1).resize(&session, 40).await;
+    session.checkpoint().await.unwrap();
+    let other_session = cluster.start_server(create_manual_config()).open_session("b").await;
+    Model::new(2).resize(&other_session, 40).await;
+    let sessions = [session, server.open_session("b").await];
+    // Only the verifications of `a` read packs, each with one query at first.
+    *server.store.is_query_delayed.lock() = |query| matches!(query, Query::ReadBlob { .. });
+    let count_verifications = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let running_count = server.store.count_delayed() / cluster.list_packs("a", Tier::Hot).await.len();
+        let used_bytes = server.pages.get_tail_memory_bytes();
+        let page_bytes = running_count as u64 * 40 * u64::from(PAGE_SIZE);
+        assert!(running_count > 1 && page_bytes <= used_bytes, "{running_count} verifications are in memory");
+        assert!(used_bytes <= tail_memory_bytes);
+        server.store.resume();
+    };
+    let verifications = try_join_all((0..200).map(|index| sessions[index % 2].verify()));
+    assert!(
+        tokio::join!(verifications, count_verifications).0.unwrap().iter().all(|result| result.problems.is_empty())
     );
 }

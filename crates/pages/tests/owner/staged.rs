@@ -4,7 +4,8 @@ use futures::FutureExt;
 use quirelog_format::{
     Checksum, Lsn, Page, PageNumber, PageSource, PageWrite, Tier, WorkflowSummary, WriteSet, WrittenPages,
 };
-use quirelog_pages::{Error, Outcome};
+use quirelog_pages::{Error, Outcome, OwnedSession};
+use tokio::time::Instant;
 
 use crate::faulty_store::{Delivery, is_edit};
 use crate::fixture::*;
@@ -140,4 +141,66 @@ async fn clone_is_independent_of_its_source() {
     target.cleanup().await.unwrap();
     assert_eq!(cluster.list_objects().await.len(), cluster.list_packs("b", Tier::Bulk).await.len());
     model.assert_session_matches(&cluster.open_session("b").await).await;
+}
+
+/// The session's uploads have many parts.
+async fn open_with_small_parts(cluster: &Cluster) -> OwnedSession {
+    let mut config = create_config();
+    config.read.bulk.part_size_bytes = 2 << 10;
+    cluster.start_server(config).open_session("a").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn staged_commit_fails_once_bulk_storage_has_refused_its_upload_for_the_demand_timeout() {
+    let cluster = Cluster::new();
+    let (session, mut model) = (open_with_small_parts(&cluster).await, Model::new(1));
+    model.resize(&session, 10).await;
+    let started_at = Instant::now();
+    cluster.bulk.state.lock().part_slow_down = Some((started_at + Duration::from_secs(3600), usize::MAX));
+    let error = start_commit(&session, spill(model.clone().create_write_set(400, []), None)).await.err().unwrap();
+    assert!(matches!((error.outcome, error.cause), (Outcome::NotCommitted, Error::BulkUnavailable(_))));
+    assert!((15..20).contains(&started_at.elapsed().as_secs()), "the commit took {:?}", started_at.elapsed());
+    model.update_random_pages(&session, 2).await;
+
+    // No step waits for a promotion, so it outlasts the refusals.
+    model.resize(&session, 40).await;
+    let ends_at = Instant::now() + Duration::from_secs(100);
+    cluster.bulk.state.lock().part_slow_down = Some((ends_at, usize::MAX));
+    session.promote().await.unwrap();
+    assert!(Instant::now() >= ends_at);
+    model.assert_session_matches(&session).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn staged_commit_finishes_a_slow_upload_that_progresses() {
+    // One part is refused while the others finish. In the second case each part takes 20 s.
+    for (refused_part_count, latency_s) in [(1, 3), (0, 20)] {
+        let cluster = Cluster::new();
+        let (session, mut model, started_at) = (open_with_small_parts(&cluster).await, Model::new(1), Instant::now());
+        {
+            let mut state = cluster.bulk.state.lock();
+            state.part_slow_down = Some((started_at + Duration::from_secs(45), refused_part_count));
+            state.median_latency = Duration::from_secs(latency_s);
+        }
+        start_commit(&session, spill(model.create_write_set(400, []), None)).await.unwrap().await.unwrap();
+        assert!(started_at.elapsed() > Duration::from_secs(45));
+        *cluster.bulk.state.lock() = Default::default();
+        model.assert_session_matches(&session).await;
+    }
+}
+
+/// journal/bug-refused-upload-blocks-session.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the session's other steps waited")]
+async fn staged_commit_fails_after_the_demand_timeout_if_bulk_storage_is_silent() {
+    let cluster = Cluster::new();
+    let (session, started_at) = (open_with_small_parts(&cluster).await, Instant::now());
+    cluster.bulk.state.lock().outage_ends_at = Some(started_at + Duration::from_secs(3600));
+    let error = start_commit(&session, spill(Model::new(1).create_write_set(400, []), None)).await.err().unwrap();
+    assert!(error.outcome == Outcome::NotCommitted && started_at.elapsed() < Duration::from_secs(30));
+    assert!(
+        started_at.elapsed() < Duration::from_secs(20),
+        "the session's other steps waited {:?}",
+        started_at.elapsed()
+    );
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -11,6 +12,7 @@ use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::*;
 use parking_lot::Mutex;
+use quirelog_pages::bulk::BulkOptions;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -44,7 +46,29 @@ pub struct MockState {
     pub link_free_at: Option<Instant>,
     /// No request that is sent before this time gets a response.
     pub outage_ends_at: Option<Instant>,
+    /// Until this time, the parts with an index below this bound get `SlowDown`.
+    pub part_slow_down: Option<(Instant, usize)>,
 }
+
+/// The S3 client's error for status 429. Only the client can construct it.
+static SLOW_DOWN_ERROR: LazyLock<Arc<Error>> = LazyLock::new(|| {
+    let fetch_error = async {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let options = BulkOptions {
+            bulk_bucket: None,
+            bulk_endpoint: Some(format!("http://{}", listener.local_addr().unwrap())),
+            bulk_region: None,
+            bulk_prefix: None,
+            bulk_anonymous: true,
+        };
+        let router = axum::Router::new().fallback(async || axum::http::StatusCode::TOO_MANY_REQUESTS);
+        tokio::spawn(axum::serve(listener, router).into_future());
+        options.build_store().unwrap().put(&Path::from("key"), PutPayload::new()).await.unwrap_err()
+    };
+    // The caller's runtime has a paused clock.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    Arc::new(std::thread::spawn(move || runtime.block_on(fetch_error)).join().unwrap())
+});
 
 #[derive(Debug, Default)]
 pub struct MockBulk {
@@ -164,6 +188,9 @@ impl MultipartStore for MockBulk {
 
     async fn put_part(&self, path: &Path, id: &MultipartId, index: usize, data: PutPayload) -> Result<PartId> {
         let size_bytes = data.content_length() as u64;
+        if self.state.lock().part_slow_down.is_some_and(|(ends_at, bound)| Instant::now() < ends_at && index < bound) {
+            return Err(Error::Generic { store: "mock", source: Box::new(SLOW_DOWN_ERROR.clone()) });
+        }
         self.state.lock().part_sizes_bytes.insert(index, size_bytes);
         Ok(self.handle("part", path, size_bytes, self.objects.put_part(path, id, index, data)).await?.0)
     }
