@@ -143,8 +143,8 @@ impl Session {
         Ok(self.client.call::<LsnReply>(Request { is_idempotent: false, ..request.without_timeout() }).await?.lsn)
     }
 
-    /// Creates the session from a SQLite file and returns its LSN. Not retried. An export that holds idempotency keys
-    /// or unfinished workflows is refused: use `import_with`.
+    /// Creates the session from a SQLite file and returns its LSN. Not retried. An export that holds idempotency keys,
+    /// workflows or receipts of messages is refused: use `import_with`.
     pub async fn import(&self, database: impl Into<Body>) -> Result<u64, Error> {
         self.upload_database("/database", database.into()).await
     }

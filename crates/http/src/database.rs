@@ -35,7 +35,7 @@ const PAST_STATE_HOT_BYTES: u64 = 16 << 20;
 #[derive(Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ImportQuery {
-    /// Required if the file is an export that holds idempotency keys or unfinished workflows.
+    /// Required if the file is an export that holds idempotency keys, workflows or receipts of messages.
     engine_state: Option<EngineState>,
 }
 

@@ -48,6 +48,9 @@ fn find_live_state(db: &Connection) -> Option<&'static str> {
             "SELECT 1 FROM _quirelog_journal WHERE request_hash IS NOT NULL OR reply IS NOT NULL",
         ),
         ("unfinished workflows", &["_quirelog_workflows", "_quirelog_workflow_outbox"], restore::UNFINISHED_WORK_SQL),
+        // The id makes a repeated start harmless, and a failed workflow can be retried.
+        ("finished workflows", &["_quirelog_workflows"], "SELECT 1 FROM _quirelog_workflows WHERE id IS NOT NULL"),
+        ("receipts of messages", &["_quirelog_workflow_senders"], restore::RECEIPTS_SQL),
     ];
     let has_rows = |sql| db.prepare(sql).and_then(|mut statement| statement.exists([])).unwrap_or(false);
     let is_plain = |table: &&str| is_plain_table(db, table).unwrap_or(false);

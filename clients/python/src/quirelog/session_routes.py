@@ -101,8 +101,8 @@ class SessionRoutes:
     ) -> Operation[int]:
         """Creates the session from a SQLite file or its contents, and returns its LSN.
 
-        An export that holds idempotency keys or unfinished workflows needs `engine_state`: "keep" restores them, and
-        "drop" imports only the application's tables. Not retried after an unknown outcome.
+        An export that holds idempotency keys, workflows or receipts of messages needs `engine_state`: "keep" restores
+        them, and "drop" imports only the application's tables. Not retried after an unknown outcome.
         """
         path = f"{self._path}/database?{urlencode({'engine_state': engine_state} if engine_state else {})}"
         upload = source if isinstance(source, bytes) else Path(source)

@@ -1,9 +1,10 @@
 //! An import without `engine_state` discards nothing that a later request could need.
 
+use quirelog::{App, Context};
 use serde_json::json;
 
 use crate::harness::{Cluster, wait_until};
-use crate::restore::{export_session, import_session};
+use crate::restore::{edit_file, export_session, import_session};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn file_with_only_the_key_of_a_workflow_start_needs_a_choice() {
@@ -15,4 +16,29 @@ async fn file_with_only_the_key_of_a_workflow_start_needs_a_choice() {
     wait_until(async || api.get(path).await.json()["status"] == "completed").await;
     let reply = import_session(&api, "b", "", export_session(&api, "a").await).await;
     assert!(reply.expect_error(400, "invalid_request")["detail"].as_str().unwrap().contains("idempotency keys"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn file_with_only_a_finished_workflow_or_the_receipt_of_a_message_needs_a_choice() {
+    let create_app = || {
+        let fail = async |_: Context, (): ()| Err::<(), _>(quirelog::Error::new("declined"));
+        let call = async |context: Context, (): ()| context.call::<()>("target", "fail", &()).await;
+        App::new().workflow("fail", fail).workflow("call", call)
+    };
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    let start = api.send("PUT", "/v1/sessions/a/workflows/w?wait_ms=50000", None, r#"{"name": "call"}"#);
+    assert_eq!(start.await.expect_ok()["status"], "failed");
+    let file = export_session(&api, "target").await;
+    for (sql, expected_text) in [
+        ("DELETE FROM _quirelog_workflow_senders", "finished workflows"),
+        (
+            "DELETE FROM _quirelog_workflow_senders; UPDATE _quirelog_workflows SET status = 'completed'",
+            "finished workflows",
+        ),
+        ("DELETE FROM _quirelog_workflows", "receipts of messages"),
+    ] {
+        let problem = import_session(&api, "b", "", edit_file(&file, sql)).await.expect_error(400, "invalid_request");
+        assert!(problem["detail"].as_str().unwrap().contains(expected_text), "{problem}");
+    }
 }

@@ -86,8 +86,8 @@ async fn file_with_keys_or_unfinished_workflows_needs_a_choice() {
     import_session(&api, "b", "?engine_state=yes", file.clone()).await.expect_error(400, "invalid_request");
     api.get("/v1/sessions/b").await.expect_error(404, "not_found");
 
-    let finished_file = edit_file(&file, &format!("{delete_keys} {finish_workflows}"));
-    for (session, query, file) in [("b", "", finished_file), ("c", "?engine_state=drop", file)] {
+    let pruned_file = edit_file(&file, &format!("{delete_keys} DELETE FROM _quirelog_workflows"));
+    for (session, query, file) in [("b", "", pruned_file), ("c", "?engine_state=drop", file)] {
         assert_eq!(import_session(&api, session, query, file).await.expect_ok()["lsn"], 1);
         assert_eq!(api.query_value(session, "SELECT group_concat(name) FROM sqlite_schema").await, "items");
     }

@@ -18,6 +18,9 @@ pub const UNFINISHED_WORK_SQL: &str = "SELECT 1 FROM _quirelog_workflows \
     WHERE status != 'completed' AND status IN ('running', 'waiting', 'paused') \
     UNION ALL SELECT 1 FROM _quirelog_workflow_outbox";
 
+/// The other rows of the table have a prefix that ends with a colon.
+pub const RECEIPTS_SQL: &str = "SELECT 1 FROM _quirelog_workflow_senders WHERE origin NOT GLOB '*:*'";
+
 /// Each rule with the condition under which it holds. A journal position has 24 bits for the index and 39 for the key.
 const INVARIANTS: [(&str, &str); 6] = [
     ("there is one state row", "SELECT count(*) = 1 FROM _quirelog_workflow_state"),
