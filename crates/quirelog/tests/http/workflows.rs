@@ -48,6 +48,25 @@ async fn wrong_clock_prunes_no_finished_workflow_early() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn fast_clock_refuses_no_retry_of_a_caller_or_its_callee() {
+    const DAY_MS: i64 = 86_400_000;
+    let create_app = || {
+        let callee = async |context: Context, (): ()| context.transact("post", |db| Ok(db.execute(INSERT, [])?)).await;
+        let caller = async |context: Context, (): ()| context.call::<usize>("b", "callee", &()).await;
+        App::new().workflow("callee", callee).workflow("caller", caller)
+    };
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    api.send("PUT", WORKFLOW_PATH, None, r#"{"name": "caller"}"#).await.expect_ok();
+    assert_eq!(wait_for_script(api.clone()).await["status"], "failed");
+    cluster.create_ledger("b", 0).await;
+
+    cluster.clock.lead_ms.store(60 * DAY_MS, Ordering::Relaxed);
+    api.post(&format!("{WORKFLOW_PATH}/retry"), Value::Null).await.expect_ok();
+    assert_eq!(wait_for_script(api).await["output"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn consecutive_transactions_do_not_wait_for_durability() {
     let cluster = Cluster::start(1).await;
     cluster.create_ledger("a", 0).await;

@@ -180,9 +180,9 @@ impl WorkflowRow {
         Ok(())
     }
 
-    /// Whether the pruner may have deleted a part of this finished workflow's journal.
+    /// Whether the pruner would delete this finished workflow. Once it has begun to, `wake_at_ms` is 0.
     pub fn is_expired(&self, step: &Step<'_>) -> bool {
-        self.wake_at_ms.is_some_and(|expiry_ms| expiry_ms <= step.read_time().latest_ms())
+        self.wake_at_ms.is_some_and(|expiry_ms| expiry_ms <= step.read_time().earliest_ms())
     }
 
     /// Returns whether the row changed.
