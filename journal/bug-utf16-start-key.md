@@ -8,6 +8,6 @@
 
 **Fix.** `list_recent_keys` decodes the blob itself.
 
-**Test.** `recent_keys_do_not_depend_on_the_encoding_of_the_database`.
+**Test.** `recent_keys_do_not_depend_on_the_encoding_of_the_database`. `keyed_start_in_a_utf16_session_does_not_run_again_after_a_delete` covers the HTTP routes.
 
 **Cost.** None.

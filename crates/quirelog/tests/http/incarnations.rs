@@ -20,7 +20,7 @@ use tokio::sync::watch;
 
 use crate::backup_fixture::BackupCluster;
 use crate::harness::{Api, Cluster, HttpReply, build_bulk_insert, build_statements, wait_until};
-use crate::restore::{export_session, import_session};
+use crate::restore::{edit_file, export_session, import_session};
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS items(value)";
 const INSERT: &str = "INSERT INTO items VALUES (1)";
@@ -378,6 +378,29 @@ async fn lost_reply_to_maintenance_is_retried_right_after_the_session_was_create
         session.transact(&[Statement::new(INSERT)]).await.map(drop)
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keyed_start_in_a_utf16_session_does_not_run_again_after_a_delete() {
+    let body = json!({"name": "sql_script", "input": {"steps": [build_statements(&[INSERT])]}}).to_string();
+    for encoding in ["UTF-16le", "UTF-16be"] {
+        let cluster = Cluster::start(1).await;
+        let api = cluster.api(0);
+        let file = edit_file(&Default::default(), &format!("PRAGMA encoding = '{encoding}'; {CREATE}"));
+        import_session(&api, "a", "", file).await.expect_ok();
+        let start_workflow = async |key| api.send("PUT", "/v1/sessions/a/workflows/w", Some(key), body.clone()).await;
+        let keys = ["first", "repeat"];
+        for key in keys {
+            start_workflow(key).await.expect_ok();
+        }
+        api.transact_with_key("a", "transaction", &[INSERT]).await.expect_ok();
+        delete_session(&api).await;
+        for key in keys {
+            start_workflow(key).await.expect_error(409, "idempotency_conflict");
+        }
+        api.transact_with_key("a", "transaction", &[INSERT]).await.expect_error(409, "idempotency_conflict");
+        start_workflow("new").await.expect_ok();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
