@@ -113,6 +113,12 @@ impl Message {
         }
     }
 
+    pub fn set_binding(&mut self, new_binding: Binding) {
+        if let Self::Start { binding, .. } | Self::Retry { binding, .. } = self {
+            *binding = new_binding;
+        }
+    }
+
     pub fn get_payload_size_bytes(&self) -> usize {
         match self {
             Self::Start { input, .. } => input.len(),
@@ -132,6 +138,9 @@ pub struct OutgoingMessage {
 pub struct MessageBatch {
     /// Identifies the sender's outbox. It is random, so a re-created or cloned session is a new sender.
     pub origin: String,
+    /// Whether the messages were in the outbox of an imported export, whose source may have delivered them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_restored: bool,
     /// Each message with its sequence number in that outbox.
     pub messages: Vec<(i64, Message)>,
 }

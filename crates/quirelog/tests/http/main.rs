@@ -14,6 +14,7 @@ mod failover;
 mod harness;
 mod hot_budget;
 mod import_choice;
+mod imported_messages;
 mod incarnations;
 mod isolation;
 mod key_filters;

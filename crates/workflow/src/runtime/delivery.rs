@@ -10,6 +10,7 @@ use std::sync::Arc;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::{Session, Step};
 use quirelog_format::SessionId;
+use quirelog_protocol::shard::ShardSequence;
 use rusqlite::Connection;
 
 use super::binding::{fetch_binding, get_own_binding};
@@ -26,18 +27,20 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
     loop {
         let read = session.read(|step| {
             let due_calls = calls::list_due_calls(step.engine(), target, step.now_ms())?;
-            let batch = outbox::read_batch(step.engine(), target)?;
-            Ok::<_, Error>((outbox::is_restored_batch(step.engine(), &batch)?, batch, due_calls))
+            Ok::<_, Error>((outbox::read_batch(step.engine(), target)?, due_calls))
         });
         let (work, gate) = session.run_workflow_transaction(read).await?.split();
-        let (is_restored, batch, due_calls) = work?;
+        let (batch, due_calls) = work?;
+        if reset_foreign_bindings(runtime, session, target, &due_calls, &batch).await? {
+            continue;
+        }
         if !due_calls.is_empty() {
             check_calls(runtime, session, target, &due_calls, &batch).await?;
         } else if batch.messages.iter().any(|(_, message)| message.is_unresolved()) {
             resolve_bindings(runtime, session, target, batch).await?;
         } else if let Some(&(last_sequence, _)) = batch.messages.last() {
             gate.wait().await?;
-            if is_restored {
+            if batch.is_restored {
                 check_restored_target(runtime, target, &batch).await?;
             }
             send_batch(runtime, session.id(), target, &batch).await?;
@@ -55,6 +58,44 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
             return Ok(());
         }
     }
+}
+
+/// An imported binding that is after the last delete of `target` counts the deletes of another cluster, and would match
+/// every incarnation here. This binds it to the first, like that of a target which the other cluster never deleted. Returns
+/// whether there was one.
+async fn reset_foreign_bindings(
+    runtime: &Runtime,
+    session: &Session,
+    target: &SessionId,
+    calls: &[Call],
+    batch: &MessageBatch,
+) -> Result<bool> {
+    let is_after = |binding, last_delete| matches!(binding, Some(Binding::After(bound)) if bound > last_delete);
+    let list_calls =
+        |last_delete| calls.iter().filter(move |call| call.is_imported && is_after(Some(call.binding), last_delete));
+    let list_messages = |last_delete| {
+        batch
+            .messages
+            .iter()
+            .filter(move |(_, message)| batch.is_restored && is_after(message.get_binding(), last_delete))
+    };
+    let has_binding_after = |last_delete| list_calls(last_delete).count() + list_messages(last_delete).count() > 0;
+    if !has_binding_after(ShardSequence::default()) {
+        return Ok(false);
+    }
+    let last_delete =
+        runtime.engine.fetch_tombstone(target).await?.map(|tombstone| tombstone.sequence).unwrap_or_default();
+    if !has_binding_after(last_delete) {
+        return Ok(false);
+    }
+    let reset = write_tables(session, |step| {
+        list_calls(last_delete).try_for_each(|call| calls::reset_binding(step.engine(), call))?;
+        list_messages(last_delete).cloned().try_for_each(|(sequence, mut message)| {
+            message.set_binding(Binding::default());
+            outbox::update_binding(step, sequence, &message)
+        })
+    });
+    reset.await.map(|()| true)
 }
 
 /// Fails if `batch`, which comes from an export, would create `target`. The source may have delivered it, and only an
@@ -182,7 +223,7 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
             tables::ensure_tables(db, target)?;
             for (sequence, message) in &messages {
                 if outbox::accept_sequence(db, &batch.origin, *sequence)? {
-                    tasks.extend(apply_message(step, &batch.origin, *sequence, message, &plans)?);
+                    tasks.extend(apply_message(step, batch, message, &plans)?);
                     accepted_messages.push(message);
                 }
             }
@@ -202,13 +243,7 @@ pub async fn receive_messages(runtime: &Arc<Runtime>, target: &SessionId, batch:
     gate.wait().await
 }
 
-fn apply_message(
-    step: &Step<'_>,
-    origin: &str,
-    sequence: i64,
-    message: &Message,
-    plans: &CalleePlans,
-) -> Result<Vec<Task>> {
+fn apply_message(step: &Step<'_>, batch: &MessageBatch, message: &Message, plans: &CalleePlans) -> Result<Vec<Task>> {
     let (db, now_ms) = (step.engine(), step.now_ms());
     let task = match message {
         Message::Start { workflow_id: id, name, input, caller, .. } => {
@@ -218,10 +253,10 @@ fn apply_message(
                 let task = caller.as_ref().map(|caller| lifecycle::resend_reply(step, id, caller, None)).transpose()?;
                 return Ok(Vec::from_iter(task.flatten()));
             }
-            let (sender, caller) = (Some(origin), caller.as_ref());
+            let (sender, caller) = (Some(batch.origin.as_str()), caller.as_ref());
             let workflow = NewWorkflow { id, name, input, start_hash: 0, sender, caller };
             let task = lifecycle::insert_workflow(db, &workflow, now_ms)?;
-            if outbox::is_restored_message(db, origin, sequence)? {
+            if batch.is_restored {
                 copies::mark_restored(db, id)?;
             }
             Ok(task)

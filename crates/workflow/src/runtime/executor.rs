@@ -8,11 +8,12 @@ use std::sync::{Arc, LazyLock};
 use quirelog_engine::clock::wait_for_clock_check;
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::session::{Session, StepError};
+use quirelog_format::SessionId;
 use tokio::sync::Notify;
 
 use super::loader::load_workflow;
 use super::writer::{Transaction, Writer};
-use super::{Runtime, Task, WorkflowSession, take_notification};
+use super::{RETRY_BACKOFF, Runtime, Task, WorkflowSession, take_notification, wait_for_retry};
 use crate::context::convert_to_ms;
 use crate::entry::{Defect, Entry, StepId};
 use crate::instance::Instance;
@@ -38,6 +39,8 @@ struct Executor<'a> {
     notify: &'a Notify,
     instance: Box<dyn Instance>,
     writer: Writer<'a>,
+    /// Whether the workflow must pause before a message to an absent session. See `copies`.
+    is_imported: bool,
     /// Whether the workflow must pause before a new message or external call. See `copies`.
     is_copy: bool,
     /// Whether the tables may hold a signal, reply or cancellation that the executor has not looked at.
@@ -106,6 +109,7 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
         instance: loaded.instance,
         writer: Writer::new(runtime, session, key, loaded.entry_count),
         has_unread_events: loaded.is_cancel_requested,
+        is_imported: loaded.is_imported,
         is_copy: loaded.is_copy,
         has_late_events: false,
         is_near_size_limit: false,
@@ -212,6 +216,12 @@ impl Executor<'_> {
         let Some((entry, outgoing)) = self.instance.lock_operations().take_record(id) else { return Ok(CONTINUE) };
         if self.is_copy && matches!(entry.step.kind, EntryKind::Send | EntryKind::Call | EntryKind::RunKey) {
             return self.exit(&Exit::Paused(Defect(copies::PAUSE_REASON.into()))).await;
+        }
+        if self.is_imported
+            && let Some(OutgoingMessage { target, .. }) = &outgoing
+            && !Box::pin(fetch_existence(self.runtime, self.session, target)).await
+        {
+            return self.exit(&Exit::Paused(Defect(copies::format_absent_target_reason(target)))).await;
         }
         self.buffer_and_deliver(entry, outgoing).await
     }
@@ -407,7 +417,7 @@ impl Executor<'_> {
                     row.mark_paused(db, reason, None)?
                 }
                 // A deployment decides neither, so it must not resume the workflow.
-                Exit::Paused(Defect(reason)) if reason == AMBIGUOUS_ORDER_REASON || reason == copies::PAUSE_REASON => {
+                Exit::Paused(Defect(reason)) if reason == AMBIGUOUS_ORDER_REASON || copies::is_pause_reason(reason) => {
                     row.mark_paused(db, reason, None)?
                 }
                 Exit::Paused(Defect(reason)) => row.mark_paused(db, reason, Some(release))?,
@@ -433,6 +443,17 @@ impl Executor<'_> {
         }
         self.session.workflows().notify_watchers(self.key);
         Ok(STOP)
+    }
+}
+
+/// Whether `target` exists. It retries infrastructure errors, which would discard the buffered entries of `session`.
+async fn fetch_existence(runtime: &Runtime, session: &Session, target: &SessionId) -> bool {
+    let mut backoff = RETRY_BACKOFF;
+    loop {
+        match runtime.engine.fetch_existence(target).await {
+            Ok(exists) => return exists,
+            Err(error) => wait_for_retry(&mut backoff, session, &error).await,
+        }
     }
 }
 

@@ -28,6 +28,7 @@ pub struct LoadedWorkflow {
     pub instance: Box<dyn Instance>,
     pub entry_count: u32,
     pub is_cancel_requested: bool,
+    pub is_imported: bool,
     pub is_copy: bool,
     is_mismatch: bool,
     is_marker_order_confirmed: bool,
@@ -161,6 +162,7 @@ async fn replay_workflow(
     }
 
     let (input_bytes, mut entry_bytes, is_copy) = (source.input.len(), 0, source.is_copy);
+    let is_imported = source.is_imported;
     let mut instance = start_instance(runtime, session, key, definition, source, marker_mode);
     let (mut next_index, mut is_mismatch, mut probe_results) = (0, false, Vec::new());
     let mut first_exact_index = if is_exact { 0 } else { entry_count };
@@ -213,6 +215,7 @@ async fn replay_workflow(
         instance,
         entry_count,
         is_cancel_requested: row.cancellation == Cancellation::Requested,
+        is_imported,
         is_copy,
         is_mismatch,
         is_marker_order_confirmed,

@@ -69,6 +69,14 @@ pub fn update_binding(step: &Step<'_>, message: &Message) -> Result<()> {
     execute(step.engine(), sql, (caller.workflow_key, workflow_id, Json(binding), check_at)).map(drop)
 }
 
+/// Binds `call` to the first incarnation of its target.
+pub fn reset_binding(db: &Connection, call: &Call) -> Result<()> {
+    let sql =
+        "UPDATE _quirelog_workflow_calls SET binding = ?4 WHERE key = ?1 AND callee_id = ?2 AND created_at_ms = ?3";
+    execute(db, sql, (call.workflow_key, &call.callee_id, Millis(call.created_at_ms), Json(Binding::default())))
+        .map(drop)
+}
+
 /// Returns false if the call has already ended, or if `created_at_ms` is that of an earlier row.
 pub fn delete_call(db: &Connection, workflow_key: i64, callee_id: &str, created_at_ms: Option<u64>) -> Result<bool> {
     let sql =

@@ -1,5 +1,6 @@
 //! The workflows of an imported export. Their source may have run on after the export, or may still run, so each pauses
 //! before its next message or external call until an operator resumes it. A copy under another id pauses before its reply too.
+//! One whose source cannot have run on pauses only before a message to an absent session, which may await its own import.
 //!
 //! The rows are where earlier releases ignore them. The input with key 0 is the id of the session that has the tables. The
 //! senders have a row for each such workflow, with the prefix `copy:` and its key, whose sequence is a `Mark`.
@@ -12,6 +13,8 @@ use super::{Millis, execute, query_value};
 
 pub const PAUSE_REASON: &str = "the workflow was imported from an export, and its source may have taken its next message or \
     external call already, or may still take it; resume it to continue here, or cancel it by force";
+const ABSENT_TARGET_REASON_PREFIX: &str =
+    "the workflow was imported from an export, and its next message is for session ";
 /// Exceeds the difference between the clocks by which two owners expire timers.
 const CLOCK_MARGIN_MS: u64 = 60_000;
 
@@ -23,6 +26,18 @@ enum Mark {
     Restored = 1,
     /// Restored while it waited only for later deadlines, so nothing but a cancellation can have made its source run on.
     RestoredBeforeDeadline = 2,
+}
+
+pub fn format_absent_target_reason(target: &SessionId) -> String {
+    format!(
+        "{ABSENT_TARGET_REASON_PREFIX}{:?}, which did not exist; import that session if it has an export, and then resume the workflow",
+        target.as_str()
+    )
+}
+
+/// Whether a mark has caused the pause with `reason`.
+pub fn is_pause_reason(reason: &str) -> bool {
+    reason == PAUSE_REASON || reason.starts_with(ABSENT_TARGET_REASON_PREFIX)
 }
 
 pub fn record_session(db: &Connection, session: &SessionId) -> Result<()> {
@@ -45,10 +60,16 @@ pub(super) fn mark_copies(db: &Connection, session: &SessionId, now_ms: u64) -> 
     record_session(db, session)
 }
 
-/// Marks workflow `id`, which a message of the session's own restored outbox has started. Its source may have run it.
+/// Marks workflow `id`, which a message of a restored outbox has started. The source may have delivered that message to
+/// a history of this session whose receipts are not here.
 pub fn mark_restored(db: &Connection, id: &str) -> Result<()> {
     let sql = "INSERT OR IGNORE INTO _quirelog_workflow_senders SELECT 'copy:' || key, ?2 FROM _quirelog_workflows WHERE id = ?1";
     execute(db, sql, (id, Mark::Restored as i64)).map(drop)
+}
+
+/// Whether the workflow was imported, and has not been resumed from the pause that follows.
+pub fn has_mark(db: &Connection, key: i64) -> Result<bool> {
+    query_value(db, "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin = 'copy:' || ?1)", [key])
 }
 
 /// Whether the workflow must pause before a new message or external call. A delivered cancellation changes the answer.
@@ -65,10 +86,15 @@ pub fn is_copy_of_callee(db: &Connection, key: i64) -> Result<bool> {
     query_value(db, sql, (key, Mark::Copied as i64))
 }
 
-/// Lets the workflow continue, if it is paused with `PAUSE_REASON`.
+/// Lets the workflow continue, if its mark has paused it.
 pub fn release_paused_copy(db: &Connection, key: i64) -> Result<()> {
-    let sql = "SELECT error IS ?2 FROM _quirelog_workflows WHERE key = ?1";
-    if query_value(db, sql, (key, PAUSE_REASON))? { delete_mark(db, key) } else { Ok(()) }
+    let reason: Option<String> = query_value(db, "SELECT error FROM _quirelog_workflows WHERE key = ?1", [key])?;
+    match reason {
+        Some(reason) if reason == PAUSE_REASON => delete_mark(db, key),
+        // If the paused workflow was imported again, it must still pause with `PAUSE_REASON`.
+        Some(reason) if is_pause_reason(&reason) && !needs_pause(db, key)? => delete_mark(db, key),
+        _ => Ok(()),
+    }
 }
 
 pub(super) fn delete_mark(db: &Connection, key: i64) -> Result<()> {

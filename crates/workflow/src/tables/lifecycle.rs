@@ -52,6 +52,7 @@ pub struct Source {
     pub name: String,
     pub input: String,
     pub message_seed: MessageSeed,
+    pub is_imported: bool,
     pub is_copy: bool,
 }
 
@@ -109,7 +110,8 @@ pub fn read_source(db: &Connection, key: i64) -> Result<Source> {
     let (id, name, input, journal_key, Millis(created_at_ms)) =
         db.prepare_cached(sql)?.query_row([key], |row| row.try_into())?;
     let message_seed = MessageSeed { origin: outbox::find_key_origin(db, journal_key)?, journal_key, created_at_ms };
-    Ok(Source { id, name, input, message_seed, is_copy: copies::needs_pause(db, key)? })
+    let is_imported = copies::has_mark(db, key)?;
+    Ok(Source { id, name, input, message_seed, is_imported, is_copy: is_imported && copies::needs_pause(db, key)? })
 }
 
 pub fn find_caller(db: &Connection, key: i64) -> Result<Option<Caller>> {

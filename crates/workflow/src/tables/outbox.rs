@@ -39,7 +39,7 @@ fn advance_sequence(db: &Connection, epoch: Epoch) -> Result<()> {
     execute(db, sql, [skip_count, get_generation_start(epoch.0) as i64]).map(drop)
 }
 
-/// Stores the binding of message `sequence`, which was unresolved.
+/// Stores the binding of message `sequence`, which has not been sent in this cluster.
 pub fn update_binding(step: &Step<'_>, sequence: i64, message: &Message) -> Result<()> {
     let sql = "UPDATE _quirelog_workflow_outbox SET message = ?2 WHERE sequence = ?1";
     execute(step.engine(), sql, (sequence, Json(message)))?;
@@ -58,14 +58,16 @@ pub fn read_batch(db: &Connection, target: &SessionId) -> Result<MessageBatch> {
     let sql = "SELECT sequence, message FROM _quirelog_workflow_outbox WHERE target = ?1 ORDER BY sequence LIMIT ?2";
     let parameters = (target.as_str(), MAX_BATCH_MESSAGE_COUNT);
     let mut messages = query_page(db, sql, parameters, |row| Ok((row.get(0)?, row.get::<_, Json<_>>(1)?.0)))?;
-    let origin = match find_former_origin(db, messages.first().map_or(i64::MAX, |(sequence, _)| *sequence))? {
+    let former_origin = find_former_origin(db, messages.first().map_or(i64::MAX, |(sequence, _)| *sequence))?;
+    let is_restored = former_origin.is_some();
+    let origin = match former_origin {
         Some((origin, last_sequence)) => {
             messages.retain(|(sequence, _)| *sequence <= last_sequence);
             origin
         }
         None => query_value(db, "SELECT origin FROM _quirelog_workflow_state", [])?,
     };
-    Ok(MessageBatch { origin, messages })
+    Ok(MessageBatch { origin, is_restored, messages })
 }
 
 /// Makes a restored session a new sender, because its source may have used the next sequence numbers. The messages in
@@ -104,17 +106,6 @@ fn find_former_origin(db: &Connection, sequence: i64) -> Result<Option<(String, 
     let sql = "SELECT substr(origin, 5), sequence FROM _quirelog_workflow_senders \
         WHERE origin GLOB 'own:*' AND sequence >= ?1 ORDER BY sequence LIMIT 1";
     Ok(db.prepare_cached(sql)?.query_row([sequence], |row| row.try_into()).optional()?)
-}
-
-/// Whether message `sequence` of `origin` was in this session's own outbox when that was restored.
-pub fn is_restored_message(db: &Connection, origin: &str, sequence: i64) -> Result<bool> {
-    let sql = "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders WHERE origin = 'own:' || ?1 AND sequence >= ?2)";
-    query_value(db, sql, (origin, sequence))
-}
-
-/// Whether the messages of `batch`, which `read_batch` returned, were in the outbox when that was restored.
-pub fn is_restored_batch(db: &Connection, batch: &MessageBatch) -> Result<bool> {
-    batch.messages.first().map_or(Ok(false), |(sequence, _)| is_restored_message(db, &batch.origin, *sequence))
 }
 
 pub fn delete_messages(db: &Connection, target: &SessionId, last_sequence: i64) -> Result<()> {

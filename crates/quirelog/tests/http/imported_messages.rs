@@ -1,0 +1,194 @@
+//! Messages of sessions that were imported with `engine_state=keep`.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quirelog::{App, Context};
+use serde_json::{Value, json};
+
+use crate::harness::{Api, Cluster, wait_until};
+use crate::restore::{export_session, import_session};
+
+const KEEP: &str = "?engine_state=keep";
+const HOUR_MS: u64 = 3_600_000;
+const OUTBOX_COUNT_SQL: &str = "SELECT count(*) FROM _quirelog_workflow_outbox";
+const ITEM_COUNT_SQL: &str = "SELECT count(*) FROM items";
+
+fn create_app() -> App {
+    let pay = async |context: Context, (): ()| context.run("pay", async |_| Ok(())).await;
+    let record = async |context: Context, (): ()| {
+        context.transact("record", |db| Ok(db.execute("INSERT INTO items VALUES (1)", [])?)).await
+    };
+    let send = async |context: Context, name: String| context.send("target", &name, &()).await;
+    let call = async |context: Context, name: String| {
+        Ok(context.call::<Value>("target", &name, &()).await.map_err(|error| error.is_outcome_unknown()))
+    };
+    let call_later = async |context: Context, target: String| {
+        context.sleep("term", Duration::from_millis(HOUR_MS)).await?;
+        context.call::<usize>(&target, "record", &()).await
+    };
+    let app = App::new().workflow("pay", pay).workflow("record", record).workflow("send", send);
+    app.workflow("call", call).workflow("call_later", call_later)
+}
+
+async fn start_workflow(api: &Api, id: &str, name: &str, input: &str) {
+    let body = json!({"name": name, "input": input}).to_string();
+    api.send("PUT", &format!("/v1/sessions/a/workflows/{id}"), None, body).await.expect_ok();
+}
+
+/// Returns the workflow once it has finished or paused.
+async fn wait_for_workflow(api: &Api, session: &str, id: &str) -> Value {
+    api.get(&format!("/v1/sessions/{session}/workflows/{id}?wait_ms=50000")).await.expect_ok()
+}
+
+async fn resume_workflow(api: &Api, session: &str, id: &str) -> Value {
+    api.post(&format!("/v1/sessions/{session}/workflows/{id}/resume"), Value::Null).await.expect_ok();
+    wait_for_workflow(api, session, id).await
+}
+
+async fn delete_session(api: &Api, session: &str) {
+    api.send("DELETE", &format!("/v1/sessions/{session}"), None, "").await.expect_ok();
+}
+
+/// Returns the exports of `a`, whose workflow `name` has a start of `callee_name` in the outbox, and of `target`, which
+/// has not received it. `target` was deleted `delete_count` times before.
+async fn export_pending_message(source: &Cluster, name: &str, callee_name: &str, delete_count: u32) -> (Bytes, Bytes) {
+    let (api, target_link) = (source.api(0), &source.nodes[1].link);
+    source.create_ledger("a", 0).await;
+    for _ in 0..delete_count {
+        source.create_ledger("target", 1).await;
+        delete_session(&api, "target").await;
+    }
+    source.create_ledger("target", 1).await;
+    let target_file = export_session(&api, "target").await;
+    target_link.are_replies_held.send_replace(true);
+    start_workflow(&api, "w", name, callee_name).await;
+    wait_until(async || api.query_value("a", OUTBOX_COUNT_SQL).await == 1).await;
+    let sender_file = export_session(&api, "a").await;
+    target_link.are_replies_held.send_replace(false);
+    wait_until(async || api.query_value("a", OUTBOX_COUNT_SQL).await == 0).await;
+    (sender_file, target_file)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workflow_that_an_imported_message_starts_in_another_session_pauses_before_an_external_call() {
+    let source = Cluster::start_app(2, create_app, |_| {}).await;
+    let (sender_file, target_file) = export_pending_message(&source, "send", "pay", 0).await;
+    for target_owner_index in 0..2 {
+        let cluster = Cluster::start_app(2, create_app, |_| {}).await;
+        let api = cluster.api(0);
+        import_session(&api, "target", KEEP, target_file.clone()).await.expect_ok();
+        cluster.move_session("target", target_owner_index).await;
+        import_session(&api, "a", KEEP, sender_file.clone()).await.expect_ok();
+        start_workflow(&api, "new", "call", "pay").await;
+        assert_eq!(wait_for_workflow(&api, "a", "new").await["output"], json!({"Ok": null}));
+
+        let callee_id = api.query_value("target", "SELECT id FROM _quirelog_workflows WHERE key = 1").await;
+        let callee_id = callee_id.as_str().unwrap();
+        assert_eq!(wait_for_workflow(&api, "target", callee_id).await["status"], "paused");
+        assert_eq!(resume_workflow(&api, "target", callee_id).await["status"], "completed");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn imported_sleeping_workflow_pauses_before_a_message_to_an_absent_session() {
+    let source = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = source.api(0);
+    source.create_ledger("target", 0).await;
+    for target in ["target", "existing"] {
+        start_workflow(&api, target, "call_later", target).await;
+        let path = format!("/v1/sessions/a/workflows/{target}");
+        wait_until(async || api.get(&path).await.json()["status"] == "waiting").await;
+    }
+    let (sender_file, target_file) = (export_session(&api, "a").await, export_session(&api, "target").await);
+    delete_session(&api, "a").await;
+    delete_session(&api, "target").await;
+
+    // The message would create `target` in the first cluster, and be dropped in the second.
+    for cluster in [Cluster::start_app(1, create_app, |_| {}).await, source] {
+        let api = cluster.api(0);
+        cluster.create_ledger("existing", 0).await;
+        import_session(&api, "a", KEEP, sender_file.clone()).await.expect_ok();
+        cluster.clock.offset_ms.store(2 * HOUR_MS, Ordering::Relaxed);
+        assert_eq!(wait_for_workflow(&api, "a", "existing").await["output"], 1);
+        let workflow = wait_for_workflow(&api, "a", "target").await;
+        assert_eq!(workflow["status"], "paused", "{workflow}");
+        assert!(workflow["error"].as_str().unwrap().contains(r#"session "target""#), "{workflow}");
+
+        import_session(&api, "target", KEEP, target_file.clone()).await.expect_ok();
+        assert_eq!(resume_workflow(&api, "a", "target").await["output"], 1);
+        assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_and_resumed_workflows_of_an_imported_session_create_their_targets() {
+    let source = Cluster::start_app(1, create_app, |_| {}).await;
+    start_workflow(&source.api(0), "w", "call_later", "other").await;
+    wait_until(async || source.api(0).get("/v1/sessions/a/workflows/w").await.json()["status"] == "waiting").await;
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    import_session(&api, "a", KEEP, export_session(&source.api(0), "a").await).await.expect_ok();
+
+    start_workflow(&api, "new", "call", "pay").await;
+    assert_eq!(wait_for_workflow(&api, "a", "new").await["output"], json!({"Ok": null}));
+    cluster.clock.offset_ms.store(2 * HOUR_MS, Ordering::Relaxed);
+    assert_eq!(wait_for_workflow(&api, "a", "w").await["status"], "paused");
+    let paused_file = export_session(&api, "a").await;
+    // The new session has no table `items`.
+    assert_eq!(resume_workflow(&api, "a", "w").await["status"], "failed");
+    api.get("/v1/sessions/other").await.expect_ok();
+
+    delete_session(&api, "a").await;
+    import_session(&api, "a", KEEP, paused_file).await.expect_ok();
+    let workflow = resume_workflow(&api, "a", "w").await;
+    assert!(workflow["error"].as_str().unwrap().contains("its source may have taken"), "{workflow}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn imported_message_with_the_delete_sequence_of_another_cluster_reaches_only_the_first_incarnation() {
+    for name in ["send", "call"] {
+        let source = Cluster::start_app(2, create_app, |_| {}).await;
+        let (sender_file, target_file) = export_pending_message(&source, name, "record", 20).await;
+        for is_target_deleted in [false, true] {
+            let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+            let api = cluster.api(0);
+            import_session(&api, "target", KEEP, target_file.clone()).await.expect_ok();
+            if is_target_deleted {
+                delete_session(&api, "target").await;
+                cluster.create_ledger("target", 0).await;
+            }
+            import_session(&api, "a", KEEP, sender_file.clone()).await.expect_ok();
+            // This call is delivered after the imported message.
+            start_workflow(&api, "new", "call", "pay").await;
+            assert_eq!(wait_for_workflow(&api, "a", "new").await["status"], "completed");
+            let is_idle_sql = "SELECT count(*) = 0 FROM _quirelog_workflows WHERE status != 'completed'";
+            wait_until(async || api.query_value("target", is_idle_sql).await == 1).await;
+            assert_eq!(api.query_value("target", ITEM_COUNT_SQL).await, u32::from(!is_target_deleted), "{name}");
+            if name == "call" {
+                let expected_output = if is_target_deleted { json!({"Err": true}) } else { json!({"Ok": 1}) };
+                assert_eq!(wait_for_workflow(&api, "a", "w").await["output"], expected_output);
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn imported_message_keeps_the_delete_sequence_of_its_own_cluster() {
+    let cluster = Cluster::start_app(1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    cluster.create_ledger("target", 0).await;
+    delete_session(&api, "target").await;
+    cluster.create_ledger("target", 0).await;
+    start_workflow(&api, "w", "call", "missing").await;
+    wait_until(async || api.get("/v1/sessions/a/workflows/w").await.json()["status"] == "waiting").await;
+    let binding_sql = "SELECT binding FROM _quirelog_workflow_calls";
+    let (binding, file) = (api.query_value("a", binding_sql).await, export_session(&api, "a").await);
+    delete_session(&api, "a").await;
+
+    import_session(&api, "a", KEEP, file).await.expect_ok();
+    wait_until(async || api.query_value("a", "SELECT last_sequence > 1 FROM _quirelog_workflow_state").await == 1)
+        .await;
+    assert_eq!(api.query_value("a", binding_sql).await, binding);
+}
