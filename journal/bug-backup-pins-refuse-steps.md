@@ -12,4 +12,4 @@
 
 **Test.** `packs_that_only_the_backup_keeps_neither_refuse_nor_throttle_steps` in `crates/state/tests/state/pinned_bytes.rs`; the test after it shows the refusal under the old rule. `archiver_polls_sooner_after_a_segment_that_would_soon_fill_the_shard` in `crates/quirelog/tests/http/hot_budget.rs`.
 
-**Cost.** The rule applies from cluster version 4. A burst that fills the shard's free room within one backup interval now leaves a listed gap in the backup, where it used to get steps refused. A small, busy shard makes up to 16 times as many segment PUTs.
+**Cost.** The rule applies from cluster version 4. A burst that fills the shard's free room within one backup interval [is delayed, or leaves a listed gap](bug-large-step-burst-causes-backup-gap.md) in the backup, where it used to get steps refused. A small, busy shard makes up to 16 times as many segment PUTs.

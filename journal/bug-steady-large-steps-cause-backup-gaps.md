@@ -11,7 +11,7 @@ The release before refused steps instead.
 
 **Rejected.** Letting the interval grow slowly: the first burst after an idle period would still cause a gap.
 
-**What remains.** A load that fills the room within one poll and one upload, or that the bucket cannot follow, still causes a listed gap.
+**What remains.** See [bursts of large steps](bug-large-step-burst-causes-backup-gap.md).
 
 **Test.** `archiver_ends_its_interval_when_steps_start_to_fill_the_shard` in `crates/quirelog/tests/http/hot_budget.rs`.
 

@@ -9,6 +9,7 @@ use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterSettings, ServerId};
 use quirelog_protocol::shard::{Command, OpenRequest, Query, Reply, SessionImage};
 
+use crate::backup_room::BackupRoom;
 use crate::bulk::BulkStore;
 use crate::credit::Credit;
 use crate::error::expect_reply;
@@ -33,6 +34,8 @@ pub(crate) struct Services {
     pub server: ServerId,
     pub config: PagesConfig,
     pub credit: Credit,
+    /// By shard.
+    pub backup_rooms: Vec<BackupRoom>,
     pub memory: MemoryBudget,
     pub memory_pools: MemoryPools,
     pub shared_views: SharedViews,
@@ -56,6 +59,7 @@ impl Pages {
         let open_pacer = Arc::new(OpenPacer::new(config.max_opens_per_s));
         Ok(Self(Arc::new(Services {
             credit: Credit::new(&store, server, &settings),
+            backup_rooms: (0..settings.shard_count).map(|_| BackupRoom::default()).collect(),
             memory: MemoryBudget::start(&config, pack_store.clone(), open_pacer.clone()),
             memory_pools: MemoryPools::new(&config),
             shared_views: SharedViews::default(),

@@ -15,6 +15,9 @@ use crate::version::{BASE_VERSION, PROTOCOL_VERSION};
 
 /// Upper bound on one commit record's deltas, on one hot blob, and on the inline blobs of one edit together.
 pub const MAX_BLOB_BYTES: usize = 2 << 20;
+/// Upper bound on a shard's queue of events for the backup, and so on a replica's memory. It covers about half a minute of a
+/// shard at the fleet's peak.
+pub const MAX_QUEUE_BYTES: u64 = 128 << 20;
 
 /// An owner's claim on a session. It is valid until the next open, close or delete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -18,6 +18,7 @@ mod imported_messages;
 mod incarnations;
 mod isolation;
 mod key_filters;
+mod large_step_bursts;
 mod message_delivery;
 mod openapi;
 mod other_cluster;

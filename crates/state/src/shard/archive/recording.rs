@@ -4,15 +4,13 @@ use std::ops::Range;
 
 use quirelog_format::{CommitRecord, Lsn, SessionId, SessionUid, get_generation};
 use quirelog_protocol::shard::{
-    ArchiveEvent, Catalog, Cut, CutMark, DeleteRecord, Rejection, ShardSequence, get_first_position,
+    ArchiveEvent, Catalog, Cut, CutMark, DeleteRecord, MAX_QUEUE_BYTES, Rejection, ShardSequence, get_first_position,
 };
 
 use super::{Archive, Base, IMAGE_PIN_TTL_MS, ImagePin, Recording};
 use crate::shard::budget::take_percent;
 use crate::shard::{ShardMachine, ensure_valid};
 
-/// Bounds a replica's memory. It covers about half a minute of a shard at the fleet's peak.
-const MAX_QUEUE_BYTES: u64 = 128 << 20;
 const MAX_IMAGE_PINS_PER_SESSION: usize = 256;
 /// At protocol version 3 the bytes of pins count against steps. So above this use of the share, which is below that at
 /// which steps are refused, a pin that has outlived this many cuts ends the recording.
