@@ -102,7 +102,7 @@ spec:
         - {name: temporary, emptyDir: {}}
         - {name: tls, secret: {secretName: server-tls, defaultMode: 288}} # 0440
         - {name: tokens, secret: {secretName: tokens, defaultMode: 288}}
-  # Only a cache, which a persistent volume keeps warm across an update.
+  # The page cache, and the receipts that reveal store disks restored to an older state. It must outlive the pod.
   volumeClaimTemplates:
     - metadata: {name: cache}
       spec:

@@ -61,6 +61,9 @@ def check_operation(operation: Any, existing_names: dict[str, str], silent_addre
             case.body["address"] = silent_address
         if isinstance(case.query, dict) and str(case.query.get("wait_ms")).isdigit():
             case.query["wait_ms"] = int(case.query["wait_ms"]) % 10
+        if case.headers:
+            # A generated value names another cluster, so the reply would be 503 before the operation runs.
+            case.headers.pop("Quirelog-Cluster-Identity", None)
         response = case.call(timeout=60)
         assert response.status_code < 500 or (can_be_down and response.status_code == 503), response.text
         case.validate_response(response, checks=[content_type_conformance, response_schema_conformance])

@@ -58,6 +58,19 @@ fn describe_operation(route: Route, operation: &Operation, generator: &mut Schem
     description
 }
 
+/// The name and description of each optional header that does not depend on the operation.
+const COMMON_HEADERS: [(&str, &str); 3] = [
+    ("Quirelog-Request-Id", "A unique id of this request. Requests for a snapshot with one UUID get one snapshot"),
+    (
+        "Quirelog-Copy-Of",
+        "The id of the request that this one repeats. It fails with `in_progress` while that is served",
+    ),
+    (
+        "Quirelog-Cluster-Identity",
+        "That header of an earlier reply. Another cluster refuses the request with `unavailable`",
+    ),
+];
+
 fn list_parameters(route: Route, operation: &Operation, generator: &mut SchemaGenerator) -> Vec<Value> {
     let id_schema =
         json!({"type": "string", "minLength": 1, "maxLength": 256, "description": "At most 256 bytes of UTF-8"});
@@ -81,6 +94,11 @@ fn list_parameters(route: Route, operation: &Operation, generator: &mut SchemaGe
     }
     if route.is_sequenced_change() {
         parameters.push(json!({"name": "Quirelog-Change-Sequence", "in": "header", "schema": sequence_schema}));
+    }
+    if route.access() != Access::Public {
+        parameters.extend(COMMON_HEADERS.map(|(name, description)| {
+            json!({"name": name, "in": "header", "description": description, "schema": {"type": "string"}})
+        }));
     }
     parameters
 }

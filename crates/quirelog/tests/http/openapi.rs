@@ -20,6 +20,9 @@ async fn every_documented_operation_is_routed_and_replies_with_its_required_fiel
     check_references(&document, &document);
     let transact = &document["paths"]["/v1/sessions/{session}/transactions"]["post"];
     assert!(transact["description"].as_str().unwrap().contains("`write`"));
+    for name in ["Quirelog-Request-Id", "Quirelog-Copy-Of", "Quirelog-Cluster-Identity"] {
+        assert!(transact["parameters"].as_array().unwrap().iter().any(|parameter| parameter["name"] == name), "{name}");
+    }
 
     let mut checked_field_count = 0;
     for (template, operations) in document["paths"].as_object().unwrap() {
