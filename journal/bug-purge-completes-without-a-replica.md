@@ -12,3 +12,5 @@ A forced recovery can lose a purge that is pending, like any other command, so i
 **Test.** `purge_without_bulk_objects_is_pending_while_a_replica_lags` in `crates/quirelog/tests/http/erasure.rs`.
 
 **Cost.** One DELETE and about 2 s for each purge. While a replica is down, the purges of small sessions also count towards the shard's limit of 1,024 pending ones.
+
+**Still open** at cluster version 3, where replicas of 0.2.0 must apply a purge in the same way. `recovery_undoes_no_complete_purge_before_set_version` is expected to fail.

@@ -14,3 +14,6 @@ The recovery does not raise them itself: with the backup off, that would let the
 **Tests.** `purge_erases_a_backup_that_only_a_lost_history_enabled` and `zero_retention_deletes_a_backup_that_only_a_lost_history_enabled` in `crates/quirelog/tests/http/erasure.rs`.
 
 **Cost.** One more listing for each batch of such purges.
+
+**Still open** at cluster version 3, where replicas of 0.2.0 must keep the same positions: a retention of 0 leaves those segments.
+`zero_retention_expires_a_backup_that_only_a_lost_history_enabled_before_set_version` is expected to fail.

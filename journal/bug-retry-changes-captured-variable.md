@@ -14,6 +14,7 @@ The probe is one more replay, made only if a step began after a failure.
 `retry_is_accepted_for_joined_branches_that_continued_after_the_failure` is the control.
 
 **Cost.** The retry is refused also if the consumer uses only its item. That includes `buffered`, if an item failed before an earlier one ended and the consumer took a step for the earlier one.
+`retry_is_accepted_after_a_step_of_a_consumer_that_uses_only_its_item` is expected to fail.
 
 **Still open.** Branches that share a counter, and a consumer that overlaps with its stream, keep polling the failed step. The former make the same registrations, polls and wake-ups as independent branches. Telling them apart
 takes running the closure of a committed step again, which for `run` is an external call. Refusing both would refuse every `join_all` of branches with two steps, whose retry acb5a70 documents.

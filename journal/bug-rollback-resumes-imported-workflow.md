@@ -11,3 +11,6 @@
 **Test.** `restore::pause_of_an_imported_workflow_names_no_release`.
 
 **Cost.** None.
+
+**Still open** for that workflow. Only the status `paused` would stop 0.2.0, and setting it at the import would stop the timers of every restored workflow too. That was not built.
+`imported_workflow_is_paused_for_an_earlier_release_before_set_version` is expected to fail.

@@ -12,10 +12,17 @@ marker existed or after, and steps of one name match in both orders.
 steps of one name. If that row is missing and a marker was skipped, the loader replays in both orders. If both match, and a step that directly follows a marker has
 an entry under one occurrence here and another there, the workflow pauses until `resume`, which takes the order without the marker.
 
-The check sees the steps that a branch starts before it next waits. It does not cover a workflow that returns to acb5a70 after this release has written that row.
 No operation continues a workflow in acb5a70's order; the operator has to cancel it.
 
 **Test.** `released_workflows::released_workflow_whose_keys_depend_on_an_unrecorded_marker_pauses_until_resumed`.
 
 **Cost.** Availability: a workflow of acb5a70 also pauses if the marker is added after the upgrade, before this release has run the workflow. One more row for each
 such journal, and one more lookup in each of its transactions, which were not timed.
+
+**Still open.** The check sees the steps that a branch starts before it next waits. If the branch waits for a lock first, the marker decides who gets the lock, and both replays register the same steps in the
+same order. With the released journal, one branch then returned another's receipt. `released_workflow_keeps_its_keys_if_a_lock_follows_an_unrecorded_marker` is expected to fail.
+
+Tried: a pause whenever a branch starts no step after its marker. That pauses this workflow. But a replay cannot tell a branch that waits for a lock from one that has ended, so it also paused a harmless workflow that had
+a marker at the end of each branch (`released_workflow_finishes_if_its_branches_end_at_an_unrecorded_marker`), with the advice to cancel it. It would still miss a lock that is held across the steps, which then never overlap.
+
+Nor does the check cover a workflow that returns to acb5a70 after this release has written that row. That has no test, because it takes the released binary.

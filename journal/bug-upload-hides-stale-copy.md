@@ -14,7 +14,9 @@ objects with an earlier modification time for the newest ones, and requires ever
 **Rejected.** A wait without a limit, or one that holds promotions too: a slow or failing listing would then stop the backup or fill the hot tier of every upgraded cluster.
 
 **Limits.** What is uploaded before a refusal is only in the copy. The archiver waits for the record, but a promotion does not, because the same gate admits reads, which a full bucket must not stop.
-So a pack can precede the record if the bucket fails that PUT and takes the pack's before the next attempt, 2 s later.
+So a pack can precede the record if the bucket fails that PUT and takes the pack's before the next attempt, 2 s later. That is still open, and
+`stale_copy_is_refused_after_a_promotion_that_precedes_its_record_before_set_version` is expected to fail. Failing the upload after it has ended would not help, because the check reads the listing, which has
+unpublished packs too. A second gate in front of uploads only was not built.
 
 **Tests.** In `durability/compatibility.rs`: `stale_copy_is_refused_after_a_start_in_an_outage_before_set_version`, `stale_copy_is_refused_after_a_long_delay_of_its_check_before_set_version`,
 `stale_copy_is_refused_after_a_promotion_that_precedes_its_check_before_set_version` and `original_that_lacks_an_old_segment_is_accepted_after_a_long_delay_of_its_check_before_set_version`.

@@ -206,9 +206,13 @@ async fn stale_copy_is_refused_after_a_start_in_an_outage_before_set_version() {
 
 /// Starts `server-0` behind a gateway that fails the first request of its check of the bucket.
 async fn resume_with_failing_check(cluster: &mut TestCluster) -> BucketGateway {
+    resume_with_failing_keys(cluster, &["copy-time"]).await
+}
+
+async fn resume_with_failing_keys(cluster: &mut TestCluster, failing_names: &'static [&'static str]) -> BucketGateway {
     let gateway = BucketGateway::start(&cluster.find_node("s3").unwrap().url).await.unwrap();
-    gateway.set_interceptor(|request| {
-        request.uri.path().contains("copy-time").then(|| build_s3_error(500, "InternalError"))
+    gateway.set_interceptor(move |request| {
+        failing_names.iter().any(|name| request.uri.path().contains(name)).then(|| build_s3_error(500, "InternalError"))
     });
     set_option(cluster, "server-0", "bulk-endpoint", Some(&gateway.url));
     resume_cluster(cluster).await;
@@ -227,6 +231,18 @@ async fn stale_copy_is_refused_after_a_long_delay_of_its_check_before_set_versio
 
 #[tokio::test]
 async fn stale_copy_is_refused_after_a_promotion_that_precedes_its_check_before_set_version() {
+    assert_stale_copy_is_refused_after_a_promotion(&["copy-time"]).await;
+}
+
+/// A known issue: see journal/bug-upload-hides-stale-copy.md.
+#[tokio::test]
+#[should_panic(expected = "the stale copy was accepted")]
+async fn stale_copy_is_refused_after_a_promotion_that_precedes_its_record_before_set_version() {
+    assert_stale_copy_is_refused_after_a_promotion(&["copy-time", "unchecked-since"]).await;
+}
+
+/// During the promotion, the bucket fails the requests for keys that contain one of `failing_names`.
+async fn assert_stale_copy_is_refused_after_a_promotion(failing_names: &'static [&'static str]) {
     let mut cluster = load_fixture("v5", &STORED_NODES).await;
     copy_objects(&cluster, PREFIX).await;
     resume_cluster(&mut cluster).await;
@@ -239,7 +255,7 @@ async fn stale_copy_is_refused_after_a_promotion_that_precedes_its_check_before_
     let other_id = (0..).map(|index| format!("other-{index}")).find(|id| get_slot(id) == get_slot("late")).unwrap();
     stop_node(&mut cluster, "server-0").await;
     set_option(&mut cluster, "server-0", "bulk-prefix", Some(PREFIX));
-    let gateway = resume_with_failing_check(&mut cluster).await;
+    let gateway = resume_with_failing_keys(&mut cluster, failing_names).await;
     Ledger::create(&cluster.client, &other_id, 20).await.promote_packs().await;
     stop_node(&mut cluster, "server-0").await;
     gateway.set_interceptor(|_| None);

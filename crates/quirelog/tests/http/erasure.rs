@@ -12,7 +12,7 @@ use quirelog_format::{ClusterId, SessionId};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{ArchiveCommand, Purge, Query, Rejection, Reply};
-use quirelog_protocol::version::BASE_VERSION;
+use quirelog_protocol::version::{BASE_VERSION, PROTOCOL_VERSION};
 use quirelog_state::MemoryStore;
 use serde_json::{Value, json};
 
@@ -550,6 +550,52 @@ async fn zero_retention_deletes_a_backup_that_only_a_lost_history_enabled() {
     assert!(!backup.list_paths("segments").await.is_empty());
     backup.set_retention(0).await;
     wait_until(async || backup.find_secret_objects().await.is_empty()).await;
+}
+
+/// A known issue: see journal/bug-purge-misses-lost-segments.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the lost history's backup has not expired")]
+async fn zero_retention_expires_a_backup_that_only_a_lost_history_enabled_before_set_version() {
+    assert_zero_retention_expires_a_lost_backup(BASE_VERSION).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn zero_retention_expires_a_backup_that_only_a_lost_history_enabled() {
+    assert_zero_retention_expires_a_lost_backup(PROTOCOL_VERSION).await;
+}
+
+/// The cleanup deletes only the segments below `expired_position`.
+async fn assert_zero_retention_expires_a_lost_backup(cluster_version: u32) {
+    let backup = BackupCluster::start_at_version(cluster_version, |_| {}).await;
+    backup.recover_from_survivor_without_backup().await;
+    let last_segment = backup.list_paths("segments").await.pop().unwrap();
+    let (start_position, _) = last_segment.filename().unwrap().split_once('-').unwrap();
+    let start_position = u64::from_str_radix(start_position, 16).unwrap();
+    backup.set_retention(0).await;
+    assert!(backup.fetch_status().await.expired_position > start_position, "the lost history's backup has not expired");
+}
+
+/// A known issue: see journal/bug-purge-completes-without-a-replica.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the recovery has undone a complete purge")]
+async fn recovery_undoes_no_complete_purge_before_set_version() {
+    let backup = BackupCluster::start_at_version(BASE_VERSION, |_| {}).await;
+    backup.insert_values(&[SECRET]).await;
+    let snapshot = backup.create_snapshot(json!({"ttl_ms": DAY_MS})).await.expect_ok();
+    backup.delete_session().await;
+    // The replica that stays at this state makes the leader withhold the garbage list.
+    let survivor = backup.cluster.store.copy_shard(backup.shard);
+    let reject_query = &backup.cluster.nodes[0].link.reject_query;
+    reject_query.send_replace(|query| matches!(query, Query::ListGarbage { .. }).then_some(Rejection::ReplicaLagging));
+    backup.request_purge().await;
+    let is_finished = |purge: &Purge| purge.position == Purge::FINISHED_POSITION;
+    wait_until(async || backup.fetch_status().await.purges.iter().all(is_finished)).await;
+    let is_complete = backup.fetch_pending_purge_count().await == 0;
+    backup.cluster.store.recover_shard(backup.shard, survivor);
+    backup.wait_for_backup().await;
+    let reply = BackupCluster::query_snapshot(&backup.api, &snapshot, LIST_SQL).await;
+    let has_secret = String::from_utf8_lossy(&reply.body).contains(SECRET);
+    assert!(!(is_complete && has_secret), "the recovery has undone a complete purge");
 }
 
 #[tokio::test(flavor = "multi_thread")]

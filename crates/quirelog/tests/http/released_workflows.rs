@@ -10,6 +10,7 @@ use futures::{StreamExt, stream};
 use quirelog::jiff::Timestamp;
 use quirelog::workflow::{Attempt, RetryPolicy, join, join_all, race};
 use quirelog::{App, Context, Error, Result};
+use quirelog_protocol::version::BASE_VERSION;
 use serde_json::{Value, json};
 
 use crate::harness::{Api, Cluster, wait_until};
@@ -241,6 +242,98 @@ async fn released_workflow_whose_keys_depend_on_an_unrecorded_marker_pauses_unti
     api.post(&format_path("/narrow/resume"), Value::Null).await.expect_ok();
     let receipts = serde_json::from_value(api.get(&path).await.expect_ok()["output"].take()).unwrap();
     assert_eq!(list_recorded_receipts(&api, "narrow").await, receipts);
+}
+
+/// `pay_concurrently` with four branches that pass a fair lock before they pay. Branch 2 is polled before branch 1, so this
+/// matches the released journal only if the marker suspends its branch, as it did in acb5a70.
+async fn pay_after_marker_and_lock(context: Context, _: u32) -> Result<Vec<String>> {
+    let (context, lock) = (&context, &tokio::sync::Mutex::new(()));
+    let payments = [0, 2, 1, 3].map(|index| async move {
+        match index {
+            0 => {
+                let _guard = lock.lock().await;
+                context.now().await;
+            }
+            1 => {}
+            2 => drop(context.version("screening", 1).await),
+            _ => drop(context.now().await),
+        }
+        drop(lock.lock().await);
+        let receipt = pay(context, index).await?;
+        context.transact("post", |_| Ok(index)).await.map(|_| receipt)
+    });
+    let mut receipts = join_all(payments).await;
+    receipts.swap(1, 2);
+    receipts.into_iter().collect()
+}
+
+/// Runs the workflow `narrow` of the fixture with the code of `create_app`, until it ends or pauses for a marker.
+async fn continue_narrow_workflow(create_app: fn() -> App) -> Value {
+    let cluster = start_cluster(create_app).await;
+    let (api, file) = (cluster.api(0), std::fs::read(get_fixture_path()).unwrap());
+    import_session(&api, SESSION, "?engine_state=keep", file.into()).await.expect_ok();
+    let written_at: Timestamp = list_workflows(&api).await[0]["created_at"].as_str().unwrap().parse().unwrap();
+    let offset_ms = (written_at + 2 * BACKOFF).as_millisecond() - Timestamp::now().as_millisecond();
+    cluster.clock.offset_ms.store(offset_ms.max(0) as u64, Ordering::Relaxed);
+    loop {
+        let workflow = api.get(&format_path("/narrow?wait_ms=50000")).await.expect_ok();
+        if !workflow["error"].as_str().is_some_and(|error| error.contains("imported from an export")) {
+            return workflow;
+        }
+        api.post(&format_path("/narrow/resume"), Value::Null).await.expect_ok();
+    }
+}
+
+/// A known issue: see journal/bug-upgrade-swaps-keys-behind-marker.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a branch has the receipt of another")]
+async fn released_workflow_keeps_its_keys_if_a_lock_follows_an_unrecorded_marker() {
+    let workflow =
+        continue_narrow_workflow(|| App::new().workflow("pay_concurrently", pay_after_marker_and_lock)).await;
+    if workflow["status"] == "paused" {
+        return assert!(workflow["error"].as_str().unwrap().contains("an earlier release of Quirelog"), "{workflow}");
+    }
+    for (index, receipt) in workflow["output"].as_array().unwrap().iter().enumerate() {
+        let is_own = receipt.as_str().unwrap().starts_with(&format!("{index} "));
+        assert!(is_own, "a branch has the receipt of another: {workflow}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn released_workflow_finishes_if_its_branches_end_at_an_unrecorded_marker() {
+    async fn pay_before_added_marker(context: Context, branch_count: u32) -> Result<Vec<String>> {
+        let context = &context;
+        let payments = (0..branch_count).map(|index| async move {
+            if index % 3 == 0 {
+                context.now().await;
+            }
+            let receipt = pay(context, index).await?;
+            context.transact("post", |_| Ok(index)).await?;
+            context.version("notification", 1).await;
+            Ok(receipt)
+        });
+        join_all(payments).await.into_iter().collect()
+    }
+    let workflow = continue_narrow_workflow(|| App::new().workflow("pay_concurrently", pay_before_added_marker)).await;
+    assert_eq!(workflow["status"], "completed", "{workflow}");
+}
+
+/// A known issue: see journal/bug-rollback-resumes-imported-workflow.md. Of what an import stores, 0.2.0 reads only the status.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "0.2.0 would run the imported workflow")]
+async fn imported_workflow_is_paused_for_an_earlier_release_before_set_version() {
+    async fn pay_after_approval(context: Context, (): ()) -> Result<String> {
+        context.wait_for_signal::<()>("approval").await?;
+        pay(&context, 0).await
+    }
+    let create_app = || App::new().workflow("main", pay_after_approval);
+    let cluster = Cluster::start_at_version(BASE_VERSION, 1, create_app, |_| {}).await;
+    let api = cluster.api(0);
+    api.send("PUT", &format_path("/w"), None, json!({"name": "main"}).to_string()).await.expect_ok();
+    wait_until(async || list_workflows(&api).await[0]["status"] == "waiting").await;
+    import_session(&api, "copy", "?engine_state=keep", export_session(&api, SESSION).await).await.expect_ok();
+    let workflow = api.get("/v1/sessions/copy/workflows/w").await.expect_ok();
+    assert_eq!(workflow["status"], "paused", "0.2.0 would run the imported workflow");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -396,6 +396,34 @@ async fn retry_exchanges_no_results_of_a_select_all_loop_that_counts_its_items()
     Ok(())
 }
 
+/// A known issue: see journal/bug-retry-changes-captured-variable.md.
+#[tokio::test]
+#[should_panic(expected = "the harmless retry was refused")]
+async fn retry_is_accepted_after_a_step_of_a_consumer_that_uses_only_its_item() {
+    async fn post_items(context: Context, (): ()) -> quirelog::Result<()> {
+        let check = context.transact("check", |db| Ok(db.execute_batch("DELETE FROM problems").map(|()| 0)?)).boxed();
+        let mut items = FuturesUnordered::from_iter([check, context.transact("open", |_| Ok(1)).boxed()]);
+        let mut result = Ok(());
+        while let Some(item) = items.next().await {
+            match item {
+                Ok(index) => post_index(&context, index).await,
+                Err(error) => result = Err(error),
+            }
+        }
+        result
+    }
+    let mut engine = TestEngine::start(App::new().workflow("main", post_items)).await.unwrap();
+    engine.start_workflow(SESSION, ID, "main", &()).await.unwrap();
+    assert_eq!(get_status(&mut engine).await.unwrap(), Status::Failed);
+    engine.execute(SESSION, &["CREATE TABLE problems(text)"]).await.unwrap();
+    let reply = call_route(&mut engine, "POST", &["workflows", ID, "retry"], "").await;
+    if reply.is_err() {
+        assert_eq!(get_error_code(reply), ErrorCode::InvalidRequest);
+        panic!("the harmless retry was refused");
+    }
+    engine.get_output::<()>(SESSION, ID).await.unwrap();
+}
+
 #[tokio::test]
 async fn retry_is_accepted_for_joined_branches_that_continued_after_the_failure() -> Result<()> {
     async fn close_ledgers(context: Context, (ledger_count, account_count): (u32, u32)) -> quirelog::Result<()> {
