@@ -14,6 +14,8 @@
 its queue at 128 MiB, which 43 MB/s reach within one interval.
 
 **Fix.** The archiver also ends its interval when an eighth of the room below that limit is gone.
+In a debug build, the third load at 41 to 44 MB/s for 10 s left a gap without that, and none with it. But the queue still grew, to 114 MiB, and 47 and 52 MB/s left a gap: the archiver could not
+follow on that machine. A release build was not measured.
 
 A commit of at least 1 MiB for the hot tier first reads the shard's use (`pages/src/backup_room.rs`). It waits while it would take the shard above 75% and the backup holds an eighth of the budget, or while the queue is
 half full. The wait ends after 4 s, and the commit proceeds. Later commits then do not wait until the queue's start has moved, and none waits in a gap. So an outage refuses no step.
