@@ -25,6 +25,8 @@ A model developer found two more cases: a handle wrote a child key while enforce
   A root page that is not read from the file belongs to a table with an open cursor. If a later SQLite evicts less, steps are refused and a test fails.
 - Page 1 is never evicted, so the rows of `sqlite_schema` are compared before the next statement after DDL and at the end of the step.
 
+These checks need the trace callback. A closure cannot replace it in safe Rust, because `Connection::trace_v2` takes `&mut self`. Unsafe code can, as it can remove the authorizer.
+
 Rejected or failed:
 
 - Denying every statement while defensive mode is off failed six tests.

@@ -4,7 +4,7 @@
 //! statement only when it is prepared, so they must not share a statement cache. Neither value owns the handle, so an
 //! interrupt handle that user code keeps cannot reach a later transaction.
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::ptr;
 
 use rusqlite::config::DbConfig;
@@ -142,6 +142,19 @@ impl Handle {
         }
     }
 
+    /// In a callback, whether its statement was started by the step of another, as those of a virtual table are. A
+    /// statement that is only unfinished does not count.
+    pub fn is_in_nested_statement(&self) -> bool {
+        // SQLite shows its nesting depth only by turning the expanded text of every statement into a comment.
+        // SAFETY: the statement is live or null, and the result is null or a C string that the caller must free.
+        unsafe {
+            let text = ffi::sqlite3_expanded_sql(self.owner.sentinel);
+            let is_nested = !text.is_null() && CStr::from_ptr(text).to_bytes().starts_with(b"--");
+            ffi::sqlite3_free(text.cast());
+            is_nested
+        }
+    }
+
     pub fn reset_last_insert_rowid(&self) {
         // SAFETY: the connection is open.
         unsafe { ffi::sqlite3_set_last_insert_rowid(self.owner.raw, 0) };
@@ -176,7 +189,7 @@ impl Handle {
         result
     }
 
-    /// Removes the only callbacks that rusqlite lets a holder of `&Connection` install.
+    /// Removes the sandbox's callback, or one that unsafe user code has installed in its place.
     pub fn remove_trace_callbacks(&self) {
         // SAFETY: the connection is open.
         unsafe { ffi::sqlite3_trace_v2(self.owner.raw, 0, None, ptr::null_mut()) };

@@ -62,9 +62,9 @@ unsafe extern "C" fn observe_trace_event(
     }
     let (statement, text) = (statement.cast::<ffi::sqlite3_stmt>(), text.cast_const().cast::<c_char>());
     if event == ffi::SQLITE_TRACE_ROW {
-        // A blob handle returns a row when it is opened.
+        // A blob handle returns a row when it is opened. FTS5 opens its own to set an option, within the user's statement.
         // SAFETY: the statement is running.
-        if unsafe { is_writable_blob_handle(statement) } {
+        if unsafe { is_writable_blob_handle(statement) } && !handle.is_in_nested_statement() {
             sandbox.record_violation(sandbox.blob_handles.check_new_handle(handle.engine()));
             sandbox.enforcement.borrow_mut().observe_blob_handle();
         }

@@ -359,3 +359,36 @@ fn virtual_table_can_flush_during_an_unfinished_statement() {
         assert_eq!(database.query::<i64>("SELECT count(*) FROM search ('rent')"), 1);
     }
 }
+
+#[test]
+fn fts5_options_can_be_set() {
+    let schema = format!(
+        "{BLOB_SCHEMA}; CREATE VIEW setting AS SELECT 1 AS value; CREATE VIRTUAL TABLE r USING rtree (id, a, b)"
+    );
+    let mut database = TestDatabase::create(&create_pool(), &schema);
+    for option in ["'rank', 'bm25(10.0)'", "'secure-delete', 1", "'automerge', 8", "'pgsz', 2048"] {
+        let sql = format!(
+            "CREATE VIRTUAL TABLE note USING fts5(body); INSERT INTO note (note, rank) VALUES ({option}); DROP TABLE note;
+             INSERT INTO r VALUES (NULL, 1, 2); INSERT INTO memo (memo, rank) VALUES ({option})"
+        );
+        database.execute(&sql).unwrap_or_else(|error| panic!("{option}: {error}"));
+    }
+    let sql = "CREATE TRIGGER t INSTEAD OF INSERT ON setting
+        BEGIN INSERT INTO memo (memo, rank) VALUES ('usermerge', new.value); END; INSERT INTO setting VALUES (4)";
+    database.execute(sql).unwrap();
+    assert_eq!(database.query::<i64>("SELECT count(*) FROM memo_config WHERE k != 'version'"), 5);
+    assert_eq!(database.query::<i64>("SELECT count(*) FROM memo ('old')"), 1);
+}
+
+#[test]
+fn unfinished_statement_does_not_hide_a_blob_handle() {
+    for sql in ["SELECT a FROM file", "INSERT INTO file VALUES (1) RETURNING a"] {
+        let result = TestDatabase::create(&create_pool(), BLOB_SCHEMA).run_step(|db| {
+            let mut statement = db.prepare(sql)?;
+            let mut rows = statement.query([])?;
+            assert!(rows.next()?.is_some());
+            db.blob_open("main", "memo_data", "block", 10, false)?.write_at(b"new", 0)
+        });
+        expect_sql_error(result, "a writable blob handle is not allowed on table memo_data");
+    }
+}
