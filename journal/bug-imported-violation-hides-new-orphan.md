@@ -23,8 +23,8 @@ into an unrelated table took 14 s, in a development build on a loaded machine. T
 even one without violations. It was not kept. A safe fix needs a resumable background scan and a stored mark for the sessions that it has finished.
 
 Such a session, like any without a list, now gets a check by rows. A repair can cancel a new violation only while the count is above zero, and the update hook can read the deferred count. If it was, the
-step's written child rows are looked up, and so are the children of each parent key that it removed. A violation that the row did not have before the step leads to the full comparison. So a valid step reads no whole table
-that SQLite did not read.
+step's written child rows are looked up, and so are the children of each parent key that it removed. A violation that the row did not have before the step leads to the full comparison. Lookups that no index serves are
+[replaced by one scan](bug-row-check-is-quadratic.md).
 
 **Open.** The check by rows misses what the update hook and the count do not show:
 

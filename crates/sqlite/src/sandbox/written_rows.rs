@@ -4,11 +4,12 @@
 //! new one only while SQLite's count is above zero, so only a step in which the deferred count was is examined.
 //! The update hook reports neither WITHOUT ROWID tables nor the deletes of REPLACE.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_int;
 
 use rusqlite::types::Value;
-use rusqlite::{Connection, OptionalExtension, ffi, params_from_iter};
+use rusqlite::{Connection, OptionalExtension, StatementStatus, ffi, params_from_iter};
 
 use super::foreign_keys::{ForeignKey, Schema};
 use super::nested_writes::normalize_name;
@@ -18,6 +19,10 @@ use super::quote_identifier;
 
 /// Bounds the memory of a step. Its later writes are not examined.
 const MAX_WRITE_COUNT: usize = 1_000_000;
+/// The virtual machine instructions that a key's lookups of child rows may take before one scan replaces them.
+const INITIAL_INSTRUCTION_BUDGET: i64 = 100_000;
+/// Added for each lookup. One through an index takes fewer.
+const INSTRUCTION_BUDGET_PER_LOOKUP: i64 = 200;
 
 #[derive(Default)]
 struct Rowids {
@@ -96,8 +101,9 @@ pub(crate) fn find_suspect_tables(
     for candidates in all_candidates {
         let Candidates { key, orphans, .. } = candidates;
         let rowids: Vec<_> = orphans.iter().map(|(rowid, _)| *rowid).collect();
-        // After DDL, `before` may lack a table or a column of the key.
-        if skip_unreadable(find_orphans(before, key, &old_schema, &rowids))?.unwrap_or_default() != *orphans
+        // After DDL, `before` may lack a table or a column of the key. Without its index, each lookup would be a scan.
+        if (!orphans.is_empty() && skip_unreadable(old_schema.is_enforceable(key))? != Some(true))
+            || skip_unreadable(find_orphans(before, key, &old_schema, &rowids))?.unwrap_or_default() != *orphans
             || skip_unreadable(has_removed_parent(before, after, &new_schema, candidates))? == Some(true)
         {
             tables.insert(key.child.clone());
@@ -126,7 +132,7 @@ fn find_orphans(
     Ok(orphans)
 }
 
-/// Whether an orphan in `after` has the key that one of the written parent rows had in `before`.
+/// Whether an orphan in `after` may have the key that one of the written parent rows had in `before`.
 fn has_removed_parent(
     before: &Connection,
     after: &Connection,
@@ -134,38 +140,64 @@ fn has_removed_parent(
     candidates: &Candidates,
 ) -> rusqlite::Result<bool> {
     let Candidates { key, parent_columns, parent_rowids, .. } = candidates;
+    let parent = format!("main.{} AS parent", quote_identifier(&key.parent));
     let names: Vec<_> =
         parent_columns.iter().map(|column| format!("parent.{}", quote_identifier(&column.name))).collect();
-    let sql = format!(
-        "SELECT {} FROM main.{} AS parent WHERE parent._rowid_ = ?",
-        names.join(", "),
-        quote_identifier(&key.parent)
-    );
-    let mut key_queries = [before.prepare(&sql)?, after.prepare(&sql)?];
-    let conditions: Vec<_> = (key.child_columns.iter().zip(parent_columns))
-        .map(|(name, parent)| {
-            format!("child.{} = ? COLLATE {}", quote_identifier(name), quote_identifier(&parent.collation))
-        })
-        .collect();
-    let mut orphan_query = after.prepare(&format!(
-        "{} AND {}",
-        new_schema.build_violation_query(key, "NULL")?,
-        conditions.join(" AND ")
-    ))?;
+    let child_names: Vec<_> =
+        key.child_columns.iter().map(|name| format!("child.{}", quote_identifier(name))).collect();
+    // The cast gives the comparison the parent's numeric affinity, under which a child's `'1'` refers to 1.
+    let build_condition = |names: &[String], cast_flags: &[bool]| {
+        let conditions = names.iter().zip(parent_columns).zip(cast_flags).map(|((name, column), is_cast)| {
+            let parameter = if *is_cast { "CAST(? AS NUMERIC)" } else { "?" };
+            format!("{name} = {parameter} COLLATE {}", quote_identifier(&column.collation))
+        });
+        conditions.collect::<Vec<_>>().join(" AND ")
+    };
+    let numeric_flags = (parent_columns.iter())
+        .map(|column| has_numeric_affinity(after, &key.parent, &column.name))
+        .collect::<rusqlite::Result<Vec<_>>>()?;
+    let mut old_key_query =
+        before.prepare(&format!("SELECT {} FROM {parent} WHERE parent._rowid_ = ?", names.join(", ")))?;
+    let parent_condition = build_condition(&names, &vec![false; names.len()]);
+    let mut parent_query = after.prepare(&format!("SELECT 1 FROM {parent} WHERE {parent_condition}"))?;
+    let violation_query = new_schema.build_violation_query(key, "NULL")?;
+    let (mut orphan_queries, mut instruction_budget) = (BTreeMap::new(), INITIAL_INSTRUCTION_BUDGET);
     for rowid in parent_rowids {
         // Text that is not UTF-8 is read as NULL, which matches no row.
-        let [old_key, new_key] = key_queries.each_mut().map(|query| {
-            let read_key = |row: &rusqlite::Row<'_>| {
-                Ok((0..conditions.len()).map(|index| row.get(index).unwrap_or(Value::Null)).collect::<Vec<_>>())
-            };
-            query.query_row([rowid], read_key).optional()
-        });
-        if let Some(old_key) = old_key?
-            && new_key?.as_ref() != Some(&old_key)
-            && orphan_query.exists(params_from_iter(old_key))?
-        {
+        let read_key = |row: &rusqlite::Row<'_>| {
+            Ok((0..names.len()).map(|index| row.get(index).unwrap_or(Value::Null)).collect::<Vec<_>>())
+        };
+        let Some(old_key) = old_key_query.query_row([rowid], read_key).optional()? else { continue };
+        if old_key.contains(&Value::Null) || parent_query.exists(params_from_iter(&old_key))? {
+            continue;
+        }
+        if instruction_budget < 0 {
+            // No index serves the lookups, so one scan replaces the remaining ones.
+            return after.prepare(&violation_query)?.exists([]);
+        }
+        let cast_flags: Vec<_> = (old_key.iter().zip(&numeric_flags))
+            .map(|(value, is_numeric)| *is_numeric && matches!(value, Value::Integer(_) | Value::Real(_)))
+            .collect();
+        let orphan_query = match orphan_queries.entry(cast_flags) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let sql = format!("{violation_query} AND {}", build_condition(&child_names, entry.key()));
+                entry.insert(after.prepare(&sql)?)
+            }
+        };
+        if orphan_query.exists(params_from_iter(old_key))? {
             return Ok(true);
         }
+        let instruction_count = orphan_query.reset_status(StatementStatus::VmStep).cast_unsigned();
+        instruction_budget += INSTRUCTION_BUDGET_PER_LOOKUP - i64::from(instruction_count);
     }
     Ok(false)
+}
+
+/// Applies SQLite's rules to the column's declared type. `ANY` in a STRICT table is also reported as numeric.
+fn has_numeric_affinity(connection: &Connection, table: &str, column: &str) -> rusqlite::Result<bool> {
+    let (declared_type, ..) = connection.column_metadata(Some("main"), table, column)?;
+    let declared_type = normalize_name(declared_type.as_deref().unwrap_or_default().to_bytes());
+    let is_text_or_blob = ["char", "clob", "text", "blob"].iter().any(|word| declared_type.contains(word));
+    Ok(declared_type.contains("int") || !(declared_type.is_empty() || is_text_or_blob))
 }

@@ -415,3 +415,39 @@ fn key_that_lasts_one_step_does_not_hide_a_violation_after_its_parent_is_recreat
         create_ledger(DEFERRED).execute(&script.replace("(9)", "(2)")).unwrap();
     }
 }
+
+#[test]
+fn unlisted_violation_does_not_hide_an_orphan_whose_key_is_stored_as_text() {
+    for key in ["'1'", "'1.0'", "' 01'"] {
+        let mut database = import_ledger_without_list(DEFERRED, "");
+        database.execute(&format!("UPDATE line SET invoice = {key} WHERE id = 1")).unwrap();
+        expect_sql_error(database.execute("DELETE FROM invoice; DELETE FROM line WHERE id = 2"), "FOREIGN KEY");
+    }
+}
+
+/// A scan of `entry` for each deleted batch would exceed the step's timeout.
+#[test]
+fn reload_of_a_parent_table_does_not_scan_its_children_for_each_row() {
+    let integers = select_integers(60_000);
+    let build_load = |offset: u32| {
+        format!("INSERT INTO batch SELECT 1, {offset} + n FROM {integers}; INSERT INTO entry SELECT * FROM batch;")
+    };
+    for index in ["", "CREATE INDEX entry_company ON entry (company);"] {
+        let mut database = import_ledger_without_list(DEFERRED, "");
+        let schema = format!(
+            "CREATE TABLE batch (company INT, id INT, PRIMARY KEY (company, id));
+             CREATE TABLE entry (company INT, batch INT, FOREIGN KEY (company, batch) REFERENCES batch {DEFERRED}); {index}"
+        );
+        database.execute(&(schema + &build_load(0))).unwrap();
+        // The last row keeps the rowids of the deleted batches from being reused.
+        let reload = format!("DELETE FROM entry; DELETE FROM batch WHERE id < 60000; {}", build_load(100_000));
+        let keep_orphan = "DELETE FROM entry WHERE batch < 59999; DELETE FROM batch WHERE id < 60000;";
+        let script = format!("INSERT INTO line VALUES (9, 90); INSERT INTO invoice VALUES (90); {reload}");
+        let snapshot = database.snapshot.clone();
+        database.execute(&script).unwrap();
+
+        let script = format!("{keep_orphan} {} DELETE FROM line WHERE id = 2", build_load(100_000));
+        let result = TestDatabase::open(&create_pool(), snapshot).execute(&script);
+        expect_sql_error(result, "entry(company, batch) = (1, 59999)");
+    }
+}
