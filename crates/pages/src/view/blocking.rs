@@ -104,7 +104,7 @@ impl BlockingSource {
         *self.bulk_wait_listener.lock() = Some(Box::new(listener));
     }
 
-    /// The cause of the last `PageReadError::FetchFailed`.
+    /// The cause of the first `PageReadError::FetchFailed`. Until it is taken, only pages in memory can be read.
     pub fn take_error(&self) -> Option<Error> {
         self.error.lock().take()
     }
@@ -134,6 +134,10 @@ impl BlockingSource {
     }
 
     fn wait_for_page(&self, readers: &mut Readers, walk: Option<WalkReader>, number: PageNumber) -> Result<Page> {
+        // The transaction has failed, but a closure that ignores errors would wait again in each statement.
+        if self.error.lock().is_some() {
+            return Err(PackError::Interrupted.into());
+        }
         if self.view.0.packs.needs_bulk_read(number) {
             self.bulk_wait_listener.lock().take().into_iter().for_each(|listener| listener());
         }
@@ -198,7 +202,7 @@ impl PageSource for BlockingSource {
 
     fn read_page(&self, number: PageNumber) -> Result<Page, PageReadError> {
         self.load_page(number).map_err(|error| {
-            *self.error.lock() = Some(error);
+            self.error.lock().get_or_insert(error);
             PageReadError::FetchFailed(number)
         })
     }

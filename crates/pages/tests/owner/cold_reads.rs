@@ -176,3 +176,23 @@ async fn listener_precedes_the_first_bulk_wait_and_cancellation_ends_it() {
     let (error, _) = run_cold(&cluster, create_cold_config(), read).await;
     assert_eq!(error, Some(quirelog_pages::read::PackError::Interrupted.into()));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn source_reads_only_pages_in_memory_after_a_failed_fetch() {
+    let cluster = create_ledger().await;
+    let session = cluster.start_server(create_cold_config()).open_session("ledger").await;
+    let view = session.get_view().await.unwrap();
+    let (source, bulk) = (view.create_blocking_source(), cluster.bulk.clone());
+    let read = move || {
+        let first_page = source.read_page(PageNumber(1)).unwrap();
+        bulk.state.lock().faults = [crate::mock_bulk::Fault::Error; 1000].into();
+        assert!((5_000..5_100).any(|number| source.read_page(PageNumber(number)).is_err()));
+        bulk.state.lock().faults.clear();
+        let has_waited = (8_000..8_100).all(|number| source.read_page(PageNumber(number)).is_ok());
+        assert!(!has_waited, "the source waited for bulk storage again");
+        assert_eq!(source.read_page(PageNumber(1)), Ok(first_page));
+        source.take_error().unwrap()
+    };
+    let error = tokio::task::spawn_blocking(read).await.unwrap();
+    assert_ne!(error, quirelog_pages::read::PackError::Interrupted.into());
+}
