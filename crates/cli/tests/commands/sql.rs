@@ -128,3 +128,29 @@ async fn a_dump_loads_although_its_last_autoincrement_table_was_dropped() {
     ]);
     assert_eq!(cli.expect_text(&["sql", "books", "INSERT INTO line DEFAULT VALUES RETURNING id"]), "id\n1");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_script_whose_outermost_savepoint_is_not_released_is_refused() {
+    let (_cluster, cli) = start_cluster(1).await;
+    cli.expect_text(&["sql", "books", "CREATE TABLE item(value)"]);
+    let insert = "INSERT INTO item VALUES(1)";
+    for (script, expected_message) in [
+        (format!("SAVEPOINT a; {insert};"), "SAVEPOINT has no RELEASE"),
+        (format!("SAVEPOINT a; SAVEPOINT a; {insert}; RELEASE a"), "SAVEPOINT has no RELEASE"),
+        (format!("SAVEPOINT 'a''b'; SAVEPOINT b; {insert}; RELEASE b"), "SAVEPOINT has no RELEASE"),
+        (format!("SAVEPOINT a; ROLLBACK TO a; {insert}"), "SAVEPOINT has no RELEASE"),
+        (format!("SAVEPOINT a; {insert}; BEGIN; COMMIT"), "SAVEPOINT has no RELEASE"),
+        (format!("BEGIN; {insert}; SAVEPOINT a; COMMIT; ROLLBACK TO a"), "no such savepoint: a"),
+    ] {
+        cli.expect_error(&["sql", "books", &script], expected_message);
+    }
+    for script in [
+        format!("SAVEPOINT \"A\"; SAVEPOINT b; {insert}; RELEASE SAVEPOINT [a];"),
+        format!("SAVEPOINT 'a''b'; {insert}; RELEASE`a'b`"),
+        format!("SAVEPOINT a; SAVEPOINT b; SAVEPOINT a; {insert}; ROLLBACK TRANSACTION TO b; {insert}; RELEASE a"),
+        format!("BEGIN; SAVEPOINT a; {insert}; COMMIT"),
+    ] {
+        cli.expect_text(&["sql", "books", &script]);
+    }
+    assert_eq!(cli.expect_text(&["sql", "books", "SELECT count(*) AS n FROM item"]), "n\n4");
+}

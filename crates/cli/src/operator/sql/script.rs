@@ -1,11 +1,12 @@
 //! Turns a script, as people and migration tools write it, into the statements of one step.
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 
 use super::tokens::{Token, Tokens};
 
 pub const IMPORT_REMEDY: &str = "load the script into a file with `sqlite3`, and run `quirelog session import`";
 const MISSING_COMMIT: &str = "BEGIN has no COMMIT in the same input, which may be truncated; nothing was run";
+const MISSING_RELEASE: &str = "SAVEPOINT has no RELEASE in the same input, which may be truncated; nothing was run";
 /// Only SQLite itself may create `sqlite_sequence`.
 const CREATE_SEQUENCE_TABLE: [&str; 2] = [
     "CREATE TABLE quirelog_sequence_placeholder(id INTEGER PRIMARY KEY AUTOINCREMENT)",
@@ -27,20 +28,24 @@ pub fn parse_script(script: &str) -> anyhow::Result<Vec<ScriptStatement<'_>>> {
         "lines end with CR alone; convert the line endings to LF or CRLF"
     );
     let (mut statements, mut is_in_transaction) = (Vec::<ScriptStatement<'_>>::new(), false);
-    let mut lacks_sequence_table = None;
+    let (mut lacks_sequence_table, mut savepoint_names) = (None, Vec::new());
     let mut script_tokens = Tokens::new(script);
     while let Some(tokens) = read_statement(&mut script_tokens) {
         let (offset, last) = (tokens[0].offset, tokens[tokens.len() - 1]);
         if is_transaction_control(&tokens, &["BEGIN"]) {
             ensure!(!is_in_transaction, MISSING_COMMIT);
+            ensure!(savepoint_names.is_empty(), MISSING_RELEASE);
             is_in_transaction = true;
         } else if is_transaction_control(&tokens, &["COMMIT", "END"]) {
             ensure!(is_in_transaction, "COMMIT has no BEGIN before it in the same input; nothing was run");
             is_in_transaction = false;
+            savepoint_names.clear();
         } else if ["sqlite_schema", "sqlite_master"].iter().any(|name| has_prefix(&tokens, &["INSERT", "INTO", name])) {
             let line = get_line_number(script, offset);
             bail!("line {line} writes the schema table, as the dump of a virtual table does; {IMPORT_REMEDY}");
         } else if !is_redundant(&tokens) {
+            track_savepoints(&tokens, &mut savepoint_names)
+                .with_context(|| format!("line {}", get_line_number(script, offset)))?;
             // A dump starts with this pragma, and clears `sqlite_sequence` even if the last table that used it is gone.
             let is_dump = || has_prefix(&tokens, &["PRAGMA", "foreign_keys", "=", "OFF"]);
             let lacks_sequence_table = lacks_sequence_table.get_or_insert_with(is_dump);
@@ -54,7 +59,37 @@ pub fn parse_script(script: &str) -> anyhow::Result<Vec<ScriptStatement<'_>>> {
     }
     // SQLite would roll such a script back.
     ensure!(!is_in_transaction, MISSING_COMMIT);
+    ensure!(savepoint_names.is_empty(), MISSING_RELEASE);
     Ok(statements)
+}
+
+/// Applies one statement to `open_names`, the stack of open savepoints. Outside `BEGIN`, the first starts a transaction.
+fn track_savepoints(tokens: &[Token<'_>], open_names: &mut Vec<String>) -> anyhow::Result<()> {
+    let is_rollback = tokens[0].matches("ROLLBACK") && tokens.iter().any(|token| token.matches("TO"));
+    if tokens[0].matches("SAVEPOINT") {
+        open_names.push(parse_savepoint_name(tokens));
+    } else if is_rollback || tokens[0].matches("RELEASE") {
+        let name = parse_savepoint_name(tokens);
+        let Some(index) = open_names.iter().rposition(|open_name| open_name.eq_ignore_ascii_case(&name)) else {
+            bail!("no such savepoint: {name}; nothing was run");
+        };
+        open_names.truncate(index + usize::from(is_rollback));
+    }
+    Ok(())
+}
+
+/// Returns the name that ends the statement, without its quotes.
+fn parse_savepoint_name(tokens: &[Token<'_>]) -> String {
+    let mut texts = tokens.iter().rev().map(|token| token.text).skip_while(|text| *text == ";").peekable();
+    let Some(quote) = texts.peek().and_then(|text| text.get(..1)).filter(|first| "'\"`[".contains(first)) else {
+        return texts.next().unwrap_or_default().to_owned();
+    };
+    // A doubled quote splits the name into several tokens.
+    let mut parts: Vec<_> = texts
+        .map_while(|text| text.strip_prefix(quote)?.strip_suffix(if quote == "[" { "]" } else { quote }))
+        .collect();
+    parts.reverse();
+    parts.join(quote)
 }
 
 /// Whether `script` ends with a semicolon that is outside any string, comment or trigger body.
