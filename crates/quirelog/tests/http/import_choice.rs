@@ -29,6 +29,8 @@ async fn file_with_only_a_finished_workflow_or_the_receipt_of_a_message_needs_a_
     let api = cluster.api(0);
     let start = api.send("PUT", "/v1/sessions/a/workflows/w?wait_ms=50000", None, r#"{"name": "call"}"#);
     assert_eq!(start.await.expect_ok()["status"], "failed");
+    // The reply leaves the outbox only after the caller has it.
+    wait_until(async || api.query_value("target", "SELECT count(*) FROM _quirelog_workflow_outbox").await == 0).await;
     let file = export_session(&api, "target").await;
     for (sql, expected_text) in [
         ("DELETE FROM _quirelog_workflow_senders", "finished workflows"),
@@ -39,6 +41,6 @@ async fn file_with_only_a_finished_workflow_or_the_receipt_of_a_message_needs_a_
         ("DELETE FROM _quirelog_workflows", "receipts of messages"),
     ] {
         let problem = import_session(&api, "b", "", edit_file(&file, sql)).await.expect_error(400, "invalid_request");
-        assert!(problem["detail"].as_str().unwrap().contains(expected_text), "{problem}");
+        assert!(problem["detail"].as_str().unwrap().contains(&format!("holds {expected_text}")), "{problem}");
     }
 }
